@@ -22,6 +22,8 @@ const (
 	maxBytesAhead = 48 << 20
 	// A replay takes up to maxReplayBytes, about 0.2 s of work, or one block that is larger.
 	maxReplayBytes, maxReplayBlocks = 4 << 20, 32
+	// maxParts bounds the requests at once for one block's batches: see partsFor.
+	maxParts = maxAttempts / 2
 )
 
 // What the work costs, for the simulator and for weighing a snapshot sync against replaying.
@@ -42,8 +44,8 @@ type blocks struct {
 type slot struct {
 	block *replica.PastBlock // nil until it is listed
 	bytes int
-	// request is the request for this height's listing, which may cover other heights too, or else for its batches.
-	request *request
+	// requests has the request for this height's listing, which may cover other heights too, or else those for its batches.
+	requests []*request
 }
 
 func newBlocks(first uint64) blocks { return blocks{first, make([]slot, maxHeightsAhead)} }
@@ -56,7 +58,10 @@ func (b *blocks) at(height uint64) *slot {
 	return &b.slots[height-b.first]
 }
 
-func (s *slot) isAsked() bool { return s.request != nil && !s.request.ended }
+func (s *slot) isAsked() bool {
+	return slices.ContainsFunc(s.requests, func(r *request) bool { return !r.ended })
+}
+
 func (s *slot) isWhole() bool { return s.block != nil && !slices.Contains(s.block.Contents, nil) }
 
 // skipTo forgets the blocks below a height.
@@ -66,17 +71,21 @@ func (s *syncSession) skipTo(now time.Time, height uint64) {
 		return
 	}
 	passed := int(min(height-b.first, maxHeightsAhead))
-	for _, old := range b.slots[:passed] {
-		s.fetcher.withdraw(old.request)
-	}
+	s.withdrawSlots(b.slots[:passed])
 	b.first, b.slots = height, slices.Delete(b.slots, 0, passed)[:maxHeightsAhead]
 	s.progressAt = now
 }
 
-func (s *syncSession) dropBlocks() {
-	for _, each := range s.blocks.slots {
-		s.fetcher.withdraw(each.request)
+func (s *syncSession) withdrawSlots(slots []slot) {
+	for _, each := range slots {
+		for _, r := range each.requests {
+			s.fetcher.withdraw(r)
+		}
 	}
+}
+
+func (s *syncSession) dropBlocks() {
+	s.withdrawSlots(s.blocks.slots)
 	s.blocks = newBlocks(s.height() + 1)
 }
 
@@ -93,7 +102,7 @@ func (s *syncSession) requestBlocks() {
 		}
 		bytes += each.bytes
 		if each.block != nil && each.isAsked() {
-			bytes += fullAnswer
+			bytes += fullAnswer * len(each.requests)
 		}
 	}
 }
@@ -119,7 +128,7 @@ func (s *syncSession) requestListing(first uint64, slots []slot) {
 		},
 	})
 	for i := range slots {
-		slots[i].request = listing
+		slots[i].requests = []*request{listing}
 	}
 }
 
@@ -170,18 +179,37 @@ func (s *syncSession) acceptListing(listed []replica.PastBlock) {
 }
 
 func (s *syncSession) requestContents(each *slot) {
-	block := each.block
-	query := message{kind: askBatches, height: block.Final.Height, count: uint32(len(block.Contents))}
-	var places []int
-	var digests []chain.Hash
-	for i, digest := range block.Final.Batches {
-		if block.Contents[i] != nil {
-			query.held = query.held.with(i)
-		} else {
-			places, digests = append(places, i), append(digests, digest)
+	var missing []int
+	for place, batch := range each.block.Contents {
+		if batch == nil {
+			missing = append(missing, place)
 		}
 	}
-	each.request = s.fetcher.add(&request{
+	parts := each.partsFor(len(missing))
+	each.requests = nil
+	for places := range slices.Chunk(missing, (len(missing)+parts-1)/parts) {
+		each.requests = append(each.requests, s.requestBatches(each.block, places))
+	}
+}
+
+// partsFor returns how many answers the missing batches will take, if they are like those that are here. With one
+// request at a time for each block, sixteen large blocks would all end together, and the replay would stand idle until then.
+func (s *slot) partsFor(missing int) int {
+	here := len(s.block.Contents) - missing
+	return min(1+s.bytes*missing/max(here, 1)/fullAnswer, maxParts)
+}
+
+func (s *syncSession) requestBatches(block *replica.PastBlock, places []int) *request {
+	query := message{kind: askBatches, height: block.Final.Height, count: uint32(len(block.Contents))}
+	var digests []chain.Hash
+	for place, digest := range block.Final.Batches {
+		if _, wanted := slices.BinarySearch(places, place); wanted {
+			digests = append(digests, digest)
+		} else {
+			query.held = query.held.with(place)
+		}
+	}
+	return s.fetcher.add(&request{
 		query: query, rank: query.height, servedBy: holdsBlock(query.height), cost: answerCost,
 		check: func(body []byte) (func(time.Time), error) {
 			_, batches, err := checkBatches(body, digests)

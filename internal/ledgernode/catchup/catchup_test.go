@@ -66,6 +66,20 @@ func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
 	}
 }
 
+func TestTheRestOfALargeBlockIsFetchedInPartsAtOnce(t *testing.T) {
+	testkit.Slow(t)
+	c := newCluster(t, 4, keeping)
+	c.extend(transfers(60_000))
+	c.follow(1, c.nodes[:3]...)
+	returning := c.nodes[3]
+	returning.arrived = map[chain.Hash]*mempool.Batch{c.finals[0].Batches[0]: must.Get(mempool.Decode(c.batches[0][0]))}
+	c.reach(returning)
+	if !c.runUntil(time.Second, func() bool { return len(returning.fetcher.requests) > 1 }) {
+		t.Error("it made one request at a time")
+	}
+	must.Succeed(t, c.catchUp(returning))
+}
+
 func TestFetchesNoBatchThatHasArrivedAnyway(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	returning := c.nodes[3]
