@@ -88,13 +88,17 @@ type repair struct {
 
 func (r *repair) span() store.Gap { return store.Gap{First: r.height, Last: r.height} }
 
+// atOnce returns how many heights may be under repair. Each is paid for only once it is whole, so the first ones come at
+// full speed whatever their size, just when a relay that has returned starts to be of use.
+func (r *repairs) atOnce() int { return max(1, int(math.Round(maxRepairs/r.slowdown))) }
+
 func (r *repairs) advance(now time.Time) {
 	for _, each := range slices.Clone(r.underWay) {
 		if each.request != nil && now.Sub(each.askedAt) >= stuckAfter {
 			r.giveUp(now, each)
 		}
 	}
-	for r.session == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
+	for r.session == nil && len(r.underWay) < r.atOnce() && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
 		if s := r.stretches[0]; !s.isEmpty() {
 			r.beginNext(s)
 		} else if len(r.underWay) == 0 {

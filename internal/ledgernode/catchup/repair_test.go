@@ -441,6 +441,9 @@ func TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops(t *testing.T) {
 		returning.SlowDown(slowdown)
 		must.Succeed(t, c.catchUp(returning))
 		began := c.now
+		if several := c.runUntil(repairRest+scrubInterval, func() bool { return len(returning.repairs.underWay) > 1 }); several != (slowdown == 1) {
+			t.Errorf("with a slowdown of %v, several heights at once: %v", slowdown, several)
+		}
 		returning.awaitWholeHistory()
 		return c.now.Sub(began)
 	}
