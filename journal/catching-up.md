@@ -72,3 +72,30 @@ In `dark`, with 30 validators, the relays voted 3.7 s after the power came back,
   untried peers made that 2.0 to 6.4 s, which was not worth another mechanism.
 - **The choice between blocks and a checkpoint first rested on what peers say they hold.** A peer that claimed pruned blocks and never sent them would have kept a relay
   from the checkpoint for ever. Six seconds without progress now count as "gone".
+
+## Returning at 17,000 transfers a second
+
+On 2,000 real validators with 198 relays, the ledger nodes that had been away for 25 s of the peak day took 17 s to return at the median, and the last took 56 s. They were needed after 15 s.
+
+**The replay stood idle for the first 10 s.** Each had fetched about 48 MB, and replayed next to nothing. A block took four or five answers, one after another, and sixteen blocks shared the link, so they all ended together.
+Now the size of the batches that are here says how many answers the rest will take, and those are asked for at once, the lowest block first. In the package's simulated cluster, with 14 blocks of 70,000 instructions at 6.7 MB a second:
+
+| | First block replayed | All |
+|---|---|---|
+| One request for each block | 9.6 s | 15.4 s |
+| **In parts** | 2.8 s | 11.0 s |
+
+The link alone takes 9.7 s there. On the real machines the next limit is the processor: about 9 s of a core for each return, of which a ledger node got 0.6.
+
+**Then each fetched 13 to 20 MB more in 4 s.** We take that for the repair of signatures, since the bench made every relay an archive. Repairs are paid for when they end, so four large blocks came at full speed. A crowded machine now repairs one at a time. We have not measured that by itself.
+
+**What we tried and left out.** Simulated on 2,000 validators and 256 relays at 5,000 transfers a second, with 30% restarting after a power loss. Each is the p99 of one run.
+
+| | Slowness 1.5 | Slowness 1.8 |
+|---|---|---|
+| As it is | 3.54 s | 5.32 s, and 7.55 s on a later build |
+| Ledger nodes always return in turns, and leave a third of the cores idle | 3.47 s | 5.72 s |
+| And a relay insists on its nonces one block later | 3.55 s | 6.29 s |
+| And handshakes cost nothing | 3.79 s | |
+
+None stands out from the noise, and the turns bring ledger nodes back 1 to 3.5 s later, which the peak day can't afford. At 1.8 the computers are 71% busy once all are back, and the return's starts, handshakes and replays fill them for five seconds.
