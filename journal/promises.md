@@ -3,7 +3,140 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
-## The last check
+## With format 2
+
+[One checker](../scripts/promises/README.md) now plays the cases, and [its list](../scripts/promises/PROMISES.md) has 40 promises. Its author wrote none of the code under test.
+Within the documents' assumptions, no run had a wrong answer or lost data. The networks were small, and the members shared six clients. B16 and D31 were not played, nor were `chaos`, `backlog`, `siege` and `siege-3000`.
+
+### After the last changes
+
+20 runs at `4a074f0c`, each on three to five cores, which the test suite shared at first. `migration.py` kept all its 448 checks.
+
+| Case | Seed | Validators | Rows | Worst wait | Cores full for | Late | Broken |
+|---|---|---|---|---|---|---|---|
+| `amnesia` | 276130 | 18 | 46,535 | 4.69 s | 74 s |  |  |
+| `blackouts` | 707290 | 18 | 47,597 | 7.26 s | 128 s |  |  |
+| `chaos-forgotten` | 923170 | 18 | 29,269 | 3.63 s | 142 s |  |  |
+| `desks-forgotten` | 548350 | 18 | 61,455 | 6.55 s | 70 s |  |  |
+| `emergency` | 546430 | 18 | 16,618 | 4.85 s | 18 s |  |  |
+| `flood` (floods) | 611560 | 18 | 16,646 | 10.57 s | 42 s | `ten-seconds` |  |
+| `flood` (floods) | 651970 | 18 | 16,521 | 8.44 s | 56 s |  |  |
+| `frozen` | 575230 | 18 | 44,411 | 8.19 s | 2 s |  |  |
+| `full-rate` | 971110 | 18 | 240,000 | 3.23 s | 4 s |  |  |
+| `governance` | 23530 | 18 | 25,026 | 4.64 s | 4 s |  | `audit` |
+| `horizon` | 402460 | 18 | 16,909 | 4.58 s | 46 s |  |  |
+| `lost-archives` | 772930 | 7 | 340,150 | 2.85 s | 34 s |  |  |
+| `midnight-slow` (wrong clocks) | 709390 | 18 | 22,000 | 4.23 s | 24 s |  |  |
+| `miscompute` | 178720 | 18 | 14,000 | 3.58 s | 34 s |  |  |
+| `new-version` | 591070 | 18 | 22,000 | 5.63 s | 76 s |  |  |
+| `outages` | 842170 | 18 | 31,395 | 4.89 s | 44 s |  |  |
+| `sleepers` | 503350 | 18 | 48,738 | 7.78 s | 0 s |  |  |
+| `stampede` | 985060 | 30 | 20,807 | 4.77 s | 14 s |  |  |
+| `thirds` | 705790 | 18 | 31,245 | 4.40 s | 140 s |  |  |
+| `turncoats` | 74950 | 18 | 42,693 | 4.77 s | 0 s |  |  |
+
+Not exercised: damage-mended, flat-disk, flat-stall, large-payout, only-delays
+
+The audit objects to `governance` because it knows nothing of convictions. `thirds` first broke `past-statements`, by the checker's own mistake below, and the six runs with all the stories were judged again. So were both of `flood`, for `steps`.
+One of those had a row wait 10.57 s, on full cores. The client's pool of relays and the default number of relays changed after these runs. Some further runs were stopped unfinished, for lack of time.
+
+### While the code was changing
+
+47 runs from `e547d3fd` to `dc4d4679`, mostly two at a time on four cores, beside builds. So the cores were often full.
+
+| Case | Seed | Validators | Rows | Worst wait | Cores full for | Late | Broken |
+|---|---|---|---|---|---|---|---|
+| `horizon` | 416770 | 18 | 16,855 | 6.17 s | 100 s |  |  |
+| `crowd` | 239290 | 18 | 16,681 | 7.24 s | 68 s |  |  |
+| `emergency` | 305410 | 18 | 41,740 | 7.32 s | 74 s |  |  |
+| `frozen` | 869260 | 18 | 44,471 | 10.68 s | 36 s | `ten-seconds` |  |
+| `governance` | 605950 | 18 | 25,083 | 6.10 s | 98 s |  | `receipts`, `handovers`, `own-receipts`, `never-lost` |
+| `leap` (wrong clocks) | 792910 | 18 | 8,000 | 7.68 s | 30 s |  |  |
+| `long-stall` | 709030 | 18 | 3,800 | 2.62 s | 36 s |  |  |
+| `midnight-fast` (wrong clocks) | 59890 | 18 | 22,000 | 3.31 s | 18 s |  |  |
+| `midnight-slow` (wrong clocks) | 71290 | 18 | 22,000 | 5.38 s | 14 s |  |  |
+| `miscompute` | 65140 | 18 | 35,000 | 3.80 s | 22 s |  |  |
+| `new-version` | 362470 | 18 | 22,000 | 3.27 s | 30 s |  | `restarts`, `never-lost`, `history-kept`, `feeds` |
+| `orphan-no-cut` | 25960 | 18 | 14,000 | 2.90 s | 20 s |  |  |
+| `rollback-30` | 747670 | 18 | 19,000 | 3.44 s | 54 s |  |  |
+| `rot` | 229000 | 18 | 57,478 | 5.07 s | 34 s |  |  |
+| `wiped` (over a third loses disks) | 515020 | 18 | 12,000 | 2.86 s | 78 s |  | `answered`, `restarts`, `history-kept`, `feeds` |
+| `wrong-date` (wrong clocks) | 362740 | 18 | 12,000 | 3.31 s | 36 s |  |  |
+| `amnesia` | 43690 | 18 | 34,851 | 16.67 s | 140 s | `changes`, `ten-seconds`, `commands-in-time` |  |
+| `chaos-forgotten` | 313810 | 18 | 14,672 | 6.79 s | 220 s |  |  |
+| `desks-forgotten` | 959500 | 18 | 42,211 | 22.46 s | 206 s | `ten-seconds`, `commands-in-time` | `gateway`, `daily-statements` |
+| `night` | 534400 | 18 | 175,000 | never | 266 s | `ten-seconds`, `keeps-confirming` | `answered`, `restarts`, `never-lost`, `history-kept`, `feeds` |
+| `thirds` | 922870 | 18 | 31,371 | 7.74 s | 132 s |  |  |
+| `blackouts` | 685540 | 18 | 23,808 | 4.93 s | 138 s |  |  |
+| `brink` | 221500 | 18 | 14,987 | 4.74 s | 64 s |  |  |
+| `desks-churn` | 741490 | 18 | 24,982 | 6.43 s | 172 s |  | `audit` |
+| `full-rate` | 816040 | 18 | 240,000 | 30.39 s | 80 s | `ten-seconds`, `full-rate` |  |
+| `leap-start` (wrong clocks) | 756280 | 18 | 8,000 | never | 16 s | `ten-seconds` | `outcomes`, `positions`, `proven-positions`, `answered`, `accounts`, `coupons`, `statements`, `audit`, `never-early` |
+| `lost-archives` | 855370 | 18 | 156,861 | 7.01 s | 74 s |  |  |
+| `night` | 281350 | 7 | 175,000 | 9.04 s | 6 s |  |  |
+| `orphan` (over a third loses disks) | 477670 | 18 | 14,000 | 4.58 s | 66 s |  |  |
+| `orphan-reserve` (over a third loses disks) | 966220 | 18 | 14,000 | never | 8 s | `ten-seconds`, `keeps-confirming` | `answered`, `restarts`, `never-lost`, `history-kept`, `feeds` |
+| `outages` | 950140 | 18 | 15,696 | 5.08 s | 10 s |  |  |
+| `pruning` | 854350 | 18 | 300,000 | 4.40 s | 264 s |  |  |
+| `rollback-36` (over a third is rolled back) | 636460 | 18 | 19,000 |  | 152 s |  | `answered`, `restarts`, `history-kept`, `feeds` |
+| `skewed` (wrong clocks) | 750790 | 18 | 15,702 | 7.80 s | 136 s |  | `audit` |
+| `sleepers` | 279160 | 18 | 14,681 | 12.45 s | 150 s | `ten-seconds` |  |
+| `stale` | 156520 | 24 | 11,261 | 5.31 s | 114 s |  |  |
+| `stampede` | 799150 | 24 | 10,441 | 4.73 s | 46 s |  |  |
+| `stuck` (slow machines) | 406540 | 18 | 6,258 | 4.56 s | 24 s |  |  |
+| `turncoats` | 250900 | 18 | 21,333 | 9.75 s | 126 s |  | `audit` |
+| `wrong-date-start` (wrong clocks) | 231640 | 18 | 12,000 | 5.01 s | 54 s |  |  |
+| `full-rate` | 262510 | 18 | 240,000 | 3.19 s | 2 s |  |  |
+| `lost-archives` | 366190 | 7 | 340,150 | 2.73 s | 16 s |  | `history-kept` |
+| `lost-archives` | 831460 | 7 | 355,426 | never | 148 s | `ten-seconds`, `commands-in-time` | `answered` |
+| `pruning` | 967840 | 7 | 900,000 | 1.50 s | 0 s |  |  |
+| `flood` (floods) | 283540 | 18 | 16,678 | 9.30 s | 46 s |  | `outcomes`, `positions`, `due`, `audit`, `never-early` |
+| `logjam` | 385840 | 18 | 47,008 | 5.68 s | 0 s |  |  |
+| `starved` (slow machines) | 813850 | 18 | 180,000 | 3.25 s | 4 s |  |  |
+
+Not exercised: none
+
+| Runs | Why |
+|---|---|
+| `orphan-reserve` | **Three final blocks were lost,** and the chain stopped: [the limit on copies of a block](limit-copies-of-a-block.md). |
+| `leap-start` | **6,316 transfers got a wrong `expired`:** [the limit on a quorum's clocks](limit-a-quorums-clocks.md). That outcome now uses their refs up too. One reuse of a ref got no answer, which was not traced. |
+| `wiped`, `rollback-36` | The chain stalled for good, and lost nothing: [the limit on lost records](limit-lost-records.md). |
+| `frozen`, `amnesia`, `sleepers`, `desks-forgotten`, `full-rate`, `night`, `lost-archives` | Late or unanswered on full cores. The first five were on time with cores of their own, at the same rate or more. The last two were then made lighter: `night` has 7 validators, and `lost-archives` no waiting trades. |
+| `skewed`, `turncoats`, `desks-churn` | A false alarm of the audit, since mended. It took the later block that proves a receipt by history for the outcome's own. |
+| `flood` | Flooders filled their own quota, and were rightly refused. Their rows that could stay open are now left out. |
+| All else | The checker's mistakes, below. |
+
+Two more runs never began. With 180 clients on about two cores, the bench redialled for nine minutes, made a million goroutines, and ignored SIGTERM. That was not tried again.
+
+### What the checker had wrong
+
+- It took the answer `ref already used` in a stall for a new confirmation (`stalls-safely`).
+- It guessed the name of a receipt's field `as_of`, and so went by the block's time (`past-statements`). Only a stall across a day's end showed that.
+- It allowed no step for a shortage to a dated trade that doesn't wait, though the documents do while the clock is behind (`steps`).
+- It killed a gateway before that had any state, and expected reports from before its next start (`gateway`, `daily-statements`).
+- It restarted `new-version` with a build that lacks the version, and `night` with another genesis. It also asked the old ports after a restart had moved them.
+- It counted archives 67 s after two had lost their disks (`history-kept`). They took about 80 s to fetch 1,376 heights.
+- It relied on the bench's record of tables, which is absent if only a conviction changes them (`governance`).
+
+When it was written, the documents gave no bytes for a feed's page, books, a day's statement or a receipt by history. So it leaves those proofs to `tidewater verify`.
+
+### Fault tests that changed since release 0.1
+
+The gateway's tests, and those of withdrawn rules for stamps and backlogs, were compared by their names and descriptions, and not line by line.
+
+| Change | Verdict |
+|---|---|
+| Four tests of a bare quorum use desks that sign with no time | **Weaker.** With real desks three fail: [bug 273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md). |
+| Bug 37's test gives its signature a time | **Weaker.** The old case still fails, and is now a test of bug 112. |
+| The story `anchors` allows 700 ms for a seal, where it allowed 30 | **Weaker.** |
+| Five stories hold only relays to their limits, and no longer leaves | **Weaker,** by design. One new test bounds the leaves' delay. |
+| The backlog's tests | Stricter on endings, at five budgets. **Weaker** on a stranger's delay, which only a benchmark measures. |
+| The test of relays that are cut off in turn uses the real client | More realistic, but its seeds were chosen for the old desk. |
+| The test of terms whose hashes begin alike | Gone, with no successor. |
+| The alert on archives may take a minute longer | Accepted, since it now checks their stake too. |
+| Other desks that sign with their time, the client's tests of stamps, the founders' archives, the mempool's larger blocks | As strict. The test of ten flooders also passes with its old order and limit. |
+
+## The last check of format 1
 
 An independent check played 75 runs of real processes at `06c18299`, with seed 938665, side by side on 28 cores of one machine. Simulations shared those cores. Its judge noticed all 28 records that were falsified to test it.
 Of its 47 promises, 27 were kept in every run, 19 were broken, and the one about 2,000 validators was not exercised. 59 runs broke nothing. Later commits changed the TypeScript client, `rotate-keys`, how a receipt is written to a descriptor, and [when a leaf takes a spare uplink](bugs/bug-245-seals-kept-from-captured-leaves.md).

@@ -269,7 +269,9 @@ def steps(record):
     for step in record.steps:
         row, ending = record.rows[step.row], record.first_answers.get(step.row)
         is_due = not row.due_ms or as_of(step) >= row.due_ms
-        fits = waits(row) and is_due if step.step in SHORT_STEPS else {"unmatched": row.kind == "MATCHED", "awaiting date": not is_due}.get(step.step)
+        # While the clock is behind, a dated trade that is short is left to it, even one that doesn't wait.
+        may_wait = waits(row) or row.due_ms and ending and ending.clock_ms
+        fits = may_wait and is_due if step.step in SHORT_STEPS else {"unmatched": row.kind == "MATCHED", "awaiting date": not is_due}.get(step.step)
         verdict.expect(fits and (not ending or place(step) < place(ending)), step, "of", row, "with", ending)
     return verdict
 
