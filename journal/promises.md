@@ -40,6 +40,8 @@ Not exercised: damage-mended, flat-disk, flat-stall, large-payout, only-delays
 The audit objects to `governance` because it knows nothing of convictions. `thirds` first broke `past-statements`, by the checker's own mistake below, and the six runs with all the stories were judged again. So were both of `flood`, for `steps`.
 One of those had a row wait 10.57 s, on full cores. The client's pool of relays and the default number of relays changed after these runs. Some further runs were stopped unfinished, for lack of time.
 
+One run of `quick` broke D23. `user revoke --name` was killed and run again, and then gave an error in place of its receipt. That is bug 278, which has no test of its own. The story now asks for the receipt by its ref.
+
 ### While the code was changing
 
 47 runs from `e547d3fd` to `dc4d4679`, mostly two at a time on four cores, beside builds. So the cores were often full.

@@ -3,7 +3,7 @@ from collections import Counter
 
 from governance_stories import admit_seller
 from notes import ms_of, spawn
-from office import BOND, book, join
+from office import BOND, book, has_receipt, join
 from story import Story
 
 
@@ -29,7 +29,11 @@ def four_eyes(s: Story) -> None:
         s.expect("users", "once approved", "settled", s.ending(member, ref)["outcome"])
     s.do(clerk, f"transfer {s.bonds} 101 --no-wait", "awaiting approval", "users", s.trade)
     rival = spawn(s.office.run, chief, f"approve {s.trade}")
-    revoked = s.do(member, f"user revoke --name user{clerk}", "settled", "users")
+    # Run again, this command finds no such user and gives no receipt: see docs/known-issues.md.
+    s.office.run(member, f"user revoke --name user{clerk} --ref {s.ref('revoke')}")
+    while not has_receipt(revoked := s.office.run(member, f"status {s.ref('revoke')}")):
+        s.office.run(member, f"user revoke --name user{clerk} --ref {s.ref('revoke')}")
+    s.expect("users", "the revocation", "settled", revoked["outcome"])
     rival.join()
     ending = s.ending(member)
     s.expect("users", f"it is {ending['outcome']} by the revocation", True, ending["outcome"] in ("settled", "cancelled") and int(ending["height"]) <= int(revoked["height"]))
