@@ -94,7 +94,7 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 				t.Errorf("%s, torsion %d, alone: %v", name, torsion, err)
 			}
 			for _, others := range []int{0, 3, len(honest)} {
-				if err := verifier.verifyAll(append([][]byte{test.in.Encode()}, honest[:others]...)); (err == nil) != test.valid {
+				if err := verifierWith(key).verifyAll(append([][]byte{test.in.Encode()}, honest[:others]...)); (err == nil) != test.valid {
 					t.Errorf("%s, torsion %d, with %d others: %v", name, torsion, others, err)
 				}
 			}
@@ -166,7 +166,7 @@ func FuzzBatchAgreesWithSingleCheck(f *testing.F) {
 		verifier := verifierWith(key)
 		alone, encoded := verifier.Verify(&in), in.Encode()
 		for _, batch := range [][][]byte{{encoded}, {honest[0], encoded, honest[1], encoded}} {
-			if err := verifier.verifyAll(batch); (err == nil) != (alone == nil) {
+			if err := verifierWith(key).verifyAll(batch); (err == nil) != (alone == nil) {
 				t.Errorf("alone: %v; in a batch of %d: %v", alone, len(batch), err)
 			}
 		}
