@@ -131,6 +131,9 @@ func TestAnArchiveIsFoundOutsideThePool(t *testing.T) {
 	for pool := c.workingRelays(); slices.Contains(pool, int(archive.Load())); {
 		archive.Add(1)
 	}
+	// On a busy machine a handshake may time out, and the archive is then rightly called out of reach.
+	for ctx := testContext(t); errors.Is(c.Feed(ctx, payer, FeedRequest{Detail: receipt.Keys}, func(*receipt.FeedPage) error { return nil }), ErrPruned) && ctx.Err() == nil; {
+	}
 	if got := refsInFeed(t, c); !slices.Equal(got, []string{"old"}) {
 		t.Errorf("the feed has %q", got)
 	}

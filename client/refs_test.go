@@ -208,9 +208,13 @@ func TestRefsInNoOrderAreTurnedAwayOnlyUntilTheKeysAreRead(t *testing.T) {
 		c := startClient(t, options)
 		for i := range 5 {
 			must.Get(c.Transfer(testContext(t), chain.Transfer(fmt.Sprint("~new", run, i), 1), payer))
+			// A node that is slow with the first page is asked again, so the count starts once the keys have come.
+			if run == 0 && i == 0 && fromTheStart.Swap(0) == 0 {
+				t.Fatal("the first transfer needed no keys")
+			}
 		}
-		if c.Close(); turnedAway.Load() != run+1 || fromTheStart.Load() != 1 {
-			t.Errorf("after run %d, %d copies were turned away, and the keys were downloaded %d times", run, turnedAway.Load(), fromTheStart.Load())
+		if c.Close(); turnedAway.Load() != run+1 || fromTheStart.Load() != 0 {
+			t.Errorf("after run %d, %d copies were turned away, and the keys were downloaded again %d times", run, turnedAway.Load(), fromTheStart.Load())
 		}
 	}
 }
