@@ -53,3 +53,8 @@ Execution runs at a low priority, and took 0.4 s of each second in run 2. The la
 Under overload the ramp settled 16,600 a second, and 38,000 once the load had ended. So turning work away still costs more than half of the capacity.
 
 We did not play the deep book, `tail-stampede`, `split-brain` or `blackout`, or the ramp with 30% away.
+
+## The next question: where does the wait go?
+
+On 32 cores the peak day has a p99 of 3.5 s, and here 6.6. The reports give each node's total cost, but not which step of a height is late, or on whose machine. Only these machines have the shared cores and the tunnels.
+So we record each height's steps at every relay, with profiles of the ledger nodes, the validators and the desks during the peaks. We play each redesign here once before we keep it, since the simulator missed the storm.
