@@ -44,6 +44,9 @@ const (
 	AlreadyRequested
 )
 
+// Repeated refuses a Hold or a Release whose mark its trade remembers: see MarkedRef.
+const Repeated Outcome = 23
+
 // stepBit is set in every step and in no ending.
 const stepBit = 0x80
 
@@ -85,6 +88,7 @@ var outcomeNames = [...]string{
 	Lapsed:            "lapsed",
 	NotOpen:           "not open",
 	AlreadyRequested:  "cancellation already requested",
+	Repeated:          "repeated request",
 
 	TermsDiffer:      "the terms differ",
 	UserTaken:        "the user's name or key is taken",

@@ -106,6 +106,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [files](files.md) | Which forms of CSV are read, and which are refused |
 | [desk-commands](desk-commands.md) | Files, and who owns a bond |
 | [matching](matching.md) | Matching on terms that either side may leave out, and a new ref for a corrected trade |
+| [marks-on-requests](marks-on-requests.md) | An open trade remembers its holds and releases, so that none acts twice and none needs an archive |
 | [gateway-refuses-the-unknown](gateway-refuses-the-unknown.md) | A verdict for every element and code; duplicates; holds that wait for no other trade; the gateway's speed |
 | [iso20022](iso20022.md) | Which fields to honour, accept or refuse; BICs; and a gateway that can be killed at any point |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |

@@ -1,6 +1,6 @@
 # Bug 274: repeated holds and releases
 
-Three repeats got past the gateway. Two could deliver bonds, and are mended. The third is open. Each has a test in `internal/desk/gateway/repeats_test.go`.
+Three repeats got past the gateway. Two could deliver bonds. All are mended. Each has a test in `internal/desk/gateway/repeats_test.go`.
 
 ## A release without a header (mended)
 
@@ -17,6 +17,6 @@ Release, hold, and the same release again: the trade settled. The bytes of a rep
 A release that is marked `PssblDplct` was let through if the gateway had seen its trade's whole life. It took an entry with a message as proof of that. But when a day is fed in again during a replay, the repeated instruction gets such an entry too. The release then lifted a later hold, and the trade settled.
 Now a trade that is entered before the replay has caught up counts as perhaps released. And when an instruction turns out to be a repeat, such a release behind it is refused.
 
-## A hold after lost state (open)
+## A hold after lost state (mended)
 
-A hold's ref has a recent height, so that it never waits for an archive. So only the gateway can tell a repeat, and only once it has read the first. To wait for the history would let a trade settle that a new hold was meant to stop. That can't be undone, and a needless hold can.
+A hold's ref had a recent height, so that it never waited for an archive. So only the gateway could tell a repeat, and only once it had read the first. This and bug 276 had one cause, which [marks](../marks-on-requests.md) remove.

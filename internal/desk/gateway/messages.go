@@ -98,7 +98,7 @@ func repeatsTxID(first instruction.Outcome) iso20022.Faults {
 // repeats is the fault of a message whose ref a receipt shows to be used.
 func (g *Gateway) repeats(first *receipt.Receipt) iso20022.Faults {
 	switch migratedAt, _ := g.Genesis.Origin(); {
-	case first.Instruction.Kind == instruction.Release:
+	case first.Instruction.Target != "" && instruction.MarkIn(first.Instruction.Ref) != "":
 		return repeatsRequest
 	case first.Outcome.Refused() && first.Progress.Total.Quantity > 0:
 		return repeatsTxID(instruction.PartlySettled)

@@ -98,7 +98,7 @@ func (old *oldState) convert() (_ *state, err error) {
 		for _, request := range *cmp.Or(old.Requests.rows[name], new([]string)) {
 			place, id, _ := strings.Cut(request, " ")
 			index, _ := strconv.Atoi(place)
-			e.Requests = append(e.Requests, fingerprint(id, index, cmp.Or(e.Ref, name)))
+			e.Requests = append(e.Requests, markOf(id, index, cmp.Or(e.Ref, name)))
 		}
 		e.Released = true // It may have been: format 1 kept no note of that.
 		s.setEntry(name, e)

@@ -42,6 +42,8 @@ type network struct {
 	feedIsDown bool
 	// needArchive are the refs of which the nodes in reach can say nothing.
 	needArchive []string
+	// noArchive has the same effect on every ref that was not made up at a height.
+	noArchive bool
 	// unlisted are left out of the open trades, so that they get no entry.
 	unlisted []string
 	// histories has each member's outcomes.
@@ -152,7 +154,7 @@ func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction,
 	if n.turnAway != nil {
 		return n.turnAway
 	}
-	if slices.Contains(n.needArchive, in.Ref) {
+	if slices.Contains(n.needArchive, in.Ref) || n.noArchive && client.MadeUpAt(in.Ref) == 0 {
 		return errNoArchive
 	}
 	in.Checked, in.Signatures = client.MadeUpAt(in.Ref), []instruction.Signature{{Member: in.Sender()}}

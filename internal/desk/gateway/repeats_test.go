@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func (o *office) release(ref string, changes ...string) []byte {
@@ -69,9 +68,6 @@ func TestAPossibleDuplicateBehindARepeatedInstructionLiftsNoLaterHold(t *testing
 }
 
 func TestARepeatedHoldIsRefusedThoughTheStateWasLost(t *testing.T) {
-	if openbug.Fails(t, 274, "sese.031.d Cmpltd") {
-		return
-	}
 	o := inMemory(t)
 	o.send("a", o.sale("S"))
 	o.send("b", o.request(hold, "S", withID("H")...))
@@ -82,12 +78,9 @@ func TestARepeatedHoldIsRefusedThoughTheStateWasLost(t *testing.T) {
 }
 
 func TestAHoldDoesNotWaitForAReleaseThatNeedsAnArchive(t *testing.T) {
-	if openbug.Fails(t, 276, "sese.025.a 500") {
-		return
-	}
 	o := inMemory(t)
 	o.sendAndSettle("a", o.sale("S"))
-	o.needArchive = []string{"~" + fingerprint("R", 0, "S")}
+	o.noArchive = true
 	o.send("b", o.release("S", withID("R")...))
 	o.send("c", o.request(hold, "S"))
 	o.run(6)

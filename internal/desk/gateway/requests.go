@@ -2,12 +2,9 @@ package gateway
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -15,33 +12,34 @@ import (
 )
 
 // A request to hold, release or cancel has no TxId of its own, and yet a repeat must not be acted on: a release that comes
-// again would lift a later hold. So its ref ends in a fingerprint of its message's id.
+// again would lift a later hold. So its ref has a mark that is made from its message's id, and the ledger refuses a hold or
+// a release whose mark the trade has seen, whatever the gateway has lost. No such ref needs an archive.
 //
-// A release's ref is that alone, and so the ledger refuses a repeat, whatever the gateway has lost. But such a ref may need
-// the member's history, for which a hold must never wait. So the ref of a hold or a cancellation has a recent height too,
-// as client.NewRef's has, and it is the gateway that refuses a repeat, by the fingerprints that it has sent or read.
+// The gateway notes marks too, for what the ledger doesn't remember: cancellations, releases that never got their approval,
+// and requests from before a migration.
 //
 // Releases without an id all have the same one, since nothing tells a second from a repeat of the first.
 
-var repeatsRequest = faultOf("REFE", "This repeats an earlier request, which is unaffected. If it is new, give it a header with a new BizMsgIdr.")
+var repeatsRequest = iso20022.Faults{iso20022.RepeatsRequest}
 
 var mayRepeatRelease = faultOf("REFE", "This may repeat an earlier release, and would then lift a later hold. If it is new, send it without the mark of a possible duplicate.")
 
-// fingerprint names a request by its message's id, its place in that message, and its trade's ref.
-func fingerprint(id string, index int, target string) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", id, index, target))
-	return base64.RawURLEncoding.EncodeToString(sum[:16])
+// requestName names a request by its message's id, its place in that message, and its trade's ref.
+func requestName(id string, index int, target string) string {
+	return fmt.Sprintf("%q %d %q", id, index, target)
 }
 
-func fingerprintIn(ref string) string { return ref[strings.LastIndexAny(ref, "~.")+1:] }
+func markOf(id string, index int, target string) string {
+	return instruction.MarkIn(instruction.MarkedRef(0, requestName(id, index, target)))
+}
 
 func (g *Gateway) refOfRequest(a arrival, index int, in *instruction.Instruction) string {
-	names := a.Names()
-	if in.Kind == instruction.Release {
-		return "~" + fingerprint(cmp.Or(names...), index, in.Target)
+	id := cmp.Or(a.Names()...)
+	if id == "" && in.Kind != instruction.Release {
+		id = fmt.Sprint(g.Progress.ID, " ", a.number)
 	}
-	names = append(names, fmt.Sprint(g.Progress.ID, " ", a.number))
-	return fmt.Sprintf("~%d.%s", max(g.final.Height+1, g.Progress.Cursor.Height)-1, fingerprint(names[0], index, in.Target))
+	height := max(g.final.Height+1, g.Progress.Cursor.Height) - 1
+	return g.Signer.OwnRef(instruction.MarkedRef(height, requestName(id, index, in.Target)))
 }
 
 // A target is what is known of the trade that a request names.
@@ -106,14 +104,14 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 	in.Target = cmp.Or(cmp.Or(g.Entries.rows[id], new(entry)).Ref, id)
 	in.Ref = g.refOfRequest(a, index, &in)
 	isKnown := func(name string) bool {
-		return slices.Contains(g.requestsAbout(id), fingerprint(name, index, in.Target))
+		return slices.Contains(g.requestsAbout(id), markOf(name, index, in.Target))
 	}
 	switch malformed := g.complete(&in); {
 	case request.Faults != nil:
 		g.reject(a, index, request.Faults)
 	case malformed != nil:
 		g.reject(a, index, malformed)
-	case slices.ContainsFunc(a.Names(), isKnown), g.Entries.rows[in.Ref] != nil:
+	case slices.ContainsFunc(a.Names(), isKnown), slices.Contains(g.requestsAbout(id), instruction.MarkIn(in.Ref)), g.Entries.rows[in.Ref] != nil:
 		g.reject(a, index, repeatsRequest)
 	case t.outcome.Ended(), t.terms == nil && in.Kind != instruction.Hold:
 		g.reply(a.label, a.Answer(index, instruction.NotOpen, t.outcome))
@@ -127,7 +125,7 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 
 // noteRequest remembers, for as long as its trade has an entry, a request that is on its way or has taken effect.
 func (s *state) noteRequest(request *instruction.Instruction) {
-	id, mark := s.nameOf(request.Target), fingerprintIn(request.Ref)
+	id, mark := s.nameOf(request.Target), instruction.MarkIn(request.Ref)
 	if trade := s.Entries.rows[id]; trade != nil && request.TargetSender == nil && !slices.Contains(trade.Requests, mark) {
 		trade.Requests, trade.Released = append(trade.Requests, mark), trade.Released || request.Kind == instruction.Release
 		s.Entries.set(id, trade)

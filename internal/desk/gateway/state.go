@@ -72,7 +72,7 @@ type entry struct {
 	Outcome instruction.Outcome
 	// Target is the TxId that a request is about.
 	Target string `json:",omitzero"`
-	// Requests are the fingerprints of those about a trade, and Released says that it may have been released.
+	// Requests are the marks of those about a trade, and Released says that it may have been released.
 	Requests []string `json:",omitzero"`
 	Released bool     `json:",omitzero"`
 	// MatchedWith is the ref of a trade's other side, if that is known to be the member's too.

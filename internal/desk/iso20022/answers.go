@@ -40,6 +40,9 @@ func (m *Message) Answer(request int, outcome, target instruction.Outcome) Reply
 	return m.adviseRequest(request, m.statusOfRequest(outcome, target))
 }
 
+// RepeatsRequest is the fault of a request that has been acted on before.
+var RepeatsRequest = Fault{"REFE", "This repeats an earlier request, which is unaffected. If it is new, give it a header with a new BizMsgIdr."}
+
 func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element {
 	tooLate := outcome == instruction.NothingToCancel || outcome == instruction.NotOpen
 	switch {
@@ -51,6 +54,10 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 		return reasons(pick(m.Kind == CancellationRequest, "PdgCxl", "Pdg"), awaitingApproval)
 	case outcome == instruction.CancellationRequested:
 		return reasons("PdgCxl", awaitingConsent)
+	case outcome == instruction.Repeated:
+		return reasons("Rjctd", RepeatsRequest)
+	case outcome == instruction.LimitReached && m.Kind == ModificationRequest:
+		return reasons("Rjctd", Fault{"OTHR", "The trade has been held and released too often for a repeat to be told. Release it with the command 'tidewater release'."})
 	case outcome == instruction.AlreadyRequested:
 		return reasons("Dnd", Fault{"OTHR", "You have already asked to cancel the trade, and that request stands."})
 	case outcome == instruction.Cancelled && m.Kind == ModificationRequest:

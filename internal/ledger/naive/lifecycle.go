@@ -116,7 +116,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 	t.day = n.file.Calendar().DateAt(max(n.due(t), n.now))
 	hasRoom := true
 	if other != nil {
-		t.progress.Held, t.inSpareRoom = t.progress.Held|other.progress.Held, other.inSpareRoom
+		t.progress.Held, t.inSpareRoom, t.marks = t.progress.Held|other.progress.Held, other.inSpareRoom, other.marks
 		n.remove(other)
 	} else {
 		t.inSpareRoom = n.fitsSpareRoom(t)

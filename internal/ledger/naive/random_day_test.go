@@ -2,6 +2,7 @@ package naive_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -99,7 +100,7 @@ func (d *day) found(validators []genesis.Validator) {
 
 func (d *day) add(in instruction.Instruction) {
 	d.refs++
-	in.Ref, in.Expiry = fmt.Sprint(d.refs), d.next.Time
+	in.Ref, in.Expiry = cmp.Or(in.Ref, fmt.Sprint(d.refs)), d.next.Time
 	for _, member := range append([]uint64{in.Sender()}, in.Cosigners()...) {
 		in.Signatures = append(in.Signatures, instruction.Signature{Member: member})
 	}
@@ -177,6 +178,9 @@ func (d *day) addRequest() {
 	for asked := 1 + d.IntN(3); asked > 0 && d.mayTouch(target); asked-- {
 		in := instruction.Instruction{Kind: pick(d, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel),
 			By: pick(d, target.From, target.To).Member, Target: target.Ref}
+		if d.refs%3 > 0 {
+			in.Ref = instruction.MarkedRef(uint64(d.refs), in.Kind.String())
+		}
 		if in.By != target.Sender() {
 			in.TargetSender = new(target.Sender())
 		}

@@ -31,6 +31,9 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	if len(t.sides) == 2 && sides == instruction.BothSides {
 		sides = []instruction.Sides{instruction.FromSide, instruction.ToSide}[slices.IndexFunc(t.sides, isTarget)]
 	}
+	if refusal := t.remember(in, sides); refusal != 0 {
+		return refusal
+	}
 	held := t.progress.Held &^ sides
 	if in.Kind == instruction.Hold {
 		held |= sides
@@ -47,6 +50,28 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 		return in.Kind == instruction.Hold && release.Kind == instruction.Release && release.By == in.By && slices.ContainsFunc(t.sides, isReleased)
 	})
 	return instruction.Settled
+}
+
+type mark struct {
+	sides instruction.Sides
+	text  string
+}
+
+func (t *trade) remember(request instruction.Instruction, sides instruction.Sides) (refusal instruction.Outcome) {
+	end := request.Ref[max(len(request.Ref)-23, 0):]
+	if len(end) < 23 || request.Ref[0] != '~' || end[:2] != ".=" {
+		return 0
+	}
+	own := slices.DeleteFunc(slices.Clone(t.marks), func(m mark) bool { return m.sides != sides })
+	switch {
+	case slices.Contains(own, mark{sides, end[2:10]}):
+		return instruction.Repeated
+	case len(own) < 64:
+		t.marks = append(slices.Clip(t.marks), mark{sides, end[2:10]})
+	case request.Kind == instruction.Release:
+		return instruction.LimitReached
+	}
+	return 0
 }
 
 func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcome {

@@ -20,6 +20,7 @@ type trade struct {
 	day         instruction.Date
 	revoked     instruction.Sides
 	inSpareRoom bool
+	marks       []mark
 
 	// lacking is AwaitingSecurities or AwaitingCash. Unless the trade is unanswered, that is its step too.
 	lacking       instruction.Outcome

@@ -51,6 +51,7 @@ func encodeTrade(e codec.Encoder, t *trade) {
 	e.Numbers(t.number, uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
 		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
+	e.Sized([]byte(t.marks))
 	if t.request != nil {
 		encodeOpenInstruction(e, t.request)
 	}
@@ -142,6 +143,9 @@ func (d *registerDecoder) trade() *trade {
 	t.lacking, t.wakes, t.deferredTo = instruction.Outcome(d.Number()), int64(d.Number()), int64(d.Number())
 	t.misses, t.rests = uint8(d.Number()), uint8(d.Number())
 	d.Flags(&t.fresh, &t.borrowed)
+	if t.marks = marks(d.Borrow(d.Count(maxMarksSize))); len(t.marks)%markEntrySize != 0 {
+		d.Fail("bad marks")
+	}
 	if t.cancelling != 0 {
 		body := d.body()
 		sender, _ := d.members.Index(d.in.By)

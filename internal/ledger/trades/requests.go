@@ -35,14 +35,20 @@ func (x *Run) SetHeld(p *state.Prepared) instruction.Outcome {
 		// A custodian has instructed for two of its clients, and each instruction has its own hold.
 		sides = old.sideOf(instruction.KeyOfRef(p.TargetName()))
 	}
+	marked, answer := old.marks.after(&p.Instruction, sides)
+	if answer != instruction.Settled {
+		return answer
+	}
 	t := new(*old)
-	t.held &^= sides
+	t.marks, t.held = marked, t.held&^sides
 	if p.Kind == instruction.Hold {
 		t.held |= sides
 	}
 	if t.held != old.held {
 		outcome, progress := x.advance(t)
 		x.report(old, t, outcome, progress)
+	} else if t.marks != old.marks {
+		x.replace(old, t)
 	}
 	return instruction.Settled
 }

@@ -61,6 +61,7 @@ type trade struct {
 	sides [2]state.OpenInstruction
 	// optional is its optional matching terms, which are needed only while it is unmatched.
 	optional optionalTerms
+	marks    marks
 }
 
 // A standing is where the clock keeps a trade that is short or awaits its date.
@@ -153,7 +154,7 @@ func joined(a, b *trade) trade {
 	}
 	t := *a
 	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
-	t.sides[1], t.matched = b.sides[0], true
+	t.sides[1], t.matched, t.marks = b.sides[0], true, a.marks+b.marks
 	t.agreed, t.held, t.priority = instruction.BothSides, a.held|b.held, max(a.priority, b.priority)
 	t.giveUp, t.wait, t.partial = min(a.giveUp, b.giveUp), a.wait && b.wait, a.partial && b.partial
 	return t

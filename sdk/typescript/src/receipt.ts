@@ -17,7 +17,7 @@ const outcomes = {
   1: "settled", 3: "short of securities", 4: "short of cash", 5: "expired", 6: "ref already used",
   7: "position would overflow", 8: "unknown member", 9: "member suspended", 10: "not permitted", 11: "cancelled",
   12: "too many open instructions", 13: "nothing to cancel", 14: "already a member", 15: "limit reached", 16: "lapsed",
-  17: "not open", 18: "cancellation already requested",
+  17: "not open", 18: "cancellation already requested", 23: "repeated request",
   19: "the terms differ", 20: "the user's name or key is taken", 21: "no such user", 22: "too few root keys",
   32: "unknown account", 33: "not accepted by the account", 34: "the record time has passed", 35: "the bond is being repaid",
   36: "the record time is not a day's end",
