@@ -33,6 +33,7 @@ const layers = `
 	devnet desk/governance
 	lab/sim lab/sim/cores lab/sim/costs lab/sim/pooled lab/sim/standin
 	lab/audit
+	lab/steps
 	lab/bench/record lab/scenario
 	lab/adversary lab/next
 	node node/config node/founding
@@ -54,7 +55,7 @@ const layers = `
 	ledgernode/store
 
 	p2p/peer p2p/peer/peertest p2p/roster
-	link link/condition link/forest link/socket
+	link link/condition link/forest link/socket link/timeline
 	p2p/gate p2p/gate/gatetest p2p/health
 
 	ledger ledger/ledgertest ledger/naive

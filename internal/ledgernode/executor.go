@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -146,6 +147,10 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 			return
 		}
 		n.executions[block.hash], n.executed, n.movedAt = done, max(n.executed, block.Height), now
+		if !chain.IsClosing(block.Height) {
+			n.steps.Note(block.Height, timeline.Executing, since)
+			n.steps.Note(block.Height, timeline.Executed, now)
+		}
 		n.reportExecuted(block.hash)
 		n.config.Listener.Executed(now.Sub(since))
 		n.pool.Executed(done.batches, now.Sub(since))
@@ -212,6 +217,7 @@ func (n *Node) applied(now time.Time, final Final) {
 	}
 	maps.DeleteFunc(n.executions, func(_ chain.Hash, old *execution) bool { return old.block.Height <= final.Height })
 	n.movedAt, n.starved = now, false
+	n.steps.Finish(n.config.Log, &final.Header, timeline.Stored, now)
 	n.setFinal(final.FinalBlock, final.Finality.Results())
 	n.pool.Final(now, final.Block)
 	n.report(link.Progress{Final: final.FinalBlock, Isolated: n.isIsolated(), Repairing: n.mayLackHistory()})

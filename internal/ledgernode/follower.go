@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -111,6 +112,7 @@ func (n *Node) notify(now time.Time, notice link.Notice) {
 	case link.Certified:
 		n.takeCertified(notice)
 	case link.Check:
+		n.steps.Note(notice.Candidate.Height, timeline.Asked, now)
 		n.checks = append(n.checks, notice)
 		n.pool.Fetch(now, notice.Candidate, notice.From)
 	case link.Canvass:
@@ -161,8 +163,8 @@ func (n *Node) follow(now time.Time) {
 	n.news = false
 	n.followTip(now)
 	n.checkClosingBlock()
-	n.proveFinal()
-	n.checks = slices.DeleteFunc(n.checks, func(check link.Check) bool { return check.Candidate.Height <= n.tipHeight() || n.judge(check) })
+	n.proveFinal(now)
+	n.checks = slices.DeleteFunc(n.checks, func(check link.Check) bool { return check.Candidate.Height <= n.tipHeight() || n.judge(now, check) })
 	n.followTip(now) // A candidate may have become the favourite.
 	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() && !n.pool.AwaitsOffers() {
 		batches := n.host.Select(now, n.path.Blocks)
@@ -201,13 +203,16 @@ func (n *Node) followTip(now time.Time) {
 
 // proveFinal queues the blocks that are proven final and have been executed. It takes their
 // batches now, since their executions may have been dropped by the time that they are finalized.
-func (n *Node) proveFinal() {
+func (n *Node) proveFinal(now time.Time) {
 	for {
 		proof, path := n.forest.NextFinality(n.config.History.Latest().Number)
 		if proof == nil || !path.Whole || n.executions[path.Blocks[0].Hash()] == nil {
 			return
 		}
 		final := chain.FinalBlock{Block: path.Blocks[0], Finality: proof}
+		if !chain.IsClosing(final.Height) {
+			n.steps.Note(final.Height, timeline.Proven, now)
+		}
 		n.finals = append(n.finals, finalization{Final: Final{FinalBlock: final}, batches: n.executions[final.Hash()].batches})
 		n.forest.SetFinal(final)
 		n.forest.Prune(final.Height)
@@ -227,7 +232,7 @@ func (n *Node) skipTo(final chain.FinalBlock) {
 
 // judge checks a candidate, and sends the validator a verdict, at once or when the batches are on disk. It returns
 // false if it can't judge yet, as when the candidate's batches or its parent's results are missing.
-func (n *Node) judge(check link.Check) (judged bool) {
+func (n *Node) judge(now time.Time, check link.Check) (judged bool) {
 	candidate := check.Candidate
 	results, executed := n.host.Results(candidate.Parent)
 	if !executed || !n.path.Whole || candidate.Parent != n.forest.TipHash() {
@@ -244,6 +249,7 @@ func (n *Node) judge(check link.Check) (judged bool) {
 		n.report(link.Verdict{Candidate: candidate.Hash()})
 		return true
 	}
+	n.steps.Note(candidate.Height, timeline.Held, now)
 	n.secure(candidate)
 	// The first fit candidate stays the favourite. A later one is no likelier to win, and executing it would mean
 	// undoing the first.

@@ -40,6 +40,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
@@ -140,6 +141,7 @@ type Node struct {
 	lagging
 	currency
 	pings pings
+	steps timeline.Timeline
 
 	// now is the time of the last message or job. It is kept for channel.Ban, which is not given the time.
 	now time.Time

@@ -8,6 +8,7 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +25,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
+	"github.com/tidewater-clearing/tidewater/internal/lab/steps"
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -204,14 +207,25 @@ func (r *run) linger(ctx context.Context) {
 	}
 }
 
+// longestLog is how much of a log is searched for timelines. It is several hours' worth.
+const longestLog = 4 << 20
+
 func (r *run) keepLogs() {
 	// On many machines keep less of each log, since all the records must be copied to one place.
-	limit := int64(256 << 10)
+	limit := 256 << 10
 	if r.Devnet.Hosts != nil {
 		limit = 12 << 10
 	}
 	for _, validator := range r.cluster.Validators {
-		r.record.Logs.Add(record.Log{Validator: validator.Number, Tail: string(validator.LogTail(limit))})
+		var rest []byte
+		for line := range bytes.Lines(validator.LogTail(longestLog)) {
+			if pair, isTimeline := timeline.Parse(string(line)); isTimeline {
+				r.record.Timelines.Add(steps.Line(validator.Number, pair))
+			} else {
+				rest = append(rest, line...)
+			}
+		}
+		r.record.Logs.Add(record.Log{Validator: validator.Number, Tail: string(rest[max(0, len(rest)-limit):])})
 	}
 }
 

@@ -18,7 +18,7 @@ type step struct {
 	saving bool
 }
 
-func timeline(faults []workload.Fault) []step {
+func inOrder(faults []workload.Fault) []step {
 	var saves, plays []step
 	for index, fault := range faults {
 		if fault.Action == workload.RestartOldDisk {
@@ -37,7 +37,7 @@ func (r *run) playFaults(ctx context.Context) {
 	defer playing.Wait()
 	player, joined := r.cluster.Player(r.start), r.now()
 	var chosenByRole []int
-	for _, step := range timeline(r.workload.Faults) {
+	for _, step := range inOrder(r.workload.Faults) {
 		fault := r.workload.Faults[step.fault]
 		if fault.Action.Amends() || r.missed(step.fault, step.at, joined) {
 			continue

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
@@ -21,6 +22,7 @@ const sampleEvery = 500 * time.Millisecond
 type survey struct {
 	tallies    map[chain.Statement]*tally
 	milestones []milestone
+	timelines  []record.Timeline
 	// samples begin at zero on the workload's clock, and each has every machine.
 	samples [][]sample
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/steps"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -74,7 +75,16 @@ func (p *playing) pairOf(won chain.Statement) Pair {
 	return pair
 }
 
-// WritePairs prints a line for each pair of heights.
+// steps sums up what the relays have logged, as the bench's report does.
+func (p *playing) steps() []steps.Pair {
+	rows := map[uint64][]steps.Row{}
+	for row, f := range p.rows.fates {
+		rows[f.height] = append(rows[f.height], steps.Row{Due: int64(p.Workload.Transfers[row].WaitsUntil()), Answered: (f.answeredAt - p.zero).Milliseconds()})
+	}
+	return steps.Pairs(p.timelines, p.Workload.Stakes(), dawn.Add(p.zero).UnixMilli(), rows)
+}
+
+// WritePairs prints two lines for each pair of heights: when its votes were signed, and when relays reached its steps.
 func (p *Prediction) WritePairs(out io.Writer) {
 	fmt.Fprintf(out, "\nWhen each block was proposed, and how long after that each step had enough votes, in seconds:\n%9s%11s", "block", "candidates")
 	for _, step := range pairSteps {
@@ -97,4 +107,6 @@ func (p *Prediction) WritePairs(out io.Writer) {
 		}
 		fmt.Fprintln(out, line.String())
 	}
+	fmt.Fprintln(out)
+	steps.WritePairs(out, p.Steps)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/lab/steps"
 )
 
 const (
@@ -42,6 +43,7 @@ type Prediction struct {
 	Slowest               []SlowRow
 	Returns               []Return
 	Pairs                 []Pair
+	Steps                 []steps.Pair
 }
 
 // A Load is the cores that a validator takes for each activity, and how many of each counted thing it does in a
@@ -110,7 +112,7 @@ func (p *playing) predict() *Prediction {
 	samples := p.samples[:min(len(p.samples), int(p.Workload.LastRow().Duration()/sampleEvery)+2)]
 	prediction.Relay, prediction.Leaf = p.meanLoad(samples, true), p.meanLoad(samples, false)
 	prediction.Busy, prediction.Returns = p.busyShares(samples), p.returns()
-	prediction.Stretches, prediction.Pairs = p.stretches(samples), p.pairs()
+	prediction.Stretches, prediction.Pairs, prediction.Steps = p.stretches(samples), p.pairs(), p.steps()
 	prediction.Short = p.shortages.share()
 	p.addWaits(prediction)
 	return prediction

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"log/slog"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/steps"
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
@@ -30,7 +32,7 @@ func (w *world) noteMessage(from *process, to stake.Index, channel peer.Channel,
 	w.note("%v -> v%d: %s, %d bytes, %08x", from, to, kind, len(payload), crc32.ChecksumIEEE(payload))
 }
 
-// logHandler puts a validator's log in the trace.
+// logHandler puts a validator's log in the trace, and its timelines in the survey.
 type logHandler struct{ *process }
 
 func (logHandler) Enabled(context.Context, slog.Level) bool { return true }
@@ -43,6 +45,9 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 		line += " " + attribute.String()
 		return true
 	})
+	if pair, isTimeline := timeline.Parse(" msg=" + line); isTimeline && h.world.play != nil {
+		h.world.play.timelines = append(h.world.play.timelines, steps.Line(int(h.index), pair))
+	}
 	h.world.note("%v: %s", h.process, line)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -92,6 +93,7 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 		e.tell(now, link.Attested{Header: header})
 	}
 	for _, final := range effects.Final {
+		e.steps.Finish(e.config.Log, &final.Header, timeline.Sealed, now)
 		e.afterSaves(now, func(time.Time) { e.announce(final) })
 	}
 	for _, offence := range effects.Offences {
@@ -150,6 +152,9 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 	}
 	if status.Ratified == before.Ratified+1 && before.Connected && !chain.IsClosing(status.Ratified) {
 		c.Listener.Timed(Deciding, max(0, now.Sub(before.Opening)))
+		if e.isFollowed() {
+			e.steps.Note(status.Ratified, timeline.Opened, before.Opening)
+		}
 	}
 	if status.Stalled && !before.Stalled {
 		c.Log.Warn("stalled: no quorum", "height", status.Ratified+1)

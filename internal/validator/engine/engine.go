@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
@@ -119,6 +120,7 @@ type Engine struct {
 	// roleChanges is as in Status.
 	roleChanges uint64
 	absences    absences
+	steps       timeline.Timeline
 	status      atomic.Pointer[Status]
 }
 

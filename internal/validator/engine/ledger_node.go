@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
+	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -102,6 +103,8 @@ func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 		switch report := report.(type) {
 		case link.Progress:
 			e.ledger.headway, e.ledger.isolated, e.ledger.repairing = e.ledger.headway+1, report.Isolated, report.Repairing
+		case link.Verdict:
+			e.steps.Note(e.core.Ratified+1, timeline.Checked, now)
 		case link.Forked:
 			e.checkFork(report.From, report.Proof)
 		}
@@ -123,6 +126,7 @@ func (e *Engine) isFollowed() bool { return e.ledger != nil && e.ledger.followin
 // tell sends notices once the votes that they may carry are on disk.
 func (e *Engine) tell(now time.Time, notices ...link.Notice) {
 	if len(notices) > 0 && e.isFollowed() {
+		e.noteSteps(now, notices)
 		e.tellStanding(e.judge())
 		e.sendAfterSaves(now, notices...)
 	}

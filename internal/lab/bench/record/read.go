@@ -31,6 +31,7 @@ type Record struct {
 	Observations []Observation
 	Events       []Event
 	Samples      []Sample
+	Timelines    []Timeline
 }
 
 // Find lists the records anywhere under a directory.
@@ -97,6 +98,7 @@ func (r *Record) add(dir string) error {
 		readStream(dir, observationsFile, &r.Observations),
 		readStream(dir, eventsFile, &r.Events),
 		readStream(dir, samplesFile, &r.Samples),
+		readStream(dir, timelinesFile, &r.Timelines),
 	)
 }
 

@@ -33,6 +33,7 @@ const (
 	eventsFile       = "events.jsonl.gz"
 	samplesFile      = "samples.jsonl.gz"
 	tablesFile       = "tables.jsonl.gz"
+	timelinesFile    = "timelines.jsonl.gz"
 	logsFile         = "logs.jsonl.gz"
 )
 
@@ -224,6 +225,15 @@ type LedgerSample struct {
 	Queued   workload.Millis `json:"queued_ms,omitempty"`
 	Resident int64           `json:"rss_bytes"`
 	Disk     int64           `json:"disk_bytes"`
+}
+
+// Timeline is what one of a relay's two processes logged about a pair of heights.
+type Timeline struct {
+	Validator int    `json:"validator"`
+	Height    uint64 `json:"height"`
+	Iteration uint32 `json:"iteration"`
+	// At has the time of each step, in Unix milliseconds.
+	At map[string]int64 `json:"at_unix_ms"`
 }
 
 // Log is the end of one validator's log.

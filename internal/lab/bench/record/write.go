@@ -29,6 +29,7 @@ type Writer struct {
 	Events       Stream[Event]
 	Samples      Stream[Sample]
 	Logs         Stream[Log]
+	Timelines    Stream[Timeline]
 	Tables       Stream[Table]
 	// Dir is the record's own folder.
 	Dir string
@@ -47,6 +48,7 @@ func (w *Writer) streams() map[string]flusher {
 		answersFile: &w.Answers, buyersFile: &w.Buyers, endingsFile: &w.Endings,
 		stepsFile: &w.Steps, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
 		observationsFile: &w.Observations, eventsFile: &w.Events, samplesFile: &w.Samples, logsFile: &w.Logs, tablesFile: &w.Tables,
+		timelinesFile: &w.Timelines,
 	}
 }
 

@@ -29,6 +29,7 @@ func (r *Report) Write(out string) error {
 		csvfile.WriteFile(filepath.Join(out, "observations.csv"), []string{"at_ms", "validator", "status", "height", "iteration", "block_hash"}, r.writeObservations),
 		r.writeReceipts(filepath.Join(out, "receipts")),
 		os.WriteFile(filepath.Join(out, "report.json"), append(summary, '\n'), 0o644),
+		r.writeSteps(filepath.Join(out, "steps.txt")),
 		r.writePage(filepath.Join(out, PageFile)),
 	)
 }
@@ -88,6 +89,7 @@ func (r *Report) writeReceipts(dir string) error {
 
 // Print writes the main figures for a terminal.
 func (s *Summary) Print(terminal io.Writer) {
+	s.printSteps(terminal)
 	out := tabwriter.NewWriter(terminal, 0, 0, 2, ' ', 0)
 	defer out.Flush()
 	fmt.Fprintf(out, "rows\t%d settled, %d refused, %d rejected, %d unknown; %.0f settled a second\n", s.Settled, s.Refused, s.Rejected, s.Unknown, s.SettledPerSecond)

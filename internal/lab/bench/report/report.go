@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/steps"
 )
 
 // Grace is how long a run goes on after its last row, or after the last time until which a row is told to wait. Later
@@ -68,6 +69,8 @@ type Summary struct {
 	Faults  []Fault  `json:"faults"`
 	Stalls  []Stall  `json:"stalls"`
 	Changes []Change `json:"changes"`
+	// Pairs has the steps of each block of transfers and its closing block.
+	Pairs []steps.Pair `json:"pairs,omitempty"`
 }
 
 // Report is a workload and what became of it.
@@ -113,6 +116,7 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	r.measurePace()
 	r.summarizeChain()
 	r.summarizeFaults()
+	r.timeSteps()
 	return r, nil
 }
 
