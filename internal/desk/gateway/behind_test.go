@@ -42,7 +42,7 @@ func TestANewGatewayDoesNotStartFromAnOldBlock(t *testing.T) {
 	o.sendAndSettle("first", o.delivery("S"))
 	o.now = o.now.Add(time.Minute)
 	o.step()
-	o.root, o.received = "afresh", nil
+	o.root, o.received, o.cash = "afresh", nil, nil
 	o.restart()
 	o.gateway.Network = behind
 	o.turn()

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -56,13 +55,17 @@ func (o *office) playDay() {
 		sese.024.i REFE
 		semt.017 1000 93 1000 300 200 7
 		semt.002 93`)
+	o.expectCash(`
+		camt.054.a 417.70C TRAD
+		camt.054.a 83.55C TRAD
+		camt.053 10000.00C 10501.25C 417.70C TRAD 83.55C TRAD`)
 	for ref, terms := range o.terms {
 		if len(terms) != 1 && (ref != "F" || len(terms) != 2) { // Two messages have the TxId F.
 			o.Fatalf("%s was sent as %d different instructions", ref, len(terms))
 		}
 	}
 	read, proofs := must.Get(o.fs.List(o.root+"/read")), must.Get(o.fs.List(o.root+"/receipts"))
-	if len(o.terms) != 7 || len(read) != 9 || len(proofs) != 5 {
+	if len(o.terms) != 7 || len(read) != 9 || len(proofs) != 6 {
 		o.Fatalf("%d instructions were sent, and it has kept %v and %v", len(o.terms), read, proofs)
 	}
 }
@@ -99,11 +102,7 @@ func playDayAndCrash(t *testing.T, turn, changes int, crash func(*disk.Memory)) 
 
 func TestAGatewayStoppedAtAnyWriteLosesNothingAndSettlesNothingTwice(t *testing.T) {
 	o, turns, _ := playDayAndCrash(t, -1, 0, nil)
-	var replies [][]byte
-	for _, reply := range o.received {
-		replies = append(replies, reply.data)
-	}
-	messagetest.Validate(t, replies...)
+	o.validate()
 	random := rand.New(rand.NewPCG(1, 2))
 	for name, crash := range map[string]func(*disk.Memory){
 		"killed":          (*disk.Memory).Kill,

@@ -165,6 +165,7 @@ func (g *Gateway) recover() (err error) {
 	case old != nil && g.Progress.Owner == ownerName(g.Signer.Member, old.ChainID):
 		// The old chain's last blocks, which had no outcomes, may have been left out of the new one.
 		g.Progress.Owner, g.Progress.Cursor.Height = owner, min(g.Progress.Cursor.Height, old.Height+1)
+		g.Progress.CashSince = int64(old.Time) + 1
 	case g.Progress.Owner != owner:
 		return fmt.Errorf("%s is the gateway of %s, and not of %s", g.Directory, g.Progress.Owner, owner)
 	}

@@ -102,7 +102,7 @@ func TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide(t *testing.T) {
 				o.settle()
 			}
 			instruct(true)
-			o.root, o.received = "afresh", nil
+			o.root, o.received, o.cash = "afresh", nil, nil
 			o.restart()
 			instruct(false)
 			o.send("a", o.request(hold, "R", "true<", "false<"))
@@ -238,7 +238,7 @@ func TestNoTradeSettlesWhileItsHoldWaitsForRequestsAboutEqualTrades(t *testing.T
 				o.settle()
 			}
 			if age == "older than the gateway" {
-				o.root, o.received = "afresh", nil
+				o.root, o.received, o.cash = "afresh", nil, nil
 				o.restart()
 				o.settle()
 			}

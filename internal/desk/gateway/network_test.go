@@ -19,7 +19,7 @@ const bond = "XS0000000017"
 
 var (
 	morning      = time.Date(2026, 12, 31, 9, 0, 0, 0, time.UTC)
-	roomy        = naive.Limits{Members: 99, Assets: 99, AssetsMade: 99, Accounts: 99, Positions: 99, KeyVersions: 99, Open: 999, Unagreed: 999, Unsolicited: 99, Work: 999, Window: 999}
+	roomy        = naive.Limits{Members: 99, Assets: 99, AssetsMade: 99, Accounts: 99, Positions: 99, KeyVersions: 99, Open: 999, Payouts: 9, Unagreed: 999, Unsolicited: 99, Work: 999, Window: 999}
 	errNoArchive = &client.UndecidedError{Reason: instruction.CheckHistory, Cause: client.ErrPruned}
 	errDown      = errors.New("no node is serving")
 )

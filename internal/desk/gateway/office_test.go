@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +27,8 @@ type office struct {
 	// received are the files taken from the outbox, and repeats counts those that came again.
 	received []file
 	repeats  int
+	// cash are the camt messages among them, which are kept apart.
+	cash []file
 	// turn is how the office has the gateway take one.
 	turn func()
 }
@@ -60,7 +63,7 @@ func (o *office) restart() {
 
 // loseState starts a new gateway, in a new directory.
 func (o *office) loseState() {
-	o.root, o.received = o.root+"-afresh", nil
+	o.root, o.received, o.cash = o.root+"-afresh", nil, nil
 	o.restart()
 }
 
@@ -74,11 +77,14 @@ func (o *office) collect() {
 		got := file{name, must.Get(disk.ReadFile(o.fs, o.root+"/outbox/"+name))}
 		must.Do(o.fs.Remove(o.root + "/outbox/" + name))
 		must.Do(o.fs.SyncDirectory(o.root + "/outbox"))
-		number, _ := splitName(name)
+		number, label := splitName(name)
+		isNext := number == uint64(len(o.received)+len(o.cash)+1)
 		switch {
-		case number == uint64(len(o.received)+1):
+		case isNext && strings.HasPrefix(label, "camt."):
+			o.cash = append(o.cash, got)
+		case isNext:
 			o.received = append(o.received, got)
-		case number <= uint64(len(o.received)) && name == o.received[number-1].name && bytes.Equal(got.data, o.received[number-1].data):
+		case slices.ContainsFunc(slices.Concat(o.received, o.cash), func(old file) bool { return old.name == name && bytes.Equal(old.data, got.data) }):
 			o.repeats++
 		default:
 			o.Fatalf("%s follows\n%s", name, o.summary())
@@ -145,4 +151,31 @@ func (o *office) purchase(ref string, quantity uint64) instruction.Instruction {
 func (o *office) gift(ref string, quantity uint64) instruction.Instruction {
 	return instruction.Instruction{Kind: instruction.FOP, Ref: ref, ISIN: bond, Quantity: quantity,
 		From: instruction.Account{Member: 2, ID: "1"}, To: instruction.Account{Member: 1, ID: "1"}}
+}
+
+var cashEssentials = regexp.MustCompile(`(?s)<(?:Bal|Ntry)>.*?<Amt Ccy="(\w+)">([0-9.]+)</Amt>\s*<CdtDbtInd>(\w)|<SubFmlyCd>(\w+)`)
+
+// expectCash is like expect for the camt messages. A line has the balances, and then each entry with its kind.
+func (o *office) expectCash(want string) {
+	o.Helper()
+	var lines []string
+	for _, reply := range o.cash {
+		_, line := splitName(reply.name)
+		for _, match := range cashEssentials.FindAllSubmatch(reply.data, -1) {
+			line += " " + string(bytes.Join(match[2:], nil))
+		}
+		lines = append(lines, line)
+	}
+	if got, want := strings.Join(lines, "\n"), strings.ReplaceAll(strings.TrimSpace(want), "\t", ""); got != want {
+		o.Fatalf("got\n%s\nwant\n%s", got, want)
+	}
+}
+
+// validate checks all that the office has received against the schemas.
+func (o *office) validate() {
+	var replies [][]byte
+	for _, reply := range slices.Concat(o.received, o.cash) {
+		replies = append(replies, reply.data)
+	}
+	messagetest.Validate(o.T, replies...)
 }

@@ -31,7 +31,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	case own || r.Moved().Quantity > 0:
 		g.report(outcome, e, source)
 	}
-	g.post(r, source)
+	g.post(outcome, e.Label, source)
 	if own && (stops(in.Kind) || in.Kind == instruction.Release) && !r.Outcome.Refused() {
 		g.noteRequest(in)
 	}

@@ -52,6 +52,8 @@ type progress struct {
 	ReplayEnd uint64 `json:",omitzero"`
 	// PeriodStart is the end of the last day that has had its statement, or the time of the first start.
 	PeriodStart int64
+	// CashSince is the time from which the postings include all cash. A gateway of format 1 kept none.
+	CashSince int64 `json:",omitzero"`
 	// HalfMatched is the name of an entry whose match has been noted, while that of its other side is still to be.
 	HalfMatched string `json:",omitzero"`
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A posting is a movement of bonds, kept until the statement of its day has been written.
+// A posting is a movement of bonds or cash, kept until the statement of its day has been written.
 type posting struct {
 	iso20022.Posting
 	// Receipt is the receipt of an issue, a redemption or a repayment, until it is filed with the day's statement. It
@@ -45,14 +45,21 @@ type drawn struct {
 	err       error
 }
 
-// post notes what a receipt did to the member's bonds.
-func (g *Gateway) post(r *receipt.Receipt, source *iso20022.Message) {
-	for _, made := range g.desk.Postings(g.underTxID(r), source) {
+// post notes what an outcome did to the member's accounts, and gives notice of each movement of cash.
+func (g *Gateway) post(o receipt.FeedOutcome, label string, source *iso20022.Message) {
+	postings := g.desk.Postings(receipt.FeedOutcome{Number: o.Number, Receipt: g.underTxID(o.Receipt)}, source)
+	isConfirmed := o.Instruction.Kind.IsTrade() && o.Instruction.ISIN != ""
+	for _, made := range postings {
 		p := &posting{Posting: made}
-		if !r.Instruction.Kind.IsTrade() {
-			p.Receipt = encoded(r.MarshalJSON())
+		if !isConfirmed && !made.IsCash() {
+			p.Receipt = encoded(o.MarshalJSON())
 		}
 		g.Postings.set(g.nextSerial(), p)
+	}
+	for _, notice := range g.desk.NotifyCash(postings, source) {
+		if g.reply(label, notice); !isConfirmed {
+			g.keepProof(label, notice.Kind, o.Receipt)
+		}
 	}
 }
 
@@ -189,6 +196,10 @@ func (g *Gateway) closeDays(clock int64, proven *receipt.Statement) {
 			g.reply("", replies...)
 			g.keepProof("", iso20022.HoldingsReport, proven)
 			g.keepPostingsReceipts()
+		}
+		if replies := g.desk.CashStatements(period); len(replies) > 0 && period.From >= g.Progress.CashSince {
+			g.reply("", replies...)
+			g.keepProof("", iso20022.CashStatement, proven)
 		}
 		g.startPeriod(end)
 	}

@@ -79,8 +79,10 @@ func (p Party) id() *element {
 	return group("Id", cmp.Or(leaf("AnyBIC", p.BIC), group("PrtryId", leaf("Id", p.number()), leaf("Issr", memberScheme))))
 }
 
-func (p Party) inHeader() *element {
-	return group("FIId/FinInstnId", cmp.Or(leaf("BICFI", p.BIC), leaf("Othr/Id", p.number())))
+func (p Party) inHeader() *element { return group("FIId", p.institution()) }
+
+func (p Party) institution() *element {
+	return group("FinInstnId", cmp.Or(leaf("BICFI", p.BIC), leaf("Othr/Id", p.number())))
 }
 
 // partyNumbered returns the party that is a member. If the member's BIC can't be found just now, the party has only its

@@ -35,6 +35,8 @@ const (
 	ModificationAdvice Kind = "sese.031"
 	HoldingsReport     Kind = "semt.002"
 	PostingReport      Kind = "semt.017"
+	CashStatement      Kind = "camt.053"
+	CashNotification   Kind = "camt.054"
 )
 
 // definitions gives the element inside each kind's Document and, for a kind that the gateway writes, the version of
@@ -51,6 +53,8 @@ var definitions = map[Kind]struct{ root, full, restricted string }{
 	ModificationAdvice:    {"SctiesSttlmCondModStsAdvc", "001.11", "002.09"},
 	HoldingsReport:        {"SctiesBalCtdyRpt", "001.12", ""},
 	PostingReport:         {"SctiesTxPstngRpt", "001.14", ""},
+	CashStatement:         {"BkToCstmrStmt", "001.14", ""},
+	CashNotification:      {"BkToCstmrDbtCdtNtfctn", "001.14", ""},
 }
 
 const (
@@ -147,6 +151,9 @@ func (d *Desk) Encode(r Reply, id string, now time.Time) []byte {
 	definition := string(r.Kind) + "." + definitions[r.Kind].full
 	if r.restricted {
 		definition = string(r.Kind) + "." + definitions[r.Kind].restricted
+	}
+	if strings.HasPrefix(string(r.Kind), "camt.") { // These have an id and a time of their own.
+		r.body = join(list(group("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", dateTime(now)))), r.body)
 	}
 	root := group("Document/"+definitions[r.Kind].root, r.body...)
 	root.namespace = namespacePrefix + definition

@@ -32,6 +32,10 @@ func receiptOf(in instruction.Instruction, outcome instruction.Outcome, progress
 	return &receipt.Receipt{Block: &receipt.Block{Height: 4200, Time: uint64(settlementDay.UnixMilli())}, Instruction: in, Outcome: outcome, Progress: progress}
 }
 
+func settledOutcome(in instruction.Instruction) receipt.FeedOutcome {
+	return receipt.FeedOutcome{Number: 7, Receipt: receiptOf(in, instruction.Settled, instruction.Progress{})}
+}
+
 // everyReplyTo returns the rejection of a message, and if it is accepted, a reply of each other kind.
 func everyReplyTo(data []byte) (files [][]byte) {
 	d := deskOf(1)
@@ -41,7 +45,8 @@ func everyReplyTo(data []byte) (files [][]byte) {
 	case faults != nil:
 	case m.Kind == SettlementInstruction:
 		settled := receiptOf(in, instruction.Settled, instruction.Progress{})
-		replies = append(d.Report(settled, m, 0), d.Statements(Query{Report: PostingReport}, new(Message), &Period{Postings: d.Postings(settled, m)})...)
+		replies = append(d.Report(settled, m, 0), d.Statements(Query{Report: PostingReport}, new(Message), &Period{Postings: d.Postings(settledOutcome(in), m)})...)
+		replies = append(replies, d.NotifyCash(d.Postings(settledOutcome(in), m), m)...)
 	case m.Kind == StatementQuery:
 		if query, faults, _ := d.ReadQuery(m); faults == nil {
 			replies = d.Statements(query, m, &Period{})
@@ -60,7 +65,7 @@ func TestTheDocumentedRepliesAreThoseThatAreWritten(t *testing.T) {
 	m, in, _ := read(seller, messagetest.Example(t, sale))
 	unmatched, settled := receiptOf(in, instruction.Unmatched, instruction.Progress{}), receiptOf(in, instruction.Settled, instruction.Progress{})
 	period := &Period{From: settlementDay.Add(-9 * time.Hour).UnixMilli(), To: settlementDay.Add(15*time.Hour).UnixMilli() - 1, ID: "2026-12-31",
-		Positions: []receipt.Position{{Account: "1", Asset: bond, Quantity: 9500}, {Account: "1", Asset: "USD", Quantity: 50125}}, Postings: seller.Postings(settled, m)}
+		Positions: []receipt.Position{{Account: "1", Asset: bond, Quantity: 9500}, {Account: "1", Asset: "USD", Quantity: 50125}}, Postings: seller.Postings(settledOutcome(in), m)}
 	mistake, _, faults := read(seller, messagetest.Example(t, sale, "M002ZZ22XXX", "STRGZZ22XXX"))
 	var all [][]byte
 	for name, got := range map[string][]byte{
@@ -69,6 +74,8 @@ func TestTheDocumentedRepliesAreThoseThatAreWritten(t *testing.T) {
 		"settled.sese.025.xml":    encode(seller.Report(settled, m, instruction.AwaitingDate)[0]),
 		"allegement.sese.028.xml": encode(buyer.Allege(unmatched)),
 		"holdings.semt.002.xml":   encode(seller.Statements(Query{Report: HoldingsReport}, new(Message), period)[0]),
+		"credit.camt.054.xml":     encode(seller.NotifyCash(period.Postings, m)[0]),
+		"cash.camt.053.xml":       encode(seller.CashStatements(period)[0]),
 		"postings.semt.017.xml":   encode(seller.Statements(Query{Report: PostingReport}, new(Message), period)[0]),
 	} {
 		if *update {
@@ -197,7 +204,7 @@ func TestALongStatementHasPagesWhoseBalancesJoin(t *testing.T) {
 	for i := range pageSize + 1 {
 		in := termsOfSale()
 		in.Ref, in.Quantity = fmt.Sprint(i), 1
-		period.Postings = append(period.Postings, deskOf(1).Postings(receiptOf(in, instruction.Settled, instruction.Progress{}), new(Message))...)
+		period.Postings = append(period.Postings, deskOf(1).Postings(settledOutcome(in), new(Message))...)
 	}
 	replies := deskOf(1).Statements(Query{Report: PostingReport}, new(Message), period)
 	first, last := encode(replies[0]), encode(replies[1])
@@ -214,7 +221,7 @@ func TestAnIssueAndARepaymentArePostedAsCorporateActions(t *testing.T) {
 		{Kind: instruction.Issue, Ref: "issue", By: 3, To: own, ISIN: bond, Quantity: 9},
 		{Kind: instruction.Principal, Ref: "repay", By: 3, To: own, ISIN: bond, Quantity: 9, Currency: "USD", Amount: 900},
 	} {
-		period.Postings = append(period.Postings, deskOf(1).Postings(receiptOf(in, instruction.Settled, instruction.Progress{}), new(Message))...)
+		period.Postings = append(period.Postings, deskOf(1).Postings(settledOutcome(in), new(Message))...)
 	}
 	report := encode(deskOf(1).Statements(Query{Report: PostingReport}, new(Message), period)[0])
 	if lacks := messagetest.Lacks(report, "<Frst><Qty><FaceAmt>0<.*NONREF.*CORP.*RECE.*FREE.*CORP.*DELI.*APMT.*>9.00</Amt><CdtDbt>CRDT"); lacks != "" {

@@ -15,33 +15,46 @@ import (
 // pageSize is how many holdings or postings one message of a statement has.
 const pageSize = 500
 
-// A Posting is one movement of a bond in one of the owner's accounts. It holds all that
+// A Posting is one movement of a bond or of cash in one of the owner's accounts. It holds all that
 // a statement says of it, so that it can be kept until the end of the day.
 type Posting struct {
-	Account, ISIN string
-	// Quantity is negative for a delivery.
+	Account string
+	// Asset keeps the name under which gateways have saved it.
+	Asset string `json:"ISIN"`
+	// Quantity is negative for what leaves the account.
 	Quantity int64
-	Amount   uint64
-	Height   uint64
-	Time     int64
+	// Securities and Amount are what its outcome moved of both, or was paid on.
+	Securities   uint64 `json:",omitzero"`
+	Amount       uint64
+	Counterparty uint64 `json:",omitzero"`
+	// ID is the movement's, as in package statement, and Outcome its outcome's number in the owner's history.
+	ID      string `json:",omitzero"`
+	Outcome uint64 `json:",omitzero"`
+	Height  uint64
+	Time    int64
 	// Body is the instruction's body, as AppendBody encodes it.
 	Body []byte
 	// TransactionType and CommonReference come from the message that gave rise to the instruction, if that message had
 	// them.
-	TransactionType, CommonReference string
+	TransactionType, CommonReference string `json:",omitzero"`
 }
 
-// Postings returns what a receipt did to the owner's bonds.
-func (d *Desk) Postings(r *receipt.Receipt, source *Message) (postings []Posting) {
-	for _, moved := range statement.MovementsOf(r, d.Owner.Member) {
-		if instruction.CheckISIN(moved.Asset) == nil {
-			postings = append(postings, Posting{
-				Account: moved.Account, ISIN: moved.Asset, Quantity: moved.Quantity, Amount: r.Moved().Amount,
-				Height: r.Height, Time: int64(r.AsOf()), Body: r.Instruction.AppendBody(nil),
-				TransactionType: transactionType.first(source.body.at("SttlmParams"), false).textAt("Cd"),
-				CommonReference: group("", commonReference.first(source.body.at("SttlmTpAndAddtlParams"), false)).textAt("CmonId"),
-			})
-		}
+// IsCash reports whether a posting is of cash, and not of a bond.
+func (p *Posting) IsCash() bool { return isCurrency(p.Asset) }
+
+func isCurrency(asset string) bool { return instruction.CheckCurrency(asset) == nil }
+func isBond(asset string) bool     { return !isCurrency(asset) }
+
+// Postings returns what an outcome did to the owner's accounts.
+func (d *Desk) Postings(o receipt.FeedOutcome, source *Message) (postings []Posting) {
+	movements, _ := statement.Describe(o, d.Owner.Member, d.Network.Calendar())
+	for _, moved := range movements {
+		postings = append(postings, Posting{
+			Account: moved.Account, Asset: moved.Asset, Quantity: moved.Quantity, Securities: o.Moved().Quantity, Amount: o.Moved().Amount,
+			Counterparty: moved.Counterparty, ID: moved.ID.String(), Outcome: o.Number, Height: o.Height, Time: int64(o.AsOf()), Body: o.Instruction.AppendBody(nil),
+			TransactionType: transactionType.first(source.body.at("SttlmParams"), false).textAt("Cd"),
+			CommonReference: group("", commonReference.first(source.body.at("SttlmTpAndAddtlParams"), false)).textAt("CmonId"),
+		})
 	}
 	return postings
 }
@@ -64,20 +77,18 @@ func (p *Period) Shows(account string) bool {
 		slices.ContainsFunc(p.Postings, func(made Posting) bool { return account == "" || made.Account == account })
 }
 
-type holding struct{ account, isin string }
+type holding struct{ account, asset string }
 
-// closingBalances returns the bonds that were held at the period's end.
-func (p *Period) closingBalances() map[holding]int64 {
+// closingBalances returns what was held of some assets at the period's end.
+func (p *Period) closingBalances(isWanted func(asset string) bool) map[holding]int64 {
 	balances := map[holding]int64{}
 	for _, position := range p.Positions {
-		if instruction.CheckISIN(position.Asset) == nil {
-			balances[holding{position.Account, position.Asset}] = int64(position.Quantity)
-		}
+		balances[holding{position.Account, position.Asset}] = int64(position.Quantity)
 	}
 	for _, posting := range p.Later {
-		balances[holding{posting.Account, posting.ISIN}] -= posting.Quantity
+		balances[holding{posting.Account, posting.Asset}] -= posting.Quantity
 	}
-	maps.DeleteFunc(balances, func(_ holding, quantity int64) bool { return quantity == 0 })
+	maps.DeleteFunc(balances, func(held holding, quantity int64) bool { return quantity == 0 || !isWanted(held.asset) })
 	return balances
 }
 
@@ -102,15 +113,20 @@ func (d *Desk) Statements(query Query, source *Message, period *Period) (replies
 		}
 		return reports[account]
 	}
-	for held, quantity := range period.closingBalances() {
-		of(held.account).closing[held.isin] = quantity
+	for held, quantity := range period.closingBalances(isBond) {
+		of(held.account).closing[held.asset] = quantity
 	}
 	for _, posting := range period.Postings {
-		of(posting.Account).postings = append(of(posting.Account).postings, posting)
+		if !posting.IsCash() {
+			of(posting.Account).postings = append(of(posting.Account).postings, posting)
+		}
 	}
 	if len(reports) == 0 && source.Kind != "" {
 		for _, position := range period.Positions {
 			of(position.Account)
+		}
+		for _, posting := range period.Postings {
+			of(posting.Account)
 		}
 	}
 	accounts := slices.Sorted(maps.Keys(reports))
@@ -172,19 +188,19 @@ func (r *report) balance(name, path, isin string, quantity int64) *element {
 // movements returns the pages of a statement of postings. It works each opening balance back from the closing one. A
 // bond whose postings run over a page has an intermediary balance where they break off.
 func (r *report) movements() (replies []Reply) {
-	slices.SortStableFunc(r.postings, func(a, b Posting) int { return cmp.Compare(a.ISIN, b.ISIN) })
+	slices.SortStableFunc(r.postings, func(a, b Posting) int { return cmp.Compare(a.Asset, b.Asset) })
 	running, unlisted, opened := maps.Clone(r.closing), map[string]int{}, map[string]bool{}
 	for _, posting := range r.postings {
-		running[posting.ISIN] -= posting.Quantity
-		unlisted[posting.ISIN]++
+		running[posting.Asset] -= posting.Quantity
+		unlisted[posting.Asset]++
 	}
 	all := pages(r.postings)
 	for index, rest := range all {
 		var entries []*element
 		for len(rest) > 0 {
-			isin, transactions := rest[0].ISIN, list()
+			isin, transactions := rest[0].Asset, list()
 			opening := r.balance("OpngBal", pick(opened[isin], "OpngBal/Intrmy/Qty", "OpngBal/Frst/Qty"), isin, running[isin])
-			for ; len(rest) > 0 && rest[0].ISIN == isin; rest = rest[1:] {
+			for ; len(rest) > 0 && rest[0].Asset == isin; rest = rest[1:] {
 				transactions = append(transactions, r.transaction(rest[0]))
 				running[isin], unlisted[isin], opened[isin] = running[isin]+rest[0].Quantity, unlisted[isin]-1, true
 			}
@@ -212,7 +228,7 @@ func (r *report) transaction(p Posting) *element {
 	return group("Tx", t.ownRef(), leaf("CmonId", p.CommonReference), group("TxDtls", join(
 		list(leaf("TxActvty/Cd", pick(isTrade, "SETT", "CORP")), leaf("SttlmTxOrCorpActnEvtTp/SctiesTxTp/Cd", p.TransactionType)),
 		t.direction(),
-		list(leaf("PstngQty/Qty/FaceAmt", r.faceAmount(p.ISIN, uint64(max(p.Quantity, -p.Quantity)))),
+		list(leaf("PstngQty/Qty/FaceAmt", r.faceAmount(p.Asset, uint64(max(p.Quantity, -p.Quantity)))),
 			when(in.Amount > 0, group("PstngAmt", t.cash(p.Amount), leaf("CdtDbt", cashDirection(t.receives)))),
 			t.tradeDate(), group("FctvSttlmDt", r.moment(time.UnixMilli(p.Time))), t.settlementDate(p.Time),
 			when(isTrade, t.chain(deliverers)), when(isTrade, t.chain(receivers))))...))

@@ -1,0 +1,108 @@
+package iso20022
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// NotifyCash returns a camt.054 for each of some postings that is of cash.
+func (d *Desk) NotifyCash(postings []Posting, source *Message) (replies []Reply) {
+	for _, p := range postings {
+		if p.IsCash() {
+			notification := group("Ntfctn", leaf("Id", p.ID), d.cashAccount(holding{p.Account, p.Asset}), d.cashEntry(p))
+			replies = append(replies, Reply{Kind: CashNotification, cause: source, body: list(notification)})
+		}
+	}
+	return replies
+}
+
+// CashStatements returns a camt.053 for each currency that an account has held or moved in a period.
+func (d *Desk) CashStatements(period *Period) (replies []Reply) {
+	closing, entries := period.closingBalances(isCurrency), map[holding][]Posting{}
+	for _, p := range period.Postings {
+		if book := (holding{p.Account, p.Asset}); p.IsCash() {
+			closing[book], entries[book] = closing[book], append(entries[book], p)
+		}
+	}
+	for _, book := range slices.SortedFunc(maps.Keys(closing), func(a, b holding) int {
+		return cmp.Or(cmp.Compare(a.account, b.account), cmp.Compare(a.asset, b.asset))
+	}) {
+		replies = append(replies, d.cashStatement(period, book, entries[book], closing[book])...)
+	}
+	return replies
+}
+
+// cashStatement works the opening balance back from the closing one. Where a page breaks off, its balance is intermediate.
+func (d *Desk) cashStatement(period *Period, book holding, postings []Posting, closing int64) (replies []Reply) {
+	running, all := closing, pages(postings)
+	for _, p := range postings {
+		running -= p.Quantity
+	}
+	balance := func(code string, isIntermediate bool) *element {
+		kind := group("Tp", leaf("CdOrPrtry/Cd", code), when(isIntermediate, leaf("SubTp/Cd", "INTM")))
+		return group("Bal", join(list(kind), signedCash(book.asset, running), list(leaf("Dt/Dt", d.dateAt(period.To).String())))...)
+	}
+	for index, page := range all {
+		opening, isLast := balance("OPBD", index > 0), index+1 == len(all)
+		var entries []*element
+		for _, p := range page {
+			entries, running = append(entries, d.cashEntry(p)), running+p.Quantity
+		}
+		replies = append(replies, Reply{Kind: CashStatement, cause: new(Message), body: list(group("Stmt", join(list(
+			leaf("Id", period.ID), group("StmtPgntn", leaf("PgNb", strconv.Itoa(index+1)), leaf("LastPgInd", strconv.FormatBool(isLast))),
+			group("FrToDt", leaf("FrDtTm", dateTime(time.UnixMilli(period.From))), leaf("ToDtTm", dateTime(time.UnixMilli(period.To)))),
+			d.cashAccount(book), opening, balance("CLBD", !isLast)), entries)...))})
+	}
+	return replies
+}
+
+// maxCashAccountID is a character less than an account's identifier may have.
+const maxCashAccountID = 34
+
+func (d *Desk) cashAccount(book holding) *element {
+	fits := len(book.account) <= maxCashAccountID
+	owner := cmp.Or(leaf("AnyBIC", d.Owner.BIC), group("Othr", leaf("Id", d.Owner.number()), leaf("Issr", memberScheme)))
+	return group("Acct", when(fits, leaf("Id/Othr/Id", book.account)), leaf("Ccy", book.asset), when(!fits, leaf("Nm", book.account)),
+		group("Ownr/Id/OrgId", owner), leaf("Svcr/FinInstnId/BICFI", d.Network.BIC))
+}
+
+func signedCash(currency string, amount int64) []*element {
+	size := &element{name: "Amt", currency: currency, text: instruction.FormatAmount(currency, uint64(max(amount, -amount)))}
+	return list(size, leaf("CdtDbtInd", pick(amount < 0, "DBIT", "CRDT")))
+}
+
+// cashEntry is the same in a notification and in a statement.
+func (d *Desk) cashEntry(p Posting) *element {
+	in, _ := instruction.DecodeBody(p.Body) // Can't fail: Postings encoded it.
+	t := &trade{Desk: d, in: &in, source: new(Message)}
+	counterparty := group("RltdPties/"+pick(p.Quantity < 0, "Cdtr", "Dbtr")+"/Agt", d.partyNumbered(p.Counterparty).institution())
+	details := group("NtryDtls/TxDtls", join(
+		list(group("Refs", t.ownRef(), leaf("AcctSvcrTxId", strconv.FormatUint(p.Outcome, 10)), when(in.Sender() != d.Owner.Member, leaf("PrcgId", in.Ref)))),
+		signedCash(p.Asset, p.Quantity),
+		list(when(!in.Kind.IsPayout(), counterparty), when(p.Securities > 0, leaf("RltdQties/Qty/FaceAmt", d.faceAmount(in.ISIN, p.Securities))), leaf("FinInstrmId/ISIN", in.ISIN)))...)
+	return group("Ntry", join(signedCash(p.Asset, p.Quantity), list(
+		leaf("Sts/Cd", "BOOK"), group("BookgDt", d.moment(time.UnixMilli(p.Time))), leaf("ValDt/Dt", d.dateAt(p.Time).String()),
+		leaf("AcctSvcrRef", p.ID), bankTransactionCode(&in, p.Quantity < 0), details))...)
+}
+
+// bankTransactionCode gives ISO's domain, family and sub-family of an entry, and the ledger's own kind.
+func bankTransactionCode(in *instruction.Instruction, isDebit bool) *element {
+	code := [3]string{"SECU", "SETT", "TRAD"}
+	switch transfer := pick(isDebit, "ICDT", "RCDT"); in.Kind {
+	case instruction.Coupon, instruction.Interest:
+		code = [3]string{"SECU", "CUST", "INTR"}
+	case instruction.Repay, instruction.Principal:
+		code = [3]string{"SECU", "CUST", "REDM"}
+	case instruction.Pay:
+		code = [3]string{"PMNT", transfer, "BOOK"}
+	case instruction.Fund, instruction.Withdraw:
+		code = [3]string{"PMNT", transfer, "FICT"}
+	}
+	return group("BkTxCd", group("Domn", leaf("Cd", code[0]), group("Fmly", leaf("Cd", code[1]), leaf("SubFmlyCd", code[2]))),
+		group("Prtry", leaf("Cd", in.Kind.String()), leaf("Issr", memberScheme)))
+}
