@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
 
@@ -116,11 +117,12 @@ func (s *signers) finish(seed []byte, bodies [][]byte) []consent {
 	if len(bodies) == 1 {
 		return s.consents
 	}
-	roots := make([]merkle.Hash, len(s.consents))
-	for signer, leaves := range s.leaves(seed, bodies) {
-		if len(leaves) > 1 {
-			roots[signer] = merkle.Root(leaves)
-			s.consents[signer].subject = roots[signer][:]
+	roots, trees := make([]merkle.Hash, len(s.consents)), s.leaves(seed, bodies)
+	merkle.Reduce(trees)
+	for signer := range s.consents {
+		if c := &s.consents[signer]; c.count > 1 {
+			roots[signer] = trees[signer][0]
+			c.subject = roots[signer][:]
 		}
 	}
 	return s.consents
@@ -132,10 +134,12 @@ func (s *signers) leaves(seed []byte, bodies [][]byte) [][]merkle.Hash {
 	for signer, c := range s.consents {
 		bySigner[signer], room = room[:0:c.count], room[c.count:]
 	}
-	salts := NewSalts([seedSize]byte(seed))
+	salts, q := NewSalts([seedSize]byte(seed)), hashqueue.New()
+	bySigner[0] = bySigner[0][:len(bodies)]
 	for index, body := range bodies {
-		bySigner[0] = append(bySigner[0], envelopeLeaf(salts.Of(index), body))
+		appendEnvelopeLeaf(merkle.QueueLeaf(q, &bySigner[0][index], saltSize+len(body))[:0], salts.Of(index), body)
 	}
+	q.Close()
 	for _, c := range s.cosigned {
 		bySigner[c.signer] = append(bySigner[c.signer], bySigner[0][c.index])
 	}
@@ -143,7 +147,11 @@ func (s *signers) leaves(seed []byte, bodies [][]byte) [][]merkle.Hash {
 }
 
 func envelopeLeaf(salt Salt, body []byte) merkle.Hash {
-	return merkle.Leaf(append(append(make([]byte, 0, 192), salt[:]...), body...))
+	return merkle.Leaf(appendEnvelopeLeaf(make([]byte, 0, 192), salt, body))
+}
+
+func appendEnvelopeLeaf(b []byte, salt Salt, body []byte) []byte {
+	return append(append(b, salt[:]...), body...)
 }
 
 // Salts makes the salts of a tree's leaves from one secret seed. No salt tells anything of another. It is not safe for

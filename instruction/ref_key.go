@@ -3,6 +3,8 @@ package instruction
 import (
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 )
 
 // A RefKey stands for a sender's ref, in the ledger's memory and in a member's history. 128 bits are enough. To hit
@@ -13,8 +15,17 @@ type RefKey = [16]byte
 // KeyOfRef returns the key of a sender's ref: the start of SHA-256(0x00 ‖ sender (8 bytes, big-endian) ‖ ref).
 func KeyOfRef(sender uint64, ref string) RefKey {
 	var buffer [64]byte
-	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(buffer[:1], sender), ref...))
+	sum := sha256.Sum256(appendName(buffer[:0], sender, ref))
 	return RefKey(sum[:])
+}
+
+// QueueRefKey is RefKey through a queue. The key is the start of the digest.
+func (in *Instruction) QueueRefKey(q *hashqueue.Queue, digest *hashqueue.Digest) {
+	appendName(q.Add(digest, 1+8+len(in.Ref))[:0], in.Sender(), in.Ref)
+}
+
+func appendName(b []byte, sender uint64, ref string) []byte {
+	return append(binary.BigEndian.AppendUint64(append(b, 0), sender), ref...)
 }
 
 // RefKey returns the key of the instruction's ref.

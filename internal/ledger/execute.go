@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
@@ -11,6 +9,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 )
+
+// emitEvery is how many instructions come between two calls of a block's Emitted.
+const emitEvery = 32 * state.Stride
 
 // execution is one block being applied to the top layer.
 type execution struct {
@@ -44,22 +45,21 @@ func (x *execution) run() {
 	x.forgetRefs()
 	x.runClockTo(state.BlockBegins)
 	x.followHeader()
-	for first, lot := range x.ledger.preparer.Lots(x.block.Bodies, x.block.Beside) {
-		if first > 0 && x.block.Emitted != nil {
+	for first := 0; first < len(x.block.Bodies); first += state.Stride {
+		if first > 0 && first%emitEvery == 0 && x.block.Emitted != nil {
 			x.block.Emitted(x.Leaves)
 		}
-		for window := range slices.Chunk(lot, state.Stride) {
-			x.executeAll(window, first)
-			first += len(window)
-		}
+		x.executeStride(first)
 	}
 	x.endBlock()
 	x.End(len(x.block.Bodies))
 	x.proposeChange()
 }
 
-// executeAll takes a stride of instructions, and the index of the first.
-func (x *execution) executeAll(window []state.Prepared, first int) {
+// executeStride takes the index of a stride's first instruction.
+func (x *execution) executeStride(first int) {
+	window := x.ledger.window[:min(state.Stride, len(x.block.Bodies)-first)]
+	state.Prepare(window, x.block.Bodies[first:])
 	x.Prefetch(window)
 	x.trading.PrefetchFor(window)
 	x.fetched = x.refs.Prefetch(len(window), func(i int) refs.Name { return window[i].Name() })

@@ -45,9 +45,10 @@ type Ledger struct {
 	queues *trades.Queues
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot or a listing needs them.
-	layers   []*layer
-	final    int
-	preparer state.Preparer
+	layers []*layer
+	final  int
+	// window has the instructions in hand, and stays in the processor's cache.
+	window [state.Stride]state.Prepared
 }
 
 // layer is the state after one block, apart from the positions, with what it takes to undo that block.
@@ -79,8 +80,6 @@ type Block struct {
 	Bodies [][]byte
 	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
 	Emitted func([]Leaf)
-	// Beside, unless it is nil, starts some work on another core. That changes how soon a block is executed, and no result.
-	Beside func(work func())
 	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the
 	// running change, by retiring the old stake table.
 	Starts  uint32

@@ -105,7 +105,7 @@ type Config struct {
 	Transport peer.Links
 	Jobs      job.Runner
 	Listener  Listener
-	// Beside is as in ledger.Block.
+	// Beside is as in replica.Config.
 	Beside func(work func())
 	Log    *slog.Logger
 	// Congested, if not nil, is as in mempool.Config.

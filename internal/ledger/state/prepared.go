@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 )
 
 // Stride is how many instructions are prepared together. Execution mostly waits
@@ -17,13 +18,21 @@ type Prepared struct {
 	OwnKey             instruction.RefKey
 	Bond, Cash         uint64 // asset codes
 	FromGuess, ToGuess guess
+	refDigest          hashqueue.Digest
 }
 
+// Prepare fills a window from as many bodies.
 func Prepare(window []Prepared, bodies [][]byte) {
+	q := hashqueue.New()
 	for i := range window {
 		p := &window[i]
 		p.Malformed = p.ParseBody(bodies[i]) != nil
-		p.OwnKey, p.Bond, p.Cash = p.RefKey(), AssetCode(p.ISIN), AssetCode(p.Currency)
+		p.Bond, p.Cash = AssetCode(p.ISIN), AssetCode(p.Currency)
+		p.QueueRefKey(q, &p.refDigest)
+	}
+	q.Close()
+	for i := range window {
+		window[i].OwnKey = instruction.RefKey(window[i].refDigest[:])
 	}
 }
 

@@ -49,7 +49,7 @@ type Config struct {
 	Mistakes Mistakes
 	// ReplayAll makes Open replay every stored block, however many. It is for a node that can't skip to a checkpoint.
 	ReplayAll bool
-	// Beside is as in ledger.Block.
+	// Beside, unless it is nil, starts some work on another core. That changes how soon a block is executed, and no result.
 	Beside func(work func())
 	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
 	NewVerifier func(instruction.KeySource) Verifier

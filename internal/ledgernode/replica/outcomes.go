@@ -44,14 +44,7 @@ type Outcomes struct {
 }
 
 func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {
-	hashes := make([]merkle.Hash, len(leaves))
-	salts, source, contents := make([]instruction.Salt, len(leaves)), e.seed.salts(), make([]byte, 0, 256)
-	for i, leaf := range leaves {
-		salts[i] = source.Of(at*groupSize + i)
-		contents = appendLeaf(contents[:0], &leaf, salts[i])
-		hashes[i] = merkle.Leaf(contents)
-	}
-	return group{leaves, salts, merkle.NewTree(hashes)}
+	return e.appendGroups(nil, at, leaves)[0]
 }
 
 // Len returns the number of leaves in the whole block.

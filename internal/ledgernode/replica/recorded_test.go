@@ -41,8 +41,9 @@ func openRecording(b *testing.B) recording {
 	return recording{&Replica{store: saved}, Config{Network: network, Beside: inGoroutine, Opening: io.NewSectionReader(opening, 0, must.Get(opening.Stat()).Size())}}
 }
 
-// BenchmarkRecorded measures what every ledger node does for the instructions of a real run, and fails if any result differs
-// from that run's. Run it with GOGC=50 -cpu 1 -benchtime 1x.
+// BenchmarkRecorded measures what every ledger node does for the instructions of a real run, and fails if any outcome differs
+// from that run's. The state's hash may differ, so a recording outlasts a change to checkpoints.
+// Run it with GOGC=50 -cpu 1 -benchtime 1x.
 func BenchmarkRecorded(b *testing.B) {
 	from, spoil, rows := openRecording(b), cacheSpoiler(b), 0
 	spent, allocated := map[string]time.Duration{}, uint64(0)
@@ -70,7 +71,9 @@ func BenchmarkRecorded(b *testing.B) {
 			}
 			spoil()
 			began := time.Now()
-			timed([]string{"closing", "transfers"}[height%2], func() { must.Get(v.Execute(block.Final.Block, block.Contents)) })
+			timed([]string{"closing", "transfers"}[height%2], func() {
+				block.Final.Finality.Headers[1].Results.State = must.Get(v.Execute(block.Final.Block, block.Contents)).State
+			})
 			spent["until-results"] += time.Since(began)
 			timed("finalize", func() { must.Do(v.Finalize(block.Final)) })
 			timed("upkeep", func() { must.Do(v.upkeep()) })

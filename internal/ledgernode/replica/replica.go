@@ -190,7 +190,7 @@ func (r *Replica) apply(e *execution) error {
 	block.Hurried = !chain.IsClosing(e.block.Height) || r.network.IsEmergency(e.block.Iteration)
 	seed := r.applied[len(r.applied)-1].commitment.saltSeed(e.block.Batches)
 	tree := newTreeBuilder(seed, r.beside)
-	block.Emitted, block.Beside = tree.follow, r.beside
+	block.Emitted = tree.follow
 	effects := r.ledger.Apply(block)
 	e.outcomes = tree.finish(effects.Leaves)
 	version := effects.Succession.Epoch.Version

@@ -3,7 +3,9 @@ package replica
 import (
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
 
@@ -44,9 +46,27 @@ func (b *treeBuilder) follow(leaves []ledger.Leaf) {
 
 func (b *treeBuilder) extend(leaves []ledger.Leaf) {
 	o := b.outcomes
-	for first := len(o.groups) * groupSize; first < len(leaves); first += groupSize {
-		o.groups = append(o.groups, o.newGroup(len(o.groups), leaves[first:min(first+groupSize, len(leaves))]))
+	if first := len(o.groups) * groupSize; first < len(leaves) {
+		o.groups = o.appendGroups(o.groups, len(o.groups), leaves[first:])
 	}
+}
+
+// appendGroups hashes the leaves from the start of one group on.
+func (e *Excerpt) appendGroups(groups []group, at int, leaves []ledger.Leaf) []group {
+	hashes, salts := make([]merkle.Hash, len(leaves)), make([]instruction.Salt, len(leaves))
+	source, contents, q := e.seed.salts(), make([]byte, 0, 256), hashqueue.New()
+	for i := range leaves {
+		salts[i] = source.Of(at*groupSize + i)
+		contents = appendLeaf(contents[:0], &leaves[i], salts[i])
+		copy(merkle.QueueLeaf(q, &hashes[i], len(contents)), contents)
+	}
+	q.Close()
+	trees := merkle.NewSubtrees(hashes, groupLevels)
+	for i := range trees {
+		first, end := i*groupSize, min((i+1)*groupSize, len(leaves))
+		groups = append(groups, group{leaves[first:end], salts[first:end], &trees[i]})
+	}
+	return groups
 }
 
 // finish takes all the block's leaves.

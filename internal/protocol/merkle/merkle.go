@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"math/bits"
+	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -25,6 +27,7 @@ func (h *Hash) UnmarshalText(text []byte) error { return wire.FromHex(h[:], text
 const (
 	leafPrefix = 0
 	nodePrefix = 1
+	nodeSize   = 1 + 2*sha256.Size
 )
 
 // Leaf hashes the contents of a leaf.
@@ -35,31 +38,60 @@ func Leaf(contents []byte) Hash {
 
 // Node hashes two neighbours.
 func Node(left, right *Hash) Hash {
-	buffer := [1 + 2*sha256.Size]byte{nodePrefix}
+	buffer := [nodeSize]byte{nodePrefix}
 	copy(buffer[1:], left[:])
 	copy(buffer[1+sha256.Size:], right[:])
 	return sha256.Sum256(buffer[:])
 }
 
-// appendParents appends the level above; parents may be level[:0].
-func appendParents(parents, level []Hash) []Hash {
-	for ; len(level) >= 2; level = level[2:] {
-		parents = append(parents, Node(&level[0], &level[1]))
+// QueueLeaf is Leaf through a queue. It returns room for the contents, as hashqueue.Queue.Add does.
+func QueueLeaf(q *hashqueue.Queue, leaf *Hash, size int) []byte {
+	room := q.Add((*hashqueue.Digest)(leaf), 1+size)
+	room[0] = leafPrefix
+	return room[1:]
+}
+
+// queueParents returns the level above, in the memory of parents, which may be the level's own. It is whole once the
+// queue has been flushed.
+func queueParents(q *hashqueue.Queue, parents, level []Hash) []Hash {
+	parents = parents[:(len(level)+1)/2]
+	for i := range len(level) / 2 {
+		room := q.Add((*hashqueue.Digest)(&parents[i]), nodeSize)
+		room[0], *(*Hash)(room[1:]), *(*Hash)(room[1+sha256.Size:]) = nodePrefix, level[2*i], level[2*i+1]
 	}
-	return append(parents, level...)
+	if len(level)%2 == 1 {
+		parents[len(parents)-1] = level[len(level)-1]
+	}
+	return parents
 }
 
 // Root returns the root over hashed leaves without keeping the tree. The root
 // of no leaves is the hash of nothing.
 func Root(leaves []Hash) Hash {
-	if len(leaves) == 0 {
+	switch len(leaves) {
+	case 0:
 		return sha256.Sum256(nil)
+	case 1:
+		return leaves[0]
 	}
-	level := appendParents(make([]Hash, 0, (len(leaves)+1)/2), leaves)
-	for len(level) > 1 {
-		level = appendParents(level[:0], level)
+	trees := [][]Hash{slices.Clone(leaves)}
+	Reduce(trees)
+	return trees[0][0]
+}
+
+// Reduce replaces the hashed leaves of each of some trees by its root, in the same memory. Small trees take far less
+// time together than one by one.
+func Reduce(trees [][]Hash) {
+	q := hashqueue.New()
+	defer q.Close()
+	for more := true; more; q.Flush() {
+		more = false
+		for i, level := range trees {
+			if len(level) > 1 {
+				trees[i], more = queueParents(q, level, level), true
+			}
+		}
 	}
-	return level[0]
 }
 
 // A Tree keeps every level, so that paths cost no hashing.
@@ -67,12 +99,36 @@ type Tree struct{ levels [][]Hash }
 
 // NewTree builds the tree over hashed leaves, which it keeps.
 func NewTree(leaves []Hash) *Tree {
-	levels := append(make([][]Hash, 0, 1+bits.Len(uint(len(leaves)))), leaves)
-	for level := leaves; len(level) > 1; {
-		level = appendParents(make([]Hash, 0, (len(level)+1)/2), level)
-		levels = append(levels, level)
+	return &Tree{levelsOver(leaves, bits.Len(uint(max(len(leaves), 1)-1)))}
+}
+
+// NewSubtrees is NewTree for each 2^height of the leaves in turn, and then for any that are left.
+func NewSubtrees(leaves []Hash, height int) []Tree {
+	whole, trees := levelsOver(leaves, height), make([]Tree, (len(leaves)+1<<height-1)>>height)
+	levels := make([][]Hash, 0, len(trees)*len(whole))
+	for i := range trees {
+		first := len(levels)
+		for above, level := range whole {
+			width := 1 << (height - above)
+			if levels = append(levels, level[i*width:min((i+1)*width, len(level))]); len(levels[len(levels)-1]) == 1 {
+				break
+			}
+		}
+		trees[i].levels = levels[first:]
 	}
-	return &Tree{levels}
+	return trees
+}
+
+// levelsOver returns the leaves, and so many levels above them.
+func levelsOver(leaves []Hash, height int) [][]Hash {
+	levels, room, q := append(make([][]Hash, 0, 1+height), leaves), make([]Hash, len(leaves)+height), hashqueue.New()
+	defer q.Close()
+	for below := range height {
+		level := queueParents(q, room, levels[below])
+		levels, room = append(levels, level), room[len(level):]
+		q.Flush()
+	}
+	return levels
 }
 
 // Root returns the tree's root.

@@ -87,3 +87,18 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestTreesThatAreBuiltTogetherAreThoseBuiltAlone(t *testing.T) {
+	const height = 4
+	for count := 1; count < 300; count++ {
+		hashed := leaves(count)
+		subtrees, reduced := NewSubtrees(hashed, height), slices.Collect(slices.Chunk(leaves(count), 1<<height))
+		Reduce(reduced)
+		for i, part := range slices.Collect(slices.Chunk(hashed, 1<<height)) {
+			root, last := recursiveRoot(part), len(part)-1
+			if reduced[i][0] != root || subtrees[i].Root() != root || !Verify(root, part[last], last, len(part), subtrees[i].Path(last)) {
+				t.Fatalf("%d leaves: tree %d has the wrong root or path", count, i)
+			}
+		}
+	}
+}

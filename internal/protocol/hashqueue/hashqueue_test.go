@@ -1,0 +1,53 @@
+package hashqueue
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestDigestsAreThoseOfTheStandardLibrary(t *testing.T) {
+	defer func(had bool) { hasLanes = had }(hasLanes)
+	for _, hasLanes = range []bool{hasLanes, false} {
+		source := rand.NewChaCha8([32]byte{})
+		random := rand.New(source)
+		for round := range 2000 {
+			messages, q := make([][]byte, random.IntN(100)), New()
+			digests := make([]Digest, len(messages))
+			for i := range messages {
+				size := round % 330 // Every length fills all the lanes in some round.
+				if round%3 == 0 {
+					size = random.IntN(330)
+				}
+				messages[i] = make([]byte, size)
+				source.Read(messages[i])
+				copy(q.Add(&digests[i], size), messages[i])
+			}
+			q.Close()
+			for i, message := range messages {
+				if digests[i] != sha256.Sum256(message) {
+					t.Fatalf("lanes %v: message %d of %d, of %d bytes, has the wrong digest", hasLanes, i, len(messages), len(message))
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkQueue(b *testing.B) {
+	var digest Digest
+	for _, size := range []int{20, 65, 140} {
+		message := make([]byte, size)
+		b.Run(fmt.Sprint(size, " bytes queued"), func(b *testing.B) {
+			q := New()
+			for b.Loop() {
+				copy(q.Add(&digest, size), message)
+			}
+		})
+		b.Run(fmt.Sprint(size, " bytes alone"), func(b *testing.B) {
+			for b.Loop() {
+				digest = sha256.Sum256(message)
+			}
+		})
+	}
+}
