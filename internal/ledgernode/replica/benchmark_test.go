@@ -214,3 +214,36 @@ func BenchmarkOldReceipt(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkRetries measures an old receipt while desks retry all over twelve large blocks, half of them matched trades.
+func BenchmarkRetries(b *testing.B) {
+	const blocks, size = 12, 100_000
+	m := newMarket()
+	v := m.found(b).onDisk(b.TempDir())
+	defer v.stop()
+	var next [][]byte
+	for range blocks {
+		bodies := append(next, m.Block(size/2)...)
+		for next = nil; len(next) < size/4; {
+			if in := m.Transfer(instruction.Deliver); in.Kind == instruction.Deliver {
+				bodies = append(bodies, ledgertest.Body(in, nil))
+				in.Kind = instruction.Receive
+				next = append(next, ledgertest.Body(in, nil))
+			}
+		}
+		v.settle(bodies...)
+	}
+	for range recentBlocks {
+		v.settle()
+	}
+	for name, inARow := range map[string]int{"one": 1, "100 in a row": 100} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				height, first := uint64(1+m.IntN(blocks)), m.IntN(size/2)
+				for index := first; index < first+inARow; index++ {
+					must.Get(v.Excerpt(height, index)).Path(index)
+				}
+			}
+		})
+	}
+}

@@ -123,8 +123,7 @@ type archive struct {
 	// turns has a *sync.Mutex for each member that has read an old block: see AwaitTurn.
 	turns sync.Map
 
-	excerpting sync.Mutex
-	excerpted  readerCache
+	readers readerCache
 
 	mutex  sync.Mutex
 	blocks [archivedBlocks]*Outcomes
@@ -175,28 +174,24 @@ func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
 	} else if recent != nil {
 		return &recent.Excerpt, nil
 	}
-	r.archive.excerpting.Lock()
-	defer r.archive.excerpting.Unlock()
-	reader, err := r.openRecord(height)
-	for i := 0; i < len(indexes) && err == nil; i++ {
-		err = reader.include(indexes[i])
+	excerpt, err := r.archive.readers.excerpt(height, indexes, func() (*recordReader, error) {
+		final, record, parts, err := r.store.Skim(height)
+		if err != nil {
+			return nil, err
+		}
+		return readRecord(final, record, parts)
+	})
+	if !store.IsGap(err) {
+		return excerpt, err
 	}
+	// Only a whole reading finds a repaired copy, or notes the damage for repair.
+	listing, batches, err := r.readBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	r.archive.excerpted.keep(reader)
-	return &reader.Excerpt, nil
-}
-
-func (r *Replica) openRecord(height uint64) (*recordReader, error) {
-	if last := r.archive.excerpted.find(height); last != nil {
-		return last, nil
-	}
-	listing, err := r.store.Listing(height)
-	if err != nil {
-		return nil, err
-	}
-	return readRecord(listing.Final, listing.Outcomes, func(index int) ([][]byte, error) { return listing.Batches(index, index+1) })
+	return r.archive.readers.excerpt(height, indexes, func() (*recordReader, error) {
+		return readRecord(listing.Final, listing.Outcomes, store.WholeBlock{Final: listing.Final, Batches: batches, Outcomes: listing.Outcomes})
+	})
 }
 
 // AwaitTurn lets each member have only one read of an old block under way, and returns the function that ends the turn.

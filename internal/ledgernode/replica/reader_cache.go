@@ -1,33 +1,64 @@
 package replica
 
-import "slices"
-
-const (
-	// The readers together hold about maxReaderBytes at most. That is half a minute of blocks at 15,000 transfers a second.
-	maxReaders, maxReaderBytes = 16, 64 << 20
-	// groupBytes is what a group's leaves and tree take, without their bodies.
-	groupBytes = groupSize * 112
+import (
+	"slices"
+	"sync"
 )
 
-// A readerCache keeps the readers of the blocks from which excerpts were last asked for, the latest last. To open one
-// takes milliseconds, and desks' retries ask about the same few blocks hundreds of times a second.
-type readerCache []*recordReader
+// The readers' outlines together take about maxOutlineBytes at most, and what they have read maxFilledBytes. An outline
+// is 2.5 bytes a leaf, so the outlines reach back four minutes at 50,000 leaves a second.
+const maxReaders, maxOutlineBytes, maxFilledBytes = 256, 32 << 20, 48 << 20
 
-func (c readerCache) find(height uint64) *recordReader {
-	if at := slices.IndexFunc(c, func(r *recordReader) bool { return r.Final.Height == height }); at >= 0 {
-		return c[at]
+// A readerCache keeps the readers of the blocks from which excerpts were last asked for. To open one reads the block's
+// whole record, and desks' retries ask about the same blocks thousands of times a second. It serves one caller at a time.
+type readerCache struct {
+	mutex   sync.Mutex
+	readers []*recordReader // the latest last
+}
+
+// excerpt returns some leaves of a block, and calls open if it has no reader for that. A reader that fails is dropped.
+func (c *readerCache) excerpt(height uint64, indexes []int, open func() (*recordReader, error)) (_ *Excerpt, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reader, filled := c.take(height), -1
+	if reader != nil {
+		filled = reader.filled
+	} else if reader, err = open(); err != nil {
+		return nil, err
+	}
+	for _, index := range indexes {
+		if err := reader.include(index); err != nil {
+			return nil, err
+		}
+	}
+	if c.readers = append(c.readers, reader); reader.filled != filled {
+		c.trim()
+	}
+	return reader.Excerpt, nil
+}
+
+func (c *readerCache) take(height uint64) *recordReader {
+	for at, reader := range slices.Backward(c.readers) {
+		if reader.Final.Height == height {
+			c.readers = slices.Delete(c.readers, at, at+1)
+			return reader
+		}
 	}
 	return nil
 }
 
-func (c *readerCache) keep(latest *recordReader) {
-	all, size := append(slices.DeleteFunc(*c, func(r *recordReader) bool { return r == latest }), latest), 0
-	for _, r := range all {
-		size += r.size
+// trim empties the older readers, and drops the oldest. It leaves the latest as it is.
+func (c *readerCache) trim() {
+	var outlines, filled int
+	for at, reader := range slices.Backward(c.readers) {
+		outlines, filled = outlines+reader.outlineSize(), filled+reader.filled
+		switch age := len(c.readers) - 1 - at; {
+		case age == 0:
+		case age >= maxReaders || outlines > maxOutlineBytes:
+			c.readers = slices.Delete(c.readers, 0, at+1)
+			return
+		case filled > maxFilledBytes && reader.filled > 0:
+			reader.empty()
+		}
 	}
-	for len(all) > maxReaders || len(all) > 1 && size > maxReaderBytes {
-		size -= all[0].size
-		all = slices.Delete(all, 0, 1)
-	}
-	*c = all
 }

@@ -183,16 +183,24 @@ func (r *segmentReader) read(at location, want byte) ([]byte, error) {
 	return payload, err
 }
 
+func (r *segmentReader) open(segment uint64) error {
+	if r.file != nil && r.segment == segment {
+		return nil
+	}
+	r.close()
+	file, err := r.store.fs.Open(r.store.path(segmentFolder, segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrCorrupt
+	} else if err != nil {
+		return err
+	}
+	r.segment, r.file = segment, file
+	return nil
+}
+
 func (r *segmentReader) readRecord(at location, want byte) ([]byte, error) {
-	if r.file == nil || r.segment != at.segment {
-		r.close()
-		file, err := r.store.fs.Open(r.store.path(segmentFolder, at.segment))
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil, ErrCorrupt
-		} else if err != nil {
-			return nil, err
-		}
-		r.segment, r.file = at.segment, file
+	if err := r.open(at.segment); err != nil {
+		return nil, err
 	}
 	kind, payload, err := record.Read(r.file, at.offset, nil)
 	if err == nil && kind != want {

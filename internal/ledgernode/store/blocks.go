@@ -208,22 +208,27 @@ func takeBatches(block storedBlock, first, enough int, wanted func(int) bool, re
 }
 
 func (r *segmentReader) block(height uint64) (storedBlock, error) {
+	block, _, err := r.uncheckedBlock(height)
+	if err == nil {
+		err = r.store.checkOutcomes(block.FinalBlock, block.outcomes)
+	}
+	return block, err
+}
+
+func (r *segmentReader) uncheckedBlock(height uint64) (storedBlock, location, error) {
 	at, err := r.locate(height)
 	if err != nil {
-		return storedBlock{}, err
+		return storedBlock{}, at, err
 	}
 	payload, err := r.read(at, kindBlock)
 	if err != nil {
-		return storedBlock{}, err
+		return storedBlock{}, at, err
 	}
 	block, err := decodeBlock(payload)
 	if err == nil && block.Height != height {
 		err = ErrCorrupt
 	}
-	if err == nil {
-		err = r.store.checkOutcomes(block.FinalBlock, block.outcomes)
-	}
-	return block, err
+	return block, at, err
 }
 
 // CheckOutcomesWith sets a check for every block that is read from now on. The check returns ErrCorrupt if the stored
