@@ -65,6 +65,9 @@ const layers = `
 
 	format1/recording format1/stored
 	devnet/workload csvfile totals
+	testkit/seaweed
+	storage/vault
+	storage/lru storage/objects
 	storage/datadir storage/disk storage/record storage/refindex
 	format1
 	protocol/access protocol/chain/chaintest protocol/epoch protocol/versions
