@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -77,38 +78,38 @@ func release(chain *apitest.Chain) {
 }
 
 func TestAnOpenTradeIsNoRelaysFault(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 3)
-	c := warmClient(t, chain, nodesOf(chain))
-	chain.Run(testInterval)
-	s := submitHeld(t, c, chain)
-	c.mutex.Lock()
-	queued, outstanding := slices.ContainsFunc(c.queue, func(s *submission) bool { return s.outstanding > 0 }), c.slotsTaken()
-	c.mutex.Unlock()
-	if queued || outstanding > 0 {
-		t.Errorf("relays are still judged by it: %t; it takes up room: %t", queued, outstanding > 0)
-	}
-	status := must.Get(c.Status(testContext(t), holder, "held"))
-	if status.Stage != v1.Stage_STAGE_OPEN || status.Receipt.Outcome != instruction.OnHold {
-		t.Errorf("its status is %+v", status)
-	}
-	again := submitHeld(t, c, chain) // A retry gets the newest step, and waits too.
-	release(chain)
-	s.await(t, "step: on hold", "ending: settled")
-	again.await(t, "step: on hold", "ending: settled")
-	eventually(t, "nothing is kept", func() bool {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 3)
+		c := warmClient(t, chain, nodesOf(chain))
+		chain.Run(testInterval)
+		s := submitHeld(t, c, chain)
 		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return len(c.awaitingSettlement)+len(c.submissions) == 0
+		queued, outstanding := slices.ContainsFunc(c.queue, func(s *submission) bool { return s.outstanding > 0 }), c.slotsTaken()
+		c.mutex.Unlock()
+		if queued || outstanding > 0 {
+			t.Errorf("relays are still judged by it: %t; it takes up room: %t", queued, outstanding > 0)
+		}
+		status := must.Get(c.Status(testContext(t), holder, "held"))
+		if status.Stage != v1.Stage_STAGE_OPEN || status.Receipt.Outcome != instruction.OnHold {
+			t.Errorf("its status is %+v", status)
+		}
+		again := submitHeld(t, c, chain) // A retry gets the newest step, and waits too.
+		release(chain)
+		s.await(t, "step: on hold", "ending: settled")
+		again.await(t, "step: on hold", "ending: settled")
+		eventually(t, "nothing is kept", func() bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return len(c.awaitingSettlement)+len(c.submissions) == 0
+		})
 	})
 }
 
 func TestAnEndingComesThoughTheRelaysThatOwedItHaveFailed(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []apitest.Fault{apitest.Killed, apitest.Paused, apitest.CutOff} {
-		t.Run(string(fault), func(t *testing.T) {
-			t.Parallel()
-			chain := apitest.Start(t, 4)
+		t.Run(string(fault), bubble.Test(func(t *testing.T) {
+			chain := startChain(t, 4)
 			c := warmClient(t, chain, nodesOf(chain))
 			chain.Nodes[0].Fail(apitest.Overloaded) // so that it gets no copy
 			chain.Run(testInterval)
@@ -119,44 +120,46 @@ func TestAnEndingComesThoughTheRelaysThatOwedItHaveFailed(t *testing.T) {
 			chain.Nodes[0].Fail(apitest.None)
 			release(chain)
 			s.await(t, "step: on hold", "ending: settled")
-		})
+		}))
 	}
 }
 
 func TestAnEndingThatIsWithheldIsAskedForElsewhere(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 3)
-	c := warmClient(t, chain, nodesOf(chain))
-	chain.Run(testInterval)
-	s := submitHeld(t, c, chain)
-	c.mutex.Lock()
-	// Under another number, the relays' receipts no longer reach it. And its copies grow old.
-	awaitingSettlement := c.awaitingSettlement[0]
-	delete(c.submissions, awaitingSettlement.number)
-	c.lastNumber++
-	awaitingSettlement.number, c.submissions[c.lastNumber] = c.lastNumber, awaitingSettlement
-	for i := range awaitingSettlement.copies {
-		awaitingSettlement.copies[i].sent = time.Now().Add(-renewTime)
-	}
-	c.mutex.Unlock()
-	release(chain)
-	s.await(t, "step: on hold", "ending: settled")
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 3)
+		c := warmClient(t, chain, nodesOf(chain))
+		chain.Run(testInterval)
+		s := submitHeld(t, c, chain)
+		c.mutex.Lock()
+		// Under another number, the relays' receipts no longer reach it. And its copies grow old.
+		awaitingSettlement := c.awaitingSettlement[0]
+		delete(c.submissions, awaitingSettlement.number)
+		c.lastNumber++
+		awaitingSettlement.number, c.submissions[c.lastNumber] = c.lastNumber, awaitingSettlement
+		for i := range awaitingSettlement.copies {
+			awaitingSettlement.copies[i].sent = time.Now().Add(-renewTime)
+		}
+		c.mutex.Unlock()
+		release(chain)
+		s.await(t, "step: on hold", "ending: settled")
+	})
 }
 
 func TestAPrunedStepIsAReasonToWait(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 2)
-	chain.Run(testInterval)
-	submitHeld(t, warmClient(t, chain, nodesOf(chain)), chain)
-	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, prunedSteps), startLiar(t, chain, 1, prunedSteps)})
-	s := follow(t, c, chain)
-	eventually(t, "it awaits settlement", func() bool {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return len(c.awaitingSettlement) > 0
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 2)
+		chain.Run(testInterval)
+		submitHeld(t, warmClient(t, chain, nodesOf(chain)), chain)
+		c := warmClient(t, chain, []Node{startLiar(t, chain, 0, prunedSteps), startLiar(t, chain, 1, prunedSteps)})
+		s := follow(t, c, chain)
+		eventually(t, "it awaits settlement", func() bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return len(c.awaitingSettlement) > 0
+		})
+		release(chain)
+		s.await(t, "ending: settled")
 	})
-	release(chain)
-	s.await(t, "ending: settled")
 }
 
 // prunedSteps answers a retry as a node does that no longer has its step.
@@ -303,40 +306,42 @@ func TestManyOpenTradesSoonGoToRelaysOfWhichOneMustBeHonest(t *testing.T) {
 
 // A relay that has no room to note who is owed a receipt says so, and then sends none.
 func TestAReceiptComesFromARelayThatMustBeAskedAgain(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 1)
-	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
-		if acknowledgement := response.GetAcknowledgement(); acknowledgement.GetSubmission() > 0 {
-			acknowledgement.AskAgain = []uint32{0}
-		} else if final := response.GetFinal(); final.GetComplete() {
-			final.Shared = nil
-		}
-	}})})
-	wait := submitMany(t, c, chain, "", 1)
-	eventually(t, "it is sent", func() bool { return submitted(chain) > 0 })
-	chain.Step()
-	chain.Step()
-	wait()
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
+			if acknowledgement := response.GetAcknowledgement(); acknowledgement.GetSubmission() > 0 {
+				acknowledgement.AskAgain = []uint32{0}
+			} else if final := response.GetFinal(); final.GetComplete() {
+				final.Shared = nil
+			}
+		}})})
+		wait := submitMany(t, c, chain, "", 1)
+		eventually(t, "it is sent", func() bool { return submitted(chain) > 0 })
+		chain.Step()
+		chain.Step()
+		wait()
+	})
 }
 
 func TestAwaitGetsAReceiptThoughOtherCallsHaveEveryPlaceForWaiting(t *testing.T) {
-	t.Parallel()
-	chain := startPaid(t, 1)
-	c, answered := warmClient(t, chain, nodesOf(chain)), make(chan error, 17)
-	hog, request := c.Connect(nodesOf(chain)[0]), &v1.GetStatusRequest{Refs: slices.Repeat([]string{"never"}, 1024), WaitMs: 60_000}
-	for range cap(answered) {
-		call := must.Get(hog.as(t.Context(), ledgertest.Signer(2, 0)))
-		go func() {
-			_, err := hog.service.GetStatus(call, request)
-			answered <- err
-		}()
-	}
-	<-answered // It found no place.
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout/2)
-	defer cancel()
-	if _, err := c.Await(ctx, payer, "first"); err != nil {
-		t.Error(err)
-	}
+	bubble.Run(t, func(t *testing.T) {
+		chain := startPaid(t, 1)
+		c, answered := warmClient(t, chain, nodesOf(chain)), make(chan error, 17)
+		hog, request := c.Connect(nodesOf(chain)[0]), &v1.GetStatusRequest{Refs: slices.Repeat([]string{"never"}, 1024), WaitMs: 60_000}
+		for range cap(answered) {
+			call := must.Get(hog.as(t.Context(), ledgertest.Signer(2, 0)))
+			go func() {
+				_, err := hog.service.GetStatus(call, request)
+				answered <- err
+			}()
+		}
+		<-answered // It found no place.
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout/2)
+		defer cancel()
+		if _, err := c.Await(ctx, payer, "first"); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestRelaysThatAreBusyWithADaysTradesKeepThemAndOthersGetThemOneAtATime(t *testing.T) {

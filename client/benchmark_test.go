@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // Its time includes that of two nodes. A profile tells them from the client.
 func BenchmarkABusyDesk(b *testing.B) {
-	chain := apitest.Start(b, 2)
+	chain := startChain(b, 2)
 	chain.Run(200 * time.Millisecond)
 	c := warmClient(b, chain, nodesOf(chain))
 	in := chain.Transfer("", 1)

@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -45,44 +45,48 @@ func (c *Client) gatherUntilTold(at platform) func() {
 }
 
 func TestWhatIsGatheredIsSignedOnceAndEachGetsItsOwnAnswer(t *testing.T) {
-	chain := apitest.Start(t, 4)
-	c, ctx, seller := warmClient(t, chain, nodesOf(chain)), testContext(t), ledgertest.Signer(1, 0)
-	send, answers := c.gatherUntilTold(platform{sender: 1}), make(chan error, 8)
-	for i := range cap(answers) {
-		in := chain.Transfer(fmt.Sprint("T-", i), 1)
-		if in.Signatures = nil; i == 0 {
-			in.Kind, in.Currency, in.Amount = instruction.DVP, "USD", 1 // Its buyer never signs.
-		}
-		must.Succeed(t, c.Submit(ctx, in, func(r *receipt.Ending, err error) {
-			if _, turnedAway := errors.AsType[*RejectedError](err); turnedAway != (i == 0) || i > 0 && (err != nil || r.Outcome != instruction.Settled) {
-				answers <- fmt.Errorf("%s: got %+v, %v", in.Ref, r, err)
-			} else {
-				answers <- nil
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		c, ctx, seller := warmClient(t, chain, nodesOf(chain)), testContext(t), ledgertest.Signer(1, 0)
+		send, answers := c.gatherUntilTold(platform{sender: 1}), make(chan error, 8)
+		for i := range cap(answers) {
+			in := chain.Transfer(fmt.Sprint("T-", i), 1)
+			if in.Signatures = nil; i == 0 {
+				in.Kind, in.Currency, in.Amount = instruction.DVP, "USD", 1 // Its buyer never signs.
 			}
-		}, SignWith(seller)))
-	}
-	send()
-	chain.Run(testInterval)
-	for range cap(answers) {
-		must.Succeed(t, <-answers)
-	}
-	first, last := must.Get(c.Authorisation(ctx, seller, 1, "T-1")), must.Get(c.Authorisation(ctx, ledgertest.Signer(2, 0), 1, "T-7"))
-	if a, b := first.Signed.Signatures[0], last.Signed.Signatures[0]; a.Bytes != b.Bytes || a.Path == b.Path {
-		t.Errorf("they were not signed together: %+v and %+v", a, b)
-	}
+			must.Succeed(t, c.Submit(ctx, in, func(r *receipt.Ending, err error) {
+				if _, turnedAway := errors.AsType[*RejectedError](err); turnedAway != (i == 0) || i > 0 && (err != nil || r.Outcome != instruction.Settled) {
+					answers <- fmt.Errorf("%s: got %+v, %v", in.Ref, r, err)
+				} else {
+					answers <- nil
+				}
+			}, SignWith(seller)))
+		}
+		send()
+		chain.Run(testInterval)
+		for range cap(answers) {
+			must.Succeed(t, <-answers)
+		}
+		first, last := must.Get(c.Authorisation(ctx, seller, 1, "T-1")), must.Get(c.Authorisation(ctx, ledgertest.Signer(2, 0), 1, "T-7"))
+		if a, b := first.Signed.Signatures[0], last.Signed.Signatures[0]; a.Bytes != b.Bytes || a.Path == b.Path {
+			t.Errorf("they were not signed together: %+v and %+v", a, b)
+		}
+	})
 }
 
 func TestClosingAnswersWhatIsStillBeingGathered(t *testing.T) {
-	chain := apitest.Start(t, 4)
-	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
-	send := c.gatherUntilTold(platform{sender: 1})
-	var answers []error
-	must.Succeed(t, c.Submit(t.Context(), chain.Transfer("T", 1), func(_ *receipt.Ending, err error) { answers = append(answers, err) }, SignWith(ledgertest.Signer(1, 0))))
-	c.Close()
-	send()
-	if len(answers) != 1 || answers[0] != ErrClosed || c.slotsTaken() > 0 {
-		t.Errorf("got %v, with %d outstanding", answers, c.slotsTaken())
-	}
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
+		send := c.gatherUntilTold(platform{sender: 1})
+		var answers []error
+		must.Succeed(t, c.Submit(t.Context(), chain.Transfer("T", 1), func(_ *receipt.Ending, err error) { answers = append(answers, err) }, SignWith(ledgertest.Signer(1, 0))))
+		c.Close()
+		send()
+		if len(answers) != 1 || answers[0] != ErrClosed || c.slotsTaken() > 0 {
+			t.Errorf("got %v, with %d outstanding", answers, c.slotsTaken())
+		}
+	})
 }
 
 func TestAGatheringGrowsBehindItsOwnBacklogButNotForEver(t *testing.T) {
@@ -132,9 +136,8 @@ func TestAFaultyInstructionSpoilsNoOtherOfItsEnvelope(t *testing.T) {
 		"an unknown key":        {unknown, func(err error) bool { return isUndecidedFor(err, instruction.UnknownKey) }},
 		"a key that can't sign": {jammed, func(err error) bool { return errors.Is(err, instruction.ErrCannotSign) }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			chain := apitest.Start(t, 2)
+		t.Run(name, bubble.Test(func(t *testing.T) {
+			chain := startChain(t, 2)
 			c, answers := warmClient(t, chain, nodesOf(chain)), [3]chan error{}
 			send := c.gatherUntilTold(platform{sender: 1})
 			for i := range answers {
@@ -149,6 +152,6 @@ func TestAFaultyInstructionSpoilsNoOtherOfItsEnvelope(t *testing.T) {
 			if first, faulty, last := <-answers[0], <-answers[1], <-answers[2]; first != nil || !test.wanted(faulty) || last != nil {
 				t.Errorf("got %v, %v and %v", first, faulty, last)
 			}
-		})
+		}))
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -221,7 +222,7 @@ func (s *sweep) arm() []string {
 
 // startEventful leaves a chain at rest with settled transfers, an open trade, a new member and a checkpoint.
 func startEventful(t *testing.T) (_ *apitest.Chain, settled *instruction.Instruction) {
-	chain := apitest.StartWithArchives(t, 4, 4, shortCheckpoints)
+	chain := startChainWithArchives(t, 4, 4, shortCheckpoints)
 	settled, open := chain.Transfer("first", 1), chain.Transfer("open", 1)
 	open.Kind, open.Signatures = instruction.DeliverFree, nil
 	open.Sign(chain.ID, payer)
@@ -326,18 +327,20 @@ var listings = map[string]question{
 
 func TestNoChangeOfOneFieldByOneRelayChangesAnAnswer(t *testing.T) {
 	t.Parallel()
-	chain, settled := startEventful(t)
 	questions := map[string]question{
-		"a retry": answerTo(settled), "a used ref": useOf("first"), "a new ref": useOf("new"),
+		"a retry": nil, "a used ref": useOf("first"), "a new ref": useOf("new"),
 		"an ending": statusOf("first"), "a step": statusOf("open"), "an unknown ref": statusOf("new"),
 		"a member": admissionOf(5), "a stranger": admissionOf(6),
 	}
 	for _, some := range []map[string]question{questions, listings} {
 		for name, ask := range some {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
+			t.Run(name, bubble.Test(func(t *testing.T) {
+				chain, settled := startEventful(t)
+				if ask == nil {
+					ask = answerTo(settled)
+				}
 				sweepAnswers(t, chain, ask)
-			})
+			}))
 		}
 	}
 }
@@ -345,13 +348,14 @@ func TestNoChangeOfOneFieldByOneRelayChangesAnAnswer(t *testing.T) {
 // The chain runs, since a relay that says that it has taken an instruction has some blocks in which to show it.
 func TestNoChangeOfOneFieldByOneRelayChangesARejection(t *testing.T) {
 	testkit.Slow(t)
-	t.Parallel()
-	chain := apitest.Start(t, 4)
-	chain.Run(testInterval)
-	misdirected := chain.Transfer("bad", 1)
-	misdirected.To.Member, misdirected.Signatures = 999, nil
-	misdirected.Sign(chain.ID, payer)
-	sweepAnswers(t, chain, answerTo(misdirected))
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		chain.Run(testInterval)
+		misdirected := chain.Transfer("bad", 1)
+		misdirected.To.Member, misdirected.Signatures = 999, nil
+		misdirected.Sign(chain.ID, payer)
+		sweepAnswers(t, chain, answerTo(misdirected))
+	})
 }
 
 func sweepAnswers(t *testing.T, chain *apitest.Chain, ask question) {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
@@ -57,11 +57,8 @@ func startLiar(t *testing.T, chain *apitest.Chain, validator int, l lie) Node {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+	listener := bubble.Listen()
+	transport := &http.Transport{DialContext: bubble.Dial, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
 	honest := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+chain.Nodes[validator].Address, connect.WithGRPC())
 	_, handler := tidewaterv1connect.NewDeskServiceHandler(&liar{lie: l, honest: honest}, connect.WithInterceptors(tampering(l.any)))
 	server := &http.Server{Handler: handler, TLSConfig: config, ErrorLog: log.New(io.Discard, "", 0)}
@@ -205,9 +202,8 @@ var forgeries = map[string]func(*apitest.Chain) lie{
 func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 	t.Parallel()
 	for name, pass := range forgeries {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			chain := apitest.Start(t, 1)
+		t.Run(name, bubble.Test(func(t *testing.T) {
+			chain := startChain(t, 1)
 			c := warmClient(t, chain, []Node{startLiar(t, chain, 0, pass(chain))})
 			ctx, cancel := context.WithCancel(testContext(t))
 			answered := make(chan error)
@@ -225,7 +221,7 @@ func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 			if !errors.Is(<-answered, context.Canceled) {
 				t.Error("the transfer was answered")
 			}
-		})
+		}))
 	}
 }
 
@@ -254,15 +250,14 @@ func TestLiarsOnlyDelay(t *testing.T) {
 		}},
 		"false rejections": falseRejections,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Test(func(t *testing.T) {
 			// Two validators of seven lie, and they are two of the desk's three nodes.
-			chain := apitest.Start(t, 7)
+			chain := startChain(t, 7)
 			c := warmClient(t, chain, []Node{nodesOf(chain)[0], startLiar(t, chain, 1, l), startLiar(t, chain, 2, l)})
 			wait := submitMany(t, c, chain, "", 20)
 			chain.Run(testInterval)
 			wait()
-		})
+		}))
 	}
 }
 
@@ -284,94 +279,99 @@ func oneBlockBehind() lie {
 }
 
 func TestCensorsThatStayOneBlockBehindLoseTheirCopies(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 7)
-	nodes := nodesOf(chain)[:1]
-	for _, censor := range []int{1, 2} {
-		chain.Nodes[censor].Fail(apitest.Deceiving)
-		nodes = append(nodes, startLiar(t, chain, censor, oneBlockBehind()))
-	}
-	c := warmClient(t, chain, nodes)
-	wait := submitMany(t, c, chain, "", 20)
-	chain.Run(testInterval / 2)
-	wait()
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 7)
+		nodes := nodesOf(chain)[:1]
+		for _, censor := range []int{1, 2} {
+			chain.Nodes[censor].Fail(apitest.Deceiving)
+			nodes = append(nodes, startLiar(t, chain, censor, oneBlockBehind()))
+		}
+		c := warmClient(t, chain, nodes)
+		wait := submitMany(t, c, chain, "", 20)
+		chain.Run(testInterval / 2)
+		wait()
+	})
 }
 
 func TestRejections(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 7)
-	chain.Run(testInterval)
-	c := warmClient(t, chain, nodesOf(chain))
-	for _, test := range []struct {
-		name, field  string
-		change       func(*instruction.Instruction)
-		seenByClient bool
-	}{
-		{"bad check digit", "isin", func(in *instruction.Instruction) { in.ISIN = "US0378331006" }, true},
-		{"wrong signature", "signatures", func(in *instruction.Instruction) { in.Quantity++ }, true},
-		{"unknown member", "to", func(in *instruction.Instruction) {
-			in.To.Member = 999
-			in.Sign(chain.ID, ledgertest.Signer(1, 0))
-		}, false},
-	} {
-		in := chain.Transfer("bad", 1)
-		test.change(in)
-		wait := submitMany(t, c, chain, test.name, 1)
-		_, err := c.Transfer(testContext(t), in)
-		rejection, ok := errors.AsType[*RejectedError](err)
-		undecided, said := errors.AsType[*UndecidedError](err)
-		if ok != test.seenByClient || said == ok || ok && !strings.HasPrefix(rejection.Field, test.field) || said && !strings.HasPrefix(undecided.Field, test.field) {
-			t.Errorf("%s: got %#v", test.name, err)
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 7)
+		chain.Run(testInterval)
+		c := warmClient(t, chain, nodesOf(chain))
+		for _, test := range []struct {
+			name, field  string
+			change       func(*instruction.Instruction)
+			seenByClient bool
+		}{
+			{"bad check digit", "isin", func(in *instruction.Instruction) { in.ISIN = "US0378331006" }, true},
+			{"wrong signature", "signatures", func(in *instruction.Instruction) { in.Quantity++ }, true},
+			{"unknown member", "to", func(in *instruction.Instruction) {
+				in.To.Member = 999
+				in.Sign(chain.ID, ledgertest.Signer(1, 0))
+			}, false},
+		} {
+			in := chain.Transfer("bad", 1)
+			test.change(in)
+			wait := submitMany(t, c, chain, test.name, 1)
+			_, err := c.Transfer(testContext(t), in)
+			rejection, ok := errors.AsType[*RejectedError](err)
+			undecided, said := errors.AsType[*UndecidedError](err)
+			if ok != test.seenByClient || said == ok || ok && !strings.HasPrefix(rejection.Field, test.field) || said && !strings.HasPrefix(undecided.Field, test.field) {
+				t.Errorf("%s: got %#v", test.name, err)
+			}
+			wait()
 		}
-		wait()
-	}
+	})
 }
 
 func TestStatusIsFinalOnlyWithItsOwnReceipt(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 1)
-	chain.Run(testInterval)
-	honest := warmClient(t, chain, nodesOf(chain))
-	var receipts [][]byte
-	for _, in := range []*instruction.Instruction{chain.Transfer("mine", 1), chain.Transfer("other", 1)} {
-		r, err := honest.Transfer(testContext(t), in)
-		if err != nil {
-			t.Fatal(err)
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		chain.Run(testInterval)
+		honest := warmClient(t, chain, nodesOf(chain))
+		var receipts [][]byte
+		for _, in := range []*instruction.Instruction{chain.Transfer("mine", 1), chain.Transfer("other", 1)} {
+			r, err := honest.Transfer(testContext(t), in)
+			if err != nil {
+				t.Fatal(err)
+			}
+			receipts = append(receipts, r.Compact())
 		}
-		receipts = append(receipts, r.Compact())
-	}
-	var shown atomic.Int32
-	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{status: func(status *v1.InstructionStatus) { status.Receipt = receipts[shown.Load()] }})})
-	for i := range receipts {
-		shown.Store(int32(i))
-		status, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "mine")
-		if i == 0 && (err != nil || !bytes.Equal(status.Receipt.Compact(), receipts[0])) || i > 0 && !errors.Is(err, ErrForged) {
-			t.Errorf("shown receipt %d, it says %+v, %v", i, status, err)
+		var shown atomic.Int32
+		c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{status: func(status *v1.InstructionStatus) { status.Receipt = receipts[shown.Load()] }})})
+		for i := range receipts {
+			shown.Store(int32(i))
+			status, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "mine")
+			if i == 0 && (err != nil || !bytes.Equal(status.Receipt.Compact(), receipts[0])) || i > 0 && !errors.Is(err, ErrForged) {
+				t.Errorf("shown receipt %d, it says %+v, %v", i, status, err)
+			}
 		}
-	}
+	})
 }
 
 func TestOnlyGenesisValidatorsAreHeard(t *testing.T) {
-	t.Parallel()
-	chain, larger := apitest.Start(t, 2), apitest.Start(t, 3)
-	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
-	for name, node := range map[string]Node{
-		"a stranger":  {Address: larger.Nodes[2].Address},
-		"an impostor": {Address: chain.Nodes[0].Address, Name: chain.Genesis.Validators[1].Name},
-	} {
-		if _, err := c.Connect(node).Status(testContext(t)); err == nil {
-			t.Errorf("%s was heard", name)
+	bubble.Run(t, func(t *testing.T) {
+		chain, larger := startChain(t, 2), startChain(t, 3)
+		c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
+		for name, node := range map[string]Node{
+			"a stranger":  {Address: larger.Nodes[2].Address},
+			"an impostor": {Address: chain.Nodes[0].Address, Name: chain.Genesis.Validators[1].Name},
+		} {
+			if _, err := c.Connect(node).Status(testContext(t)); err == nil {
+				t.Errorf("%s was heard", name)
+			}
 		}
-	}
+	})
 }
 
 func TestAPrunedReceiptIsSoughtElsewhereAndNeverCalledRejected(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 7)
-	chain.Run(testInterval)
-	nodes := []Node{startLiar(t, chain, 1, falsePruning), startLiar(t, chain, 2, falsePruning)}
-	if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), chain.Transfer("old", 1)); !isUndecidedFor(err, instruction.Used) {
-		t.Errorf("from two of seven: %v", err)
-	}
-	submitMany(t, warmClient(t, chain, append(nodes, nodesOf(chain)[0])), chain, "", 10)()
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 7)
+		chain.Run(testInterval)
+		nodes := []Node{startLiar(t, chain, 1, falsePruning), startLiar(t, chain, 2, falsePruning)}
+		if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), chain.Transfer("old", 1)); !isUndecidedFor(err, instruction.Used) {
+			t.Errorf("from two of seven: %v", err)
+		}
+		submitMany(t, warmClient(t, chain, append(nodes, nodesOf(chain)[0])), chain, "", 10)()
+	})
 }

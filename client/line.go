@@ -22,6 +22,10 @@ import (
 // when 1,500 relays are down.
 const redialsAtOnce = 4 * poolSize
 
+// maxHandshakes bounds the relays of the line that are being called at once. On a starved machine every handshake is
+// slow, and to call ever more stand-ins would only starve it further.
+const maxHandshakes = 3 * poolSize
+
 // A candidate is a node that the client may connect to, with what the client remembers of it from one connection to the
 // next.
 type candidate struct {
@@ -46,6 +50,9 @@ type candidate struct {
 	redialAt       time.Time
 	suspectedUntil time.Time
 	askedLastUntil time.Time
+	// awaitedUntil is how long a node whose handshake is slow may still turn out to be in reach. The fault may be this
+	// machine's, if that is starved.
+	awaitedUntil time.Time
 }
 
 // drawTurn gives a node a place in the line, somewhere after the given turn. The distance is exponentially distributed,
@@ -77,11 +84,15 @@ func (p *nodePool) head() []*candidate {
 // holds no submission.
 func (c *Client) fillPool(now time.Time) {
 	head := c.head()
-	for _, node := range head {
-		if !node.linked && !node.redialAt.After(now) {
-			c.dial(node, now)
+	room := maxHandshakes - count(c.links, func(l *link) bool { return !l.serving })
+	for _, failing := range []bool{false, true} {
+		for _, node := range head {
+			if node.failing == failing && !node.linked && !node.redialAt.After(now) && room > 0 {
+				c.dial(node, now)
+				room--
+			}
+			node.witness = nil
 		}
-		node.witness = nil
 	}
 	for _, l := range slices.Clone(c.links) {
 		l.standIn = l.outdatedAt.IsZero() && !l.isWitness() && !l.node.Own && !slices.Contains(head, l.node)

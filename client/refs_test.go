@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -118,7 +119,7 @@ func startPruned(t *testing.T, chain *apitest.Chain, validator int, feed func(*v
 // startForgetful starts a chain that has forgotten that "old" has settled. Its first node has the feed, and no node has any
 // other way to that receipt.
 func startForgetful(t *testing.T) (*apitest.Chain, []Node) {
-	chain := apitest.StartWithArchives(t, 4, 1, keeping(0))
+	chain := startChainWithArchives(t, 4, 1, keeping(0))
 	settleDirectly(chain, chain.Transfer("old", 5))
 	chain.Run(testInterval / 2)
 	return chain, []Node{startPruned(t, chain, 0, nil), startPruned(t, chain, 1, noFeed), startPruned(t, chain, 2, noFeed)}
@@ -130,142 +131,138 @@ func isUndecidedFor(err error, reason instruction.Reason) bool {
 }
 
 func TestAForgottenRefGetsItsFirstAnswerFromAnArchiveThatIsNotTrusted(t *testing.T) {
-	t.Parallel()
-	chain, nodes := startForgetful(t)
-	c, ctx := warmClient(t, chain, nodes), testContext(t)
-	if r, err := c.Transfer(ctx, chain.Transfer("old", 5), payer); err != nil || r.Height != 1 {
-		t.Errorf("the same terms: %+v, %v", r, err)
-	}
-	_, err := c.Transfer(ctx, chain.Transfer("old", 6), payer)
-	if used, is := errors.AsType[*RefUsedError](err); !is || used.First.Outcome != instruction.Settled || !slices.Equal(used.Fields, []string{"quantity"}) {
-		t.Errorf("other terms: %v", err)
-	}
-	for ref, want := range map[string]v1.Stage{"old": v1.Stage_STAGE_FINAL, "new": v1.Stage_STAGE_UNKNOWN} {
-		if status, err := c.Status(ctx, payer, ref); err != nil || status.Stage != want {
-			t.Errorf("the status of %q: %+v, %v", ref, status, err)
+	bubble.Run(t, func(t *testing.T) {
+		chain, nodes := startForgetful(t)
+		c, ctx := warmClient(t, chain, nodes), testContext(t)
+		if r, err := c.Transfer(ctx, chain.Transfer("old", 5), payer); err != nil || r.Height != 1 {
+			t.Errorf("the same terms: %+v, %v", r, err)
 		}
-	}
-	if r, err := c.Await(ctx, payer, "old"); err != nil || r.Height != 1 {
-		t.Errorf("awaiting it: %+v, %v", r, err)
-	}
-	if r, err := c.Transfer(ctx, chain.Transfer("new", 5), payer); err != nil || r.Outcome != instruction.Settled || r.Instruction.Checked == 0 {
-		t.Errorf("a new ref below it: %+v, %v", r, err)
-	}
+		_, err := c.Transfer(ctx, chain.Transfer("old", 6), payer)
+		if used, is := errors.AsType[*RefUsedError](err); !is || used.First.Outcome != instruction.Settled || !slices.Equal(used.Fields, []string{"quantity"}) {
+			t.Errorf("other terms: %v", err)
+		}
+		for ref, want := range map[string]v1.Stage{"old": v1.Stage_STAGE_FINAL, "new": v1.Stage_STAGE_UNKNOWN} {
+			if status, err := c.Status(ctx, payer, ref); err != nil || status.Stage != want {
+				t.Errorf("the status of %q: %+v, %v", ref, status, err)
+			}
+		}
+		if r, err := c.Await(ctx, payer, "old"); err != nil || r.Height != 1 {
+			t.Errorf("awaiting it: %+v, %v", r, err)
+		}
+		if r, err := c.Transfer(ctx, chain.Transfer("new", 5), payer); err != nil || r.Outcome != instruction.Settled || r.Instruction.Checked == 0 {
+			t.Errorf("a new ref below it: %+v, %v", r, err)
+		}
+	})
 }
 
 func TestWithoutAnArchiveOnlyARefThatMayBeForgottenIsUndecided(t *testing.T) {
-	t.Parallel()
-	chain, nodes := startForgetful(t)
-	liar := startLiar(t, chain, 3, func() lie {
-		l := rejecting(func(_, _ []byte) v1.Reason { return v1.Reason_REASON_CHECK_HISTORY })
-		l.feed, l.status = noFeed, func(status *v1.InstructionStatus) { *status = v1.InstructionStatus{Stage: v1.Stage_STAGE_UNKNOWN} }
-		return l
-	}())
-	c, ctx := warmClient(t, chain, append(nodes[1:], liar)), testContext(t)
-	makeLastResort(c, nodes[1])
-	makeLastResort(c, nodes[2])
-	for _, ref := range []string{must.Get(c.NewRef(ctx)), "ole"} {
-		if r, err := c.Transfer(ctx, chain.Transfer(ref, 1), payer); err != nil || r.Outcome != instruction.Settled {
-			t.Errorf("%q: %+v, %v", ref, r, err)
+	bubble.Run(t, func(t *testing.T) {
+		chain, nodes := startForgetful(t)
+		liar := startLiar(t, chain, 3, func() lie {
+			l := rejecting(func(_, _ []byte) v1.Reason { return v1.Reason_REASON_CHECK_HISTORY })
+			l.feed, l.status = noFeed, func(status *v1.InstructionStatus) { *status = v1.InstructionStatus{Stage: v1.Stage_STAGE_UNKNOWN} }
+			return l
+		}())
+		c, ctx := warmClient(t, chain, append(nodes[1:], liar)), testContext(t)
+		makeLastResort(c, nodes[1])
+		makeLastResort(c, nodes[2])
+		for _, ref := range []string{must.Get(c.NewRef(ctx)), "ole"} {
+			if r, err := c.Transfer(ctx, chain.Transfer(ref, 1), payer); err != nil || r.Outcome != instruction.Settled {
+				t.Errorf("%q: %+v, %v", ref, r, err)
+			}
 		}
-	}
-	if _, err := c.Transfer(ctx, chain.Transfer("old", 5), payer); !isUndecidedFor(err, instruction.CheckHistory) || !errors.Is(err, ErrPruned) {
-		t.Errorf("sent again: %v", err)
-	}
-	if status, err := c.Status(ctx, payer, "old"); !errors.Is(err, ErrPruned) {
-		t.Errorf("its status: %+v, %v", status, err)
-	}
+		if _, err := c.Transfer(ctx, chain.Transfer("old", 5), payer); !isUndecidedFor(err, instruction.CheckHistory) || !errors.Is(err, ErrPruned) {
+			t.Errorf("sent again: %v", err)
+		}
+		if status, err := c.Status(ctx, payer, "old"); !errors.Is(err, ErrPruned) {
+			t.Errorf("its status: %+v, %v", status, err)
+		}
+	})
 }
 
 func TestRefsInNoOrderAreTurnedAwayOnlyUntilTheKeysAreRead(t *testing.T) {
-	t.Parallel()
-	chain := apitest.StartWithArchives(t, 1, 1, keeping(64))
-	for i := range 200 {
-		chain.Offer(chain.Transfer(fmt.Sprint("~", i), 1).Encode())
-	}
-	settleDirectly(chain)
-	chain.Run(testInterval / 2)
-	var turnedAway, fromTheStart atomic.Int64
-	node := startLiar(t, chain, 0, lie{
-		perStream: func(l *lie) {
-			counted := map[uint64]bool{} // The same copy is sent again if reading the keys takes long.
-			l.response = func(response *v1.SettleResponse) {
-				if said := response.GetAcknowledgement(); len(said.GetRejections()) > 0 && !counted[said.Submission] {
-					counted[said.Submission] = true
-					turnedAway.Add(1)
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChainWithArchives(t, 1, 1, keeping(64))
+		for i := range 200 {
+			chain.Offer(chain.Transfer(fmt.Sprint("~", i), 1).Encode())
+		}
+		settleDirectly(chain)
+		chain.Run(testInterval / 2)
+		var turnedAway, fromTheStart atomic.Int64
+		node := startLiar(t, chain, 0, lie{
+			response: func(response *v1.SettleResponse) {
+				turnedAway.Add(int64(len(response.GetAcknowledgement().GetRejections())))
+			},
+			feed: func(request *v1.FeedRequest) error {
+				if request.FromNumber == 0 {
+					fromTheStart.Add(1)
 				}
+				return nil
+			},
+		})
+		options := Options{Genesis: chain.Genesis, Nodes: []Node{node}, Cache: t.TempDir()}
+		for run := range int64(2) {
+			c := startClient(t, options)
+			for i := range 5 {
+				must.Get(c.Transfer(testContext(t), chain.Transfer(fmt.Sprint("~new", run, i), 1), payer))
 			}
-		},
-		feed: func(request *v1.FeedRequest) error {
-			if request.FromNumber == 0 {
-				fromTheStart.Add(1)
+			if c.Close(); turnedAway.Load() != run+1 || fromTheStart.Load() != 1 {
+				t.Errorf("after run %d, %d copies were turned away, and the keys were downloaded %d times", run, turnedAway.Load(), fromTheStart.Load())
 			}
-			return nil
-		},
+		}
 	})
-	options := Options{Genesis: chain.Genesis, Nodes: []Node{node}, Cache: t.TempDir()}
-	for run := range int64(2) {
-		c := startClient(t, options)
-		for i := range 5 {
-			must.Get(c.Transfer(testContext(t), chain.Transfer(fmt.Sprint("~new", run, i), 1), payer))
-			// A node that is slow with the first page is asked again, so the count starts once the keys have come.
-			if run == 0 && i == 0 && fromTheStart.Swap(0) == 0 {
-				t.Fatal("the first transfer needed no keys")
-			}
-		}
-		if c.Close(); turnedAway.Load() != run+1 || fromTheStart.Load() != 0 {
-			t.Errorf("after run %d, %d copies were turned away, and the keys were downloaded again %d times", run, turnedAway.Load(), fromTheStart.Load())
-		}
-	}
 }
 
 // The two chains have one genesis, as when a test network is started afresh.
 func TestACacheOfAnotherHistoryIsDiscarded(t *testing.T) {
-	t.Parallel()
-	cache := t.TempDir()
-	for _, ref := range []string{"~other", "~old"} {
-		chain := apitest.StartWithArchives(t, 1, 1, keeping(0))
-		settleDirectly(chain, chain.Transfer(ref, 5))
-		chain.Run(testInterval / 2)
-		c := startClient(t, Options{Genesis: chain.Genesis, Nodes: []Node{startPruned(t, chain, 0, nil)}, Cache: cache})
-		if r, err := c.Transfer(testContext(t), chain.Transfer(ref, 5), payer); err != nil || r.Height != 1 {
-			t.Errorf("%s: %+v, %v", ref, r, err)
+	bubble.Run(t, func(t *testing.T) {
+		cache := t.TempDir()
+		for _, ref := range []string{"~other", "~old"} {
+			chain := startChainWithArchives(t, 1, 1, keeping(0))
+			settleDirectly(chain, chain.Transfer(ref, 5))
+			chain.Run(testInterval / 2)
+			c := startClient(t, Options{Genesis: chain.Genesis, Nodes: []Node{startPruned(t, chain, 0, nil)}, Cache: cache})
+			if r, err := c.Transfer(testContext(t), chain.Transfer(ref, 5), payer); err != nil || r.Height != 1 {
+				t.Errorf("%s: %+v, %v", ref, r, err)
+			}
+			c.Close()
 		}
-		c.Close()
-	}
-	if chains := must.Get(os.ReadDir(cache)); len(chains) != 1 {
-		t.Errorf("the chains share no cache: %v", chains)
-	}
+		if chains := must.Get(os.ReadDir(cache)); len(chains) != 1 {
+			t.Errorf("the chains share no cache: %v", chains)
+		}
+	})
 }
 
 func TestVoidForcesAnAnswer(t *testing.T) {
-	t.Parallel()
-	chain, nodes := startForgetful(t)
-	c, ctx := warmClient(t, chain, nodes), testContext(t)
-	for ref, want := range map[string]instruction.Kind{"old": instruction.FOP, "withheld": instruction.Void} {
-		if r, err := c.Void(ctx, payer, ref); err != nil || r.Instruction.Kind != want {
-			t.Errorf("%s: %+v, %v", ref, r, err)
+	bubble.Run(t, func(t *testing.T) {
+		chain, nodes := startForgetful(t)
+		c, ctx := warmClient(t, chain, nodes), testContext(t)
+		for ref, want := range map[string]instruction.Kind{"old": instruction.FOP, "withheld": instruction.Void} {
+			if r, err := c.Void(ctx, payer, ref); err != nil || r.Instruction.Kind != want {
+				t.Errorf("%s: %+v, %v", ref, r, err)
+			}
 		}
-	}
-	_, err := c.Transfer(ctx, chain.Transfer("withheld", 1), payer)
-	if used, is := errors.AsType[*RefUsedError](err); !is || !used.Voided() {
-		t.Errorf("under a void ref: %v", err)
-	}
+		_, err := c.Transfer(ctx, chain.Transfer("withheld", 1), payer)
+		if used, is := errors.AsType[*RefUsedError](err); !is || !used.Voided() {
+			t.Errorf("under a void ref: %v", err)
+		}
+	})
 }
 
 func TestAReservedCopyOutlastsTheLedgersMemory(t *testing.T) {
-	t.Parallel()
-	chain, nodes := startForgetful(t)
-	c, ctx, in := warmClient(t, chain, nodes), testContext(t), chain.Transfer("~draft", 1)
-	must.Succeed(t, c.Reserve(ctx, payer, in))
-	settleDirectly(chain, chain.Transfer("later", 1))
-	if r, err := c.Transfer(ctx, signedBy(chain, in, payer)); err != nil || r.Outcome != instruction.Settled {
-		t.Errorf("reserved: %+v, %v", r, err)
-	}
-	in.Ref = "~unreserved"
-	if _, err := c.Transfer(ctx, signedBy(chain, in, payer)); !isUndecidedFor(err, instruction.CheckHistory) {
-		t.Errorf("not reserved: %v", err)
-	}
+	bubble.Run(t, func(t *testing.T) {
+		chain, nodes := startForgetful(t)
+		c, ctx, in := warmClient(t, chain, nodes), testContext(t), chain.Transfer("~draft", 1)
+		must.Succeed(t, c.Reserve(ctx, payer, in))
+		settleDirectly(chain, chain.Transfer("later", 1))
+		if r, err := c.Transfer(ctx, signedBy(chain, in, payer)); err != nil || r.Outcome != instruction.Settled {
+			t.Errorf("reserved: %+v, %v", r, err)
+		}
+		in.Ref = "~unreserved"
+		if _, err := c.Transfer(ctx, signedBy(chain, in, payer)); !isUndecidedFor(err, instruction.CheckHistory) {
+			t.Errorf("not reserved: %v", err)
+		}
+	})
 }
 
 func sale(chain *apitest.Chain, ref string, checked uint64) *instruction.Instruction {
@@ -275,36 +272,38 @@ func sale(chain *apitest.Chain, ref string, checked uint64) *instruction.Instruc
 }
 
 func TestASenderSignsAnothersCheckedOnlyIfItsHistoryBearsThatOut(t *testing.T) {
-	t.Parallel()
-	chain, nodes := startForgetful(t)
-	c := warmClient(t, chain, nodes)
-	for _, test := range []struct {
-		ref     string
-		checked uint64
-		signs   bool
-	}{{"old", 2, false}, {"new", 1 << 40, false}, {"~99999.AAAAAAAAAAAAAAAAAAAAAA", 0, false}, {"new", 2, true}} {
-		_, err := c.Transfer(testContext(t), signedBy(chain, sale(chain, test.ref, test.checked), buyer), payer)
-		if (err == nil) != test.signs || errors.As(err, new(*RejectedError)) == test.signs {
-			t.Errorf("%+v: %v", test, err)
+	bubble.Run(t, func(t *testing.T) {
+		chain, nodes := startForgetful(t)
+		c := warmClient(t, chain, nodes)
+		for _, test := range []struct {
+			ref     string
+			checked uint64
+			signs   bool
+		}{{"old", 2, false}, {"new", 1 << 40, false}, {"~99999.AAAAAAAAAAAAAAAAAAAAAA", 0, false}, {"new", 2, true}} {
+			_, err := c.Transfer(testContext(t), signedBy(chain, sale(chain, test.ref, test.checked), buyer), payer)
+			if (err == nil) != test.signs || errors.As(err, new(*RejectedError)) == test.signs {
+				t.Errorf("%+v: %v", test, err)
+			}
 		}
-	}
+	})
 }
 
 // The sender has the buyer sign twice, the second time with a false Checked. A relay shows the buyer the first refusal.
 func TestACosignerIsNotShownAnotherCopysRefusal(t *testing.T) {
-	t.Parallel()
-	chain := apitest.StartWithArchives(t, 2, 2, keeping(0))
-	refused := signedBy(chain, sale(chain, "twice", 0), payer, buyer)
-	settleDirectly(chain, refused)
-	chain.Nodes[1].Fail(apitest.CutOff)
-	second := sale(chain, "twice", 3)
-	settleDirectly(chain, signedBy(chain, cashForBuyer(), buyer), signedBy(chain, second, payer, buyer))
-	silent := startLiar(t, chain, 0, rejecting(func(_, _ []byte) v1.Reason { return v1.Reason_REASON_CHECKED_AHEAD }))
-	c := warmClient(t, chain, []Node{silent})
-	shown := must.Get(warmClient(t, chain, nodesOf(chain)[1:]).Transfer(testContext(t), refused))
-	if r, err := showing(t, c, shown.Receipt, signedBy(chain, second, payer), buyer); err != nil || r.Outcome != instruction.Settled {
-		t.Errorf("shown %v, it says %+v, %v", shown.Outcome, r, err)
-	}
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChainWithArchives(t, 2, 2, keeping(0))
+		refused := signedBy(chain, sale(chain, "twice", 0), payer, buyer)
+		settleDirectly(chain, refused)
+		chain.Nodes[1].Fail(apitest.CutOff)
+		second := sale(chain, "twice", 3)
+		settleDirectly(chain, signedBy(chain, cashForBuyer(), buyer), signedBy(chain, second, payer, buyer))
+		silent := startLiar(t, chain, 0, rejecting(func(_, _ []byte) v1.Reason { return v1.Reason_REASON_CHECKED_AHEAD }))
+		c := warmClient(t, chain, []Node{silent})
+		shown := must.Get(warmClient(t, chain, nodesOf(chain)[1:]).Transfer(testContext(t), refused))
+		if r, err := showing(t, c, shown.Receipt, signedBy(chain, second, payer), buyer); err != nil || r.Outcome != instruction.Settled {
+			t.Errorf("shown %v, it says %+v, %v", shown.Outcome, r, err)
+		}
+	})
 }
 
 // asSharedProof takes the leaf to be in a full tree, where its place has the bits of its path's sides.
@@ -338,38 +337,40 @@ func showing(t *testing.T, c *Client, shown *receipt.Receipt, in *instruction.In
 
 // A thief of the founders' keys makes a chain of its own, on which the payment was refused.
 func TestARetiredTablesReceiptCountsOnlyWithItsEntry(t *testing.T) {
-	t.Parallel()
-	chain, thiefs := apitest.StartWithArchives(t, 1, 1), apitest.Start(t, 1)
-	payment := chain.Transfer("payment", 5)
-	settleDirectly(thiefs, thiefs.Transfer("all", apitest.Holding), payment)
-	forged := must.Get(warmClient(t, thiefs, nodesOf(thiefs)).Transfer(testContext(t), payment))
-	settleDirectly(chain, chain.Transfer("old", 5))
-	chain.Run(testInterval / 2)
-	c := warmClient(t, chain, nodesOf(chain))
-	chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}))
-	settleUntil(t, c, chain, 1)
-	if r, err := showing(t, c, forged.Receipt, payment, payer); !forged.Outcome.Refused() || err != nil || r.Outcome != instruction.Settled {
-		t.Errorf("shown %v, it says %+v, %v", forged.Outcome, r, err)
-	}
-	if r, err := c.Transfer(testContext(t), chain.Transfer("old", 5), payer); err != nil || r.Height != 1 || r.Electorate.Epoch() != 1 {
-		t.Errorf("a true one: %+v, %v", r, err)
-	}
+	bubble.Run(t, func(t *testing.T) {
+		chain, thiefs := startChainWithArchives(t, 1, 1), startChain(t, 1)
+		payment := chain.Transfer("payment", 5)
+		settleDirectly(thiefs, thiefs.Transfer("all", apitest.Holding), payment)
+		forged := must.Get(warmClient(t, thiefs, nodesOf(thiefs)).Transfer(testContext(t), payment))
+		settleDirectly(chain, chain.Transfer("old", 5))
+		chain.Run(testInterval / 2)
+		c := warmClient(t, chain, nodesOf(chain))
+		chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}))
+		settleUntil(t, c, chain, 1)
+		if r, err := showing(t, c, forged.Receipt, payment, payer); !forged.Outcome.Refused() || err != nil || r.Outcome != instruction.Settled {
+			t.Errorf("shown %v, it says %+v, %v", forged.Outcome, r, err)
+		}
+		if r, err := c.Transfer(testContext(t), chain.Transfer("old", 5), payer); err != nil || r.Height != 1 || r.Electorate.Epoch() != 1 {
+			t.Errorf("a true one: %+v, %v", r, err)
+		}
+	})
 }
 
 func TestWithoutAKeyARetiredTablesReceiptTakesCredibleNodes(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 4)
-	old := chain.Transfer("old", 5)
-	settleDirectly(chain, old)
-	chain.Run(testInterval / 2)
-	chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 3, Amount: 2}}}))
-	for count := 1; count <= 2; count++ {
-		c := warmClient(t, chain, nodesOf(chain)[:count])
-		settleUntil(t, c, chain, 1)
-		if _, err := c.Transfer(testContext(t), old); isUndecidedFor(err, instruction.Used) != (count == 1) || (err == nil) != (count == 2) {
-			t.Errorf("from %d of 5 units of stake: %v", count, err)
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		old := chain.Transfer("old", 5)
+		settleDirectly(chain, old)
+		chain.Run(testInterval / 2)
+		chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 3, Amount: 2}}}))
+		for count := 1; count <= 2; count++ {
+			c := warmClient(t, chain, nodesOf(chain)[:count])
+			settleUntil(t, c, chain, 1)
+			if _, err := c.Transfer(testContext(t), old); isUndecidedFor(err, instruction.Used) != (count == 1) || (err == nil) != (count == 2) {
+				t.Errorf("from %d of 5 units of stake: %v", count, err)
+			}
 		}
-	}
+	})
 }
 
 func TestOfARefsUsesBeforeAMigrationTheOneThatMovedTheseTermsIsTheAnswer(t *testing.T) {
@@ -392,15 +393,16 @@ func TestOfARefsUsesBeforeAMigrationTheOneThatMovedTheseTermsIsTheAnswer(t *test
 }
 
 func TestNoClientLetsATradeSettleAfterItsGiveUpTime(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 1)
-	chain.Run(testInterval / 2)
-	c, late := warmClient(t, chain, nodesOf(chain)), chain.Transfer("late", 1)
-	late.Schedule = instruction.Schedule{Wait: true, GiveUp: time.Now().Add(-time.Hour).UnixMilli()}
-	if _, err := c.Transfer(testContext(t), signedBy(chain, late, payer)); !errors.As(err, new(*RejectedError)) {
-		t.Errorf("signed elsewhere: %v", err)
-	}
-	if r, err := c.Transfer(testContext(t), late, payer); err != nil || r.Outcome != instruction.Expired {
-		t.Errorf("signed by the client: %+v, %v", r, err)
-	}
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		chain.Run(testInterval / 2)
+		c, late := warmClient(t, chain, nodesOf(chain)), chain.Transfer("late", 1)
+		late.Schedule = instruction.Schedule{Wait: true, GiveUp: time.Now().Add(-time.Hour).UnixMilli()}
+		if _, err := c.Transfer(testContext(t), signedBy(chain, late, payer)); !errors.As(err, new(*RejectedError)) {
+			t.Errorf("signed elsewhere: %v", err)
+		}
+		if r, err := c.Transfer(testContext(t), late, payer); err != nil || r.Outcome != instruction.Expired {
+			t.Errorf("signed by the client: %+v, %v", r, err)
+		}
+	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -41,8 +42,7 @@ func TestEachRefHasOneAnswerHoweverItIsSent(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	for world := range uint64((*sequences + refsInAWorld - 1) / refsInAWorld) {
-		t.Run(fmt.Sprint("seed ", *firstSeed+world), func(t *testing.T) {
-			t.Parallel()
+		t.Run(fmt.Sprint("seed ", *firstSeed+world), bubble.Test(func(t *testing.T) {
 			w := newWorld(t, *firstSeed+world)
 			played := w.play()
 			endings, answers := w.endings(), 0
@@ -53,7 +53,7 @@ func TestEachRefHasOneAnswerHoweverItIsSent(t *testing.T) {
 				}
 			}
 			t.Logf("%d sequences, %d answers", len(played), answers)
-		})
+		}))
 	}
 }
 
@@ -70,7 +70,7 @@ type world struct {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{T: t, seed: seed, caches: [2]string{t.TempDir(), t.TempDir()}}
-	w.chain = apitest.StartWithArchives(t, 4, 1, keeping([]uint32{0, 4, 40}[seed%3]))
+	w.chain = startChainWithArchives(t, 4, 1, keeping([]uint32{0, 4, 40}[seed%3]))
 	w.liar = &trickster{random: rand.New(rand.NewPCG(seed, 1<<32))}
 	w.nodes = []Node{nodesOf(w.chain)[0], startPruned(t, w.chain, 1, noFeed), startPruned(t, w.chain, 2, noFeed), startLiar(t, w.chain, 3, w.liar.lie())}
 	if seed%2 == 0 { // Then nothing but the feed has old receipts.

@@ -112,9 +112,10 @@ func (s *sources) choose(best []*link) (_ *link, calling bool, _ error) {
 	if s.lacking.Len()+s.refused.Len() == 0 {
 		return nil, false, nil
 	}
-	c.callWitnesses(time.Now())
+	now := time.Now()
+	c.callWitnesses(now)
 	switch calling = c.mayHearMore(); {
-	case calling || hopeful:
+	case calling || hopeful || slices.ContainsFunc(c.candidates, func(n *candidate) bool { return now.Before(n.awaitedUntil) }):
 		return nil, calling, nil
 	case s.lacking.Len() == 0:
 		return nil, false, s.refusal

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 )
 
 // desks submits for any member, and expects a receipt that survives its file.
@@ -16,8 +17,7 @@ type desks struct {
 }
 
 func openDesks(t *testing.T) desks {
-	t.Parallel()
-	chain := apitest.Start(t, 1)
+	chain := startChain(t, 1)
 	chain.Run(testInterval)
 	return desks{t, warmClient(t, chain, nodesOf(chain))}
 }
@@ -50,67 +50,73 @@ func (d desks) expectWaiting(want int, signer instruction.Signer, counterparty *
 }
 
 func TestAnExpiredCopyUsesItsRef(t *testing.T) {
-	d := openDesks(t)
-	sender := ledgertest.Signer(1, 0)
-	in := instruction.Instruction{Kind: instruction.FOP, Ref: "late", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{ID: "0"},
-		ISIN: ledgertest.Bonds[0], Quantity: 1}
-	send := func(expiry int64, want instruction.Outcome) uint64 {
-		t.Helper()
-		copied := in
-		copied.Expiry = expiry
-		r, err := d.Transfer(testContext(t), &copied, sender)
-		if err != nil || r.Outcome != want {
-			t.Fatalf("with expiry %d: got %+v, %v, want %v", expiry, r, err, want)
+	bubble.Run(t, func(t *testing.T) {
+		d := openDesks(t)
+		sender := ledgertest.Signer(1, 0)
+		in := instruction.Instruction{Kind: instruction.FOP, Ref: "late", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{ID: "0"},
+			ISIN: ledgertest.Bonds[0], Quantity: 1}
+		send := func(expiry int64, want instruction.Outcome) uint64 {
+			t.Helper()
+			copied := in
+			copied.Expiry = expiry
+			r, err := d.Transfer(testContext(t), &copied, sender)
+			if err != nil || r.Outcome != want {
+				t.Fatalf("with expiry %d: got %+v, %v, want %v", expiry, r, err, want)
+			}
+			return r.Height
 		}
-		return r.Height
-	}
-	if first := send(1, instruction.Expired); send(2, instruction.Expired) != first || send(1<<50, instruction.Expired) != first {
-		t.Error("every copy should get the receipt of the first")
-	}
+		if first := send(1, instruction.Expired); send(2, instruction.Expired) != first || send(1<<50, instruction.Expired) != first {
+			t.Error("every copy should get the receipt of the first")
+		}
+	})
 }
 
 func TestTwoDesksMatchAndCancel(t *testing.T) {
-	d := openDesks(t)
-	seller, buyer, outsider := ledgertest.Signer(1, 0), ledgertest.Signer(2, 0), ledgertest.Signer(3, 0)
-	from, to, bond := instruction.Account{Member: 1, ID: "7"}, instruction.Account{Member: 2, ID: "8"}, ledgertest.Bonds[2]
-	d.expect(instruction.Settled, "issue", instruction.Instruction{Kind: instruction.Issue, By: 1, To: from, ISIN: bond, Quantity: 10}, seller)
-	d.expect(instruction.Settled, "fund", instruction.Instruction{Kind: instruction.Fund, By: 2, To: to, Currency: "EUR", Amount: 99}, buyer)
-	deliver := instruction.Instruction{Kind: instruction.Deliver, From: from, To: to, ISIN: bond, Quantity: 10, Currency: "EUR", Amount: 99}
-	receive := deliver
-	receive.Kind = instruction.Receive
+	bubble.Run(t, func(t *testing.T) {
+		d := openDesks(t)
+		seller, buyer, outsider := ledgertest.Signer(1, 0), ledgertest.Signer(2, 0), ledgertest.Signer(3, 0)
+		from, to, bond := instruction.Account{Member: 1, ID: "7"}, instruction.Account{Member: 2, ID: "8"}, ledgertest.Bonds[2]
+		d.expect(instruction.Settled, "issue", instruction.Instruction{Kind: instruction.Issue, By: 1, To: from, ISIN: bond, Quantity: 10}, seller)
+		d.expect(instruction.Settled, "fund", instruction.Instruction{Kind: instruction.Fund, By: 2, To: to, Currency: "EUR", Amount: 99}, buyer)
+		deliver := instruction.Instruction{Kind: instruction.Deliver, From: from, To: to, ISIN: bond, Quantity: 10, Currency: "EUR", Amount: 99}
+		receive := deliver
+		receive.Kind = instruction.Receive
 
-	d.expect(instruction.Unmatched, "sale", deliver, seller)
-	d.expectWaiting(1, buyer, nil)
-	d.expectWaiting(1, buyer, &seller.Member)
-	d.expectWaiting(0, buyer, &outsider.Member)
-	d.expectWaiting(0, outsider, &seller.Member)
-	d.expect(instruction.Settled, "purchase", receive, buyer)
-	d.expectEnding(instruction.Settled, "sale", seller)
-	d.expect(instruction.Settled, "sale", deliver, seller) // a retry gets the ending
+		d.expect(instruction.Unmatched, "sale", deliver, seller)
+		d.expectWaiting(1, buyer, nil)
+		d.expectWaiting(1, buyer, &seller.Member)
+		d.expectWaiting(0, buyer, &outsider.Member)
+		d.expectWaiting(0, outsider, &seller.Member)
+		d.expect(instruction.Settled, "purchase", receive, buyer)
+		d.expectEnding(instruction.Settled, "sale", seller)
+		d.expect(instruction.Settled, "sale", deliver, seller) // a retry gets the ending
 
-	d.expect(instruction.Unmatched, "mistake", receive, buyer)
-	d.expect(instruction.NothingToCancel, "meddle", instruction.Instruction{Kind: instruction.Cancel, By: 1, Target: "mistake"}, seller)
-	d.expect(instruction.Settled, "cancel", instruction.Instruction{Kind: instruction.Cancel, By: 2, Target: "mistake"}, buyer)
-	d.expectEnding(instruction.Cancelled, "mistake", buyer)
-	d.expectWaiting(0, seller, nil)
+		d.expect(instruction.Unmatched, "mistake", receive, buyer)
+		d.expect(instruction.NothingToCancel, "meddle", instruction.Instruction{Kind: instruction.Cancel, By: 1, Target: "mistake"}, seller)
+		d.expect(instruction.Settled, "cancel", instruction.Instruction{Kind: instruction.Cancel, By: 2, Target: "mistake"}, buyer)
+		d.expectEnding(instruction.Cancelled, "mistake", buyer)
+		d.expectWaiting(0, seller, nil)
+	})
 }
 
 func TestNewcomerIsAdmittedReplacesItsKeyAndIsSuspended(t *testing.T) {
-	d := openDesks(t)
-	first, second, old, current := ledgertest.Signer(0, 0), ledgertest.Signer(3, 0), ledgertest.Signer(5, 0), ledgertest.Signer(5, 1)
-	transfer := instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: 5, ID: "0"}, To: instruction.Account{ID: "0"},
-		ISIN: apitest.Bond, Quantity: 1}
-	d.expect(instruction.Settled, "admit", instruction.Instruction{Kind: instruction.Admit, Subject: 5, Key: ledgertest.Key(5, 0)}, second, first)
-	d.expect(instruction.Settled, "replace", instruction.Instruction{Kind: instruction.ReplaceKey, By: 5, Key: ledgertest.Key(5, 1)}, old)
+	bubble.Run(t, func(t *testing.T) {
+		d := openDesks(t)
+		first, second, old, current := ledgertest.Signer(0, 0), ledgertest.Signer(3, 0), ledgertest.Signer(5, 0), ledgertest.Signer(5, 1)
+		transfer := instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: 5, ID: "0"}, To: instruction.Account{ID: "0"},
+			ISIN: apitest.Bond, Quantity: 1}
+		d.expect(instruction.Settled, "admit", instruction.Instruction{Kind: instruction.Admit, Subject: 5, Key: ledgertest.Key(5, 0)}, second, first)
+		d.expect(instruction.Settled, "replace", instruction.Instruction{Kind: instruction.ReplaceKey, By: 5, Key: ledgertest.Key(5, 1)}, old)
 
-	stolen := transfer
-	stolen.Ref, stolen.Expiry = "empty", 1<<50
-	if _, err := d.Transfer(testContext(t), &stolen, old); !isUndecidedFor(err, instruction.KeyReplaced) {
-		t.Fatalf("with the old key: %v", err)
-	}
-	d.expect(instruction.UnknownAccount, "unopened", transfer, current)
-	d.expect(instruction.Settled, "open", instruction.Instruction{Kind: instruction.Open, To: transfer.From}, current)
-	d.expect(instruction.ShortOfSecurities, "empty", transfer, current)
-	d.expect(instruction.Settled, "suspend", instruction.Instruction{Kind: instruction.Suspend, Subject: 5}, first, second)
-	d.expect(instruction.MemberSuspended, "suspended", transfer, current)
+		stolen := transfer
+		stolen.Ref, stolen.Expiry = "empty", 1<<50
+		if _, err := d.Transfer(testContext(t), &stolen, old); !isUndecidedFor(err, instruction.KeyReplaced) {
+			t.Fatalf("with the old key: %v", err)
+		}
+		d.expect(instruction.UnknownAccount, "unopened", transfer, current)
+		d.expect(instruction.Settled, "open", instruction.Instruction{Kind: instruction.Open, To: transfer.From}, current)
+		d.expect(instruction.ShortOfSecurities, "empty", transfer, current)
+		d.expect(instruction.Settled, "suspend", instruction.Instruction{Kind: instruction.Suspend, Subject: 5}, first, second)
+		d.expect(instruction.MemberSuspended, "suspended", transfer, current)
+	})
 }

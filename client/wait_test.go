@@ -26,7 +26,7 @@ func BenchmarkWait(b *testing.B) {
 
 func measureWait(b *testing.B, copies int, fault apitest.Fault) {
 	const rate, seconds, interval = 1000, 12, 2 * time.Second
-	chain := apitest.Start(b, poolSize+1, allRelays)
+	chain := startChain(b, poolSize+1, allRelays)
 	chain.ReplicationDelay = 200 * time.Millisecond
 	c := startClient(b, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)[1:], Copies: copies})
 	eventually(b, "the client is warm", func() bool { return len(c.workingRelays()) >= poolSize })

@@ -506,9 +506,9 @@ The second checker raised two false alarms, also fixed: it compared a statement 
 
 ## A second review of format 2's changed tests
 
-Another reader found these weaker than before. None has been restored yet.
+Another reader found these weaker than before.
 
-- `TestAListingIsKeptOnlyIfCredibleNodesSayThatItIsSoLong` bounds each listing, and no longer their total. `TestRefsInNoOrderAreTurnedAwayOnlyUntilTheKeysAreRead` counts submissions, and no longer their copies, and lets the first download be asked for twice. `TestAnArchiveIsFoundOutsideThePool` may ask again. The test of a backlog at returning relays sends envelopes, which are lighter.
+- Four tests of the client had been loosened so as to pass on a busy machine. They now run on an imagined clock, and are as strict as at first.
 - The checker's cases `night`, `lost-archives` and `pruning` have 7 validators in place of 18. `lost-archives` has a shorter outage, and `pruning` none. `history-kept` waits longer, and `steps` goes by the ending's clock.
 
 We played the old `night` and `lost-archives` once each at `024dd5df`, on 16 and 14 quiet cores. Both kept every promise.

@@ -46,7 +46,8 @@ type session struct {
 	// sharesProofs says that the caller has asked for shared proofs.
 	sharesProofs atomic.Bool
 
-	sending  sync.Mutex
+	// sending has room for one, and is full while a response is being sent.
+	sending  chan struct{}
 	transmit func(*v1.SettleResponse) error
 }
 
@@ -84,7 +85,7 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 }
 
 func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.SettleResponse) error) *session {
-	desk := &session{wake: wake, transmit: transmit}
+	desk := &session{wake: wake, sending: make(chan struct{}, 1), transmit: transmit}
 	desk.ctx, desk.end = context.WithCancelCause(ctx)
 	s.waiting.join(desk)
 	return desk
@@ -259,7 +260,7 @@ func (d *session) sendFinal(final *v1.FinalReceipts) error {
 }
 
 func (d *session) send(response *v1.SettleResponse) error {
-	d.sending.Lock()
-	defer d.sending.Unlock()
+	d.sending <- struct{}{}
+	defer func() { <-d.sending }()
 	return d.transmit(response)
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -42,6 +43,7 @@ type Chain struct {
 	ClockBudget int
 
 	t       testing.TB
+	listen  func() net.Listener
 	opening *io.SectionReader
 
 	stepping sync.Mutex
@@ -62,7 +64,12 @@ func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
 
 // StartWithArchives is Start, with so many of the first nodes keeping the archive.
 func StartWithArchives(t testing.TB, nodes, archives int, adjustments ...func(*genesis.File)) *Chain {
-	c := &Chain{t: t, seen: map[string]bool{}}
+	return StartOn(func() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }, t, nodes, archives, adjustments...)
+}
+
+// StartOn is StartWithArchives on other listeners than loopback's, such as those of bubble.Listen.
+func StartOn(listen func() net.Listener, t testing.TB, nodes, archives int, adjustments ...func(*genesis.File)) *Chain {
+	c := &Chain{t: t, listen: listen, seen: map[string]bool{}}
 	var holdings []ledger.Holding
 	var accounts []ledger.Account
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {

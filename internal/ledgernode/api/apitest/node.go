@@ -79,7 +79,7 @@ type Node struct {
 }
 
 func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archive bool) *Node {
-	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	listener := c.listen()
 	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{Archive: archive}))
 	n := &Node{Address: listener.Addr().String(), chain: c, AtPool: func([][]byte) {}}
 	counting := func(keys instruction.KeySource) replica.Verifier {
