@@ -72,7 +72,7 @@ const layers = `
 	format1
 	protocol/access protocol/chain/chaintest protocol/epoch protocol/versions
 	protocol/chain protocol/history protocol/portfolio
-	protocol/bls protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
+	protocol/bls protocol/curvelanes protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
 	protocol/hashqueue
 	machine/job machine/timer storage/durable storage/filelock keyfile
 	invariant release testkit testkit/bubble testkit/must testkit/openbug testkit/softhsm
@@ -182,7 +182,7 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/hashqueue", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/curvelanes", "internal/protocol/epoch", "internal/protocol/hashqueue", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)

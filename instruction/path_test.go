@@ -78,7 +78,7 @@ func TestASignatureIsCheckedOnceAndOnlyRememberedIfRight(t *testing.T) {
 	}
 	must.Succeed(t, verifier.verifyEncoded(encoded))
 	for _, key := range verifier.cache {
-		key.point = nil // Any further check would fail.
+		key.fixed, key.expanded = nil, nil // Any further check would fail.
 	}
 	if err := verifier.verifyEncoded(encoded); err != nil || verifier.checked.count() != 3 {
 		t.Errorf("got %v, and %d signatures for three signers", err, verifier.checked.count())

@@ -11,6 +11,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/curvelanes"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -177,4 +178,12 @@ func TestEmptyBatchPasses(t *testing.T) {
 	if err := NewVerifier(testChain, testKeys).verifyAll(nil); err != nil {
 		t.Error(err)
 	}
+}
+
+// Nodes with and without the lanes must agree on every signature.
+func TestTheLibrarysEquationGivesTheSameVerdicts(t *testing.T) {
+	defer func(had bool) { curvelanes.Available = had }(curvelanes.Available)
+	curvelanes.Available = false
+	t.Run("edge cases", TestBatchAgreesWithSingleChecks)
+	t.Run("faults", TestAFaultIsFoundAnywhereInABatch)
 }

@@ -8,8 +8,6 @@ const (
 	limbMask = 1<<limbBits - 1
 	// fold is what 2^255 comes to, modulo the prime p = 2^255 - 19.
 	fold = 19
-	// The limbs of 2p are these: the lowest, and each other. Adding them keeps a difference from being negative.
-	twicePLowest, twicePOther = 2 * (1<<limbBits - fold), 2 * limbMask
 )
 
 // An element is a number modulo p in each lane, as five limbs from the lowest. Every limb is below 2^51 + 2^15, so it

@@ -7,12 +7,14 @@
 
 DATA constants<>+0(SB)/8, $const_limbMask
 DATA constants<>+8(SB)/8, $const_fold
-DATA constants<>+16(SB)/8, $const_twicePLowest
-DATA constants<>+24(SB)/8, $const_twicePOther
+DATA constants<>+16(SB)/8, $(2*(const_limbMask+1-const_fold))
+DATA constants<>+24(SB)/8, $(2*const_limbMask)
 GLOBL constants<>(SB), RODATA|NOPTR, $32
 
 #define MASK constants<>+0(SB)
 #define NINETEEN constants<>+8(SB)
+
+// These are the limbs of 2p. Adding them keeps a difference from being negative.
 #define TWICE_P_LOWEST constants<>+16(SB)
 #define TWICE_P_OTHER constants<>+24(SB)
 
