@@ -61,6 +61,7 @@ func (x *execution) runClockTo(kind state.EventKind) {
 		} else {
 			paused = !x.trading.Step()
 		}
+		x.showLeaves()
 	}
 	x.LeaveClock(x.isBehind())
 }

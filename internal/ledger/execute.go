@@ -10,9 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 )
 
-// emitEvery is how many instructions come between two calls of a block's Emitted.
-const emitEvery = 32 * state.Stride
-
 // execution is one block being applied to the top layer.
 type execution struct {
 	*state.Update
@@ -23,6 +20,8 @@ type execution struct {
 	amending amendments.Block
 	ledger   *Ledger
 	block    Block
+	// shown is how many leaves the block's Emitted has been shown.
+	shown int
 	// fetched keeps the compiler from dropping the loads that warm the cache.
 	fetched byte
 }
@@ -46,14 +45,21 @@ func (x *execution) run() {
 	x.runClockTo(state.BlockBegins)
 	x.followHeader()
 	for first := 0; first < len(x.block.Bodies); first += state.Stride {
-		if first > 0 && first%emitEvery == 0 && x.block.Emitted != nil {
-			x.block.Emitted(x.Leaves)
-		}
 		x.executeStride(first)
+		x.showLeaves()
 	}
 	x.endBlock()
 	x.End(len(x.block.Bodies))
 	x.proposeChange()
+}
+
+// showLeaves calls the block's Emitted, if there are enough new leaves.
+func (x *execution) showLeaves() {
+	const enough = 1024
+	if len(x.Leaves) >= x.shown+enough && x.block.Emitted != nil {
+		x.shown = len(x.Leaves) - len(x.Leaves)%enough
+		x.block.Emitted(Emission{x.Leaves[:x.shown], x.Places})
+	}
 }
 
 // executeStride takes the index of a stride's first instruction.

@@ -79,7 +79,7 @@ type Block struct {
 	// Bodies are its instructions, without their signatures.
 	Bodies [][]byte
 	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
-	Emitted func([]Leaf)
+	Emitted func(Emission)
 	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the
 	// running change, by retiring the old stake table.
 	Starts  uint32
@@ -89,11 +89,16 @@ type Block struct {
 	Hurried bool
 }
 
-// Effects is what a block did.
-type Effects struct {
+// An Emission is a block's outcomes, or the first of them.
+type Emission struct {
 	Leaves []Leaf
 	// Refs has the key of each leaf for which IsFirstOrLast holds, in order.
 	Refs []Ref
+}
+
+// Effects is what a block did.
+type Effects struct {
+	Emission
 	// UsedRefs is how many refs the network has ever used.
 	UsedRefs uint64
 	// Positions is a hash of every quantity written, so that a validator whose positions have gone wrong finds out as
@@ -124,7 +129,7 @@ func (l *Ledger) Apply(block Block) Effects {
 	defer l.mutex.Unlock()
 	x := l.begin(block)
 	x.run()
-	return Effects{Leaves: x.Leaves, Refs: x.Places, UsedRefs: x.refs.Used(), Positions: x.Digest(), Succession: x.amendments.Succession,
+	return Effects{Emission: Emission{x.Leaves, x.Places}, UsedRefs: x.refs.Used(), Positions: x.Digest(), Succession: x.amendments.Succession,
 		Clock: x.Clock, Behind: x.isBehind()}
 }
 

@@ -582,7 +582,7 @@ var mutants = []mutant{
 	{"a petition passes with the key of another in its envelope", "instruction/consent.go",
 		`case in.Kind == Petition || s.consents[0].ownKey != nil:`, `case false:`, []string{instruction}},
 	{"wrong signatures by one key can cancel out", instruction + "/equation.go",
-		`rand.Read(random[:16])`, `rand.Read(random[:0])`, []string{instruction}},
+		`e.random.Read(random[:16])`, `e.random.Read(random[:0])`, []string{instruction}},
 	{"an envelope is a replay if its first instruction is answered", mempool + "/verdicts.go",
 		`areAnswered(e.Bodies, isAnswered)`, `areAnswered(e.Bodies[:1], isAnswered)`, []string{mempool}},
 	{"an envelope's leaves all have one salt", "instruction/consent.go",

@@ -66,6 +66,9 @@ type Cutter struct {
 	heads history.Heads
 	cuts  []Cut
 	arena []byte
+	dealt int
+	// parties is memory for reading an outcome's instruction.
+	parties instruction.Instruction
 }
 
 type hand struct {
@@ -86,23 +89,38 @@ func NewCutter(heads history.Heads) *Cutter {
 
 // Extend returns the heads after a block, and the block's entries. It leaves the heads before as they are.
 func (c *Cutter) Extend(before history.Heads, block Block) (history.Heads, []Cut) {
-	if block.Count == 0 {
-		return before, nil
-	}
-	const usualBytesPerOutcome, usualBytesPerEntry = 20, 40
-	entries := min(len(before), 2*block.Count)
-	c.block, c.heads, c.cuts = block, slices.Clone(before), make([]Cut, 0, entries)
-	c.arena = make([]byte, 0, usualBytesPerOutcome*block.Count+usualBytesPerEntry*entries)
-	var in instruction.Instruction
+	c.Begin(before, block)
 	for place := range block.Count {
 		leaf := block.Leaf(place)
-		in.ParseParties(leaf.Body)
-		if in.Kind == instruction.Admit && leaf.Outcome == instruction.Settled {
-			c.admit(in.Subject)
-		}
-		c.deal(&in, &leaf, place)
+		c.Deal(&leaf)
 	}
-	for member := range c.heads {
+	return c.End()
+}
+
+// Begin, Deal and End are Extend for a block whose outcomes are still being made. Its Count is then only a guess, and its
+// Leaf is not called.
+func (c *Cutter) Begin(before history.Heads, block Block) { c.block, c.heads = block, before }
+
+// Deal takes the block's next outcome.
+func (c *Cutter) Deal(leaf *Leaf) {
+	if c.dealt == 0 {
+		const usualBytesPerOutcome, usualBytesPerEntry = 20, 40
+		entries := min(len(c.heads), 2*c.block.Count)
+		c.heads, c.cuts = slices.Clone(c.heads), make([]Cut, 0, entries)
+		c.arena = make([]byte, 0, usualBytesPerOutcome*c.block.Count+usualBytesPerEntry*entries)
+	}
+	in := &c.parties
+	in.ParseParties(leaf.Body)
+	if in.Kind == instruction.Admit && leaf.Outcome == instruction.Settled {
+		c.admit(in.Subject)
+	}
+	c.deal(in, leaf, c.dealt)
+	c.dealt++
+}
+
+// End returns what Extend does.
+func (c *Cutter) End() (history.Heads, []Cut) {
+	for member := 0; member < len(c.heads) && c.dealt > 0; member++ {
 		if len(c.hands[member].places) > 0 {
 			c.cut(member)
 		}

@@ -44,29 +44,32 @@ func readPast(r *wire.Reader) past {
 	return newPast(history.ReadHeads(r), chain.ReadHash(r), history.ReadDays(r))
 }
 
-// extendHistories adds the outcomes of the block just applied to the members' histories. A block that has none leaves
-// the tree of heads as it is. That shows nothing, since its root of outcomes is public.
-func (r *Replica) extendHistories(e *execution, clock int64) {
-	c := &e.commitment
+// extendHistories takes the heads after a block. A block without outcomes leaves the tree of heads as it is. That shows
+// nothing, since its root of outcomes is public.
+func (c *commitment) extendHistories(heads history.Heads, outcomes int, clock int64) {
 	c.roots.clockBefore, c.roots.clock = c.roots.clock, uint64(clock)
-	if e.outcomes.Len() > 0 {
-		c.past.heads, e.cuts = r.cutter.Extend(c.past.heads, e.outcomes.forCutter(&e.block.Header, c.roots.clockBefore, e.outcomes.refs))
-		c.past.secret, c.past.headsTree = c.running, c.past.heads.Tree(c.running)
+	if outcomes > 0 {
+		c.past.heads, c.past.secret, c.past.headsTree = heads, c.running, heads.Tree(c.running)
 		c.roots.heads = c.past.headsTree.Root()
 	}
 }
 
 // forCutter takes the keys from the block's ledger.Effects.Refs, which saves hashing each ref again.
 func (o *Outcomes) forCutter(header *chain.Header, clockBefore uint64, refs []ledger.Ref) histories.Block {
-	return histories.Block{Height: header.Height, Time: header.Time, Clock: clockBefore, Count: o.Len(), Leaf: func(index int) histories.Leaf {
-		g := &o.groups[index/groupSize]
-		leaf := &g.leaves[index%groupSize]
-		found := histories.Leaf{Body: leaf.Body, Outcome: leaf.Outcome, Hash: g.tree.Leaf(index % groupSize)}
-		if len(refs) > 0 && int(refs[0].Leaf) == index {
-			found.UsesRef, found.Key, refs = leaf.UsedRef(), refs[0].Key, refs[1:]
-		}
-		return found
+	return histories.Block{Height: header.Height, Time: header.Time, Clock: clockBefore, Count: o.Len(), Leaf: func(index int) (leaf histories.Leaf) {
+		refs = o.leafForCutter(&leaf, index, refs)
+		return leaf
 	}}
+}
+
+// leafForCutter takes the refs of the leaves from that one on, and returns those of the later ones.
+func (o *Outcomes) leafForCutter(into *histories.Leaf, index int, refs []ledger.Ref) []ledger.Ref {
+	leaf := o.leaf(index)
+	into.Body, into.Outcome, into.Hash, into.UsesRef = leaf.Body, leaf.Outcome, o.groups[index/groupSize].tree.Leaf(index%groupSize), false
+	if len(refs) > 0 && int(refs[0].Leaf) == index {
+		into.UsesRef, into.Key, refs = leaf.UsedRef(), refs[0].Key, refs[1:]
+	}
+	return refs
 }
 
 // shelves are where the past is kept.

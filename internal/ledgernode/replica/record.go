@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -21,40 +22,24 @@ import (
 
 const withProgress = 0
 
-// encodeRecord returns a block's record, without the summary that goes in front. A block's results cover these bytes,
-// so to change them takes a new protocol version.
-func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
-	out := make([]byte, 0, 256+3*len(batches)+o.roomInRecord())
+// encodeRecord returns a block's record, without the summary that goes in front. It takes what appendGroup has made of
+// the block's groups. A block's results cover these bytes, so to change them takes a new protocol version.
+func encodeRecord(o *Outcomes, batches []*mempool.Batch, groups [][]byte) []byte {
+	var start []byte
 	for _, b := range batches {
-		out = binary.AppendUvarint(out, uint64(b.Count))
+		start = binary.AppendUvarint(start, uint64(b.Count))
 	}
-	out = binary.AppendUvarint(out, uint64(o.count))
+	start = binary.AppendUvarint(start, uint64(o.count))
 	if o.count > 0 {
-		out = append(out, o.seed[:]...)
+		start = append(start, o.seed[:]...)
 	}
-	var leaves []byte
-	for _, g := range o.groups {
-		root := g.tree.Root()
-		leaves = appendLeaves(leaves[:0], g.leaves)
-		out = wire.AppendBytes(append(out, root[:]...), leaves)
-	}
-	return out
+	return bytes.Join(append([][]byte{start}, groups...), nil)
 }
 
-// roomInRecord estimates, a little generously, how many bytes the block's leaves take in its record.
-func (o *Outcomes) roomInRecord() (size int) {
-	const usualProgressSize = 16
-	for index := range o.count {
-		leaf := o.leaf(index)
-		size += 3
-		if leaf.Progress != nil {
-			size += usualProgressSize
-		}
-		if leaf.Source == ledger.Earlier {
-			size += len(leaf.Body)
-		}
-	}
-	return size
+// appendGroup appends a group as a record has it.
+func appendGroup(out []byte, g *group) []byte {
+	root, leaves := g.tree.Root(), appendLeaves(make([]byte, 0, 8<<10), g.leaves)
+	return wire.AppendBytes(append(out, root[:]...), leaves)
 }
 
 func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {

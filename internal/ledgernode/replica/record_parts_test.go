@@ -94,9 +94,16 @@ func (v *validator) forgeries(l link) map[string][]byte {
 	backdated := &Outcomes{Excerpt: genuine.Excerpt}
 	backdated.groups = append([]group{{leaves, nil, genuine.groups[0].tree}}, genuine.groups[1:]...)
 	summary := must.Get(v.Listing(l.Height)).Summary
+	recordOf := func(o *Outcomes) []byte {
+		var groups [][]byte
+		for i := range o.groups {
+			groups = append(groups, appendGroup(nil, &o.groups[i]))
+		}
+		return append(summary.Append(nil), encodeRecord(o, l.batches, groups)...)
+	}
 	return map[string][]byte{
-		"the whole tree posing as one group":       append(summary.Append(nil), encodeRecord(collapsed, l.batches)...),
-		"a new instruction posing as an older one": append(summary.Append(nil), encodeRecord(backdated, l.batches)...),
+		"the whole tree posing as one group":       recordOf(collapsed),
+		"a new instruction posing as an older one": recordOf(backdated),
 	}
 }
 

@@ -188,17 +188,19 @@ func (r *Replica) apply(e *execution) error {
 		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
 	}
 	block.Hurried = !chain.IsClosing(e.block.Height) || r.network.IsEmergency(e.block.Iteration)
-	seed := r.applied[len(r.applied)-1].commitment.saltSeed(e.block.Batches)
-	tree := newTreeBuilder(seed, r.beside)
+	e.commitment = r.applied[len(r.applied)-1].commitment
+	seed := e.commitment.saltSeed(e.block.Batches)
+	r.cutter.Begin(e.commitment.past.heads, histories.Block{Height: e.block.Height, Time: e.block.Time, Clock: e.commitment.roots.clock, Count: len(block.Bodies)})
+	tree := newTreeBuilder(seed, r.cutter, r.beside)
 	block.Emitted = tree.follow
 	effects := r.ledger.Apply(block)
-	e.outcomes = tree.finish(effects.Leaves)
+	e.outcomes = tree.finish(effects.Emission)
+	heads, cuts := r.cutter.End()
 	version := effects.Succession.Epoch.Version
 	if err := r.versions.Check(version); err != nil {
 		return err
 	}
-	e.commitment, e.succession = r.applied[len(r.applied)-1].commitment, effects.Succession
-	e.record = encodeRecord(e.outcomes, e.batches)
+	e.succession, e.cuts, e.record = effects.Succession, cuts, encodeRecord(e.outcomes, e.batches, tree.recorded)
 	e.commitment.record = recordDigest(hashParts(e.record))
 	e.outcomes.refs, e.commitment.usedRefs = effects.Refs, effects.UsedRefs
 	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
@@ -209,7 +211,7 @@ func (r *Replica) apply(e *execution) error {
 	if r.mistakes != nil {
 		e.commitment.cover(r.mistakes.AlsoCovers(e.block))
 	}
-	r.extendHistories(e, effects.Clock)
+	e.commitment.extendHistories(heads, e.outcomes.Len(), effects.Clock)
 	r.applied = append(r.applied, e)
 	err := r.followCheckpoints(e)
 	e.results.State = e.commitment.state()

@@ -1,54 +1,81 @@
 package replica
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
 
-// A treeBuilder hashes a block's outcomes on another core, while the ledger is still adding to them. Receipts wait for
-// the block's results, and this hashing is a sixth of the time that those take.
+// A treeBuilder follows the ledger through a block. It hashes the outcomes, encodes them for the record and deals them
+// to the members' histories, while they are still in the processor's cache. Receipts wait for all that, so it is done on
+// another core if there is one.
 type treeBuilder struct {
 	outcomes *Outcomes
-	beside   func(work func())
+	cutter   *histories.Cutter
+	// dealtRefs counts the block's refs whose leaves have been dealt.
+	dealtRefs int
+	// recorded are the groups so far, in runs, as the record has them. encoded is memory for the next run.
+	recorded [][]byte
+	encoded  []byte
+
+	beside func(work func())
 	// grown has the block's leaves so far. It is nil until the block has proved to be large.
-	grown   chan []ledger.Leaf
+	grown   chan ledger.Emission
 	hashing sync.WaitGroup
 }
 
-func newTreeBuilder(seed saltSeed, beside func(func())) *treeBuilder {
-	return &treeBuilder{outcomes: &Outcomes{Excerpt: Excerpt{seed: seed}}, beside: beside}
+// newTreeBuilder takes a cutter that has begun the block.
+func newTreeBuilder(seed saltSeed, cutter *histories.Cutter, beside func(func())) *treeBuilder {
+	return &treeBuilder{outcomes: &Outcomes{Excerpt: Excerpt{seed: seed}}, cutter: cutter, beside: beside}
 }
 
-// follow is a ledger.Block's Emitted. It never waits, since a later call has these leaves too.
-func (b *treeBuilder) follow(leaves []ledger.Leaf) {
+// follow is a ledger.Block's Emitted. It never waits for the other core, since a later call has these leaves too.
+func (b *treeBuilder) follow(soFar ledger.Emission) {
+	soFar.Leaves = soFar.Leaves[:len(soFar.Leaves)-len(soFar.Leaves)%groupSize]
 	if b.beside == nil {
+		b.extend(soFar)
 		return
 	}
 	if b.grown == nil {
-		b.grown = make(chan []ledger.Leaf, 1)
+		b.grown = make(chan ledger.Emission, 1)
 		b.hashing.Add(1)
 		b.beside(func() {
 			defer b.hashing.Done()
-			for leaves := range b.grown {
-				b.extend(leaves[:len(leaves)-len(leaves)%groupSize])
+			for soFar := range b.grown {
+				b.extend(soFar)
 			}
 		})
 	}
 	select {
-	case b.grown <- leaves:
+	case b.grown <- soFar:
 	default:
 	}
 }
 
-func (b *treeBuilder) extend(leaves []ledger.Leaf) {
-	o := b.outcomes
-	if first := len(o.groups) * groupSize; first < len(leaves) {
-		o.groups = o.appendGroups(o.groups, len(o.groups), leaves[first:])
+// runSize is how many leaves are taken through all the steps together.
+const runSize = 16 * groupSize
+
+func (b *treeBuilder) extend(soFar ledger.Emission) {
+	o, refs := b.outcomes, soFar.Refs[b.dealtRefs:]
+	for first := len(o.groups) * groupSize; first < len(soFar.Leaves); first += runSize {
+		at, end := len(o.groups), min(first+runSize, len(soFar.Leaves))
+		o.groups, b.encoded = o.appendGroups(o.groups, at, soFar.Leaves[first:end]), b.encoded[:0]
+		for ; at < len(o.groups); at++ {
+			b.encoded = appendGroup(b.encoded, &o.groups[at])
+		}
+		b.recorded = append(b.recorded, bytes.Clone(b.encoded))
+		var leaf histories.Leaf
+		for index := first; index < end; index++ {
+			refs = o.leafForCutter(&leaf, index, refs)
+			b.cutter.Deal(&leaf)
+		}
 	}
+	b.dealtRefs = len(soFar.Refs) - len(refs)
 }
 
 // appendGroups hashes the leaves from the start of one group on.
@@ -70,13 +97,13 @@ func (e *Excerpt) appendGroups(groups []group, at int, leaves []ledger.Leaf) []g
 }
 
 // finish takes all the block's leaves.
-func (b *treeBuilder) finish(leaves []ledger.Leaf) *Outcomes {
+func (b *treeBuilder) finish(all ledger.Emission) *Outcomes {
 	if b.grown != nil {
 		close(b.grown)
 		b.hashing.Wait()
 	}
-	b.extend(leaves)
-	o := b.outcomes
+	b.extend(all)
+	o, leaves := b.outcomes, all.Leaves
 	roots := make([]merkle.Hash, len(o.groups))
 	for i := range o.groups {
 		g := &o.groups[i]
