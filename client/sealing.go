@@ -11,10 +11,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// An envelope is sent again as it is, since relays know a copy by its bytes.
+// An envelope is sent again as it is, but for its dispatch, since relays know a copy by its bytes.
 type envelope struct {
 	encoded []byte
 	count   int
+	// dispatcher, unless it is nil, addresses each copy to its relay. sentAt is when the desk sent it, in Unix milliseconds.
+	dispatcher *instruction.Signer
+	sentAt     int64
 	// mixed says that its instructions don't all have the same signers.
 	mixed bool
 }
@@ -27,8 +30,13 @@ func (e *envelope) allButFirst() []byte {
 }
 
 // enclose puts items in the envelope that has their instructions.
-func enclose(items []*item, sealed instruction.Sealed) {
-	e := &envelope{encoded: sealed.Encode(), count: len(items), mixed: areMixed(items)}
+func (c *Client) enclose(items []*item, sealed instruction.Sealed, sentAt int64, dispatchers ...instruction.Signer) {
+	e := &envelope{count: len(items), mixed: areMixed(items), sentAt: sentAt}
+	e.dispatcher = items[0].dispatcher(sealed, append(slices.Clip(c.options.Dispatchers), dispatchers...))
+	if e.dispatcher != nil {
+		sealed = sealed.WithoutDispatch()
+	}
+	e.encoded = sealed.Encode()
 	sealed, _ = instruction.ReadSealed(e.encoded) // so that the bodies share its memory
 	for i, it := range items {
 		if it.draft.Instruction != nil {
@@ -103,12 +111,12 @@ func (c *Client) sealByClass(items, sealed []*item, answers []answer) ([]*item, 
 
 // sealTogether signs drafts in as few envelopes as can be. It appends each either to sealed, or to answers.
 func (c *Client) sealTogether(items, sealed []*item, answers []answer) ([]*item, []answer) {
-	for drafts := c.draftsOf(items); len(items) > 0; {
+	for drafts, sentAt := c.draftsOf(items); len(items) > 0; {
 		envelope, err := instruction.Seal(c.ChainID(), c.secrets(), drafts...)
 		count := max(len(envelope.Bodies), 1)
 		switch {
 		case err == nil:
-			enclose(items[:count], envelope)
+			c.enclose(items[:count], envelope, sentAt)
 			sealed = append(sealed, items[:count]...)
 		case !errors.Is(err, instruction.ErrCannotSign):
 			answers = append(answers, items[0].fail(rejected(err)))
@@ -126,9 +134,9 @@ func (c *Client) sealTogether(items, sealed []*item, answers []answer) ([]*item,
 }
 
 // draftsOf returns the items' drafts. It gives each the highest Checked that the client can vouch for, and all signers
-// the time at which the last was submitted.
-func (c *Client) draftsOf(items []*item) []instruction.Draft {
-	latest, keys := int64(0), 0
+// the time at which the last was submitted, which it returns too.
+func (c *Client) draftsOf(items []*item) (_ []instruction.Draft, latest int64) {
+	keys := 0
 	for _, it := range items {
 		latest, keys = max(latest, it.submittedAt), keys+len(it.draft.Signers)
 	}
@@ -141,7 +149,7 @@ func (c *Client) draftsOf(items []*item) []instruction.Draft {
 		drafts[i] = instruction.Draft{Instruction: it.draft.Instruction, Signers: signers}
 		signers = signers[len(signers):]
 	}
-	return drafts
+	return drafts, latest
 }
 
 // signAgain moves an outstanding item, whose keys the client has, to a new envelope. It returns the item's successor.

@@ -73,13 +73,14 @@ func (c *Client) submit(by caller, in *instruction.Instruction, options []Submit
 	return c.withSlots(by.ctx, 1, func() { c.sendUnlessOverdue(next, now) })
 }
 
-// Forward is like SubmitForFirst, for an envelope that has been sealed elsewhere. It calls done once for each index.
-func (c *Client) Forward(ctx context.Context, e *instruction.Envelope, done func(index int, _ *receipt.Receipt, _ error)) error {
+// Forward is like SubmitForFirst, for an envelope that has been sealed elsewhere. It calls done once for each index. If
+// the client has a dispatcher for the sender, or is given one here, that signs in place of any dispatch that it has.
+func (c *Client) Forward(ctx context.Context, e *instruction.Envelope, done func(index int, _ *receipt.Receipt, _ error), dispatcher ...instruction.Signer) error {
 	items, shared := make([]*item, len(e.Bodies)), order{sender: e.Sender(), fixed: true, submittedAt: c.now().UnixMilli()}
 	for i := range items {
 		items[i] = &item{order: shared, caller: caller{ctx: ctx, first: func(r *receipt.Receipt, err error) { done(i, r, err) }}}
 	}
-	enclose(items, e.Sealed)
+	c.enclose(items, e.Sealed, max(shared.submittedAt, e.SignedAt), dispatcher...)
 	if len(items) == 1 {
 		return c.withSlots(ctx, 1, func() { c.sendUnlessOverdue(overdueItem{items[0], e.Deadlines[0], route{}}, c.now()) })
 	}

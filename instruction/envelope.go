@@ -10,8 +10,10 @@ var errWrongSeal = invalid("instruction", "is malformed: it must end with one si
 // An Envelope is one whose instructions have been read and found valid. A Verifier has yet to check its signatures.
 type Envelope struct {
 	Sealed
-	// SignedAt is the latest time that any of its signatures gives, in Unix milliseconds.
+	// SignedAt is the latest time that any of its signatures gives, its dispatch among them, in Unix milliseconds.
 	SignedAt int64
+	// DatedByDispatch says that its other signatures don't show when it was sent.
+	DatedByDispatch bool
 	// Deadlines has the Deadline of each of its instructions, without repeats in a row.
 	Deadlines []int64
 
@@ -64,6 +66,9 @@ func (s Sealed) Open(visit func(index int, in *Instruction)) (*Envelope, error) 
 	}
 	if len(s.Seal) != seedSizeFor(len(s.Bodies))+len(e.consents)*ed25519.SignatureSize {
 		return nil, errWrongSeal
+	}
+	if err := e.noteDispatch(); err != nil {
+		return nil, err
 	}
 	e.finish(e.seed(), s.Bodies)
 	return e, nil

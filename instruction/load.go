@@ -33,7 +33,7 @@ const SealWeight = 5
 // Load returns how many bytes an envelope counts for, in a block and in its sender's share. That is about in proportion
 // to the time that it takes every node.
 func (s Sealed) Load() int {
-	load := len(s.Contents) + SealWeight*len(s.Seal)
+	load := len(s.Contents) + SealWeight*(len(s.Dispatch)+len(s.Seal))
 	for _, body := range s.Bodies {
 		load += ExecutionCost(body)
 	}

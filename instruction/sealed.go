@@ -14,7 +14,7 @@ import (
 const (
 	// MaxEnvelopeCount is the most instructions in an envelope.
 	MaxEnvelopeCount = 1 << maxPathLength
-	// MaxEnvelopeLoad bounds an envelope's Load, and with that its size. The largest fits in a batch.
+	// MaxEnvelopeLoad bounds an envelope's Load without its dispatch, and with that its size. The largest fits in a batch.
 	MaxEnvelopeLoad = 500 << 10
 
 	// severalMark is the first byte of an envelope of two or more. No kind has that number.
@@ -28,7 +28,9 @@ var ErrMalformedEnvelope = invalid("envelope", "is malformed")
 
 // Sealed is an envelope whose instructions have been told apart, but not read. It is never modified.
 type Sealed struct {
-	// Contents is the start of its encoding, which has the Bodies. Envelopes with the same Contents do the same.
+	// Dispatch is the sending signature that goes in front of it, or nil: see Sending.
+	Dispatch []byte
+	// Contents is the part that has the Bodies. Envelopes with the same Contents do the same.
 	Contents []byte
 	// Seal is the rest: the seed and the signatures. A node that only replays a final block may lack it.
 	Seal   []byte
@@ -37,6 +39,10 @@ type Sealed struct {
 
 // ReadSealed finds the parts of an encoded envelope, which then share data. It validates no instruction.
 func ReadSealed(data []byte) (Sealed, error) {
+	dispatch, data, err := cutDispatch(data)
+	if err != nil {
+		return Sealed{}, err
+	}
 	size, bodies := 0, [][]byte(nil)
 	if len(data) > 0 && data[0] == severalMark {
 		r := wire.NewReader(data[1:])
@@ -50,10 +56,11 @@ func ReadSealed(data []byte) (Sealed, error) {
 		_, err := Decode(data)
 		return Sealed{}, err
 	}
-	s := Sealed{data[:size:size], data[size:], bodies}
+	s := Sealed{nil, data[:size:size], data[size:], bodies}
 	if load := s.Load(); load > MaxEnvelopeLoad {
 		return Sealed{}, invalid("envelope", "counts for %d bytes, over the limit of %d", load, MaxEnvelopeLoad)
 	}
+	s.Dispatch = dispatch
 	return s, nil
 }
 
@@ -71,10 +78,10 @@ func readBodies(r *wire.Reader) [][]byte {
 }
 
 // Encode returns the envelope's encoding.
-func (s Sealed) Encode() []byte { return slices.Concat(s.Contents, s.Seal) }
+func (s Sealed) Encode() []byte { return slices.Concat(s.Dispatch, s.Contents, s.Seal) }
 
 // Size is the length of its encoding.
-func (s Sealed) Size() int { return len(s.Contents) + len(s.Seal) }
+func (s Sealed) Size() int { return len(s.Dispatch) + len(s.Contents) + len(s.Seal) }
 
 // Sender returns the sender of its first instruction, which in a valid envelope is that of all.
 func (s Sealed) Sender() uint64 { return SenderOf(s.Bodies[0]) }

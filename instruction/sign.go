@@ -43,6 +43,12 @@ func (s Signer) Public() (key Key) {
 	return key
 }
 
+// IsInMemory reports whether the key signs at once, and can't fail.
+func (s Signer) IsInMemory() bool {
+	_, is := s.Secret.(ed25519.PrivateKey)
+	return is
+}
+
 // Equal reports whether two signers are the same key in the same capacity.
 func (s Signer) Equal(other Signer) bool {
 	return s.Member == other.Member && s.KeyVersion == other.KeyVersion && s.Public() == other.Public()

@@ -29,4 +29,17 @@ The last is a choice of the stall over the wrong date. [clocks.md](clocks.md#no-
 
 **What we had wrong.** We expected the first case to become a stall, and wrote its test as one that fails. It got better: a proposer with a slow clock used to repeat its parent's time, and now adds an interval, since its block's contents need that.
 
-**What is left.** A signature made long before the sending, as by an offline signer, protects only from its own time. An envelope's sending signature will close that.
+## The dispatch
+
+A signature made long before the sending protects only from its own time. So an envelope may carry a sending signature, by any key of its sender, and the ledger skips it by the same rule.
+
+Our first design made that optional and nothing more. But a faulty relay can take an optional signature off, and a faulty proposer then dates the block as it likes. The authorising signature itself must say that a dispatch is needed.
+
+| Option | Why not, or why |
+|---|---|
+| Always demand a dispatch | `cosign --submit` by anyone, and a plain HTTP call, would stop working. Every node would check twice the signatures of a lone transfer. |
+| Skip a bare instruction whose signature is old by the block's time | The block's time is what is wrong, and beside it the signature looks new. |
+| A time of 0 demands one | Programs that call `Sign` without a time would all be refused. |
+| **A time of 1 demands one** | Chosen. No body changes, and a signature that gives the true time does for both. |
+
+**What is left.** Whoever submits with no key can't say when. And any key that the member has ever had can date a copy that it holds, since relays check signatures without the ledger's state.

@@ -201,6 +201,7 @@ func (d *desk) signDraft(in instruction.Instruction, signed int64, signers []ins
 }
 
 func (d *desk) signAll(draft *drafts.Draft, signers []instruction.Signer) error {
+	draft.SendLater = d.sendLater
 	for _, signer := range signers {
 		if err := draft.Sign(signer); err != nil {
 			return d.explainSigners(draft, fmt.Errorf("--key: %w", err))

@@ -31,6 +31,9 @@ type desk struct {
 	addresses string
 	timeout   time.Duration
 	json      bool
+	// dispatchKey and sendLater are only for commands that send.
+	dispatchKey string
+	sendLater   bool
 }
 
 func (d *desk) addFlags(command *cobra.Command) {
@@ -46,6 +49,21 @@ func (d *desk) addFlags(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("node", "addresses")
 }
 
+func (d *desk) addDispatchKey(command *cobra.Command) {
+	command.Flags().StringVar(&d.dispatchKey, "dispatch-key", "", "sign for the sending with this key `FILE`, which may be a reader's (default: the key that signs)")
+}
+
+func (d *desk) dispatchers() ([]instruction.Signer, error) {
+	if d.dispatchKey == "" {
+		return nil, nil
+	}
+	signer, err := keys.Open(d.dispatchKey)
+	if err != nil {
+		return nil, fmt.Errorf("--dispatch-key: %w", err)
+	}
+	return []instruction.Signer{signer}, nil
+}
+
 // run calls act with a client, and a context that ends at the timeout.
 func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Client) error) error {
 	file, err := d.loadGenesis()
@@ -56,8 +74,14 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	if err != nil {
 		return err
 	}
+	dispatchers, err := d.dispatchers()
+	if err != nil {
+		return err
+	}
 	warn := func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
-	c, err := client.New(client.Options{Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory()})
+	c, err := client.New(client.Options{
+		Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory(), Dispatchers: dispatchers,
+	})
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,7 @@ record is DIR/state. If that is lost, --replay-from writes the confirmations and
 			})
 		},
 	}
+	d.addDispatchKey(command)
 	d.addFlags(command)
 	addStandingData(command, &settings)
 	command.Flags().BoolVar(&settings.Headers, "headers", false, "put a head.001 header on the messages that answer none, such as allegements")

@@ -50,6 +50,7 @@ is 0 only if every line settled or is open.`,
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", client.DefaultLife, "lines that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
+	f.addDispatchKey(command)
 	f.addFlags(command)
 	cli.Require(command, "key")
 	return command

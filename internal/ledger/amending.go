@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"cmp"
 	"slices"
 
@@ -70,6 +72,11 @@ func (x *execution) followHeader() {
 		roles.Operators, roles.OperatorThreshold = x.amendments.Epoch.OperatorMembers(), x.amendments.Epoch.Threshold
 		x.paying.EndOutOfOffice()
 	}
+}
+
+// ClockTolerance returns the one that is in force after the last block that was applied.
+func (l *Ledger) ClockTolerance() time.Duration {
+	return l.tip().amendments.Epoch.Parameters.ClockTolerance.Duration()
 }
 
 func (x *execution) proposeChange() {

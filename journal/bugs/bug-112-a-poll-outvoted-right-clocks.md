@@ -1,6 +1,6 @@
 # Bug 112: a poll outvoted right clocks, and a day that had ended stayed open
 
-**Mended for any signature that gives its time,** by [the signing time](../signing-time.md). What follows still holds for an instruction that was signed long before it is sent.
+**Mended** by [the signing time and the dispatch](../signing-time.md). What follows still holds for an instruction that was signed long ago and is sent with no key, which is a stated limit.
 
 **Known issue.** If over two-thirds of stake has equally wrong clocks, as when all machines were paused together, the first clocks that are put right are outvoted by a poll. What is sent can then count as before a day's end that has passed, and such a relay doesn't hold back what has expired (the clients still do). If the wrong clocks are fast, blocks can be dated further ahead. That lasts until those validators hear that over a third of stake is right: usually a block or two, some minutes for a leaf that fast clocks outvoted, and for as long as the rest of that third is cut off. So after such a pause, set all clocks right before desks send again. Restart a validator that says that it goes by a poll though its clock is right.
 

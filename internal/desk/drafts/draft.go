@@ -21,6 +21,8 @@ type Draft struct {
 	instruction.Instruction
 	// Epoch says which chain it is for, and who the operators are.
 	Epoch *epoch.Epoch
+	// SendLater has the sender sign with instruction.SentLater.
+	SendLater bool
 }
 
 type draftFile struct {
@@ -60,7 +62,7 @@ func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 		}
 		in.Signatures = append(in.Signatures, signature)
 	}
-	return &Draft{in, latest}, nil
+	return &Draft{Instruction: in, Epoch: latest}, nil
 }
 
 // MarshalJSON returns the draft's file.
@@ -91,7 +93,10 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	case !d.isOperators() && signer.Member != d.Sender() && !slices.Contains(d.Cosigners(), signer.Member):
 		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
 	}
-	if !d.HasSignatureOf(signer) {
+	switch {
+	case d.SendLater && signer.Member == d.Sender():
+		return d.Instruction.Sign(d.Epoch.Chain, signer.SendingLater())
+	case !d.HasSignatureOf(signer):
 		return d.Instruction.Sign(d.Epoch.Chain, signer.At(time.Now()))
 	}
 	return nil

@@ -66,17 +66,17 @@ func TestTheChainsTimeKeepsUpThoughAnOutageNeedsClocksThatWereSlowBeforeIt(t *te
 
 func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags(t *testing.T) {
 	w := twenty(t)
-	sendAfterItsExpiry(t, w, w.machines[8:15], false)
+	sendAfterItsExpiry(t, w, w.machines[8:15], nil)
 }
 
 func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeFromARelayWithASlowClock(t *testing.T) {
 	w := twenty(t)
-	sendAfterItsExpiry(t, w, w.machines[:3], true)
+	sendAfterItsExpiry(t, w, w.machines[:3], func(late *transfer) { late.Signatures[0].SignedAt = dawn.Add(w.now).UnixMilli() })
 }
 
 // sendAfterItsExpiry has every quorum need the first three relays, whose clocks are slow, so that the chain's time lags.
-// The desk then sends to some relays what expired 20 s ago. Its signature says when, or else only the relay's clock can.
-func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine, saysWhen bool) {
+// The desk then sends to some relays what expired 20 s ago. If date doesn't have it say when, only the relay's clock can.
+func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine, date func(*transfer)) {
 	w.desks.clockless = true
 	resetClocks(w, w.machines[:3], -2*time.Minute)
 	comeBack := w.drop(stake.SetOf(3, 4, 5, 6, 7), true) // At once, so that no poll can correct those clocks.
@@ -84,8 +84,8 @@ func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine, saysWhen bool
 	copy(w.load.entries[:], slices.Concat(relays, relays))
 	late := w.load.newTransfer()
 	late.Expiry, late.encoded = dawn.Add(w.now-20*time.Second).UnixMilli(), nil
-	if saysWhen {
-		late.Signatures[0].SignedAt = dawn.Add(w.now).UnixMilli()
+	if date != nil {
+		date(late)
 	}
 	w.desks.sign(&late.order)
 	w.load.submit(late)

@@ -166,7 +166,7 @@ func (d *desks) submit(p *process, now time.Time, orders []*order) {
 		}
 	}
 	if len(fresh) > 0 {
-		_ = p.ledger.Submit(now, d.enclose(fresh), nil) // It may be overloaded, and the desk will send again anyway.
+		_ = p.ledger.Submit(now, d.dispatch(p, 0, d.enclose(fresh)), nil) // It may be overloaded, and the desk will send again anyway.
 	}
 }
 

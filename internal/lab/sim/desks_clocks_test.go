@@ -37,9 +37,6 @@ func TestABareQuorumWithFastClocksAnswersARealDeskWithinFiveSeconds(t *testing.T
 
 func TestAnInstructionWithNoSigningTimeDoesNotSettleIfItIsFirstSentAfterItsExpiry(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.MayFail(t, 112, `its outcome is "settled"`) {
-		return
-	}
 	w := twenty(t)
-	sendAfterItsExpiry(t, w, w.machines[:3], false)
+	sendAfterItsExpiry(t, w, w.machines[:3], func(late *transfer) { late.isDatedByDispatch = true })
 }

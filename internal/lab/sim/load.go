@@ -48,6 +48,8 @@ type load struct {
 }
 
 type transfer struct {
+	// isDatedByDispatch says that its desk gives the time of sending, whatever its own signatures say.
+	isDatedByDispatch bool
 	order
 	// height and confirmedAt are zero while it waits.
 	height                   uint64
@@ -110,7 +112,7 @@ func (l *load) submit(t *transfer) {
 	p.after(loadTrip, func() {
 		p.post(false, func(now time.Time) {
 			if p.servesDesks() && !p.hasFinal(t) {
-				_ = p.ledger.Submit(now, ledgertest.Envelopes(t.encoded), nil) // It may be overloaded, and the desk will send again anyway.
+				_ = p.ledger.Submit(now, l.desks.dispatch(p, t.dispatchedAt(), ledgertest.Envelopes(t.encoded)), nil) // It may be overloaded, and the desk will send again anyway.
 			}
 		})
 	})
@@ -178,11 +180,19 @@ func (l *load) keepConfirming() {
 	})
 }
 
+// dispatchedAt is the time that a transfer's dispatch gives.
+func (t *transfer) dispatchedAt() int64 {
+	if t.isDatedByDispatch {
+		return dawn.Add(t.submittedAt).UnixMilli()
+	}
+	return t.SignedAt()
+}
+
 // checkDate requires that a transfer whose desk has a clock doesn't count as of a time before it was sent.
 func (l *load) checkDate(t *transfer) {
 	block, known := l.judge.final[t.height]
 	early := dawn.Add(t.submittedAt).Sub(time.UnixMilli(int64(block.Time))).Truncate(time.Millisecond)
-	if known && t.SignedAt() > 0 && early > l.network.Parameters.ClockTolerance.Duration() {
+	if known && t.dispatchedAt() > 0 && early > l.network.Parameters.ClockTolerance.Duration() {
 		l.fail("block %d is dated %v before %v was sent", t.height, early, &t.order)
 	}
 }

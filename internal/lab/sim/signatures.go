@@ -6,6 +6,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"io"
 	"slices"
 	"time"
 
@@ -92,6 +93,29 @@ func (d *desks) enclose(orders []*order) (envelopes []*instruction.Envelope) {
 		envelopes, drafts = append(envelopes, e), drafts[len(e.Bodies):]
 	}
 	return envelopes
+}
+
+// dispatch addresses envelopes to a relay, with their senders' keys. It leaves bare those that have no time to give.
+func (d *desks) dispatch(to *process, sentAt int64, envelopes []*instruction.Envelope) []*instruction.Envelope {
+	for i, e := range envelopes {
+		at := max(sentAt, e.SignedAt)
+		if at == 0 || instruction.IsPetitioner(e.Sender()) {
+			continue
+		}
+		signer := new(order).signerOf(e.Signatures()[0])
+		if !d.realSignatures {
+			signer.Secret = blankSigner{signer.Secret}
+		}
+		envelopes[i] = ledgertest.Envelopes(must.Get(signer.Dispatch(d.network.ID, e.Encode(), at, uint32(to.index))))[0]
+	}
+	return envelopes
+}
+
+// A blankSigner takes no time. A standInVerifier doesn't look at dispatches, which no simulated liar forges.
+type blankSigner struct{ crypto.Signer }
+
+func (blankSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	return new(sha512.Sum512(message))[:], nil
 }
 
 func standInSignature(key instruction.Key, body []byte) [ed25519.SignatureSize]byte {

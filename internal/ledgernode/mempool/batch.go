@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -70,14 +71,14 @@ func EncodeSealed(batcher stake.Index, serial uint64, envelopes []instruction.Se
 	var seals []byte
 	size := headerRoom
 	for _, e := range envelopes {
-		seals, size = wire.AppendBytes(seals, e.Seal), size+binary.MaxVarintLen32+len(e.Contents)
+		seals, size = wire.AppendBytes(seals, e.Seal), size+binary.MaxVarintLen32+len(e.Dispatch)+len(e.Contents)
 	}
 	hash := sha256.Sum256(seals)
 	out := binary.BigEndian.AppendUint32(make([]byte, 4, size+len(seals)), uint32(len(seals)))
 	out = binary.BigEndian.AppendUint32(append(out, hash[:]...), uint32(batcher))
 	out = binary.AppendUvarint(binary.BigEndian.AppendUint64(out, serial), uint64(len(envelopes)))
 	for _, e := range envelopes {
-		out = wire.AppendBytes(out, e.Contents)
+		out = append(append(binary.AppendUvarint(out, uint64(len(e.Dispatch)+len(e.Contents))), e.Dispatch...), e.Contents...)
 	}
 	binary.BigEndian.PutUint32(out, uint32(len(out)))
 	return append(out, seals...)
@@ -141,7 +142,7 @@ func (b *Batch) readEnvelopes(r *wire.Reader) {
 			r.Fail("an envelope is malformed")
 			return
 		}
-		b.Envelopes[i], b.Count, b.Load = e, b.Count+len(e.Bodies), b.Load+e.Load()-len(e.Contents)
+		b.Envelopes[i], b.Count, b.Load = e, b.Count+len(e.Bodies), b.Load+e.Load()-e.Size()
 	}
 }
 
@@ -150,7 +151,7 @@ func (b *Batch) readSeals() error {
 	if r.Remaining() > 0 {
 		for i := range b.Envelopes {
 			e := &b.Envelopes[i]
-			if e.Seal = r.Bytes(MaxSize); b.Load > instruction.MaxEnvelopeLoad && e.Load() > instruction.MaxEnvelopeLoad {
+			if e.Seal = r.Bytes(MaxSize); b.Load > instruction.MaxEnvelopeLoad && e.WithoutDispatch().Load() > instruction.MaxEnvelopeLoad {
 				r.Fail("an envelope is too large")
 			}
 		}
@@ -192,6 +193,21 @@ func BodiesOf(batches ...*Batch) [][]byte {
 	for _, b := range batches {
 		for i := range b.Envelopes {
 			bodies = append(bodies, b.Envelopes[i].Bodies...)
+		}
+	}
+	return bodies
+}
+
+// BodiesAt is BodiesOf for a block with a time, which is in Unix milliseconds. It leaves empty, so that they get no
+// outcome, the bodies of an envelope whose dispatch is dated more than the tolerance later.
+func BodiesAt(at int64, tolerance time.Duration, batches ...*Batch) [][]byte {
+	bodies, first := BodiesOf(batches...), 0
+	for _, b := range batches {
+		for _, e := range b.Envelopes {
+			if e.Sending().SentAt-at > tolerance.Milliseconds() {
+				clear(bodies[first:][:len(e.Bodies)])
+			}
+			first += len(e.Bodies)
 		}
 	}
 	return bodies

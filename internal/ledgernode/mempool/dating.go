@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"bytes"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
@@ -46,10 +48,11 @@ func (p *Pool) lastSignedAt(h *heldBatch) int64 {
 
 // signedAt is lastSignedAt for one of a batch's envelopes.
 func (p *Pool) signedAt(h *heldBatch, index int) (latest int64) {
-	if s := p.submissions.outstanding[h.keys[index]]; s != nil {
+	if s := p.submissions.outstanding[h.keys[index]]; s != nil && bytes.Equal(s.Dispatch, h.Envelopes[index].Dispatch) {
 		return s.signedAt
 	}
 	var in instruction.Instruction
+	latest = h.Envelopes[index].Sending().SentAt
 	for _, body := range h.Envelopes[index].Bodies {
 		if in.ParseBody(body) == nil {
 			latest = max(latest, in.SignedAt())

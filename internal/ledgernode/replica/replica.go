@@ -183,7 +183,8 @@ func (r *Replica) undoTo(length int) {
 }
 
 func (r *Replica) apply(e *execution) error {
-	block := ledger.Block{Time: int64(e.block.Time), Bodies: mempool.BodiesOf(e.batches...), Starts: e.block.Starts(), Retires: e.block.Retires()}
+	bodies := mempool.BodiesAt(int64(e.block.Time), r.ledger.ClockTolerance(), e.batches...)
+	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodies, Starts: e.block.Starts(), Retires: e.block.Retires()}
 	if r.mistakes != nil {
 		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
 	}
