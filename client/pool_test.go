@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -25,7 +24,7 @@ func lineOf(weights []float64) *Client {
 
 func linkTo(node *candidate) *link {
 	node.linked, node.failing = true, false
-	return &link{node: node, hangUp: func() {}, serving: true, working: true, outgoing: make(chan *v1.SettleRequest, maxUnacknowledged)}
+	return &link{node: node, hangUp: func() {}, serving: true, working: true, outgoing: make(chan outgoing, maxUnacknowledged)}
 }
 
 // Fifty large relays hold as much as 150 small ones, and every link is replaced as soon as it is made.

@@ -85,6 +85,13 @@ func TestADraftIsWrittenAndCosignedOffline(t *testing.T) {
 	expect("cosign A.draft --submit", "outcome short of cash", "refused")
 }
 
+func TestADraftThatIsToBeSentLaterNeedsAKeyToSendIt(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("transfer --ref A --draft A.draft --send-later "+fiveOfTheBond, "yet_to_sign nobody", "")
+	expect("cosign A.draft --submit", "", "needs a sending signature")
+	expect("cosign A.draft --submit --dispatch-key 1.key", "outcome settled", "")
+}
+
 func TestASenderIsNotTrickedIntoUsingItsRefTwice(t *testing.T) {
 	chain, expect := openForgetfulDesk(t)
 	expect("transfer --key 2.key --ref M --draft M.draft"+trade, "checked 0", "")

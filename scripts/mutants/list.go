@@ -292,7 +292,7 @@ var mutants = []mutant{
 	{"checks that were put off are never made", mempool + "/pool.go",
 		`p.intake.resumeAt, p.outflow.resumeAt`, `p.outflow.resumeAt`, []string{mempool}},
 	{"a block is limited by its size alone", "internal/ledgernode/mempool/batch.go",
-		`b.Load+e.Load()-len(e.Contents)`, `b.Load`, []string{mempool}},
+		`b.Load+e.Load()-e.Size()`, `b.Load`, []string{mempool}},
 	{"a new Bloom filter forgets the trades that are short", ledger + "/trades/queues.go",
 		`q.lacked = newBloomFilter(q.short.Len())`, `q.lacked = newBloomFilter(q.short.Len()); return`, []string{ledger}},
 	{"undoing a block leaves its trades in the queues", ledger + "/ledger.go",

@@ -17,7 +17,7 @@ func drafts() (all []*Draft) {
 	for source := ledgertest.NewSource(1); len(all) < 300; {
 		for _, body := range source.Block(50, 1_000_000, nil) {
 			if in, err := instruction.DecodeBody(body); err == nil {
-				all = append(all, &Draft{in, network})
+				all = append(all, &Draft{Instruction: in, Epoch: network})
 			}
 		}
 	}
