@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -21,7 +22,7 @@ const (
 // An outgoing request has yet to get its dispatches. They are signed just before it is written, since a key may be slow.
 type outgoing struct {
 	*v1.SettleRequest
-	chainID [32]byte
+	network *chain.Network
 	relay   stake.Index
 	// envelopes are those of its Instructions. newest is the time of the newest block that the client has verified.
 	envelopes []*envelope
@@ -62,7 +63,7 @@ func (out outgoing) dispatch() *v1.SettleRequest {
 		if out.newest-sentAt > freshSending.Milliseconds() {
 			sentAt = out.newest
 		}
-		if addressed, err := e.dispatcher.Dispatch(out.chainID, e.encoded, sentAt, uint32(out.relay)); err == nil {
+		if addressed, err := e.dispatcher.Dispatch(out.network.ID, e.encoded, sentAt, uint32(out.relay)); err == nil {
 			out.Instructions[i] = addressed
 		}
 	}
@@ -71,7 +72,7 @@ func (out outgoing) dispatch() *v1.SettleRequest {
 
 // address readies a request, which has these envelopes, for a relay.
 func (c *Client) address(request *v1.SettleRequest, l *link, envelopes ...*envelope) outgoing {
-	out := outgoing{SettleRequest: request, chainID: c.ChainID(), relay: l.validator, envelopes: envelopes}
+	out := outgoing{SettleRequest: request, network: c.network, relay: l.validator, envelopes: envelopes}
 	if c.newest != nil {
 		out.newest = int64(c.newest.Time)
 	}

@@ -24,7 +24,8 @@ func forgeTransfer(a *Attack) {
 			return waiting
 		}
 		for _, envelope := range hoard.instructions {
-			if transfer, err := instruction.Decode(envelope); err == nil { // Only one that was signed alone decodes.
+			sealed, _ := instruction.ReadSealed(envelope)
+			if transfer, err := instruction.Decode(sealed.WithoutDispatch().Encode()); err == nil { // Only one that was signed alone decodes.
 				transfer.Ref, done[agent] = "forged", true
 				agent.played("forged a transfer")
 				return append(waiting, agent.plant(a.accomplices(), transfer.Encode()))
