@@ -180,28 +180,42 @@ func newElement(start xml.StartElement) *element {
 	return e
 }
 
-// write appends the element as indented XML.
-func (e *element) write(out *bytes.Buffer, depth int) {
-	indent := strings.Repeat("  ", depth)
-	out.WriteString(indent + "<" + e.name)
-	for _, attribute := range [][2]string{{"xmlns", e.namespace}, {"Ccy", e.currency}} {
-		if attribute[1] != "" {
-			fmt.Fprintf(out, ` %s="%s"`, attribute[0], escape(attribute[1]))
-		}
+// indentation has enough for any reply.
+var indentation = strings.Repeat("  ", 2*maxDepth)
+
+// appendTo appends the element as indented XML.
+func (e *element) appendTo(out []byte, depth int) []byte {
+	indent := indentation[:2*depth]
+	out = appendAll(out, indent, "<", e.name)
+	if e.namespace != "" {
+		out = appendAll(out, ` xmlns="`, escape(e.namespace), `"`)
 	}
-	out.WriteString(">" + escape(e.text))
+	if e.currency != "" {
+		out = appendAll(out, ` Ccy="`, escape(e.currency), `"`)
+	}
+	out = appendAll(out, ">", escape(e.text))
 	if len(e.children) > 0 {
-		out.WriteString("\n")
+		out = append(out, '\n')
 		for _, child := range e.children {
-			child.write(out, depth+1)
+			out = child.appendTo(out, depth+1)
 		}
-		out.WriteString(indent)
+		out = append(out, indent...)
 	}
-	out.WriteString("</" + e.name + ">\n")
+	return appendAll(out, "</", e.name, ">\n")
+}
+
+func appendAll(out []byte, texts ...string) []byte {
+	for _, text := range texts {
+		out = append(out, text...)
+	}
+	return out
 }
 
 // escape also replaces the characters that XML can't hold, which another member's ref may have.
 func escape(text string) string {
+	if !strings.ContainsFunc(text, func(c rune) bool { return c < ' ' || c > '~' || c == '<' || c == '>' || c == '&' || c == '"' }) {
+		return text
+	}
 	var escaped strings.Builder
 	_ = xml.EscapeText(&escaped, []byte(text)) // A Builder can't fail.
 	return strings.ReplaceAll(escaped.String(), "&#39;", "'")

@@ -6,7 +6,6 @@
 package iso20022
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/xml"
 	"fmt"
@@ -63,7 +62,8 @@ const (
 	// noReference is ISO's word for a reference that is mandatory and unknown.
 	noReference = "NONREF"
 	// maxRequests bounds the instructions and replies that one message can cause.
-	maxRequests = 32
+	maxRequests    = 32
+	usualReplySize = 4 << 10
 )
 
 // definitionPattern matches the end of a Document's namespace, such as sese.023.001.12. Networks put prefixes of their
@@ -163,9 +163,7 @@ func (d *Desk) Encode(r Reply, id string, now time.Time) []byte {
 		header.namespace = namespacePrefix + headerVersion
 		root = r.cause.wrap(header, root)
 	}
-	out := bytes.NewBufferString(xml.Header)
-	root.write(out, 0)
-	return out.Bytes()
+	return root.appendTo(append(make([]byte, 0, usualReplySize), xml.Header...), 0)
 }
 
 // related repeats the header of the message that is answered.
