@@ -1,6 +1,6 @@
 # Bug 190: the TypeScript client is late if it follows many thousands of open trades
 
-**Known issue.** One TypeScript client that follows over about 5,000 open trades can get their endings more than 10 s late. No answer is wrong. Share them among several processes, or use the Go client.
+One TypeScript client that follows over about 5,000 open trades can get their endings more than 10 s late. No answer is wrong. Share them among several processes, or use the Go client.
 
 **Found by.** A developer, in the rerun of [bug 179](bug-179-typescript-open-trades.md).
 
@@ -20,6 +20,5 @@ We then had a shared call ask again by itself, up to five times, about the trade
 
 It takes a call that gives only what is new, as the Go client's stream does. Even then one thread verifies only about 3,000 receipts a second.
 
-**Test.** sdk/typescript/test/following.test.ts has one that is expected to fail.
-
-**Later.** [Mended](../typescript-client.md#open-trades) for a caller that gives its key.
+**Later.** [The feed](../typescript-client.md#open-trades) mended it for a caller that gives its key, and `readers` for one that signs elsewhere: a key that can only read is enough. refs.test.ts has both tests.
+A caller with no key at all still polls. That is now a stated limit: only the feed proves that nothing has happened, and it is private, so such a caller has to keep asking other relays in case one withholds an ending.

@@ -1,5 +1,6 @@
 // The Submit calls that are under way for some instructions, at most one at each node.
 
+import { dispatch } from "./dispatch.js";
 import { type Rejection, parseRejection } from "./errors.js";
 import { encodeInstruction } from "./instruction.js";
 import { type Nodes, answered, graceMs, restMs } from "./nodes.js";
@@ -9,13 +10,13 @@ import type { Speaker } from "./trust.js";
 import { check, fromBase64, toBase64 } from "./wire.js";
 
 /** An Envelope is in base64, and may be one instruction that is signed alone. It can only be sent whole. */
-export interface Envelope { encoded: string; count: number }
+export interface Envelope { encoded: string; count: number; sentAtMs: bigint }
 
 /** A Copy is one signing of an order. */
 export interface Copy { order: Order; envelope: Envelope; index: number }
 
 /** copyAlone is for an order that has all its signatures. */
-export const copyAlone = (order: Order): Copy => ({ order, envelope: { encoded: toBase64(encodeInstruction(order.instruction)), count: 1 }, index: 0 });
+export const copyAlone = (order: Order): Copy => ({ order, envelope: { encoded: toBase64(encodeInstruction(order.instruction)), count: 1, sentAtMs: BigInt(order.submittedAtMs) }, index: 0 });
 
 /** A Hearer is told what a node says. A receipt has been verified, and has the copy's terms. */
 export interface Hearer<Sent extends Copy> {
@@ -74,11 +75,18 @@ export class Calls<Sent extends Copy> {
   private async ask(speaker: Speaker, copies: Sent[], waitMs: number, call: AbortController): Promise<void> {
     const afterHeight = copies.map(({ order }) => order.step?.block.height ?? 0n).reduce((a, b) => (a < b ? a : b));
     const starts = new Map<Envelope, number>();
+    const firsts: Sent[] = [];
     let count = 0;
-    for (const { envelope } of copies) if (!starts.has(envelope)) starts.set(envelope, (count += envelope.count) - envelope.count);
-    const request = { instructions: Array.from(starts.keys(), ({ encoded }) => encoded), waitMs, stepsAfterHeight: String(afterHeight), sharedProofs: count > 1 };
+    for (const copy of copies) {
+      if (starts.has(copy.envelope)) continue;
+      starts.set(copy.envelope, count);
+      firsts.push(copy);
+      count += copy.envelope.count;
+    }
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
     try {
+      const instructions = await Promise.all(firsts.map((copy) => (copy.order.step ? copy.envelope.encoded : dispatch(this.nodes, speaker.node, copy, call.signal))));
+      const request = { instructions, waitMs, stepsAfterHeight: String(afterHeight), sharedProofs: count > 1 };
       const { statuses, finals = [], finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key));
       const shared = this.sharedReceipts(finals);
       await this.nodes.proven(speaker.node, call.signal, () => copies.forEach((copy) => {

@@ -17,7 +17,10 @@ import { type Speaker, unconfirmed } from "./trust.js";
 import { check, fromBase64, toBase64URL } from "./wire.js";
 
 /** Give a verifier that has your handovers, such as loadVerifier's. With only a genesis, each run starts from there. */
-export type ClientOptions = ({ verifier: Verifier } | { genesis: Genesis }) & Connections;
+export type ClientOptions = ({ verifier: Verifier } | { genesis: Genesis }) & Connections & {
+  /** Keys that need only the role `read`. The client sends and follows their members' instructions with them, so give one if you sign elsewhere. */
+  readers?: Signer[];
+};
 
 export interface TransferOptions {
   /** When to stop waiting, and throw Undecided. By default that is after a minute. */
@@ -44,11 +47,13 @@ export class Client {
   readonly verifier: Verifier;
   private readonly nodes: Nodes;
   private readonly desk: Desk;
+  private readonly readers: Signer[];
 
   constructor(options: ClientOptions) {
     this.verifier = "verifier" in options ? options.verifier : new Verifier(options.genesis);
     check(this.verifier.genesis.format === 2, "the genesis file is of format 1, which serves only to verify old proofs: get the one that `tidewater migrate` has made");
     this.nodes = new Nodes(this.verifier, options);
+    this.readers = options.readers ?? [];
     this.desk = new Desk(this.nodes);
   }
 
@@ -76,10 +81,10 @@ export class Client {
     if (expiry < Date.now() && !(await this.nodes.awaitTime(expiry, signal))) {
       throw new Undecided("it has expired by this clock, and was not sent, since no final block is dated that late yet");
     }
-    return this.desk.carryOut(new Order(instruction, signers, fixed, signal, onStep));
+    return this.desk.carryOut(new Order(instruction, signers, this.readers, fixed, signal, onStep));
   }
 
-  /** submit is transfer without keys. It can't read the history, so an old ref may stay undecided, and an open trade must be asked about again and again. */
+  /** submit is transfer without keys. An old ref may then stay undecided. Unless the client has one of `readers` for it, an open trade must be asked about again and again. */
   submit(instruction: Instruction, signal?: AbortSignal, onStep?: (step: Step) => void): Promise<Ending> {
     return this.transfer(instruction, [], { signal, onStep });
   }

@@ -84,6 +84,7 @@ export class Nodes {
   private linedUpFor = -1;
   private readonly listed = new Map<number, string>();
   private readonly numbers = new Map<string, number>();
+  private readonly nameless = new Set<string>();
   private searchedAt = -Infinity;
   /** The latest time that a block has proved, with the last epoch that was known then, how often one was asked for, and when last. */
   private provenTime = { timeMs: 0n, epoch: 0 };
@@ -142,6 +143,17 @@ export class Nodes {
     return this.numbers.get(node)!;
   }
 
+  /** addressOf gives how a dispatch names a node: one more than a relay's index, or 0 for an observer or a node that can't be told. */
+  async addressOf(node: string, signal: AbortSignal): Promise<number> {
+    if (this.nameless.has(node)) return 0;
+    const number = await this.numberOf(node, signal).catch((error) => {
+      if (!(error instanceof StreamEnded)) throw error;
+      this.nameless.add(node);
+      return Infinity;
+    });
+    return number < this.verifier.history.latest.validators.length ? number + 1 : 0;
+  }
+
   async fetchHandovers(node: string, signal: AbortSignal): Promise<void> {
     await this.verifier.history.fetch(node, (request) => this.post(urlOf(node, "ListHandovers"), request, signal), signal);
     this.followTable();
@@ -184,7 +196,7 @@ export class Nodes {
   }
 
   /** The chain's time, as far as it is proven. A handover voids that, since the table that it retires may have forged it. */
-  private get chainTimeMs(): bigint {
+  get chainTimeMs(): bigint {
     return this.provenTime.epoch === this.verifier.history.latest.epoch ? this.provenTime.timeMs : 0n;
   }
 

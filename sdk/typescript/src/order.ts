@@ -8,6 +8,9 @@ import { equal } from "./wire.js";
 /** nameOf gives what an instruction is known by: its sender and its ref. */
 export const nameOf = (terms: Terms): string => `${sender(terms)} ${terms.ref}`;
 
+/** keyOf gives the first key of the first of some members that has one. */
+const keyOf = (keys: Signer[], members: (bigint | undefined)[]): Signer | undefined => members.map((wanted) => keys.find(({ member }) => member === wanted)).find(Boolean);
+
 /** A file's rows share a signal, and Node.js takes longer to add a listener the more there are. So each signal gets one. */
 const ordersBySignal = new WeakMap<AbortSignal, Set<Order>>();
 
@@ -38,7 +41,7 @@ export class Order {
   private settle!: (result: Ending | Error) => void;
 
   /** The instruction is its newest copy. If it is fixed, it bears a signature whose key the client lacks, and so can't be signed again. */
-  constructor(public instruction: Instruction, readonly signers: Signer[], readonly fixed: boolean, private readonly signal: AbortSignal, private readonly onStep?: (step: Step) => void) {
+  constructor(public instruction: Instruction, readonly signers: Signer[], private readonly readers: Signer[], readonly fixed: boolean, private readonly signal: AbortSignal, private readonly onStep?: (step: Step) => void) {
     this.terms = encodeTerms(instruction.terms);
     this.ending = new Promise((resolve, reject) => (this.settle = (result) => (result instanceof Error ? reject(result) : resolve(result))));
     ordersOf(signal).add(this);
@@ -57,7 +60,15 @@ export class Order {
   /** A key whose member's history has the instruction's outcomes: the sender's, if the client has that. */
   get reader(): Signer | undefined {
     const { from, to, subject } = fieldsOf(this.instruction.terms);
-    return this.sender ?? this.signers.find(({ member }) => [from?.member, to?.member, subject].includes(member));
+    const keys = [...this.signers, ...this.readers];
+    return keyOf(keys, [sender(this.instruction.terms), from?.member, to?.member, subject]);
+  }
+
+  /** The key that signs for its sending. A reader comes first, to spare a key that is kept in hardware. */
+  get dispatcher(): Signer | undefined {
+    const { terms, signatures } = this.instruction;
+    if (terms.kind === "PETITION") return undefined;
+    return keyOf([...this.readers, ...this.signers], [sender(terms), ...(this.fixed ? signatures.map(({ member }) => member) : [])]);
   }
 
   hasTermsOf(receipt: Receipt): boolean {

@@ -33,7 +33,7 @@ async function sealOrders(chainId: Uint8Array, orders: Order[]): Promise<Copy[]>
   const signatures = keys.map(({ member, keyVersion }) => ({ member, keyVersion, signedAt }));
   let next = 0;
   return (await seal(chainId, orders.map(({ instruction }) => ({ ...instruction, signatures })), keys)).flatMap(({ bytes, count }) => {
-    const envelope = { encoded: toBase64(bytes), count };
+    const envelope = { encoded: toBase64(bytes), count, sentAtMs: signedAt };
     return Array.from({ length: count }, (_, index) => ({ order: orders[next++], envelope, index }));
   });
 }

@@ -236,11 +236,3 @@ test("an ending is not held up for 4 s by the trades that share its calls", asyn
   }
   assert.deepEqual(late, []);
 });
-
-// With a key, the feed does this: see refs.test.ts. Once it holds without one this test fails, and its check is to be turned round.
-test("open trades are not asked about again and again while nothing happens to them (expected to fail: bug 190)", async (t) => {
-  const desk = await busyDesk(t);
-  desk.work.calls = 0;
-  await desk.pass(12_000);
-  assert.throws(() => assert.ok(desk.work.calls <= 1, "they were sent again"), /were sent again/);
-});

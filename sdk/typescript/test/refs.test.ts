@@ -3,12 +3,21 @@ import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, type Ending, NotCarriedOut, type Post, RefUsed, type Stream, type Terms, decodeInstruction, sign, signerFromSeed } from "../src/index.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { Client, type Ending, NotCarriedOut, type Post, RefUsed, type Stream, type Terms, decodeInstruction, sign, signerFromSeed, userNumber } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
-import { fromBase64 } from "../src/wire.js";
+import { Reader, fromBase64 } from "../src/wire.js";
 import { Devnet, trade } from "./devnet.js";
 
 const payment = (ref: string, amount = 1n): Terms => ({ kind: "PAY", ref, from: { member: 1n, account: "1" }, to: { member: 2n, account: "1" }, cash: { currency: "USD", amount } });
+function withoutDispatch(sent: Uint8Array): Uint8Array {
+  const reader = new Reader(sent, "the dispatch");
+  const read = reader.record();
+  assert.deepEqual([reader.u8(), reader.u8(), reader.varint(), reader.varint(), reader.varint() > 0n, reader.varint() > 0n], [0, 0, 1n, 0n, true, true]);
+  reader.take(64);
+  return sent.subarray(read().length);
+}
+
 const uuid = () => randomUUID().replaceAll("-", "");
 
 test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
@@ -58,7 +67,7 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
       const signedFor = new Set<bigint>();
       const client = clientWith(async (url, body, ...rest) => {
         if (url.endsWith("GetNetwork")) return honest(url, body, ...rest);
-        for (const each of JSON.parse(body).instructions) signedFor.add(decodeInstruction(fromBase64(each)).checked);
+        for (const each of JSON.parse(body).instructions) signedFor.add(decodeInstruction(withoutDispatch(fromBase64(each))).checked);
         return JSON.stringify({ statuses: [{ stage: "STAGE_REJECTED", rejection: { reason } }] });
       });
       const { instruction, file } = await client.transfer(payment("T-1"), desk);
@@ -115,6 +124,23 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     await Promise.all(["H-1", "H-2", "H-3"].map((ref) => release(ref)));
     for (const { ending } of trades) assert.deepEqual([(await ending).outcome, "block_hash" in (await ending).file], ["settled", true]);
     assert.equal(sent, 0);
+  });
+
+  await t.test("what was signed elsewhere is sent and followed with a key that can only read", async () => {
+    const seed = new Uint8Array(32).fill(9);
+    const key = ed25519.getPublicKey(seed);
+    await devnet.client().transfer({ kind: "ADD_USER", ref: "U-1", by: 1n, key, rights: { name: "reader", role: "read", until: 0n, prefix: "", accounts: [], unlimited: false, limits: [] } }, desk);
+    let sent = 0;
+    const post = Object.assign<Post, object>((url, ...rest) => ((sent += Number(url.endsWith("Submit"))), honest(url, ...rest)), { stream: honest.stream });
+    const client = new Client({ genesis, nodes, post, readers: [signerFromSeed(1n, userNumber(key), seed)] });
+    const signed = await devnet.sign(held("E-1"), 1, 2);
+    const { ending } = await new Promise<{ ending: Promise<Ending> }>((resolve) => {
+      const ending = client.submit(signed, t.signal, () => resolve({ ending }));
+    });
+    sent = 0;
+    await payAll(devnet.client(), ["T-71"]);
+    await release("E-1");
+    assert.deepEqual([(await ending).outcome, sent], ["settled", 0]);
   });
 
   const faults: Record<string, Stream> = {
