@@ -85,7 +85,8 @@ export class Calls<Sent extends Copy> {
     }
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
     try {
-      const instructions = await Promise.all(firsts.map((copy) => (copy.order.step ? copy.envelope.encoded : dispatch(this.nodes, speaker.node, copy, call.signal))));
+      const sendings = firsts.map((copy) => (copy.order.step || !copy.order.dispatcher ? copy.envelope.encoded : dispatch(this.nodes, speaker.node, copy, call.signal)));
+      const instructions = sendings.every((each) => typeof each === "string") ? sendings : await Promise.all(sendings);
       const request = { instructions, waitMs, stepsAfterHeight: String(afterHeight), sharedProofs: count > 1 };
       const { statuses, finals = [], finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key));
       const shared = this.sharedReceipts(finals);

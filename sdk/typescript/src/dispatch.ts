@@ -7,10 +7,9 @@ import { fromBase64, hash, join, toBase64, u8, varint } from "./wire.js";
 /** Each copy gives the time of the first, or a desk with a fast clock would wait afresh for each. But relays give a much older time less room. */
 const freshMs = 10_000n;
 
-/** dispatch gives a copy's envelope as it is sent to a node. Without a key, or if that fails, the envelope goes bare, which is valid too. */
+/** dispatch gives a copy's envelope as it is sent to a node. If the key fails, the envelope goes bare, which is valid too. */
 export async function dispatch(nodes: Nodes, node: string, { order, envelope }: Copy, signal: AbortSignal): Promise<string> {
-  const signer = order.dispatcher;
-  if (!signer) return envelope.encoded;
+  const signer = order.dispatcher!;
   const [bytes, first, newest] = [fromBase64(envelope.encoded), envelope.sentAtMs, nodes.chainTimeMs];
   const sending = join([signer.member, signer.keyVersion, newest - first > freshMs ? newest : first, await nodes.addressOf(node, signal)].map(varint));
   try {

@@ -11,10 +11,18 @@ export function checkAccount(id: string): void {
   check(typeof id === "string" && /^(?! )[ -~]{1,35}(?<! )$/.test(id), "account must be 1 to 35 printable ASCII characters, with no space at either end");
 }
 
+/** What a digit adds to the sum, at an even and at an odd place from the right. */
+const luhn = [[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], [0, 2, 4, 6, 8, 1, 3, 5, 7, 9]];
+
 export function checkISIN(isin: string): void {
   check(/^[A-Z]{2}[A-Z0-9]{9}[0-9]$/.test(isin), "isin must be two capital letters, nine capital letters or digits, and a digit");
-  const digits = [...isin].flatMap((character) => [...String(parseInt(character, 36))]).map(Number).reverse();
-  const sum = digits.map((digit, place) => digit << place % 2).reduce((sum, n) => sum + (n > 9 ? n - 9 : n), 0);
+  let [sum, place] = [0, 0];
+  for (let i = isin.length - 1; i >= 0; i--) {
+    const code = isin.charCodeAt(i);
+    const value = code - (code < 65 ? 48 : 55); // A letter stands for two digits.
+    sum += luhn[place++ % 2][value % 10];
+    if (value > 9) sum += luhn[place++ % 2][Math.floor(value / 10)];
+  }
   check(sum % 10 === 0, "isin has the wrong check digit");
 }
 

@@ -188,8 +188,8 @@ function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], f
   check(!progress || !saysMoreThanTime(progress) || mayHaveProgress(instruction.terms), "this instruction can have no progress");
   checkStamp(stamp, block.timeMs);
   let file: Record<string, string> | undefined;
-  return {
-    ...standing, instruction, progress, block,
+  return Object.assign({
+    instruction, progress, block,
     get file() {
       return (file ??= inWords({
         format: `tidewater receipt ${genesis.format}`, ...standing, ...describeTerms(instruction.terms, progress), stamp: describeTime(stamp),
@@ -197,7 +197,7 @@ function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], f
         chain_id: toHex(genesis.chainId), inclusion: toHex(inclusion()), finality: toHex(finality),
       }));
     },
-  };
+  }, standing);
 }
 
 /** usedItsRef is false of a holder's share of a payout, which bears the payout's ref, and of the two endings that used no ref before a migration. */

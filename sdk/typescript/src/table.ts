@@ -96,7 +96,7 @@ const maxOperators = 64;
 const maxNewKeys = 32;
 
 export function readChange(reader: Reader): Change {
-  const [epoch, base, amendments] = [reader.u32(), reader.hash(), reader.list(maxAmendments, reader.sized)];
+  const [epoch, base, amendments] = [reader.u32(), reader.hash(), reader.list(maxAmendments, () => reader.sized())];
   check(amendments.length > 0, "a change has no amendment");
   return { epoch, base, amendments, id: hash("tidewater/change", u32(epoch), base, list(amendments, (each) => [sized(each)])) };
 }

@@ -40,9 +40,13 @@ function bytesOf(text: string): Uint8Array {
   return bytes;
 }
 
+const isText = (part: Part): part is string => typeof part === "string";
+
 export function join(parts: Part[]): Uint8Array {
-  const pieces = parts.map((part) => (typeof part === "string" ? bytesOf(part) : part));
-  const joined = new Uint8Array(pieces.reduce((size, piece) => size + piece.length, 0));
+  const pieces = parts.some(isText) ? parts.map((part) => (isText(part) ? bytesOf(part) : part)) : (parts as Uint8Array[]);
+  let size = 0;
+  for (const piece of pieces) size += piece.length;
+  const joined = new Uint8Array(size);
   let offset = 0;
   for (const piece of pieces) {
     joined.set(piece, offset);
@@ -78,6 +82,7 @@ export const u64 = fixed(64);
 const groups = new Uint8Array(9);
 
 export function varint(value: bigint | number): Uint8Array {
+  if (typeof value === "number" && (value & 0x7f) === value) return Uint8Array.of(value); // as most lengths are
   let [rest, size] = [unsigned(value, 64), 0];
   for (; rest >= 0x80n; rest >>= 7n) groups[size++] = Number(rest & 0x7fn) | 0x80;
   const bytes = new Uint8Array(size + 1);
@@ -151,14 +156,15 @@ export class Reader {
     return () => this.data.subarray(start, this.offset);
   }
 
-  atEnd = (): boolean => this.offset === this.data.length;
-  u8 = (): number => this.data[this.skip(1)];
-  u32 = (): number => new DataView(this.take(4).buffer).getUint32(0);
-  u64 = (): bigint => new DataView(this.take(8).buffer).getBigUint64(0);
-  hash = (): Uint8Array => this.take(hashSize);
-  sized = (): Uint8Array => this.take(Number(this.varint()));
+  atEnd(): boolean { return this.offset === this.data.length; }
+  u8(): number { return this.data[this.skip(1)]; }
+  u32(): number { return new DataView(this.take(4).buffer).getUint32(0); }
+  u64(): bigint { return new DataView(this.take(8).buffer).getBigUint64(0); }
+  hash(): Uint8Array { return this.take(hashSize); }
+  sized(): Uint8Array { return this.take(Number(this.varint())); }
 
   varint(): bigint {
+    if (this.data[this.offset] < 0x80) return BigInt(this.u8());
     let value = 0n;
     for (let shift = 0n; shift < 64n; shift += 7n) {
       const byte = this.u8();
