@@ -61,7 +61,7 @@ const layers = `
 	ledger ledger/ledgertest ledger/naive
 	ledger/amendments ledger/payouts ledger/trades ledger/users
 	ledger/state
-	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/refs
+	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/refs ledger/prefetch
 
 	format1/recording format1/stored
 	devnet/workload csvfile totals

@@ -4,7 +4,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
@@ -22,8 +21,6 @@ type execution struct {
 	block    Block
 	// shown is how many leaves the block's Emitted has been shown.
 	shown int
-	// fetched keeps the compiler from dropping the loads that warm the cache.
-	fetched byte
 }
 
 func (l *Ledger) begin(block Block) *execution {
@@ -44,10 +41,7 @@ func (x *execution) run() {
 	x.forgetRefs()
 	x.runClockTo(state.BlockBegins)
 	x.followHeader()
-	for first := 0; first < len(x.block.Bodies); first += state.Stride {
-		x.executeStride(first)
-		x.showLeaves()
-	}
+	x.executeAll()
 	x.endBlock()
 	x.End(len(x.block.Bodies))
 	x.proposeChange()
@@ -60,19 +54,6 @@ func (x *execution) showLeaves() {
 		x.shown = len(x.Leaves) - len(x.Leaves)%enough
 		x.block.Emitted(Emission{x.Leaves[:x.shown], x.Places})
 	}
-}
-
-// executeStride takes the index of a stride's first instruction.
-func (x *execution) executeStride(first int) {
-	window := x.ledger.window[:min(state.Stride, len(x.block.Bodies)-first)]
-	state.Prepare(window, x.block.Bodies[first:])
-	x.Prefetch(window)
-	x.trading.PrefetchFor(window)
-	x.fetched = x.refs.Prefetch(len(window), func(i int) refs.Name { return window[i].Name() })
-	for i := range window {
-		x.execute(&window[i], first+i)
-	}
-	x.HashWritten()
 }
 
 // decide carries out an instruction that has not expired, and whose ref is unused.

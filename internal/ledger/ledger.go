@@ -47,8 +47,7 @@ type Ledger struct {
 	// snapshot or a listing needs them.
 	layers []*layer
 	final  int
-	// window has the instructions in hand, and stays in the processor's cache.
-	window [state.Stride]state.Prepared
+	ahead  lookahead
 }
 
 // layer is the state after one block, apart from the positions, with what it takes to undo that block.

@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // A Map maps 64-bit keys to values that are not zero, with linear probing. It is here instead of a Go map because a key's
@@ -111,10 +113,10 @@ func (t *Map[Value]) resize(slots int) {
 
 func (t *Map[Value]) Clone() Map[Value] { return Map[Value]{slices.Clone(t.slots), t.used} }
 
-// Touch loads a key's slot into the cache. The caller must use the result, or the compiler drops the load.
-func (t *Map[Value]) Touch(key uint64) byte {
-	if t.used == 0 {
-		return 0
+// Prefetch asks for a key's slot, ahead of its use.
+func (t *Map[Value]) Prefetch(key uint64) {
+	if t.used > 0 {
+		at := t.home(key)
+		prefetch.Slice(t.slots[at:min(at+2, len(t.slots))])
 	}
-	return byte(t.slots[t.home(key)].key)
 }

@@ -18,7 +18,6 @@ type traffic struct {
 	members int
 	zipf    *rand.Zipf
 	names   [perBlock]Name
-	fetched byte
 }
 
 // fullTraffic has gone on until the memory has stopped growing fast.
@@ -45,7 +44,9 @@ func (t *traffic) execute() {
 		for i, name := range names {
 			names[i] = NameOf(name.Sender, name.Ref)
 		}
-		t.fetched += t.Prefetch(len(names), func(i int) Name { return names[i] })
+		for _, name := range names {
+			t.Prefetch(name)
+		}
 		for _, name := range names {
 			if t.Has(name) || t.Bar(name) > 0 {
 				panic("a new ref is refused")

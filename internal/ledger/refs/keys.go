@@ -1,11 +1,13 @@
 package refs
 
 import (
-	"hash/maphash"
+	"encoding/binary"
 	"math/bits"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // chunkSize is how many keys are allocated together.
@@ -34,12 +36,7 @@ type keyTable struct {
 	numberMask uint32
 	// room is how many more slots may be filled. Only the writer uses it.
 	room int
-	// fetched keeps the compiler from dropping the loads that warm the cache.
-	fetched uint32
 }
-
-// Senders choose their keys, so they must not know which ones collide. The order of slots reaches no result.
-var tableSeed = maphash.MakeSeed()
 
 // A home is the slot at which the search for a key begins, and the bits of its hash that its slot has.
 type home struct {
@@ -48,7 +45,7 @@ type home struct {
 }
 
 func (t *keyTable) homeOf(key *instruction.RefKey) home {
-	hash := maphash.Bytes(tableSeed, key[:])
+	hash := hashtable.Scramble(binary.LittleEndian.Uint64(key[:])) // Senders must not know which keys collide.
 	at, _ := bits.Mul64(hash, uint64(len(t.slots)))
 	return home{int(at), uint32(hash) &^ t.numberMask}
 }
@@ -124,12 +121,8 @@ func (l *keyList) index() {
 		batch := homes[:min(uint64(len(homes)), l.end-first)]
 		for i := range batch {
 			batch[i] = t.homeOf(l.at(first + uint64(i)))
+			prefetch.Start(&t.slots[batch[i].at])
 		}
-		var fetched uint32
-		for _, h := range batch {
-			fetched += t.slots[h.at]
-		}
-		t.fetched = fetched
 		for i, h := range batch {
 			slot, value := t.take(h, first+uint64(i))
 			*slot = value

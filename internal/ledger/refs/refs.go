@@ -13,9 +13,9 @@ package refs
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // A Name is a sender's ref, with its key.
@@ -159,23 +159,11 @@ func (m *Memory) Horizon(sender uint64) uint64 { return m.find(sender).horizon }
 // Has reports whether a ref is in its sender's pages.
 func (m *Memory) Has(name Name) bool { return m.find(name.Sender).keys.has(name.Key) }
 
-// Prefetch loads what Has and Use will read first for each of some names, and returns a byte of it so that the loads
-// aren't optimised away. They are made in a tight loop of their own, so that their cache misses overlap.
-func (m *Memory) Prefetch(count int, nameAt func(int) Name) (fetched byte) {
-	var slots [64]*uint32
-	for first := 0; first < count; first += len(slots) {
-		batch := slots[:0]
-		for i := first; i < min(count, first+len(slots)); i++ {
-			name := nameAt(i)
-			if t := m.find(name.Sender).keys.table; t != nil {
-				batch = append(batch, &t.slots[t.homeOf(&name.Key).at])
-			}
-		}
-		for _, slot := range batch {
-			fetched += byte(atomic.LoadUint32(slot))
-		}
+// Prefetch asks for what Has and Use will read first, ahead of their turn.
+func (m *Memory) Prefetch(name Name) {
+	if t := m.find(name.Sender).keys.table; t != nil {
+		prefetch.Start(&t.slots[t.homeOf(&name.Key).at])
 	}
-	return fetched
 }
 
 // Bar returns the least Checked with which a ref that is in no page can be used.

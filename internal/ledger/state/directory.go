@@ -96,16 +96,6 @@ func (d *Directory) spell(account uint64, room *idBuffer) []byte {
 	return id
 }
 
-// touch loads the start and the end of an account's group into the processor's cache. The byte that it returns means
-// nothing, and only keeps the compiler from dropping the loads.
-func (d *Directory) touch(account uint64) byte {
-	group, end := account/GroupSize, len(d.text)
-	if group+1 < uint64(len(d.starts)) {
-		end = int(d.starts[group+1])
-	}
-	return d.text[d.starts[group]] + d.text[end-1]
-}
-
 func (d *Directory) ID(account uint64) string { return string(d.spell(account, new(idBuffer))) }
 
 func (d *Directory) isNamed(account uint64, id string) bool {

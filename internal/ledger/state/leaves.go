@@ -46,8 +46,10 @@ type Ref struct {
 }
 
 // Emit adds a leaf of the instruction that has used a ref to the block.
-func (u *Update) Emit(leaf Leaf, key instruction.RefKey) {
-	if leaf.IsFirstOrLast() {
+func (u *Update) Emit(leaf Leaf, key instruction.RefKey) { u.emit(leaf, key, leaf.IsFirstOrLast()) }
+
+func (u *Update) emit(leaf Leaf, key instruction.RefKey, isFirstOrLast bool) {
+	if isFirstOrLast {
 		u.Places = append(u.Places, Ref{key, u.Height, uint32(len(u.Leaves))})
 	}
 	u.Leaves = append(u.Leaves, leaf)
@@ -80,7 +82,7 @@ func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, pro
 		leaf.Source = u.Source
 	}
 	open.Newest.Height, open.Newest.Leaf = u.Height, uint32(len(u.Leaves))
-	u.Emit(leaf, open.Newest.Key)
+	u.emit(leaf, open.Newest.Key, leaf.UsedRef() || outcome.Ended()) // Its kind can't be that of proceeds.
 }
 
 // Said returns a progress as a leaf takes it, with the clock's time if the clock is at work.
@@ -92,7 +94,7 @@ func (u *Update) Said(progress instruction.Progress) *instruction.Progress {
 		return nil
 	}
 	if len(u.said) == cap(u.said) {
-		u.said = make([]instruction.Progress, 0, min(2*cap(u.said)+4, Stride))
+		u.said = make([]instruction.Progress, 0, min(2*cap(u.said)+4, 128))
 	}
 	u.said = append(u.said, progress)
 	return &u.said[len(u.said)-1]

@@ -1,62 +1,74 @@
 package state
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
+)
 
-// A guess is the account that Prefetch has found for one side of an instruction. It is sure if the identifier fits in a
-// slot. One that was not found may yet be opened by an earlier instruction of the stride.
+// Finding a position takes three misses of the cache, each of which gives the address of the next: the account's slot,
+// its extent and its table. So an instruction takes three steps before its turn, while earlier ones are executed. Each
+// step reads what the one before has asked for. None changes a result.
+
+// A guess is the account that Resolve has found for one side of an instruction. It is sure if the identifier fits in a
+// slot. One that was not found may yet be opened by an earlier instruction.
 type guess struct {
 	Party
 	found bool
+	// book is nil if the member is unknown, or has no account.
+	book *Book
+	name name
 }
 
-// A search finds the account and the positions of one side of an instruction, ahead of its turn.
-type search struct {
-	book       *Book
-	name       name
-	bond, cash uint32
-	result     *guess
+// Aim is the first step.
+func (u *Update) Aim(p *Prepared) {
+	u.Assets.indexes.Prefetch(p.Bond)
+	u.aim(&p.From, &p.FromGuess)
+	u.aim(&p.To, &p.ToGuess)
 }
 
-// Prefetch brings the memory that a stride will use into the cache, and changes no
-// result. Each loop takes one step for every instruction. So no load in a loop
-// depends on another, and the processor can wait for many of them at once.
-func (u *Update) Prefetch(window []Prepared) {
-	var fetched byte
-	for i := range window {
-		fetched += u.Assets.indexes.Touch(window[i].Bond)
+func (u *Update) aim(account *instruction.Account, g *guess) {
+	member, known := u.Members.Index(account.Member)
+	if g.Party, g.found, g.book = (Party{Member: member}), false, nil; known && u.Books[member].Accounts.Size() > 0 {
+		g.book, g.name = u.Books[member], nameOf(account.ID)
+		prefetch.Start(&g.book.Accounts.slots[g.book.Accounts.home(g.name.hash)])
 	}
-	searches := u.searchesFor(window)
-	for i := range searches {
-		accounts := &searches[i].book.Accounts
-		fetched += byte(accounts.slots[accounts.home(searches[i].name.hash)].head)
+}
+
+// Resolve is the second step, which makes the guesses.
+func (u *Update) Resolve(p *Prepared) {
+	p.FromGuess.resolve()
+	p.ToGuess.resolve()
+	if p.ToGuess.found && p.Kind == instruction.FOP {
+		prefetch.Start(&p.ToGuess.book.Accounts.unsolicited[p.ToGuess.Account/GroupSize])
 	}
-	found := searches[:0]
-	for _, s := range searches {
-		accounts := &s.book.Accounts
-		if slot := accounts.slots[accounts.candidate(accounts.home(s.name.hash), &s.name)]; !slot.isEmpty() {
-			s.result.Account, s.result.found, found = slot.account(), true, append(found, s)
+}
+
+func (g *guess) resolve() {
+	if g.book == nil {
+		return
+	}
+	accounts := &g.book.Accounts
+	slot := accounts.slots[accounts.candidate(accounts.home(g.name.hash), &g.name)]
+	if slot.isEmpty() {
+		return
+	}
+	g.Account, g.found = slot.account(), true
+	if g.book.prefetchExtent(g.Account); !g.name.isWhole() {
+		prefetch.Start(&accounts.starts[g.Account/GroupSize])
+	}
+}
+
+// Reach is the last step. Unless the instruction may settle, it leaves the positions alone.
+func (u *Update) Reach(p *Prepared, maySettle bool) {
+	bond, cash := u.indexesOf(p.Bond, p.Cash)
+	for _, g := range [...]*guess{&p.FromGuess, &p.ToGuess} {
+		if g.found && maySettle {
+			g.book.table(g.Account).prefetch(bond, cash)
+		}
+		if g.found && !g.name.isWhole() {
+			g.book.Accounts.prefetchText(g.Account)
 		}
 	}
-	u.scratch.fetched = fetched + touchIdentifiers(found) + u.touchPositions(found)
-}
-
-// searchesFor sets up a search for the From and the To account of each instruction.
-func (u *Update) searchesFor(window []Prepared) []search {
-	searches := u.scratch.searches[:0]
-	var bond, cash uint32
-	aim := func(account instruction.Account, result *guess) {
-		member, known := u.Members.Index(account.Member)
-		if *result = (guess{Party: Party{Member: member}}); known && u.Books[member].Accounts.Size() > 0 {
-			searches = append(searches, search{u.Books[member], nameOf(account.ID), bond, cash, result})
-		}
-	}
-	for i := range window {
-		p := &window[i]
-		bond, cash = u.indexesOf(p.Bond, p.Cash)
-		aim(p.From, &p.FromGuess)
-		aim(p.To, &p.ToGuess)
-	}
-	return searches
 }
 
 // indexesOf returns the indexes of a trade's two assets, or that of its only one twice.
@@ -68,46 +80,43 @@ func (u *Update) indexesOf(bond, cash uint64) (uint32, uint32) {
 	return u.Assets.Index(bond), u.Assets.Index(cash)
 }
 
-// PrefetchExchanges is Prefetch for at most a stride of exchanges, whose accounts are known.
-func (u *Update) PrefetchExchanges(count int, exchange func(int) Exchange) {
-	searches := u.scratch.searches[:0]
-	for i := range count {
-		e := exchange(i)
-		bond, cash := u.indexesOf(e.Bond, e.Cash)
-		for _, at := range [...]Place{e.Seller, e.Buyer} {
-			known := &u.scratch.known[len(searches)]
-			known.Account, searches = at.Account, append(searches, search{book: u.Books[at.Member], bond: bond, cash: cash, result: known})
-		}
-	}
-	u.scratch.fetched = u.touchPositions(searches)
+// ResolveExchange and ReachExchange are the last two steps for an exchange whose accounts are known.
+func (u *Update) ResolveExchange(seller, buyer Party, bond uint64) {
+	u.Assets.indexes.Prefetch(bond)
+	u.Books[seller.Member].prefetchExtent(seller.Account)
+	u.Books[buyer.Member].prefetchExtent(buyer.Account)
 }
 
-func (u *Update) touchPositions(searches []search) (fetched byte) {
-	tables := u.scratch.tables[:len(searches)]
-	for i := range searches {
-		book, account := searches[i].book, searches[i].result.Account
-		tables[i], fetched = book.table(account), fetched+book.Accounts.unsolicited[account/GroupSize]
-	}
-	for i, t := range tables {
-		if fetched += t.touch(searches[i].bond); len(t) > listSize {
-			fetched += t.touch(searches[i].cash)
-		}
-	}
-	clear(tables) // They would keep an array alive that its book has left.
-	return fetched
+func (u *Update) ReachExchange(seller, buyer Party, bond, cash uint64) {
+	bondIndex, cashIndex := u.indexesOf(bond, cash)
+	u.Books[seller.Member].table(seller.Account).prefetch(bondIndex, cashIndex)
+	u.Books[buyer.Member].table(buyer.Account).prefetch(bondIndex, cashIndex)
 }
 
-// touchIdentifiers loads the text of the identifiers that are too long for a slot.
-func touchIdentifiers(searches []search) (fetched byte) {
-	for i := range searches {
-		if s := &searches[i]; !s.name.isWhole() {
-			fetched += byte(s.book.Accounts.starts[s.result.Account/GroupSize])
-		}
+func (b *Book) prefetchExtent(account uint64) {
+	if account < uint64(len(b.extents)) {
+		prefetch.Start(&b.extents[account])
 	}
-	for i := range searches {
-		if s := &searches[i]; !s.name.isWhole() {
-			fetched += s.book.Accounts.touch(s.result.Account)
-		}
+}
+
+// prefetch asks for the start of the searches for two assets.
+func (t table) prefetch(bond, cash uint32) {
+	const usualSearch = 4
+	if len(t) <= listSize {
+		prefetch.Slice(t)
+		return
 	}
-	return fetched
+	at := t.home(bond)
+	if prefetch.Slice(t[at:min(at+usualSearch, len(t))]); cash != bond {
+		prefetch.Start(&t[t.home(cash)])
+	}
+}
+
+// prefetchText asks for the identifiers of an account's group.
+func (d *Directory) prefetchText(account uint64) {
+	group, end := account/GroupSize, len(d.text)
+	if group+1 < uint64(len(d.starts)) {
+		end = int(d.starts[group+1])
+	}
+	prefetch.Slice(d.text[d.starts[group]:end])
 }

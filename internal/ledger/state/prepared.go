@@ -6,10 +6,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 )
 
-// Stride is how many instructions are prepared together. Execution mostly waits
-// for memory, so we load what a whole stride needs before executing any of it, and
-// the cache misses overlap.
-const Stride = 32
+// Stride is how many instructions are parsed together, which is enough to fill the lanes that hash their refs.
+const Stride = 16
 
 // Prepared is an instruction with all that can be worked out before its turn.
 type Prepared struct {

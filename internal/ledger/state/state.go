@@ -34,15 +34,10 @@ type Store struct {
 
 // scratch is memory that one block hands on to the next.
 type scratch struct {
-	searches [2 * Stride]search
-	known    [2 * Stride]guess
-	tables   [2 * Stride]table
-	written  []byte
-	changes  []change
+	written []byte
+	changes []change
 	// moreLeaves is how many more leaves than instructions the last block with any instructions had.
 	moreLeaves int
-	// fetched keeps the compiler from dropping the loads that warm the cache.
-	fetched byte
 }
 
 // NewStore returns the store of a version that has been opened or restored.

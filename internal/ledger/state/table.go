@@ -83,17 +83,6 @@ func (t table) remove(hole int) {
 	}
 }
 
-// touch loads the start of the search for an asset into the processor's cache. What it returns means nothing, and only
-// keeps the compiler from dropping the loads.
-func (t table) touch(asset uint32) byte {
-	if len(t) == 0 {
-		return 0
-	}
-	const cellsInALine = 5
-	at := t.home(asset)
-	return byte(t[at].key + t[min(at+cellsInALine, len(t))-1].high)
-}
-
 // appendSorted appends the positions from the first on, in order. It takes quadratic time.
 func (t table) appendSorted(entries []Entry, first Position) []Entry {
 	start := len(entries)

@@ -1,6 +1,10 @@
 package trades
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
+)
 
 // A bloomFilter tells quickly that a key is not in a set. Every transfer asks whether some short trade is waiting for
 // the position that it credits. The answer is nearly always no, which takes a tree a dozen cache misses, and the filter
@@ -43,11 +47,9 @@ func (f *bloomFilter) add(hash uint64) {
 	}
 }
 
-// touch loads a key's word into the cache. The caller must use the result, or the compiler drops the load.
-func (f *bloomFilter) touch(hash uint64) byte {
-	if f.words == nil {
-		return 0
+func (f *bloomFilter) prefetch(hash uint64) {
+	if f.words != nil {
+		word, _ := f.place(hash)
+		prefetch.Start(word)
 	}
-	word, _ := f.place(hash)
-	return byte(*word)
 }

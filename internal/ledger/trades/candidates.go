@@ -115,7 +115,7 @@ func (w *netWindow) search() {
 	w.room = w.roomForSearches()
 	brought, counted := hashtable.New(2*len(w.trades)), 0
 	w.follow(func(credited state.PositionKey) iter.Seq[uint64] {
-		for _, t := range x.warmed(new(w.trades[counted:]), nil) {
+		for _, t := range x.warmed(new(w.trades[counted:])) {
 			for leg := range t.moving {
 				name := uint64(x.PlaceOf(leg.to).Figure())
 				brought.Set(name, min(brought.Get(name)+leg.quantity, state.MaxPosition))

@@ -40,7 +40,7 @@ func (x *Run) newNetSet(candidates []*trade) *netSet {
 	count := len(candidates)
 	set := &netSet{trades: make([]*trade, 0, count), legs: make([]netting.Trade, 0, count),
 		positions: make([]netPosition, 0, 3*count), balances: make([]int64, 0, 3*count), numbers: hashtable.New(3 * count), starting: map[uint32]int{}}
-	for _, t := range x.warmed(&candidates, x.prefetchTrades) {
+	for _, t := range x.warmed(&candidates, x.resolveTrade, x.reachTrade) {
 		if x.mayNet(t) {
 			x.addTo(set, t)
 		}
@@ -71,7 +71,7 @@ func (x *Run) net(candidates []*trade) (putOff bool) {
 func (x *Run) offer(set *netSet) (offered []netting.Candidate, places []int) {
 	claims, priority := x.claimsOn(set), instruction.Top
 	offered, places = make([]netting.Candidate, 0, len(set.trades)), make([]int, 0, len(set.trades))
-	for i, t := range x.warmed(&set.trades, nil) {
+	for i, t := range x.warmed(&set.trades) {
 		for ; priority > t.priority; priority-- {
 			offered = append(offered, claims[priority]...)
 		}
@@ -93,7 +93,7 @@ func (x *Run) settleTogether(set *netSet, taken []bool) {
 	}
 	x.Leaves = slices.Grow(x.Leaves, len(taken))
 	var requests []state.OpenInstruction
-	for i, old := range x.warmed(&set.trades, x.prefetchBodies) {
+	for i, old := range x.warmed(&set.trades) {
 		if !taken[i] {
 			continue
 		}

@@ -15,8 +15,6 @@ type Run struct {
 	log      *UndoLog
 	// signed is memory for reading who has signed an open instruction.
 	signed instruction.Instruction
-	// fetched keeps the compiler from dropping the loads that warm the cache.
-	fetched byte
 }
 
 // A UndoLog is what it takes to undo one block's changes to the queues.

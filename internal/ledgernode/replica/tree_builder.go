@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
@@ -83,6 +84,9 @@ func (e *Excerpt) appendGroups(groups []group, at int, leaves []ledger.Leaf) []g
 	hashes, salts := make([]merkle.Hash, len(leaves)), make([]instruction.Salt, len(leaves))
 	source, contents, q := e.seed.salts(), make([]byte, 0, 256), hashqueue.New()
 	for i := range leaves {
+		if ahead := i + 8; ahead < len(leaves) { // An earlier instruction's body is nowhere near the others.
+			prefetch.Slice(leaves[ahead].Body)
+		}
 		salts[i] = source.Of(at*groupSize + i)
 		contents = appendLeaf(contents[:0], &leaves[i], salts[i])
 		copy(merkle.QueueLeaf(q, &hashes[i], len(contents)), contents)

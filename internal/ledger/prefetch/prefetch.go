@@ -1,0 +1,27 @@
+// Package prefetch asks the processor to bring memory into its cache, and doesn't wait for it. It changes no result.
+//
+// A plain load would do that too, but the processor can get only a few hundred instructions past a load that is waiting.
+package prefetch
+
+import "unsafe"
+
+const lineSize = 64
+
+// Start fetches the line of the cache in which a value starts.
+func Start[T any](value *T) { line(unsafe.Pointer(value)) }
+
+// Whole fetches all of a value.
+func Whole[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
+// Slice fetches all of a short slice.
+func Slice[T any](values []T) {
+	if len(values) > 0 {
+		lines(unsafe.Pointer(&values[0]), uintptr(len(values))*unsafe.Sizeof(values[0]))
+	}
+}
+
+func lines(start unsafe.Pointer, size uintptr) {
+	for at := uintptr(0); at < size; at += lineSize - (uintptr(start)+at)%lineSize {
+		line(unsafe.Add(start, at))
+	}
+}
