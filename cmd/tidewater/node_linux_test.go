@@ -83,7 +83,7 @@ func TestANodeThatTheChainWaitsForHasThePriorityOfOneThatIsBack(t *testing.T) {
 	if got := niceness(validator.Process.Pid); got != usual {
 		t.Errorf("the validator's niceness is %d, and not %d", got, usual)
 	}
-	if got, want := niceness(awaitChild(t, validator.Process.Pid, 0)), min(usual+5, 19); got != want {
+	if got, want := niceness(awaitChild(t, validator.Process.Pid, 0)), min(usual+2, 19); got != want {
 		t.Errorf("its ledger node's niceness is %d, and not %d", got, want)
 	}
 }

@@ -248,7 +248,7 @@ func (n *Node) start(now time.Time) {
 	}, now)
 	n.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: n.self, Seed: n.seedFor("catch-up"), Health: &n.health,
-		Jobs: jobs{n}, Peers: channel{n, peer.CatchUp}, Store: n.store, Backup: n.backup, Replica: n.replica, Logger: c.Log,
+		Jobs: inBackground{jobs{n}}, Peers: channel{n, peer.CatchUp}, Store: n.store, Backup: n.backup, Replica: n.replica, Logger: c.Log,
 		Archive: c.Store.Archive, Arrived: n.pool.Arrived, Applied: n.fetched, Lacking: n.turnToRetired, ExtraPieces: c.ExtraPieces,
 		MayRead: func(other stake.Index) bool { return n.roster.IsRelay(other) },
 	})
@@ -404,7 +404,7 @@ type jobs struct{ *Node }
 
 func (j jobs) Start(slow job.Job) {
 	var diverged error
-	j.pings.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: func() error {
+	j.pings.Start(job.Job{Lane: slow.Lane, Background: slow.Background || isChore(slow.Lane), Cost: slow.Cost, Work: func() error {
 		err := slow.Work()
 		if errors.Is(err, replica.ErrDiverged) || errors.Is(err, chain.ErrFork) {
 			diverged, err = err, nil
@@ -420,6 +420,14 @@ func (j jobs) Start(slow job.Job) {
 		}
 		j.settle(now)
 	}})
+}
+
+// inBackground is the Runner of a part that no block in flight waits for.
+type inBackground struct{ job.Runner }
+
+func (b inBackground) Start(slow job.Job) {
+	slow.Background = true
+	b.Runner.Start(slow)
 }
 
 // channel is the transport as one part sees it.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
@@ -12,6 +11,8 @@ import (
 type lanes struct {
 	// finish is called, on the job's goroutine, with each job whose Work has returned.
 	finish func(job.Job, error)
+	// background, unless it is nil, runs the Work of background jobs.
+	background *background
 
 	mutex   sync.Mutex
 	each    [job.Lanes]lane
@@ -50,14 +51,18 @@ func (l *lanes) Start(next job.Job) {
 // widthOf returns how many of a lane's jobs may run at once. It leaves a processor to votes, if there is one to spare.
 func widthOf(lane job.Lane) int {
 	if lane == job.Check {
-		return max(1, runtime.GOMAXPROCS(0)-1)
+		return max(1, cores-1)
 	}
 	return 1
 }
 
 func (l *lanes) work(own *lane) {
 	for next, found := l.take(own); found; next, found = l.take(own) {
-		l.finish(next, next.Work())
+		if next.Background && l.background != nil {
+			l.finish(next, l.background.run(next.Work))
+		} else {
+			l.finish(next, next.Work())
+		}
 	}
 }
 
@@ -86,4 +91,7 @@ func (l *lanes) stop() {
 	}
 	l.mutex.Unlock()
 	l.running.Wait()
+	if l.background != nil {
+		l.background.stop()
+	}
 }

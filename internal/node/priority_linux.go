@@ -28,3 +28,13 @@ func lowerPriority(niceness int) {
 		}
 	}
 }
+
+// lowerOwnPriority makes the calling thread nicer than usual. It reports false for the main thread, whose niceness is shown
+// as that of the whole process.
+func lowerOwnPriority(niceness int) bool {
+	if unix.Gettid() == os.Getpid() {
+		return false
+	}
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), usualNiceness+niceness) // A system may forbid it, which only costs time.
+	return true
+}

@@ -2,5 +2,7 @@
 
 package node
 
-// lowerPriority does nothing on systems other than Linux.
-func lowerPriority(int) {}
+// These do nothing on systems other than Linux.
+
+func lowerPriority(int)         {}
+func lowerOwnPriority(int) bool { return true }

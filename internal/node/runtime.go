@@ -36,13 +36,6 @@ func startUp(steps ...func() error) error {
 	return nil
 }
 
-// ledgerNiceness is how far a ledger node lowers its priority. Where cores are short, the kernel then gives it a third of
-// what it gives a validator. A validator needs little time, but in an outage every round waits for it.
-//
-// No process goes lower, not even while it catches up: it can't tell whether the chain is waiting for it, and any other
-// work on the machine would starve it.
-const ledgerNiceness = 5
-
 // tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. By default Go allows as
 // much garbage as there is live memory. But most of what is live here is positions, which hold no pointers and cost
 // little to collect around. So we allow a fixed amount. A node with a ledger gets twice the memory that must be scanned

@@ -193,6 +193,9 @@ func (r *Replica) apply(e *execution) error {
 	seed := e.commitment.saltSeed(e.block.Batches)
 	r.cutter.Begin(e.commitment.past.heads, histories.Block{Height: e.block.Height, Time: e.block.Time, Clock: e.commitment.roots.clock, Count: len(block.Bodies)})
 	tree := newTreeBuilder(seed, r.cutter, r.beside)
+	if e.summary != nil {
+		tree.beside = nil // A replay stays on its own thread, which has a lower priority.
+	}
 	block.Emitted = tree.follow
 	effects := r.ledger.Apply(block)
 	e.outcomes = tree.finish(effects.Emission)

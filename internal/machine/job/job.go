@@ -44,6 +44,8 @@ func (l Lane) Urgent() bool { return l <= Ledger }
 // A Job is a piece of slow work. Work passes its result to Done in variables that both capture.
 type Job struct {
 	Lane Lane
+	// Background says that no block in flight waits for the job. Where cores are short, it gets less of them.
+	Background bool
 	// Cost is roughly the processor time that Work takes. Only the simulator uses it.
 	Cost time.Duration
 	// Work runs off the loop, so it must not touch what the loop owns. It never waits

@@ -81,9 +81,12 @@ func (u Usage) Slowdown() float64 {
 	return Reading{Running: u.Ran.Seconds(), Waiting: u.Waited.Seconds()}.Slowdown()
 }
 
+// coresAllowed is read at the start, since a ledger node then allows itself more threads than cores.
+var coresAllowed = runtime.GOMAXPROCS(0)
+
 // OwnUsage is this process's. It counts nothing on a system without Linux's /proc.
 func OwnUsage() Usage {
-	usage := Usage{At: time.Now(), CoresAllowed: runtime.GOMAXPROCS(0)}
+	usage := Usage{At: time.Now(), CoresAllowed: coresAllowed}
 	threads, _ := procfs.AllThreads(os.Getpid())
 	for _, thread := range threads {
 		if stat, err := thread.Schedstat(); err == nil {
