@@ -102,7 +102,11 @@ type Instruction struct {
 	Subject uint64
 	Key     Key
 	BIC     string
+	// Name is that of the member whom an Admit admits. It may be empty.
+	Name string
 	Governance
+	// BondTerms are those of a Register of a bond.
+	BondTerms *BondTerms
 
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	// That saves the member a signature for each delivery, which we have not measured. It is off by default, because
@@ -220,6 +224,7 @@ const (
 	hasUnsolicited
 	hasRecord
 	hasUntil
+	hasBondTerms
 )
 
 var kinds = [...]struct {
@@ -262,6 +267,8 @@ var kinds = [...]struct {
 	AddUser:    {"ADD_USER", hasBy | hasKey | hasRights},
 	RevokeUser: {"REVOKE_USER", hasBy | hasVersion},
 	SetPolicy:  {"SET_POLICY", hasBy | hasPolicy},
+
+	Register: {"REGISTER", hasBy | hasAsset | hasBondTerms},
 
 	Open:      {"OPEN", hasTo | hasUnsolicited},
 	Pay:       {"PAY", hasFrom | hasTo | hasCash},

@@ -109,6 +109,13 @@ var outcomeNames = [...]string{
 	RecordWithinDay: "the record time is not a day's end",
 	Paying:          "paying",
 
+	UnknownBond:       "unknown bond",
+	UnknownCurrency:   "unknown currency",
+	Repaid:            "the bond has been repaid",
+	BelowMinimum:      "below the bond's minimum",
+	NotAMultiple:      "not a multiple of the bond's unit",
+	AlreadyRegistered: "already registered",
+
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",
 	OnHold:                "on hold",

@@ -107,8 +107,8 @@ func (in *Instruction) validatePayout() error {
 	return nil
 }
 
-// namesOperators is a bit of a Repay's first byte. It is set if the terms have OtherOperators.
-const namesOperators = 0x40
+// extended is a bit of the first byte. It is set if a Repay has OtherOperators, or an Admit a Name.
+const extended = 0x40
 
 func (in *Instruction) appendOtherOperators(b []byte) []byte {
 	if len(in.OtherOperators) > 0 {

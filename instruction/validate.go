@@ -65,6 +65,8 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"subject", hasSubject, in.Subject != 0},
 		{"key", hasKey, in.Key != Key{}},
 		{"bic", hasBIC, in.BIC != ""},
+		{"name", hasBIC, in.Name != ""},
+		{"minimum", hasBondTerms, in.BondTerms != nil},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
 		{"until", hasUntil, in.Until != 0},
@@ -111,7 +113,10 @@ func (in *Instruction) validateUsedFields() error {
 		return in.validateTarget()
 	}
 	if uses&hasKey != 0 {
-		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC), in.validateGovernance())
+		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC), checkName(in.Name), in.validateGovernance())
+	}
+	if uses&hasBondTerms != 0 {
+		return in.validateRegistration()
 	}
 	if uses&hasGovernance != 0 {
 		return in.validateGovernance()

@@ -3649,7 +3649,7 @@ var File_tidewater_v1_desk_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\x1a\x1dtidewater/v1/governance.proto\x1a\x1atidewater/v1/history.proto\"\x95\x01\n" +
+	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\x1a\x1dtidewater/v1/governance.proto\x1a\x1atidewater/v1/history.proto\x1a\x1btidewater/v1/register.proto\"\x95\x01\n" +
 	"\x05Block\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
@@ -3973,7 +3973,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
 	"\x13CONDITION_REPAIRING\x10\x05\x12\x15\n" +
 	"\x11CONDITION_RETIRED\x10\x06\x12\x19\n" +
-	"\x15CONDITION_WRONG_CLOCK\x10\a2\xea\v\n" +
+	"\x15CONDITION_WRONG_CLOCK\x10\a2\x8f\r\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -3987,6 +3987,9 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\fGetStatement\x12!.tidewater.v1.GetStatementRequest\x1a\".tidewater.v1.GetStatementResponse\x12[\n" +
 	"\x0eListOpenTrades\x12#.tidewater.v1.ListOpenTradesRequest\x1a$.tidewater.v1.ListOpenTradesResponse\x12L\n" +
 	"\tListUsers\x12\x1e.tidewater.v1.ListUsersRequest\x1a\x1f.tidewater.v1.ListUsersResponse\x12O\n" +
+	"\n" +
+	"ListAssets\x12\x1f.tidewater.v1.ListAssetsRequest\x1a .tidewater.v1.ListAssetsResponse\x12R\n" +
+	"\vListMembers\x12 .tidewater.v1.ListMembersRequest\x1a!.tidewater.v1.ListMembersResponse\x12O\n" +
 	"\n" +
 	"ListBlocks\x12\x1f.tidewater.v1.ListBlocksRequest\x1a .tidewater.v1.ListBlocksResponse\x12X\n" +
 	"\rListHandovers\x12\".tidewater.v1.ListHandoversRequest\x1a#.tidewater.v1.ListHandoversResponse\x12T\n" +
@@ -4074,10 +4077,14 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	nil,                              // 60: tidewater.v1.OpenTrade.FieldsEntry
 	(*FeedRequest)(nil),              // 61: tidewater.v1.FeedRequest
 	(*GetBooksRequest)(nil),          // 62: tidewater.v1.GetBooksRequest
-	(*GetGovernanceRequest)(nil),     // 63: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 64: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 65: tidewater.v1.GetBooksResponse
-	(*GetGovernanceResponse)(nil),    // 66: tidewater.v1.GetGovernanceResponse
+	(*ListAssetsRequest)(nil),        // 63: tidewater.v1.ListAssetsRequest
+	(*ListMembersRequest)(nil),       // 64: tidewater.v1.ListMembersRequest
+	(*GetGovernanceRequest)(nil),     // 65: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 66: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 67: tidewater.v1.GetBooksResponse
+	(*ListAssetsResponse)(nil),       // 68: tidewater.v1.ListAssetsResponse
+	(*ListMembersResponse)(nil),      // 69: tidewater.v1.ListMembersResponse
+	(*GetGovernanceResponse)(nil),    // 70: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -4134,32 +4141,36 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	27, // 51: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
 	33, // 52: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
 	30, // 53: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
-	36, // 54: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	39, // 55: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	42, // 56: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	44, // 57: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	49, // 58: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	63, // 59: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	9,  // 60: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	11, // 61: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	17, // 62: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	19, // 63: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	21, // 64: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	64, // 65: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	65, // 66: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	23, // 67: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	26, // 68: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	28, // 69: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	34, // 70: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	31, // 71: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
-	37, // 72: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	40, // 73: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	43, // 74: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	45, // 75: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	50, // 76: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	66, // 77: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	60, // [60:78] is the sub-list for method output_type
-	42, // [42:60] is the sub-list for method input_type
+	63, // 54: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
+	64, // 55: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
+	36, // 56: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	39, // 57: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	42, // 58: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	44, // 59: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	49, // 60: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	65, // 61: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	9,  // 62: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	11, // 63: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	17, // 64: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	19, // 65: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	21, // 66: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	66, // 67: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	67, // 68: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	23, // 69: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	26, // 70: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	28, // 71: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	34, // 72: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	31, // 73: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	68, // 74: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
+	69, // 75: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
+	37, // 76: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	40, // 77: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	43, // 78: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	45, // 79: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	50, // 80: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	70, // 81: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	62, // [62:82] is the sub-list for method output_type
+	42, // [42:62] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -4172,6 +4183,7 @@ func file_tidewater_v1_desk_proto_init() {
 	}
 	file_tidewater_v1_governance_proto_init()
 	file_tidewater_v1_history_proto_init()
+	file_tidewater_v1_register_proto_init()
 	file_tidewater_v1_desk_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[7].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),

@@ -68,6 +68,10 @@ const (
 	DeskServiceListOpenTradesProcedure = "/tidewater.v1.DeskService/ListOpenTrades"
 	// DeskServiceListUsersProcedure is the fully-qualified name of the DeskService's ListUsers RPC.
 	DeskServiceListUsersProcedure = "/tidewater.v1.DeskService/ListUsers"
+	// DeskServiceListAssetsProcedure is the fully-qualified name of the DeskService's ListAssets RPC.
+	DeskServiceListAssetsProcedure = "/tidewater.v1.DeskService/ListAssets"
+	// DeskServiceListMembersProcedure is the fully-qualified name of the DeskService's ListMembers RPC.
+	DeskServiceListMembersProcedure = "/tidewater.v1.DeskService/ListMembers"
 	// DeskServiceListBlocksProcedure is the fully-qualified name of the DeskService's ListBlocks RPC.
 	DeskServiceListBlocksProcedure = "/tidewater.v1.DeskService/ListBlocks"
 	// DeskServiceListHandoversProcedure is the fully-qualified name of the DeskService's ListHandovers
@@ -120,6 +124,10 @@ type DeskServiceClient interface {
 	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
 	// ListUsers lists the member's policy, and its users that are not revoked. Private.
 	ListUsers(context.Context, *v1.ListUsersRequest) (*v1.ListUsersResponse, error)
+	// ListAssets lists the register's bonds and currencies.
+	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
+	// ListMembers lists the register's members.
+	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -219,6 +227,18 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListUsers")),
 			connect.WithClientOptions(opts...),
 		),
+		listAssets: connect.NewClient[v1.ListAssetsRequest, v1.ListAssetsResponse](
+			httpClient,
+			baseURL+DeskServiceListAssetsProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("ListAssets")),
+			connect.WithClientOptions(opts...),
+		),
+		listMembers: connect.NewClient[v1.ListMembersRequest, v1.ListMembersResponse](
+			httpClient,
+			baseURL+DeskServiceListMembersProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("ListMembers")),
+			connect.WithClientOptions(opts...),
+		),
 		listBlocks: connect.NewClient[v1.ListBlocksRequest, v1.ListBlocksResponse](
 			httpClient,
 			baseURL+DeskServiceListBlocksProcedure,
@@ -272,6 +292,8 @@ type deskServiceClient struct {
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	listOpenTrades   *connect.Client[v1.ListOpenTradesRequest, v1.ListOpenTradesResponse]
 	listUsers        *connect.Client[v1.ListUsersRequest, v1.ListUsersResponse]
+	listAssets       *connect.Client[v1.ListAssetsRequest, v1.ListAssetsResponse]
+	listMembers      *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
 	listBlocks       *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
 	listHandovers    *connect.Client[v1.ListHandoversRequest, v1.ListHandoversResponse]
 	watchBlocks      *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
@@ -376,6 +398,24 @@ func (c *deskServiceClient) ListUsers(ctx context.Context, req *v1.ListUsersRequ
 	return nil, err
 }
 
+// ListAssets calls tidewater.v1.DeskService.ListAssets.
+func (c *deskServiceClient) ListAssets(ctx context.Context, req *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error) {
+	response, err := c.listAssets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMembers calls tidewater.v1.DeskService.ListMembers.
+func (c *deskServiceClient) ListMembers(ctx context.Context, req *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
+	response, err := c.listMembers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListBlocks calls tidewater.v1.DeskService.ListBlocks.
 func (c *deskServiceClient) ListBlocks(ctx context.Context, req *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
 	response, err := c.listBlocks.CallUnary(ctx, connect.NewRequest(req))
@@ -461,6 +501,10 @@ type DeskServiceHandler interface {
 	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
 	// ListUsers lists the member's policy, and its users that are not revoked. Private.
 	ListUsers(context.Context, *v1.ListUsersRequest) (*v1.ListUsersResponse, error)
+	// ListAssets lists the register's bonds and currencies.
+	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
+	// ListMembers lists the register's members.
+	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -556,6 +600,18 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListUsers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deskServiceListAssetsHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceListAssetsProcedure,
+		svc.ListAssets,
+		connect.WithSchema(deskServiceMethods.ByName("ListAssets")),
+		connect.WithHandlerOptions(opts...),
+	)
+	deskServiceListMembersHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceListMembersProcedure,
+		svc.ListMembers,
+		connect.WithSchema(deskServiceMethods.ByName("ListMembers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	deskServiceListBlocksHandler := connect.NewUnaryHandlerSimple(
 		DeskServiceListBlocksProcedure,
 		svc.ListBlocks,
@@ -618,6 +674,10 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceListOpenTradesHandler.ServeHTTP(w, r)
 		case DeskServiceListUsersProcedure:
 			deskServiceListUsersHandler.ServeHTTP(w, r)
+		case DeskServiceListAssetsProcedure:
+			deskServiceListAssetsHandler.ServeHTTP(w, r)
+		case DeskServiceListMembersProcedure:
+			deskServiceListMembersHandler.ServeHTTP(w, r)
 		case DeskServiceListBlocksProcedure:
 			deskServiceListBlocksHandler.ServeHTTP(w, r)
 		case DeskServiceListHandoversProcedure:
@@ -685,6 +745,14 @@ func (UnimplementedDeskServiceHandler) ListOpenTrades(context.Context, *v1.ListO
 
 func (UnimplementedDeskServiceHandler) ListUsers(context.Context, *v1.ListUsersRequest) (*v1.ListUsersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListUsers is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListAssets is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListMembers is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {

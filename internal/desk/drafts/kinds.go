@@ -1,0 +1,16 @@
+package drafts
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// ownFields reads the fields that only one kind has, or that it uses in a way of its own.
+func (r *reader) ownFields(in *instruction.Instruction) {
+	switch in.Kind {
+	case instruction.Admit:
+		in.Name = r.fields["name"]
+	case instruction.Register:
+		if !instruction.IsCurrency(in.Asset) {
+			in.BondTerms = &instruction.BondTerms{Currency: in.Currency, Maturity: r.date("maturity"), Minimum: r.number("minimum"), Multiple: r.number("multiple")}
+			in.Currency = ""
+		}
+	}
+}
