@@ -102,8 +102,8 @@ type Instruction struct {
 	Subject uint64
 	Key     Key
 	BIC     string
-	// Name is that of the member whom an Admit admits. It may be empty.
-	Name string
+	// SubjectName is the name of the member whom an Admit admits. It may be empty.
+	SubjectName string
 	Governance
 	// BondTerms are those of a Register of a bond.
 	BondTerms *BondTerms

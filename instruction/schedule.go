@@ -131,7 +131,7 @@ func bitIf(set bool, bit byte) byte {
 func (in *Instruction) Scheduled() bool { return in.Schedule != Schedule{} }
 
 func (in *Instruction) kindByte() byte {
-	return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) | bitIf(len(in.OtherOperators) > 0 || in.Name != "", extended)
+	return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) | bitIf(len(in.OtherOperators) > 0 || in.SubjectName != "", extended)
 }
 
 func (s *Schedule) append(b []byte) []byte {

@@ -65,7 +65,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"subject", hasSubject, in.Subject != 0},
 		{"key", hasKey, in.Key != Key{}},
 		{"bic", hasBIC, in.BIC != ""},
-		{"name", hasBIC, in.Name != ""},
+		{"name", hasBIC, in.SubjectName != ""},
 		{"minimum", hasBondTerms, in.BondTerms != nil},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
@@ -113,7 +113,7 @@ func (in *Instruction) validateUsedFields() error {
 		return in.validateTarget()
 	}
 	if uses&hasKey != 0 {
-		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC), checkName(in.Name), in.validateGovernance())
+		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC), checkName(in.SubjectName), in.validateGovernance())
 	}
 	if uses&hasBondTerms != 0 {
 		return in.validateRegistration()

@@ -55,7 +55,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(len(in.OtherOperators) > 0, Field{"other_operators", strings.Trim(fmt.Sprint(in.OtherOperators), "[]")})
 	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})
 	add(in.BIC != "", Field{"bic", in.BIC})
-	add(in.Name != "", Field{"name", in.Name})
+	add(in.SubjectName != "", Field{"name", in.SubjectName})
 	add(in.Version != 0 || in.Kind == instruction.RevokeUser, Field{"version", decimal(in.Version)})
 	add(in.Kind == instruction.Retract, Field{"serial", decimal(in.Serial)})
 	add(in.Role != 0, Field{"role", in.Role.String()})

@@ -21,10 +21,11 @@ func newAdmitCommand() *cobra.Command {
 		Use:   "admit --key FILE --ref REF --member NUMBER --public-key KEY",
 		Short: "Admit a member",
 		Long:  "Admit a member, with the public key that its `tidewater keygen member` printed." + operatorsHelp,
-		Example: `  tidewater admit --key operator-a.key --ref A-9 --member 9 --public-key 1ba8...aa71 --bic ALDRGB2L --draft A-9.draft
+		Example: `  tidewater admit --key operator-a.key --ref A-9 --member 9 --public-key 1ba8...aa71 --name Alder --bic ALDRGB2L --draft A-9.draft
   tidewater cosign A-9.draft --key operator-b.key --submit`,
 	})
 	requirePublicKey(command, &in, "the new member's public `KEY`")
+	command.Flags().StringVar(&in.SubjectName, "name", "", "the firm's `NAME`, which can't be changed later")
 	command.Flags().Func("bic", "the `BIC` that names it in ISO 20022 messages, which can't be changed later", func(text string) error {
 		in.BIC = instruction.FullBIC(text)
 		return instruction.CheckBIC(in.BIC)

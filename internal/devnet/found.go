@@ -143,7 +143,8 @@ func (c *Cluster) writeGenesis(options Options, secrets secrets) error {
 	return nil
 }
 
-// openingOf opens every account that a workload names. Each account accepts unsolicited bonds, since a row may deliver
+// openingOf opens every account and registers every asset that a workload names.
+// Each account accepts unsolicited bonds, since a row may deliver
 // any bond to any account.
 func openingOf(w *workload.Workload) founding.Opening {
 	accounts := w.Accounts()
@@ -157,6 +158,9 @@ func openingOf(w *workload.Workload) founding.Opening {
 			account = holding.Account.OnLedger()
 		}
 		opening.Holdings[i] = ledger.Holding{Account: account, Asset: holding.Asset, Quantity: holding.Quantity}
+	}
+	for _, asset := range w.UnheldAssets() { // A holding of nothing registers it.
+		opening.Holdings = append(opening.Holdings, ledger.Holding{Account: opening.Accounts[0].Account, Asset: asset})
 	}
 	return opening
 }

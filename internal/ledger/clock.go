@@ -78,7 +78,9 @@ func (x *execution) reach(e state.Event) {
 		x.beginMoment(e.Value, trades.NoCycle)
 	case state.ClosingTick:
 		x.beginMoment(e.Value, x.register.CycleAt(e.Value))
-		x.paying.SweepHolders()
+		if x.paying.SweepHolders() {
+			x.trading.BeginReview()
+		}
 	case state.Changed:
 		if x.Charge(state.EventWork); e.IsCredit() {
 			x.trading.Credited(e.Place())

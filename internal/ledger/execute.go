@@ -84,6 +84,8 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 		return x.Create(p)
 	case instruction.Redeem, instruction.Withdraw:
 		return x.Destroy(p)
+	case instruction.Register:
+		return x.Register(p)
 	case instruction.Admit:
 		return x.admit(p)
 	case instruction.Suspend:

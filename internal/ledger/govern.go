@@ -16,7 +16,8 @@ func (x *execution) admit(p *state.Prepared) instruction.Outcome {
 	case len(x.Members.List) >= x.ledger.Limits.Members:
 		return instruction.LimitReached
 	}
-	x.OwnMembers().Add(state.MemberRecord{ID: p.Subject, BIC: strings.Clone(p.BIC), Keys: []state.MemberKey{{Key: p.Key, Origin: p.OwnKey, Height: x.Height}}})
+	x.OwnMembers().Add(state.MemberRecord{ID: p.Subject, BIC: strings.Clone(p.BIC), Name: strings.Clone(p.SubjectName),
+		Keys: []state.MemberKey{{Key: p.Key, Origin: p.OwnKey, Height: x.Height}}})
 	// If an earlier Admit was undone, its empty book is still there, and serves for this member.
 	if len(x.ledger.store.Books) < len(x.Members.List) {
 		x.ledger.store.Books = append(x.ledger.store.Books, state.NewBook())

@@ -15,6 +15,8 @@ import (
 // is safe for concurrent use.
 type Membership struct {
 	members    *state.Members
+	assets     *state.Assets
+	terms      state.TermsTable
 	users      *users.Register
 	openTerms  func(RefKey) []byte
 	amendments *amendments.Pending
@@ -30,7 +32,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.Members, users: final.users, openTerms: new(final.registry).OpenTerms,
+		members: final.Members, assets: final.Assets, terms: final.Terms, users: final.users, openTerms: new(final.registry).OpenTerms,
 		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }

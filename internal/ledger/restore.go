@@ -62,6 +62,7 @@ func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) 
 	parts.register = trades.Decode(d, parts.Members, books, file.Calendar())
 	parts.payouts = payouts.Decode(d, &parts.Version, books)
 	parts.users = users.Decode(d, parts.Members)
+	parts.Terms = state.DecodeTerms(d)
 	parts.Agenda = state.DecodeAgenda(d, &parts.Version)
 	contents := decodeContents(d)
 	if err := d.Finish(); err != nil {

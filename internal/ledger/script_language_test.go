@@ -70,7 +70,7 @@ func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 	for _, word := range words[2:] {
 		if from, to, isRoute := strings.Cut(word, ">"); isRoute {
 			setRoute(&in, from, to)
-		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) {
+		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) && !setRegistration(&in, name, value) {
 			setField(&in, name, value)
 		}
 	}
@@ -78,6 +78,9 @@ func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 	versions := map[uint64]uint64{cosigner: keys[1]}
 	versions[in.Sender()] = keys[0]
 	s.findTarget(&in, keys[0])
+	if in.Kind.ByOperators() {
+		return ledgertest.Body(in, versions, 3)
+	}
 	if in.Kind == instruction.Repay {
 		return ledgertest.Body(in, versions, 0, 3)
 	}
@@ -128,4 +131,19 @@ func setField(in *instruction.Instruction, name, value string) {
 	default:
 		in.Currency, in.Amount = asset, parseNumber(value)
 	}
+}
+
+func setRegistration(in *instruction.Instruction, name, value string) (known bool) {
+	switch name {
+	case "asset":
+		in.Asset, _ = parseAsset(value)
+	case "terms":
+		parts := strings.Split(value, ":")
+		in.BondTerms = &instruction.BondTerms{Currency: parts[0], Minimum: parseNumber(parts[1]), Multiple: parseNumber(parts[2])}
+	case "subject":
+		in.Subject = parseNumber(value)
+	default:
+		return false
+	}
+	return true
 }

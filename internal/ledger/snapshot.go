@@ -70,6 +70,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 	trades.Encode(e, s.at.register)
 	payouts.Encode(e, s.at.payouts)
 	users.Encode(e, s.at.users)
+	state.EncodeTerms(e, &s.at.Terms)
 	state.EncodeAgenda(e, s.at.Agenda)
 	encodeContents(e, s.Contents, offset())
 	return e.Flush()

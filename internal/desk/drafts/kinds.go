@@ -6,7 +6,7 @@ import "github.com/tidewater-clearing/tidewater/instruction"
 func (r *reader) ownFields(in *instruction.Instruction) {
 	switch in.Kind {
 	case instruction.Admit:
-		in.Name = r.fields["name"]
+		in.SubjectName = r.fields["name"]
 	case instruction.Register:
 		if !instruction.IsCurrency(in.Asset) {
 			in.BondTerms = &instruction.BondTerms{Currency: in.Currency, Maturity: r.date("maturity"), Minimum: r.number("minimum"), Multiple: r.number("multiple")}

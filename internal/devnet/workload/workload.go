@@ -137,6 +137,18 @@ func (w *Workload) Members() []uint64 {
 	return slices.Sorted(maps.Keys(named))
 }
 
+// UnheldAssets returns the valid bonds and currencies that rows name and no holding does, in order.
+func (w *Workload) UnheldAssets() []string {
+	unheld := map[string]bool{}
+	for i := range w.Transfers {
+		unheld[w.Transfers[i].ISIN], unheld[w.Transfers[i].Currency] = true, true
+	}
+	for i := range w.Holdings {
+		delete(unheld, w.Holdings[i].Asset)
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(unheld)), func(asset string) bool { return instruction.CheckAsset(asset) != nil })
+}
+
 // Accounts returns every account that the workload names, once each.
 func (w *Workload) Accounts() []Account {
 	numbers := map[uint64][]uint64{}

@@ -99,6 +99,9 @@ func (x *Run) ownPayout(key instruction.RefKey) *payout {
 // returns reported.
 func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	from, refusal := x.permitPayout(&in.Instruction)
+	if refusal == state.Unrefused {
+		_, refusal = x.CheckAssets(in)
+	}
 	if refusal != state.Unrefused {
 		return refusal
 	}

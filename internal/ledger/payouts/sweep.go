@@ -37,7 +37,8 @@ type sweepPart struct {
 	accounts, payments int
 }
 
-func (x *Run) SweepHolders() {
+// SweepHolders pays the next holders, and reports whether that has finished a repayment.
+func (x *Run) SweepHolders() (repaid bool) {
 	sweeps, part := x.sweeps(), new(sweepPart)
 	accounts, payments := sweptAccounts*x.Limits.Work, PaidHolders*x.Limits.Work
 	var finished []*payout
@@ -58,8 +59,12 @@ func (x *Run) SweepHolders() {
 	}
 	slices.SortFunc(finished, byAge)
 	for _, p := range finished {
-		x.finishPayout(p)
+		if x.finishPayout(p); p.terms.Kind == instruction.Repay {
+			x.CloseBond(p.bond)
+			repaid = true
+		}
 	}
+	return repaid
 }
 
 // sweeps returns a list of payouts for each issuer's sweep, as this block's own copies. It starts a sweep for any

@@ -16,6 +16,7 @@ func EncodeMembers(e codec.Encoder, m *Members) {
 		e.Numbers(member.ID, uint64(member.AssetsMade), uint64(member.ExtraRoom), member.SuspendedAt, uint64(len(member.Keys)))
 		e.Write(wire.AppendBool(e.AvailableBuffer(), member.Suspended))
 		e.Write(wire.AppendBytes(e.AvailableBuffer(), member.BIC))
+		e.Sized([]byte(member.Name))
 		for _, version := range member.Keys {
 			EncodeKey(e, version)
 		}
@@ -31,6 +32,7 @@ func DecodeMembers(d *codec.Decoder) *Members {
 		next.Keys = make([]MemberKey, d.Count(codec.Unlimited))
 		next.Suspended = d.Take(1)[0] != 0
 		next.BIC = string(d.Take(d.Count(instruction.MaxSize)))
+		next.Name = string(d.Take(d.Count(instruction.MaxNameSize)))
 		for version := range next.Keys {
 			next.Keys[version] = DecodeKey(d)
 		}

@@ -32,7 +32,7 @@ type Members struct {
 
 type MemberRecord struct {
 	ID        uint64
-	BIC       string
+	BIC, Name string
 	Keys      []MemberKey // by version; the last is current
 	Suspended bool
 	// SuspendedAt is the height at which its present or last suspension began.

@@ -50,6 +50,9 @@ type Exchange struct {
 
 func (u *Update) Transfer(p *Prepared) instruction.Outcome {
 	seller, buyer, refusal := u.LocateBoth(p)
+	if refusal == Unrefused {
+		_, refusal = u.CheckTrade(p)
+	}
 	if refusal != Unrefused {
 		return refusal
 	}

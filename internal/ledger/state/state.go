@@ -18,6 +18,7 @@ type Version struct {
 	Members  *Members
 	Assets   *Assets
 	Supplies []Supply // by asset
+	Terms    TermsTable
 	// Clock is the settlement clock's time.
 	Clock  int64
 	Agenda agenda

@@ -63,8 +63,9 @@ func (u *Update) issuanceOf(p *Prepared) issuance {
 	return issuance{p.Cash, p.Amount, u.Members.Roles.CashAgents, instruction.ShortOfCash}
 }
 
-// permit returns an account's position in the asset, if sender may change its supply there.
-func (u *Update) permit(sender uint64, s issuance, account instruction.Account) (Place, instruction.Outcome) {
+// permit returns an account's position in the asset, if an instruction's sender may change its supply there.
+func (u *Update) permit(p *Prepared, s issuance, account instruction.Account) (Place, instruction.Outcome) {
+	sender := p.By
 	if !slices.Contains(s.entitled, sender) || !u.Assets.mayChange(sender, s.code) {
 		return Place{}, instruction.NotPermitted
 	}
@@ -73,6 +74,13 @@ func (u *Update) permit(sender uint64, s issuance, account instruction.Account) 
 	}
 	at, refusal := u.Locate(account)
 	at.Asset = u.Assets.Index(s.code)
+	switch {
+	case refusal != Unrefused:
+	case p.Kind.HasFrom():
+		_, refusal = u.CheckAssets(p)
+	case at.Asset != UnknownAsset:
+		_, refusal = u.CheckTrade(p)
+	}
 	if refusal == Unrefused && u.BondWatcher.IsFrozen(at.Asset) {
 		refusal = instruction.BeingRepaid
 	}
@@ -82,7 +90,7 @@ func (u *Update) permit(sender uint64, s issuance, account instruction.Account) 
 // Create issues a bond or funds cash.
 func (u *Update) Create(p *Prepared) instruction.Outcome {
 	s := u.issuanceOf(p)
-	to, refusal := u.permit(p.By, s, p.To)
+	to, refusal := u.permit(p, s, p.To)
 	if refusal != Unrefused {
 		return refusal
 	}
@@ -103,23 +111,31 @@ func (u *Update) Create(p *Prepared) instruction.Outcome {
 		return instruction.LimitReached
 	}
 	if to.Asset == UnknownAsset {
-		if !u.Limits.MayMakeAsset(u.Members.Find(p.By).AssetsMade, len(u.Assets.Codes)) {
+		if to.Asset = u.makeAsset(p.By, s.code); to.Asset == UnknownAsset {
 			return instruction.LimitReached
 		}
-		u.OwnMembers().Find(p.By).AssetsMade++
-		u.noteChange(assetsFigure, 1)
-		own := u.OwnAssets()
-		to.Asset, own.Owners = own.Add(s.code), append(own.Owners, p.By)
 	}
 	u.Write(to, held+s.quantity)
 	u.SetSupply(to.Asset, grown)
 	return instruction.Settled
 }
 
+// makeAsset returns a new asset's index, or UnknownAsset if its owner is at its quota.
+func (u *Update) makeAsset(owner, code uint64) uint32 {
+	if !u.Limits.MayMakeAsset(u.Members.Find(owner).AssetsMade, len(u.Assets.Codes)) {
+		return UnknownAsset
+	}
+	u.OwnMembers().Find(owner).AssetsMade++
+	u.noteChange(assetsFigure, 1)
+	own := u.OwnAssets()
+	own.Owners = append(own.Owners, owner)
+	return own.Add(code)
+}
+
 // Destroy redeems a bond or withdraws cash.
 func (u *Update) Destroy(p *Prepared) instruction.Outcome {
 	s := u.issuanceOf(p)
-	from, refusal := u.permit(p.By, s, p.From)
+	from, refusal := u.permit(p, s, p.From)
 	if refusal != Unrefused {
 		return refusal
 	}

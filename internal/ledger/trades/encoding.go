@@ -30,7 +30,7 @@ func Encode(e codec.Encoder, r *Register) {
 }
 
 func encodeClock(e codec.Encoder, r *Register) {
-	e.Numbers(uint64(r.phase), uint64(r.cycle), uint64(r.lastCycle), uint64(r.nextSweep))
+	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
 	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff))
 	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:])...)
 	e.Number(r.stirred.Len())
@@ -52,6 +52,7 @@ func encodeTrade(e codec.Encoder, t *trade) {
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
 		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
 	e.Sized([]byte(t.marks))
+	encodeExtras(e, t.extras)
 	if t.request != nil {
 		encodeOpenInstruction(e, t.request)
 	}
@@ -101,7 +102,7 @@ func (d *registerDecoder) register() *Register {
 }
 
 func (d *registerDecoder) clock(r *Register) {
-	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number())}
+	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number()), reviewing: d.Number()}
 	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.Number()), int64(d.Number()), int(d.Number()), int(d.Number())
 	d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff)
 	d.Words(r.pass.next[:])
@@ -146,6 +147,7 @@ func (d *registerDecoder) trade() *trade {
 	if t.marks = marks(d.Borrow(d.Count(maxMarksSize))); len(t.marks)%markEntrySize != 0 {
 		d.Fail("bad marks")
 	}
+	t.extras = decodeExtras(d.Decoder)
 	if t.cancelling != 0 {
 		body := d.body()
 		sender, _ := d.members.Index(d.in.By)

@@ -18,6 +18,10 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	if refusal != state.Unrefused {
 		return refusal
 	}
+	lot, refusal := x.CheckTrade(p)
+	if refusal != state.Unrefused {
+		return refusal
+	}
 	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, state.Party{Member: from.Member, Account: from.Account}, state.Party{Member: to.Member, Account: to.Account}, x.Calendar)
 	if max(t.due, x.Now) > t.giveUp {
 		return instruction.Lapsed
@@ -36,6 +40,7 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 		t.step = instruction.Unmatched
 	}
 	t.number, t.partial = x.register.numbered+1, t.partial && !full
+	t.keepTo(lot)
 	t.revocations = [2]uint32{x.register.shareOf(from.Member).revocations, x.register.shareOf(to.Member).revocations}
 	t.setDay(x.Calendar.DateAt(max(t.due, x.Time)), x.Calendar)
 	outcome, moved := x.advance(&t)

@@ -38,6 +38,8 @@ type moment struct {
 	phase phase
 	cycle CycleKind
 	pass  pass
+	// reviewing is the number from which a review goes on, or 0 if there is none.
+	reviewing uint64
 }
 
 // IsIdle reports whether the last moment's work for open trades is done.
@@ -76,6 +78,10 @@ func (r *Register) CycleAt(time int64) CycleKind {
 // Step does the next piece of work. It reports false if that must wait for another block.
 func (x *Run) Step() bool {
 	r := x.register
+	if r.reviewing != 0 {
+		x.reviewNext()
+		return true
+	}
 	switch r.phase {
 	case lapsing:
 		if x.ringNextAlarm() {

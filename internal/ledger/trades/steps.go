@@ -70,7 +70,7 @@ func (x *Run) deliverable(t *trade) instruction.Movement {
 	left := t.remaining()
 	if t.partial {
 		if held := x.Balance(state.PositionKey{Party: t.seller, Asset: t.bond}); held < left.Quantity && held >= t.leastPart() {
-			return t.part(held)
+			return t.part(t.extra().lot.GreatestPart(held, left.Quantity))
 		}
 	}
 	return left

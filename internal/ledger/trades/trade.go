@@ -23,6 +23,7 @@ type trade struct {
 	number uint64
 	// request is the Cancel that waits for the other side's, if there is one.
 	request *state.OpenInstruction
+	extras  *extras
 
 	// The seller gives securities and the buyer cash. For cash alone, the buyer is the From account.
 	seller, buyer state.Party
@@ -218,7 +219,7 @@ func (t *trade) leastPart() uint64 {
 	if !t.partial {
 		return t.remaining().Quantity
 	}
-	return min(t.remaining().Quantity, (t.whole.Quantity+maxParts-1)/maxParts)
+	return t.extra().lot.LeastPart((t.whole.Quantity+maxParts-1)/maxParts, t.remaining().Quantity)
 }
 
 // part returns a quantity of the remaining securities, with the cash to be paid for it. Rounding the running total, and

@@ -146,7 +146,7 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	switch in.Kind {
 	case instruction.FOP, instruction.DVP, instruction.Pay, instruction.Deliver, instruction.Receive, instruction.DeliverFree, instruction.ReceiveFree,
 		instruction.Hold, instruction.Release, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
-		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon:
+		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon, instruction.Register:
 		return instruction.Instructor
 	case instruction.Repay:
 		if signer == 0 {

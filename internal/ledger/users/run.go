@@ -104,16 +104,16 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 		return true
 	}
 	s := stakeOf(terms, signer.Member)
-	paysHolders := in.Kind.IsPayout() && signer.Member == in.Sender() // Its sum isn't known until its record time.
+	unbounded := isUnbounded(in.Kind) && signer.Member == in.Sender()
 	switch {
 	case user == nil || user.Role == instruction.Root:
-		return x.register.Policy(signer.Member).Roots == 1 || !s.bonds && !s.cash && !paysHolders && !x.changesWhoMayAct(in)
+		return x.register.Policy(signer.Member).Roots == 1 || !s.bonds && !s.cash && !unbounded && !x.changesWhoMayAct(in)
 	case s.isFreeDeliveryToAnother() && x.register.Policy(signer.Member).ApproveFreeDeliveries:
 		return false
 	case user.Unlimited:
 		return true
 	case !s.bonds && !s.cash:
-		return !paysHolders
+		return !unbounded
 	}
 	var extraCash uint64
 	if s.cash && terms.Kind.OneSided() && terms.Schedule.Dated() { // The seller's amount settles.
@@ -122,6 +122,10 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 	}
 	return x.own(signer.Member, user).totals.take(s, user.Rights, x.today, extraCash)
 }
+
+// isUnbounded reports whether a kind gives more than any limit. A payout's sum isn't known until its record time, and
+// a bond's terms can keep all of it from trading.
+func isUnbounded(kind instruction.Kind) bool { return kind.IsPayout() || kind == instruction.Register }
 
 // changesWhoMayAct leaves out the revoking of a user that is no root, which is urgent and gives nobody more.
 func (x *Run) changesWhoMayAct(in *instruction.Instruction) bool {

@@ -34,7 +34,7 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		s.to = true
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
 		s.from, s.whole, s.bonds, s.cash = in.By != member, in.By == member, in.Quantity > 0, in.Amount > 0
-	case instruction.Coupon, instruction.Repay:
+	case instruction.Coupon, instruction.Repay, instruction.Register:
 		s.whole = true
 	}
 	return s

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// An Asset is a bond or a currency in the register.
+type Asset struct {
+	// Name is an ISIN or a currency's code.
+	Name string
+	// Owner is its issuer or cash agent, or nil if it has none.
+	Owner *uint64
+	// Terms is nil unless it is a bond whose terms have been registered.
+	Terms  *instruction.BondTerms
+	Repaid bool
+}
+
+// Assets lists the register's bonds and currencies, or only the one that is named. The list has no proof, and is the word
+// of credible nodes.
+func (c *Client) Assets(ctx context.Context, only string) (assets []Asset, _ error) {
+	if only != "" && instruction.CheckAsset(only) != nil {
+		return nil, instruction.CheckAsset(only)
+	}
+	for request := (&v1.ListAssetsRequest{Asset: only}); ; {
+		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListAssetsResponse, error) {
+			return n.service.ListAssets(ctx, request)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, listed := range page.Assets {
+			asset, err := readAsset(listed)
+			if err != nil {
+				return nil, err
+			}
+			assets = append(assets, asset)
+		}
+		if request = (&v1.ListAssetsRequest{Skip: page.NextSkip}); page.NextSkip == 0 {
+			return assets, nil
+		}
+	}
+}
+
+func readAsset(listed *v1.Asset) (_ Asset, err error) {
+	asset := Asset{Name: listed.Asset, Owner: listed.Owner, Repaid: listed.Repaid}
+	if listed.Currency != "" {
+		asset.Terms = &instruction.BondTerms{Currency: listed.Currency, Minimum: listed.Minimum, Multiple: listed.Multiple}
+		if listed.Maturity != "" {
+			asset.Terms.Maturity, err = instruction.ParseDate(listed.Maturity)
+		}
+	}
+	if err != nil || instruction.CheckAsset(asset.Name) != nil {
+		return Asset{}, fmt.Errorf("%w: an asset is malformed", ErrForged)
+	}
+	return asset, nil
+}
+
+// A Member is a firm in the register.
+type Member struct {
+	ID        uint64   `json:"member,string"`
+	Name      string   `json:"name"`
+	BIC       string   `json:"bic,omitempty"`
+	Suspended bool     `json:"suspended,omitempty"`
+	Roles     []string `json:"roles,omitempty"`
+}
+
+// Members lists the register's members, on the word of credible nodes.
+func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
+	for request := new(v1.ListMembersRequest); ; {
+		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListMembersResponse, error) {
+			return n.service.ListMembers(ctx, request)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range page.Members {
+			members = append(members, Member{m.Member, m.Name, m.Bic, m.Suspended, m.Roles})
+		}
+		if request = (&v1.ListMembersRequest{Skip: page.NextSkip}); page.NextSkip == 0 {
+			return members, nil
+		}
+	}
+}
+
+// agreedPage returns a page of a list that seldom changes. It clears the page's height, so that nodes at different
+// heights can agree.
+func agreedPage[Page interface {
+	proto.Message
+	GetHeight() uint64
+}](ctx context.Context, c *Client, ask func(context.Context, *Connection) (Page, error)) (Page, error) {
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (Page, uint64, error) {
+		page, err := ask(ctx, n)
+		height := page.GetHeight()
+		if message := page.ProtoReflect(); err == nil {
+			message.Clear(message.Descriptor().Fields().ByName("height"))
+		}
+		return page, height, err
+	}, func(a, b Page) bool { return proto.Equal(a, b) })
+	return found.answer, err
+}

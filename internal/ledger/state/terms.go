@@ -1,0 +1,195 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+)
+
+// Terms are what the register knows of a bond beyond its owner. The zero value restricts nothing.
+type Terms struct {
+	Lot
+	Maturity uint32 // a date
+	Currency uint16 // its code, or 0 if no terms have been registered
+	// Fixed says that the terms were registered since the bond was last assigned.
+	Fixed, Repaid bool
+}
+
+// A Lot says which quantities of a bond may be traded. The zero value allows all.
+type Lot struct{ Minimum, Multiple uint64 }
+
+// A TermsTable has the Terms by asset. Every transfer reads it, so it is an array. That is cut into pages, so that a
+// block which changes a row copies little. A page without terms is nil.
+type TermsTable struct{ pages []*[termsPerPage]Terms }
+
+const termsPerPage = 256
+
+var noTerms Terms
+
+// Of returns an asset's terms, which must not be changed.
+func (t *TermsTable) Of(asset uint32) *Terms {
+	if page := int(asset / termsPerPage); page < len(t.pages) && t.pages[page] != nil {
+		return &t.pages[page][asset%termsPerPage]
+	}
+	return &noTerms
+}
+
+// Set leaves all earlier copies of the table as they are.
+func (t *TermsTable) Set(asset uint32, terms Terms) {
+	t.pages = slices.Clone(t.pages)
+	if page := t.pageOf(asset); *page != nil {
+		*page = new(**page)
+	}
+	t.put(asset, terms)
+}
+
+func (t *TermsTable) pageOf(asset uint32) **[termsPerPage]Terms {
+	for len(t.pages) <= int(asset/termsPerPage) {
+		t.pages = append(t.pages, nil)
+	}
+	return &t.pages[asset/termsPerPage]
+}
+
+func (t *TermsTable) put(asset uint32, terms Terms) {
+	page := t.pageOf(asset)
+	if *page == nil {
+		*page = new([termsPerPage]Terms)
+	}
+	(*page)[asset%termsPerPage] = terms
+}
+
+// EncodeTerms writes each row that is not zero after its asset's index plus one, and then a zero.
+func EncodeTerms(e codec.Encoder, t *TermsTable) {
+	for asset := range uint32(len(t.pages) * termsPerPage) {
+		if row := t.Of(asset); *row != noTerms {
+			e.Numbers(uint64(asset+1), row.Minimum, row.Multiple, uint64(row.Maturity), uint64(row.Currency), codec.PackFlags(row.Fixed, row.Repaid))
+		}
+	}
+	e.Number(0)
+}
+
+// DecodeTerms reads what EncodeTerms has written.
+func DecodeTerms(d *codec.Decoder) (t TermsTable) {
+	for next := d.Number(); next != 0; next = d.Number() {
+		row := Terms{Lot: DecodeLot(d), Maturity: uint32(d.Number()), Currency: uint16(d.Number())}
+		if d.Flags(&row.Fixed, &row.Repaid); next > UnknownAsset {
+			d.Fail("the terms of no asset")
+			break
+		}
+		t.put(uint32(next-1), row)
+	}
+	return t
+}
+
+// DecodeLot reads a minimum and a multiple.
+func DecodeLot(d *codec.Decoder) Lot {
+	lot := Lot{d.Number(), d.Number()}
+	if lot != (Lot{}) && (lot.Multiple == 0 || lot.Minimum < lot.Multiple || lot.Minimum > instruction.MaxQuantity) {
+		d.Fail("bad minimum or multiple")
+		return Lot{}
+	}
+	return lot
+}
+
+func (l Lot) check(quantity uint64) instruction.Outcome {
+	switch {
+	case quantity < l.Minimum:
+		return instruction.BelowMinimum
+	case l.Multiple > 1 && quantity%l.Multiple != 0:
+		return instruction.NotAMultiple
+	}
+	return Unrefused
+}
+
+// LeastPart returns the smallest part of what is left of a trade that is at least some quantity.
+func (l Lot) LeastPart(least, left uint64) uint64 {
+	if least = max(least, l.Minimum); l.Multiple > 1 {
+		least += (l.Multiple - least%l.Multiple) % l.Multiple
+	}
+	if least+l.Minimum > left {
+		return left
+	}
+	return least
+}
+
+// GreatestPart returns the most that a holding can deliver of what is left. The holding must be below that, and at least
+// the LeastPart.
+func (l Lot) GreatestPart(held, left uint64) uint64 {
+	most := min(held, left-l.Minimum)
+	return most - most%max(l.Multiple, 1)
+}
+
+// CheckAssets refuses an instruction whose bond or currency is not in the register, or whose bond has been repaid. It
+// returns the bond's Lot.
+func (u *Update) CheckAssets(p *Prepared) (Lot, instruction.Outcome) {
+	terms := &noTerms
+	if p.Bond != 0 {
+		bond := u.Assets.Index(p.Bond)
+		if terms = u.Terms.Of(bond); bond == UnknownAsset {
+			return Lot{}, instruction.UnknownBond
+		}
+	}
+	switch {
+	case p.Cash != 0 && u.Assets.Index(p.Cash) == UnknownAsset:
+		return Lot{}, instruction.UnknownCurrency
+	case terms.Repaid:
+		return Lot{}, instruction.Repaid
+	}
+	return terms.Lot, Unrefused
+}
+
+// CheckTrade is CheckAssets for a quantity that must also keep to its bond's terms.
+func (u *Update) CheckTrade(p *Prepared) (Lot, instruction.Outcome) {
+	lot, refusal := u.CheckAssets(p)
+	if refusal == Unrefused {
+		refusal = lot.check(p.Quantity)
+	}
+	return lot, refusal
+}
+
+// Register enters a bond or a currency in the register, or gives a bond its terms.
+func (u *Update) Register(p *Prepared) instruction.Outcome {
+	code, entitled, given := AssetCode(p.Asset), u.Members.Roles.Issuers, p.BondTerms
+	if given == nil {
+		entitled = u.Members.Roles.CashAgents
+	}
+	asset := u.Assets.Index(code)
+	switch terms := u.Terms.Of(asset); {
+	case !slices.Contains(entitled, p.By) || !u.Assets.mayChange(p.By, code):
+		return instruction.NotPermitted
+	case u.Members.Find(p.By).Suspended:
+		return instruction.MemberSuspended
+	case given != nil && u.Assets.Index(AssetCode(given.Currency)) == UnknownAsset:
+		return instruction.UnknownCurrency
+	case terms.Repaid:
+		return instruction.Repaid
+	case given == nil && asset != UnknownAsset, terms.Fixed && u.SupplyOf(asset) != Supply{}:
+		return instruction.AlreadyRegistered
+	}
+	if asset == UnknownAsset {
+		if asset = u.makeAsset(p.By, code); asset == UnknownAsset {
+			return instruction.LimitReached
+		}
+		u.SetSupply(asset, Supply{})
+	}
+	if given != nil {
+		u.Terms.Set(asset, Terms{Lot: Lot{given.Minimum, given.Multiple}, Maturity: uint32(given.Maturity), Currency: uint16(AssetCode(given.Currency)), Fixed: true})
+	}
+	return instruction.Settled
+}
+
+// UnfixTerms lets a bond's issuer register its terms again.
+func (u *Update) UnfixTerms(bond uint32) {
+	if terms := *u.Terms.Of(bond); terms.Fixed {
+		terms.Fixed = false
+		u.Terms.Set(bond, terms)
+	}
+}
+
+// CloseBond notes that a bond has been repaid.
+func (u *Update) CloseBond(bond uint32) {
+	terms := *u.Terms.Of(bond)
+	terms.Repaid = true
+	u.Terms.Set(bond, terms)
+}
