@@ -27,6 +27,9 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", rejectedAs(r.Outcome)))}
 	case r.Outcome.Refused():
 		ended := Fault{"CANS", fmt.Sprintf("The ledger has cancelled what was still to settle, with the outcome '%v'.", r.Outcome)}
+		if r.Outcome == instruction.Repaid {
+			ended = Fault{"CORP", "The bond has been repaid, which has cancelled what was still to settle."}
+		}
 		return []Reply{t.advise(r, reasons("PrcgSts/Canc", cmp.Or(cancellations[r.Outcome], ended)))}
 	case r.Outcome == instruction.PartlySettled:
 		return []Reply{t.confirm(r), t.advise(r, accepted, matched(), t.pending(r))}
@@ -74,6 +77,12 @@ var (
 		instruction.UnknownMember:   {"ICAG", "The other side is not a member."},
 		instruction.UnknownAccount:  {"SAFE", "One of the two safekeeping accounts has not been opened."},
 		instruction.NotAccepted:     {"SAFE", "The receiving account takes a bond only with its own instruction. Deliver with matching."},
+		instruction.UnknownBond:     {"DSEC", "The ISIN is not in the register."},
+		instruction.Repaid:          {"DSEC", "The bond has been repaid."},
+		instruction.BeingRepaid:     {"DSEC", "The bond is being repaid."},
+		instruction.UnknownCurrency: {"NCRR", "The currency is not in the register."},
+		instruction.BelowMinimum:    {"MINO", "The quantity is below the bond's minimum."},
+		instruction.NotAMultiple:    {"MUNO", "The quantity is not a multiple of the bond's unit."},
 		instruction.MemberSuspended: {"ICAG", "One of the two members is suspended."},
 	}
 )
@@ -86,7 +95,8 @@ func isRejection(r *receipt.Receipt, source *Message, previous instruction.Outco
 }
 
 // refusalsAtEntry are outcomes that never end an open trade.
-var refusalsAtEntry = []instruction.Outcome{instruction.Expired, instruction.RefUsed, instruction.UnknownMember, instruction.UnknownAccount, instruction.TooManyOpen}
+var refusalsAtEntry = []instruction.Outcome{instruction.Expired, instruction.RefUsed, instruction.UnknownMember, instruction.UnknownAccount, instruction.TooManyOpen,
+	instruction.UnknownBond, instruction.UnknownCurrency, instruction.BelowMinimum, instruction.NotAMultiple}
 
 // mayHaveBeenOpen reports whether a trade that has ended may have been open before, although the caller saw no step of
 // it. If the trade came from one of the caller's own messages, the caller would have seen any step. But any other trade

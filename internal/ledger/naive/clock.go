@@ -65,6 +65,7 @@ func (n *Ledger) endBlock(isEmpty bool) {
 func (n *Ledger) moment(at occasion) {
 	before := len(n.Leaves)
 	n.attendToPayouts(at.paysHolders)
+	n.endTradesInRepaidBonds()
 	n.soundAlarms()
 	if at.isCycle {
 		n.admit()

@@ -45,7 +45,8 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 		}
 	})
 	for _, expected := range []any{"behind", "netted", "proceeds", instruction.Settled, instruction.PartlySettled, instruction.Lapsed, instruction.ShortOfCash, instruction.BeingRepaid,
-		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted, instruction.Repeated} {
+		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted, instruction.Repeated,
+		instruction.UnknownBond, instruction.UnknownCurrency, instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered} {
 		if _, found := seen.Load(expected); !found && *days >= quickDays {
 			t.Errorf("no day had %q", expected)
 		}

@@ -98,6 +98,7 @@ func (n *Ledger) changeOffices(in instruction.Instruction) instruction.Outcome {
 		return instruction.NotPermitted
 	default:
 		n.owners[in.Asset] = in.Subject
+		n.changeBond(in.Asset, func(b *bond) { b.isFixed = false })
 	}
 	n.checkOffices()
 	return instruction.Settled

@@ -101,7 +101,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		return instruction.Lapsed
 	}
 	n.entered++
-	t, other := &trade{number: n.entered, sides: []instruction.Instruction{in}}, n.matchFor(in)
+	t, other := &trade{number: n.entered, sides: []instruction.Instruction{in}, unit: n.bonds[in.ISIN].BondTerms}, n.matchFor(in)
 	if in.Schedule.Hold {
 		t.progress.Held = t.sidesOf(in.Sender())
 	}
@@ -232,7 +232,9 @@ func (n *Ledger) nextPart(t *trade, partial bool) instruction.Instruction {
 	part := *whole
 	part.Quantity, part.Amount = whole.Quantity-total.Quantity, whole.Amount-total.Amount
 	if held := n.positions[position{whole.From, whole.ISIN}]; held >= t.least(partial) && held < part.Quantity {
-		part.Quantity, part.Amount = held, t.price(held)
+		most := min(held, part.Quantity-t.unit.Minimum)
+		part.Quantity = most - most%max(t.unit.Multiple, 1)
+		part.Amount = t.price(part.Quantity)
 	}
 	return part
 }

@@ -25,6 +25,7 @@ type Ledger struct {
 	accounts  map[instruction.Account]bool // whether each accepts what is unsolicited
 	positions map[position]uint64
 	owners    map[string]uint64
+	bonds     map[string]bond
 	made      map[uint64]int // how many assets each member has made
 	extraRoom map[uint64]int // how far payouts have raised each member's quota of positions
 	pastKeys  map[uint64][]instruction.Key
@@ -68,7 +69,7 @@ type position struct {
 // New returns the state at height 0. The holdings' accounts accept what is unsolicited.
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, accounts: map[instruction.Account]bool{}, positions: map[position]uint64{}, Members: map[uint64]Member{},
-		owners: map[string]uint64{}, made: map[uint64]int{}, extraRoom: map[uint64]int{}, pastKeys: map[uint64][]instruction.Key{},
+		owners: map[string]uint64{}, bonds: map[string]bond{}, made: map[uint64]int{}, extraRoom: map[uint64]int{}, pastKeys: map[uint64][]instruction.Key{},
 		notices: map[uint64]notice{}}
 	n.Amendments = PendingAmendments{Scheme: chain.BLS(), Epoch: epoch.First(file), fullAt: map[uint64]int64{}, keysFullAt: map[uint64]int64{}, replacedAt: map[uint64]int64{}}
 	for _, m := range file.Members {
@@ -95,8 +96,11 @@ func firstOrNobody(members []uint64) uint64 {
 
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
-	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners), maps.Clone(n.made),
-		maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone(), n.payouts, n.notices, n.Amendments}
+	n = new(*n)
+	n.Members, n.Leaves, n.accounts, n.positions = maps.Clone(n.Members), nil, maps.Clone(n.accounts), maps.Clone(n.positions)
+	n.owners, n.bonds, n.made = maps.Clone(n.owners), maps.Clone(n.bonds), maps.Clone(n.made)
+	n.extraRoom, n.pastKeys = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys)
+	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
 	n.copyPayouts()
 	n.lastCalls()
 	n.followHeader(now)
@@ -149,6 +153,8 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 	switch {
 	case in.Kind.IsPayout():
 		return n.announce(in)
+	case in.Kind == instruction.Register:
+		return n.register(in)
 	case in.Kind == instruction.Approve:
 		return n.approve(in)
 	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
@@ -201,6 +207,9 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	}
 	if in.Kind.HasFrom() && !n.isOpen(in.From) || in.Kind.HasTo() && !n.isOpen(in.To) {
 		return instruction.UnknownAccount
+	}
+	if refusal := n.checkAssets(in); refusal != 0 {
+		return refusal
 	}
 	if in.Scheduled() || in.Kind.OneSided() {
 		return n.enter(in)
@@ -259,12 +268,12 @@ func (n *Ledger) keepWithinLimits(in instruction.Instruction, changed map[positi
 		counts[at.account.Member] += int(min(quantity, 1))
 	}
 	for member, count := range counts {
-		if count > n.quotaOf(member) && count > len(n.Holdings(member)) || len(owners) > n.limits.Assets {
+		if count > n.quotaOf(member) && count > len(n.Holdings(member)) {
 			return instruction.LimitReached
 		}
 	}
 	if len(owners) > len(n.owners) {
-		if made := n.made[in.By]; made == 32_768 || made >= n.limits.AssetsMade && len(n.owners) >= n.limits.SpareAssets {
+		if !n.mayMakeAsset(in.By) {
 			return instruction.LimitReached
 		}
 		n.made[in.By]++

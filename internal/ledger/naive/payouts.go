@@ -53,7 +53,12 @@ func (n *Ledger) isFrozen(isin string) bool {
 
 // supplyOver reports whether all that exists of an asset, with some more, is over what a position can hold.
 func (n *Ledger) supplyOver(asset string, more uint64) bool {
-	sum := new(big.Int).SetUint64(more)
+	sum := n.supplyOf(asset)
+	return !sum.Add(sum, new(big.Int).SetUint64(more)).IsInt64()
+}
+
+func (n *Ledger) supplyOf(asset string) *big.Int {
+	sum := new(big.Int)
 	for at, quantity := range n.positions {
 		if at.asset == asset {
 			sum.Add(sum, new(big.Int).SetUint64(quantity))
@@ -64,7 +69,7 @@ func (n *Ledger) supplyOver(asset string, more uint64) bool {
 			sum.Add(sum, new(big.Int).SetUint64(p.reserved))
 		}
 	}
-	return !sum.IsInt64()
+	return sum
 }
 
 func approvers(in instruction.Instruction) (members []uint64) {
@@ -115,7 +120,7 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 		return len(n.payouts) - len(slices.DeleteFunc(slices.Clone(n.payouts), is))
 	}
 	calendar, p := n.file.Calendar(), &payout{Instruction: in, due: n.onBusinessDay(max(in.Record, in.Schedule.Due))}
-	switch refusal := n.refusePayout(in); {
+	switch refusal := cmp.Or(n.refusePayout(in), n.checkAssets(in)); {
 	case refusal != 0:
 		return refusal
 	case in.Record != 0 && in.Record <= n.now:
@@ -204,6 +209,7 @@ func (n *Ledger) attendToPayouts(idle bool) {
 		left := p.reserved - paid[i].Amount
 		n.payOut(position{p.From, p.Currency}, left)
 		n.reportPayout(p, instruction.Settled, instruction.Progress{Moved: instruction.Movement{Amount: left}, Total: paid[i]})
+		n.changeBond(p.ISIN, func(b *bond) { b.isRepaid = b.isRepaid || p.Kind == instruction.Repay })
 	}
 }
 

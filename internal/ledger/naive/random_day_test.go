@@ -19,6 +19,7 @@ const (
 	dawn, dayLength = 1_800_000_000_000, 10_000
 	currency        = "USD"
 	issuer          = 1
+	lateBond        = "XS2027000012"
 )
 
 // The treasury pays and delivers into the day. No open trade debits it, and it never runs short.
@@ -65,7 +66,7 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 			pick(d, d.addTrade, d.addTrade, d.addTrade, d.addChain, d.addCredit, d.addCredit, d.addOtherSide, d.addRequest)()
 		}
 		if d.IntN(2) == 0 {
-			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue)()
+			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue, d.addRegistration)()
 		}
 		d.blocks = append(d.blocks, d.next, block{ledger.Block{Time: now}, left == 1})
 	}
@@ -125,8 +126,12 @@ func (d *day) schedule() instruction.Schedule {
 }
 
 func (d *day) trade() instruction.Instruction {
-	return instruction.Instruction{Kind: instruction.DVP, From: pick(d, d.accounts...), To: pick(d, d.accounts...), Schedule: d.schedule(),
-		ISIN: pick(d, ledgertest.Bonds...), Quantity: 1 + d.Uint64N(100), Currency: currency, Amount: 1 + d.Uint64N(100)}
+	in := instruction.Instruction{Kind: instruction.DVP, From: pick(d, d.accounts...), To: pick(d, d.accounts...), Schedule: d.schedule(),
+		ISIN: pick(d, ledgertest.Bonds...), Quantity: pick(d, 1+d.Uint64N(100), 10+10*d.Uint64N(10)), Currency: currency, Amount: 1 + d.Uint64N(100)}
+	if d.IntN(50) == 0 {
+		in.ISIN, in.Currency = pick(d, in.ISIN, lateBond), pick(d, currency, "XXX")
+	}
+	return in
 }
 
 func free(in instruction.Instruction) instruction.Instruction {
@@ -205,6 +210,15 @@ func (d *day) addConsent() {
 
 func (d *day) addIssue() {
 	d.add(instruction.Instruction{Kind: instruction.Issue, By: issuer, To: d.accounts[issuer], ISIN: d.lastingBond(), Quantity: 1 + d.Uint64N(100)})
+}
+
+// addRegistration gives a bond its terms, or tries to change them, or registers the bond that some trades name too soon.
+func (d *day) addRegistration() {
+	multiple := pick[uint64](d, 1, 1, 2, 5)
+	terms := &instruction.BondTerms{Currency: pick(d, currency, currency, "XXX"), Minimum: multiple * pick[uint64](d, 1, 2, 4), Multiple: multiple}
+	if asset := pick(d, d.lastingBond(), d.lastingBond(), lateBond); d.next.calm || asset != lateBond {
+		d.add(instruction.Instruction{Kind: instruction.Register, By: issuer, Governance: instruction.Governance{Asset: asset}, BondTerms: terms})
+	}
 }
 
 // lastingBond returns a bond that is never repaid. A repayment debits every holder, which would let the budget show.

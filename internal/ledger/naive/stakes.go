@@ -59,6 +59,8 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 		if s.allAccounts = true; in.Sender() == k.member {
 			s.gives[in.Currency] = math.MaxInt64
 		}
+	case instruction.Register:
+		s.allAccounts, s.gives[in.Asset] = true, math.MaxInt64
 	case instruction.Hold, instruction.Cancel, instruction.Release:
 		return n.stakeInRequest(k, in)
 	}

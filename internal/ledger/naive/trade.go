@@ -21,6 +21,8 @@ type trade struct {
 	revoked     instruction.Sides
 	inSpareRoom bool
 	marks       []mark
+	// unit has its bond's minimum and multiple, as they were when it entered or was matched.
+	unit instruction.BondTerms
 
 	// lacking is AwaitingSecurities or AwaitingCash. Unless the trade is unanswered, that is its step too.
 	lacking       instruction.Outcome
@@ -78,11 +80,12 @@ func (t *trade) allowsParts() bool {
 
 // least returns the fewest securities with which a trade can go on.
 func (t *trade) least(partial bool) uint64 {
-	whole := t.terms().Quantity
-	if partial {
-		return min(whole-t.progress.Total.Quantity, (whole+99)/100)
+	whole, multiple := t.terms().Quantity, max(t.unit.Multiple, 1)
+	left, least := whole-t.progress.Total.Quantity, max((whole+99)/100, t.unit.Minimum)
+	if least = (least + multiple - 1) / multiple * multiple; partial && least+t.unit.Minimum <= left {
+		return least
 	}
-	return whole
+	return left
 }
 
 // price returns what the next part costs, if it has this quantity.

@@ -110,7 +110,7 @@ func (n *Ledger) hasRoleFor(k keyName, in instruction.Instruction) bool {
 	}
 	switch in.Kind {
 	case instruction.Hold, instruction.Release, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
-		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon:
+		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Register, instruction.Coupon:
 		return role >= instruction.Instructor
 	case instruction.Repay:
 		return role >= instruction.Instructor && k.member == in.Sender()

@@ -10,6 +10,7 @@ import { type Draft, type Instruction, type Signer, type Terms, complete, inSign
 import { type Archive, Behind, type Connections, Nodes, answered, lagMs, restMs, sleep, waitMs } from "./nodes.js";
 import { Order } from "./order.js";
 import { type Ending, type Receipt, type Step, Verifier, usedItsRef } from "./receipt.js";
+import { type Asset, type Member, parseAsset, parseMember } from "./register.js";
 import { type FeedOptions, FeedReader } from "./sources.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
 import { type OpenTrade, parseOpenTrade } from "./trades.js";
@@ -32,6 +33,7 @@ export interface TransferOptions {
 /** A Listing is a node's open trades as JSON, which takes less memory than its objects. It is "" if they are over the allowance. */
 interface Listing { speaker: Speaker; answer: string }
 
+const maxRegistered = 1 << 20;
 const defaultWaitMs = 60_000;
 /** A node whose list is older than what the client has verified is asked this often. */
 const staleTries = 4;
@@ -115,6 +117,26 @@ export class Client {
   /** outcomes follows the feed receipt by receipt. To resume after one, start from its number + 1. */
   async *outcomes(signer: Signer, from: Cursor, signal?: AbortSignal): AsyncGenerator<FeedOutcome> {
     for await (const page of this.feed(signer, { from, detail: "receipts", follow: true, signal })) yield* page.outcomes;
+  }
+
+  /** assets lists the register's bonds and currencies, or only one. It needs no key, and is only that node's word. */
+  async assets(node: string, asset?: string, signal = AbortSignal.timeout(3 * waitMs)): Promise<Asset[]> {
+    return (await this.listRegister(node, "ListAssets", "assets", { asset }, signal)).map(parseAsset);
+  }
+
+  /** members is like assets. */
+  async members(node: string, signal = AbortSignal.timeout(3 * waitMs)): Promise<Member[]> {
+    return (await this.listRegister(node, "ListMembers", "members", {}, signal)).map(parseMember);
+  }
+
+  private async listRegister(node: string, method: string, field: string, request: object, signal: AbortSignal): Promise<Record<string, any>[]> {
+    let rows: Record<string, any>[] = [];
+    for (let skip: number | undefined = 0; skip !== undefined;) {
+      const page = await this.nodes.call(node, method, { ...request, skip }, signal);
+      check((rows = rows.concat(page[field] ?? [])).length <= maxRegistered, "the node lists more than the register can hold");
+      skip = page.nextSkip || undefined;
+    }
+    return rows;
   }
 
   /** authorisation fetches and verifies the proof of who signed the instruction that used a ref. The signer must be a party to it. */

@@ -17,6 +17,7 @@ export { openKeyFile, signerFromFile, signerFromSeed } from "./keyfile.js";
 export type { Archive } from "./nodes.js";
 export type { Detail } from "./page.js";
 export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier, moved } from "./receipt.js";
+export type { Asset, BondTerms, Member } from "./register.js";
 export type { Calendar, Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
 export type { FeedOptions } from "./sources.js";
 export type { Parameters, Table, Validator } from "./table.js";

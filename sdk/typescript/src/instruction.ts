@@ -1,6 +1,7 @@
 // Instructions, their bytes and their signatures: docs/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
 import { type Schedule, checkSchedule, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
 import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
@@ -30,6 +31,10 @@ interface Fields {
   until: bigint;
   /** The operators who approve a REPAY besides its subject, in ascending order. Leave it out if there are none. */
   otherOperators: bigint[];
+  /** The firm that an ADMIT admits. It may be left out. */
+  name: string;
+  /** A REGISTER has these if its asset is a bond. */
+  bondTerms: BondTerms;
   /** Of a member's key. */
   version: bigint;
   /** Of the operators' amendment. */
@@ -76,6 +81,7 @@ const kinds = {
   // The ledger writes these, one for each holder, and nobody signs them.
   INTEREST: { byte: 28, fields: ["by", "to", "securities", "cash"], signers: [] },
   PRINCIPAL: { byte: 29, fields: ["by", "to", "securities", "cash"], signers: [] },
+  REGISTER: { byte: 45, fields: ["by", "asset"], signers: ["by"] },
   APPROVE: { byte: 20, fields: ["by", "target", "termsHash"], signers: ["by"] },
   ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
   REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
@@ -95,6 +101,7 @@ const kinds = {
 
 export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
+const kindsByByte = new Map<number, Kind>(kindNames.map((name) => [kinds[name].byte, name]));
 const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE"];
 const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY"];
 
@@ -103,7 +110,12 @@ const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPO
  * it is the time that the signatures are to give, in milliseconds since 1970, if not that of this machine's clock.
  */
 export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> & Optional<K> }[Kind];
-type Optional<K extends Kind> = K extends "REPAY" ? Partial<Pick<Fields, "otherOperators">> : unknown;
+type Optional<K extends Kind> = K extends keyof typeof extras ? Partial<Pick<Fields, (typeof extras)[K]>> : unknown;
+
+/** These kinds may end in one more field. A REGISTER's asset says whether it does, and for the others a bit in the kind's byte. */
+const extras = { REPAY: "otherOperators", ADMIT: "name", REGISTER: "bondTerms" } as const;
+const extraOf = (kind: Kind): keyof Fields | undefined => extras[kind as keyof typeof extras];
+const hasExtra = (terms: Terms): boolean => fieldsOf(terms)[extraOf(terms.kind)!] !== undefined;
 
 export interface Signature {
   member: bigint;
@@ -137,8 +149,8 @@ export interface Signer {
 
 /** Set in the kind's byte when a schedule ends the terms. */
 const scheduled = 0x80;
-/** Set in a REPAY's byte when it names other operators. */
-const namesOperators = 0x40;
+/** Set in the kind's byte when its extra field follows. */
+const extended = 0x40;
 const maxSigners = 16;
 const maxAmendmentSize = 60 << 10;
 /** An instruction that expires has used its ref, so this outlasts an outage. */
@@ -154,7 +166,7 @@ function checkKey(key: Uint8Array): void {
   check(usable, "key is not a usable Ed25519 public key");
 }
 
-interface Codec<T> {
+export interface Codec<T> {
   write(value: T): Uint8Array;
   read(reader: Reader): T;
   check?(value: T): void;
@@ -200,6 +212,8 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     read: (reader) => reader.list(maxSigners - 1, () => reader.varint()),
     check: (members) => check(members.length > 0 && members.every((each, i) => i === 0 || each > members[i - 1]), "otherOperators must be some members, in ascending order"),
   },
+  name: nameCodec,
+  bondTerms: bondTermsCodec,
   version: member,
   rights: rightsCodec,
   policy: policyCodec,
@@ -235,10 +249,9 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
 export const fieldsOf = (terms: Terms): Partial<Fields> => terms;
 
 function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) => T): T[] {
-  return fieldNames(terms.kind, fieldsOf(terms).otherOperators !== undefined).map((field) => visit(codecs[field], fieldsOf(terms)[field]));
+  const names = [...kinds[terms.kind].fields, ...(hasExtra(terms) ? [extraOf(terms.kind)!] : [])];
+  return names.map((field) => visit(codecs[field], fieldsOf(terms)[field]));
 }
-
-const fieldNames = (kind: Kind, hasOtherOperators: boolean): (keyof Fields)[] => [...kinds[kind].fields, ...(hasOtherOperators ? (["otherOperators"] as const) : [])];
 
 export const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
 
@@ -254,11 +267,12 @@ function checkTerms(terms: Terms): void {
   check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
   const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
   const optional = ["stamp", ...(wanted.includes("from") && (wanted.includes("to") || wanted.includes("record")) ? ["schedule"] : [])];
-  if (terms.kind === "REPAY") optional.push("otherOperators");
+  optional.push(extraOf(terms.kind) ?? "stamp");
   // A field that was dropped in silence could turn a payment into a gift.
   for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
+  check(terms.kind !== "REGISTER" || hasExtra(terms) === terms.asset.length > 3, "a bond needs bondTerms, and a currency has none");
   check(/^~.*\.![ -~]{21}$/.test(terms.ref) === (terms.kind === "APPROVE"), "an APPROVE must have a ref of the form ~HEIGHT.!HASH, and no other kind may");
   check(fieldsOf(terms).version !== 0n || terms.kind === "REVOKE_USER", "version must be one more than that of the key that was lost");
   check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
@@ -275,7 +289,7 @@ function checkTerms(terms: Terms): void {
 
 export function encodeTerms(terms: Terms): Uint8Array {
   const schedule = terms.schedule ? encodeSchedule(terms.schedule) : "";
-  const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0) | (fieldsOf(terms).otherOperators ? namesOperators : 0));
+  const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0) | (hasExtra(terms) && terms.kind !== "REGISTER" ? extended : 0));
   return join([kind, sized(terms.ref), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
 }
 
@@ -395,12 +409,12 @@ export const readSigners = (reader: Reader, readTime: () => bigint): Body["signa
 /** readTerms calls afterRef where format 1 had one more field. */
 export function readTerms(reader: Reader, afterRef?: () => void): Terms {
   const first = reader.u8();
-  const hasOtherOperators = (first & ~scheduled) === (kinds.REPAY.byte | namesOperators);
-  const kind = hasOtherOperators ? "REPAY" : kindNames.find((name) => kinds[name].byte === (first & ~scheduled));
-  check(kind, "the instruction's kind is unknown");
+  const kind = kindsByByte.get(first & ~(scheduled | extended));
+  check(kind && (!(first & extended) || kind === "REPAY" || kind === "ADMIT"), "the instruction's kind is unknown");
   const ref = reader.text();
   afterRef?.();
-  const fields = Object.fromEntries(fieldNames(kind, hasOtherOperators).map((field) => [field, codecs[field].read(reader)]));
+  const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
+  if (first & extended || (kind === "REGISTER" && String(fields.asset).length > 3)) fields[extraOf(kind)!] = codecs[extraOf(kind)!].read(reader) as any;
   if (first & scheduled) fields.schedule = readSchedule(reader) as any;
   return { kind, ref, ...fields } as Terms;
 }

@@ -36,7 +36,7 @@ const maxClientSize = 71;
 const dayMs = 86_400_000;
 /** The end of the year 9999. */
 export const maxTime = 253_402_300_799_999n;
-const maxDay = maxTime / BigInt(dayMs);
+export const maxDay = maxTime / BigInt(dayMs);
 
 /** dateOf and dayOf convert between a date and its number of days since 1970. */
 export const dateOf = (day: number): string => new Date(day * dayMs).toJSON().slice(0, 10);
