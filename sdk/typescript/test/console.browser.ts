@@ -137,8 +137,8 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await open(tokenFor(devnet.nodes()[(Number(watched) + 1) % 7]));
     await shows(page, ".problem", /token/i);
     await open(tokenFor(devnet.nodes()[Number(watched)]));
-    await shows(page, "#page h2", "Member 1");
-    await shows(page, ".listing tr", /^allegedRECEIVE by member 2.*497.50 USD.*not yet instructed by you$/);
+    await shows(page, "#page h2", /\(1\)/);
+    await shows(page, ".listing tr", /^allegedRECEIVE by .+ \(2\).*497.50 USD.*not yet instructed by you$/);
     await shows(page, ".listing tr", /^short.*Awaiting securities from you$/);
     await shows(page, ".listing tr", /^1XS0000000017999,500$/);
     await page.fill("#account", "none");
@@ -149,18 +149,34 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, ".listing tr", /^1USD[\d,]+\.\d\d$/);
   });
 
+  await step("finds a ref, and calls a cancellation no settlement", async () => {
+    await page.click(".listing >> text=short");
+    await shows(page, "#page .banner", "Verified step: awaiting securities");
+    await search(page, "too many");
+    await shows(page, "#page .banner", "Verified: short of securities");
+    await search(page, "never sent");
+    await shows(page, "#page p", "knows no instruction of yours");
+    devnet.run("deliver", ..."--key members/1.key --ref 7 --from 1/1 --to 3/1 --isin XS0000000017 --quantity 9 --no-wait".split(" "));
+    devnet.run("cancel", ..."--key members/1.key --ref 8 --target 7".split(" "));
+    for (const [ref, verdict] of [["7", /^Verified: cancelled/], ["8", /^Verified: the trade is cancelled/]] as const) {
+      await page.fill("#ref", ref);
+      await page.press("#ref", "Enter");
+      await shows(page, "#page .banner", verdict);
+    }
+  });
+
   const [client, seller, buyer] = [devnet.client(), devnet.signer(3), devnet.signer(4)];
   const [from, to, archive] = [{ member: 3n, account: "1" }, { member: 4n, account: "1" }, { node: devnet.nodes()[0], validator: 0 }];
   const verdictOn = ({ file }: { file: object }) => drop(page, JSON.stringify(file));
 
   await step("verifies an authorisation that is dropped on the desk's page", async () => {
     const verdict = await verdictOn(await client.authorisation(archive, devnet.signer(1), { sender: 1n, ref: settledIn.ref }));
-    assert.match(verdict, /^Verified: settled[^]*Signed by\s+member 1[^]*Signed by\s+member 2/);
+    assert.match(verdict, /^Verified: settled[^]*Signed by\s+.+ \(1\)[^]*Signed by\s+.+ \(2\)/);
   });
 
   await step("verifies a statement, and passes no verdict on what it can't check", async () => {
     assert.match(await drop(page, `${JSON.stringify(settledIn)}\n`.repeat(2)), /^Not verified here\s+This page can’t check/);
-    assert.match(await verdictOn(await client.statement(archive, seller)), /^Verified: a statement\s+It has all that member 3 held[^]*XS0000000017\s+1,000,000/);
+    assert.match(await verdictOn(await client.statement(archive, seller)), /^Verified: a statement\s+It has all that .+ \(3\) held[^]*XS0000000017\s+1,000,000/);
   });
 
   await step("shows the seller's price, if the buyer's was only within the tolerance", async () => {

@@ -1,7 +1,9 @@
-// A member's own view: its positions, and its trades that have not ended.
+// A member's own view: its positions, its trades that have not ended, and what has become of a ref.
 
 import { amount, blockLink, card, count, html, keepsLedger, note, sentence, table, utc, whyNoLedger } from "./elements.js";
+import { firm, learnNames } from "./members.js";
 import { call } from "./node.js";
+import { verdictOn } from "./receipt.js";
 
 const maxRows = 500;
 
@@ -41,7 +43,7 @@ async function positions(network, me, filter) {
 
 /** whyOpen says in words what a trade waits for, and from whom. */
 function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
-  const who = (member) => (member === me ? "you" : `member ${member}`);
+  const who = (member) => (member === me ? "you" : firm(member));
   const sides = (which) => ({ SIDES_FROM: who(fields.from_member), SIDES_TO: who(fields.to_member), SIDES_BOTH: "both sides" })[which];
   const payer = fields.isin ? fields.to_member : fields.from_member;
   const other = fields.sender === fields.from_member ? fields.to_member : fields.from_member;
@@ -56,12 +58,15 @@ function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
     sides(cancellationRequestedBy) && `cancellation requested by ${sides(cancellationRequestedBy)}`].filter(Boolean).join("; ");
 }
 
+export const addressOfRef = (ref) => `#/ref/${encodeURIComponent(ref)}`;
+
 function tradeRow(network, trade, me) {
   const { ref, sender, kind, isin, quantity, currency, due, ...rest } = trade.fields;
+  const account = (member, id) => (member === me ? `your account ${id}` : `${firm(member)}, account ${id}`);
   const lines = (...texts) => texts.filter(Boolean).map((text) => html("div", {}, text));
   return [
-    lines(ref, `${kind}${sender === me ? "" : ` by member ${sender}`}`),
-    lines(`${rest.from_member}/${rest.from_account} → ${rest.to_member}/${rest.to_account}`),
+    lines(sender === me ? html("a", { href: addressOfRef(ref) }, ref) : ref, `${kind}${sender === me ? "" : ` by ${firm(sender)}`}`),
+    lines(`from ${account(rest.from_member, rest.from_account)}`, rest.to_member && `to ${account(rest.to_member, rest.to_account)}`),
     lines(isin && `${amount(network, quantity, isin)} ${isin}`, currency && `${amount(network, rest.amount, currency)} ${currency}`,
       trade.settledQuantity > 0 && `${count(BigInt(trade.settledQuantity))} settled so far`),
     lines(due && `due ${utc(Date.parse(due))}`, `lapses ${utc(trade.lapseMs)}`),
@@ -92,7 +97,7 @@ function showAgain(account = "") {
 
 function openWith(newToken) {
   token = newToken;
-  showAgain();
+  dispatchEvent(new Event("hashchange"));
 }
 
 function signIn(problem) {
@@ -104,17 +109,37 @@ function signIn(problem) {
     note("The page forgets the token when you close or reload it. Never paste a key here."))];
 }
 
+const findRef = (value) => form({ id: "ref", placeholder: "One of your refs", value }, "Find", (ref) => ref && (location.hash = addressOfRef(ref)));
+
+function withoutReceipt({ stage, forgottenHeight }) {
+  if (stage === "STAGE_PENDING" || stage === "STAGE_ATTESTED") return "It is on its way, and has no outcome yet.";
+  const mayBeUsed = forgottenHeight > 0 || stage === "STAGE_FINAL" || stage === "STAGE_OPEN";
+  return mayBeUsed ? "This node has no receipt for it, but has forgotten some. Ask tidewater status, which reads your history." : "This node knows no instruction of yours with this ref.";
+}
+
+/** refPage shows the newest receipt of one of the member's refs, once that has been verified. */
+export async function refPage(view, ref) {
+  if (!keepsLedger(view.overview)) throw new Error(`no validator is called “${ref}”, and it is neither a height nor a hash. If it is a ref: ${whyNoLedger(view.overview)}`);
+  if (!token) return signIn(`to look for the ref “${ref}”, give your token`);
+  const { statuses: [status] = [], message } = await call("GetStatus", token, { refs: [ref] }).catch((error) => error);
+  if (!status) return signIn(message);
+  const proof = status.receipt ?? status.stepReceipt;
+  const found = proof ? await verdictOn(view, "this node’s answer", Uint8Array.from(atob(proof), (letter) => letter.charCodeAt(0))) : [html("p", {}, withoutReceipt(status))];
+  return [html("h2", {}, `Ref ${ref}`, html("nav", {}, findRef(ref))), card("Its newest receipt", ...found)];
+}
+
 export async function deskPage({ network, overview }, account) {
   if (!keepsLedger(overview)) throw new Error(whyNoLedger(overview));
   if (!token) return signIn("");
   try {
     const trades = await list("ListOpenTrades", "trades"); // The node checks the token before it is read here.
     const me = memberOf(token);
+    await learnNames();
     const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(error.message)));
     const cards = [openTrades(network, me, trades), await positions(network, me, account).catch(refusal)];
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [
-      html("h2", {}, `Member ${me}`, html("nav", {}, form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),
+      html("h2", {}, sentence(firm(me)).slice(0, -1), html("nav", {}, findRef(""), form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),
       ...cards,
     ];
   } catch (error) {

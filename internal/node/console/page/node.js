@@ -12,8 +12,8 @@ async function request(path, options) {
 export const askForText = (path) => request(path);
 export const ask = async (path) => JSON.parse(await request(path));
 
-/** call makes one of the API's private calls. */
+/** call makes one of the API's calls. A public one needs no token. */
 export async function call(method, token, message) {
-  const headers = { "Content-Type": "application/json", Authorization: `Bearer ${token}` };
+  const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
   return JSON.parse(await request(`tidewater.v1.DeskService/${method}`, { method: "POST", headers, body: JSON.stringify(message) }));
 }

@@ -1,7 +1,7 @@
 // Shows the page that the address names, and searches.
 
 import { blockPage } from "./block-page.js";
-import { deskPage } from "./desk-page.js";
+import { addressOfRef, deskPage, refPage } from "./desk-page.js";
 import { byId, card, html, redraw, sentence } from "./elements.js";
 import { validatorPage, validatorsPage } from "./validator-pages.js";
 
@@ -9,10 +9,10 @@ import { validatorPage, validatorsPage } from "./validator-pages.js";
 const pages = {
   block: (view, height) => blockPage(view, { height }),
   hash: (view, hash) => blockPage(view, { hash }),
-  search: (_, query) => Promise.reject(new Error(`no validator is called “${query}”, and it is neither a height nor 8 or more digits of a hash`)),
   validator: validatorPage,
   validators: validatorsPage,
   desk: deskPage,
+  ref: refPage,
 };
 
 const livePages = ["validator", "validators"];
@@ -31,12 +31,12 @@ function find({ network, final }, query) {
   const isHash = /^[0-9a-f]{8,64}$/i.test(query);
   if (named) return `#/validator/${named.index}`;
   if (/^\d+$/.test(digits) && (!isHash || Number(digits) <= final.at(-1)?.height)) return `#/block/${digits}`;
-  return `#/${isHash ? "hash" : "search"}/${encodeURIComponent(query)}`;
+  return isHash ? `#/hash/${query}` : addressOfRef(query);
 }
 
 async function show(view, drawOverview) {
   const [address, wanted] = [location.hash, route()];
-  const section = { validator: "#/validators", validators: "#/validators", desk: "#/desk" }[wanted?.name] ?? "#/";
+  const section = { validator: "#/validators", validators: "#/validators", desk: "#/desk", ref: "#/desk" }[wanted?.name] ?? "#/";
   for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === section ? "page" : null;
   const draw = async () => pages[wanted.name](view, decodeURIComponent(wanted.argument));
   const elements = wanted ? await draw().catch((error) => [card("Nothing to show", html("p", {}, sentence(error.message)))]) : [];

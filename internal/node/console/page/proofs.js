@@ -7,7 +7,11 @@ const maxPositions = 50;
 
 export const banner = (kind, title, detail) => html("p", { class: `banner ${kind}` }, html("strong", {}, title), detail);
 
+/** What took effect and moved nothing has not "settled", in a desk's words. */
+const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", APPROVE: "approved" };
+
 function headline({ outcome, step, progress, file }) {
+  if (outcome === "settled" && !file.quantity && !file.amount) return banner("settled", `Verified: ${effects[file.kind] ?? "done"}`, "It took effect, and moved nothing itself.");
   if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
   if (step) return banner("unsettled", `Verified step: ${step}`, "This is not an ending. The instruction was still open.");
   if (file.kind === "VOID") return banner("unsettled", "Verified: void", "Nothing has settled under this ref, and nothing ever will.");
@@ -38,14 +42,16 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
 
 export function describeReceipt(network, receipt, signers = []) {
   const { file, block, progress } = receipt;
-  const account = (member, number) => member && `member ${member}, account ${number}`;
+  const account = (member, number) => member && `${network.firm(member)}, account ${number}`;
   return [headline(receipt), facts([
-    ["Instruction", `${file.kind} “${file.ref}” by member ${file.sender}`],
+    ["Instruction", `${file.kind} “${file.ref}” by ${network.firm(file.sender)}`],
     ["From", account(file.from_member, file.from_account)],
     ["To", account(file.to_member, file.to_account)],
     ...figures(network, receipt),
-    ["Target", file.target], ["Subject", file.subject && `member ${file.subject}`], ["Key", file.key],
-    ...signers.map(({ member, keyVersion }) => ["Signed by", `member ${member}, with version ${keyVersion} of its key`]),
+    ["Target", file.target], ["Subject", file.subject && network.firm(file.subject)], ["Name", file.name], ["Asset", file.asset],
+    ["Terms", file.minimum && [`in ${file.currency}`, file.maturity && `maturing ${file.maturity}`, `at least ${count(BigInt(file.minimum))}`, `in multiples of ${count(BigInt(file.multiple))}`].filter(Boolean).join(", ")],
+    ["Key", file.key],
+    ...signers.map(({ member, keyVersion }) => ["Signed by", `${network.firm(member)}, with version ${keyVersion} of its key`]),
     ["Block", `height ${count(block.height)}, ${file.iteration ? `iteration ${file.iteration}` : "as a later block proves"}`],
     ["Time", utc(block.timeMs)],
     ["Counts as of", progress?.asOfMs < block.timeMs && utc(progress.asOfMs)],
@@ -56,10 +62,10 @@ export function describeReceipt(network, receipt, signers = []) {
   ])];
 }
 
-export function describeStatement(network, { member, height, timeMs, positions }) {
+export function describeStatement(network, { member, timeMs, positions }) {
   const rows = positions.slice(0, maxPositions).map(({ account, asset, quantity }) => [account, asset, amount(network, quantity, asset)]);
   return [
-    banner("settled", "Verified: a statement", `It has all that member ${member} held at height ${count(height)}, ${utc(timeMs)}.`),
+    banner("settled", "Verified: a statement", `It has all that ${network.firm(member)} held at ${utc(timeMs)}.`),
     table(["Account", "Asset", "#Quantity"], rows),
     positions.length > maxPositions ? note(`These are the first ${maxPositions} of ${count(positions.length)}.`) : "",
   ];

@@ -1,6 +1,7 @@
 // Takes dropped files to the worker that verifies them, and shows what it proved.
 
 import { byId, say, sentence } from "./elements.js";
+import { byNumber, firm, learnNames } from "./members.js";
 import { banner, describeReceipt, describeStatement } from "./proofs.js";
 
 const maxFileBytes = 32 << 20;
@@ -12,32 +13,44 @@ function show(...elements) {
   else byId("receipt").scrollIntoView({ block: "nearest" });
 }
 
-function showAnswer({ network }, { name, receipt, signers, statement, chainId, epoch, unchecked, problem }) {
+let worker;
+/** The worker answers in turn, so these are in the order of its answers. */
+const awaited = [];
+
+/** verdictOn has the worker check a file, and gives the elements that say what it found. */
+export async function verdictOn(view, name, bytes) {
+  const [answer] = await Promise.all([new Promise((resolve) => (awaited.push(resolve), worker.postMessage({ name, bytes }))), learnNames()]);
+  return describeAnswer(view, answer);
+}
+
+function describeAnswer({ network, overview }, { name, receipt, signers, statement, chainId, checkedBy, epoch, unchecked, problem }) {
+  const shown = { ...network, firm: checkedBy === overview.chain_id ? firm : byNumber };
   if (chainId) say("receipt-note", `Checked against your ${name}, of chain ${chainId.slice(0, 16)}.`);
-  if (problem) show(banner("refused", "Not verified", `${sentence(problem)} Do not rely on ${name}.`));
-  else if (unchecked) show(banner("", "Not verified here", unchecked));
-  else if (statement) show(...describeStatement(network, statement));
-  else if (receipt) show(...describeReceipt(network, receipt, signers));
-  else show(banner("", chainId ? "Using your genesis file" : `Using the handovers up to epoch ${epoch}`, "Now drop a receipt."));
+  if (problem) return [banner("refused", "Not verified", `${sentence(problem)} Do not rely on ${name}.`)];
+  if (unchecked) return [banner("", "Not verified here", unchecked)];
+  if (statement) return describeStatement(shown, statement);
+  if (receipt) return describeReceipt(shown, receipt, signers);
+  return [banner("", chainId ? "Using your genesis file" : `Using the handovers up to epoch ${epoch}`, "Now drop a receipt.")];
 }
 
 export function acceptReceipts(view, nodeGenesis) {
-  const worker = new Worker("worker.js", { type: "module" });
+  worker = new Worker("worker.js", { type: "module" });
   worker.postMessage({ nodeGenesis });
-  let waiting = 0;
-  worker.onmessage = ({ data }) => --waiting === 0 && showAnswer(view, data);
+  worker.onmessage = ({ data }) => awaited.shift()(data);
   worker.onerror = () => show(banner("refused", "The verifier has failed", "Reload the page."));
+  let taken = 0;
 
   async function take(files) {
     if (files.length === 0) return;
+    const number = ++taken;
     // One verdict on show for several files could be taken for all of them.
     if (files.length > 1) return show(banner("", "One file at a time", "Nothing was checked."));
     const [file] = files;
-    if (file.size > maxFileBytes) return showAnswer(view, { unchecked: "It is too large for this page. Give it to tidewater verify." });
+    if (file.size > maxFileBytes) return show(banner("", "Not verified here", "It is too large for this page. Give it to tidewater verify."));
     show(banner("", "Checking", file.name));
     const bytes = await file.arrayBuffer().catch(() => new ArrayBuffer(0));
-    waiting++;
-    worker.postMessage({ name: file.name, bytes: new Uint8Array(bytes) });
+    const verdict = await verdictOn(view, file.name, new Uint8Array(bytes));
+    if (number === taken) show(...verdict);
   }
 
   byId("receipt-input").onchange = ({ target }) => {

@@ -49,7 +49,7 @@ async function examine(bytes) {
 
 async function answer({ name, bytes }) {
   try {
-    postMessage({ name, ...(await examine(bytes)) });
+    postMessage({ name, ...(await examine(bytes)), checkedBy: toHex(verifier.genesis.chainId) });
   } catch (error) {
     if (error.name === "MissingHandover") return postMessage({ name, unchecked: `It needs the handover to epoch ${error.need}, which this node has not given. First drop handovers.json.` });
     postMessage({ name, problem: error.message });
