@@ -103,6 +103,7 @@ func TestAPayoutThatIsPayingOutlivesItsIssuer(t *testing.T) {
 	c, now := newCouncil(t, 4), distantCoupon(1)
 	now.ISIN, now.Currency, now.Schedule = ledgertest.Bonds[2], "EUR", instruction.Schedule{}
 	c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.Issue, By: 1, To: accountZero(2), ISIN: now.ISIN, Quantity: 1})
+	c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.Register, By: 2, Governance: instruction.Governance{Asset: "EUR"}})
 	c.expect(instruction.Paying, now)
 	c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.Dismiss, Subject: 1, Governance: instruction.Governance{Role: instruction.Issuer}})
 	c.expect(instruction.Settled, keyChange(instruction.RevokeKey, 1))

@@ -78,6 +78,9 @@ func StartOn(listen func() net.Listener, t testing.TB, nodes, archives int, adju
 			accounts = append(accounts, ledger.Account{Account: instruction.Account{Member: member, ID: fmt.Sprint(id)}, Unsolicited: true})
 		}
 	}
+	for _, currency := range []string{"EUR", "USD"} { // Nobody has any, and member 2 is their cash agent.
+		holdings = append(holdings, ledger.Holding{Account: holdings[0].Account, Asset: currency})
+	}
 	var opening bytes.Buffer
 	hash := must.Get(ledger.WriteOpening(&opening, holdings, accounts...))
 	c.opening = io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len()))
