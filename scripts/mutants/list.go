@@ -758,7 +758,7 @@ var mutants = []mutant{
 	{"a request to cancel outlives its key", ledger + "/trades/requests.go",
 		`if t.cancelling&revoked != 0 {`, `if false {`, []string{ledger}},
 	{"one issuer can make every asset", ledger + "/state/supply.go",
-		`u.OwnMembers().Find(p.By).AssetsMade++`, ``, []string{ledger}},
+		`u.OwnMembers().Find(owner).AssetsMade++`, ``, []string{ledger}},
 	{"a currency can grow until a coupon overflows", ledger + "/state/supply.go",
 		`p.Kind == instruction.Fund && grown`, `false && grown`, []string{ledger}},
 	{"an operator's signature counts towards its own suspension", ledger + "/state/members.go",
