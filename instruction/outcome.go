@@ -171,6 +171,13 @@ func AppendLeaf(b, body []byte, outcome Outcome, salt Salt) []byte {
 	return append(append(append(b, byte(outcome)), salt[:]...), body...)
 }
 
+// LeafIsSentBy reports whether a leaf is of an instruction that a member has sent. A holder's share of a payout is not,
+// though it bears the payout's sender.
+func LeafIsSentBy(leaf []byte, member uint64) bool {
+	body := leaf[min(len(leaf), 1+len(Salt{})):]
+	return len(body) > 0 && !Kind(body[0]).IsProceeds() && SenderOf(body) == member
+}
+
 // DecodeLeaf returns what AppendLeaf and Progress.Append were given.
 func DecodeLeaf(leaf []byte) (Instruction, Outcome, Progress, error) {
 	if len(leaf) == 0 || !Outcome(leaf[0]).Known() {

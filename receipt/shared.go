@@ -43,24 +43,31 @@ func (b *Block) OpenShared(proof SharedProof) (*Proven, error) {
 		}
 		p.leafOf[i] = int32(len(p.leaves) - 1)
 	}
-	others, rest := make([]merkle.Hash, len(proof.Hashes)/len(merkle.Hash{})), wire.NewReader(proof.Hashes)
-	for i := range others {
-		rest.Fill(others[i][:])
-	}
-	tree, err := merkle.NewPartial(int(proof.Count), places, hashes, others)
-	if err := errors.Join(r.Finish(), rest.Finish(), err); err != nil {
+	if err := errors.Join(r.Finish(), p.climb(proof.Count, places, hashes, proof.Hashes)); err != nil {
 		return nil, fmt.Errorf("shared proof: %w", err)
-	}
-	if p.tree = tree; tree.Root() != b.outcomes {
-		return nil, errors.New("shared proof: the block does not hold these instructions with these outcomes")
 	}
 	return p, nil
 }
 
+// climb checks that the hashes of the leaves, with the others, lead to the block's root.
+func (p *Proven) climb(count uint32, places []int, hashes []merkle.Hash, encodedOthers []byte) (err error) {
+	others, r := make([]merkle.Hash, len(encodedOthers)/len(merkle.Hash{})), wire.NewReader(encodedOthers)
+	for i := range others {
+		r.Fill(others[i][:])
+	}
+	p.tree, err = merkle.NewPartial(int(count), places, hashes, others)
+	if err = errors.Join(r.Finish(), err); err == nil && p.tree.Root() != p.block.outcomes {
+		return errors.New("the block does not hold these instructions with these outcomes")
+	}
+	return err
+}
+
 // Receipt returns the receipt of the i-th outcome. It stands alone, and shows nothing of the others. Its own path is
 // only put together when it is asked for, so until it is dropped it keeps the whole proof in memory.
-func (p *Proven) Receipt(i int) (*Receipt, error) {
-	at := placeInProof{p, int(p.leafOf[i])}
+func (p *Proven) Receipt(i int) (*Receipt, error) { return p.receiptOf(int(p.leafOf[i])) }
+
+func (p *Proven) receiptOf(leaf int) (*Receipt, error) {
+	at := placeInProof{p, leaf}
 	r, err := p.block.receiptOf(p.leaves[at.leaf])
 	if err == nil {
 		r.Order, r.inProof = orderOf(p.tree.Turns(at.leaf)), at

@@ -21,6 +21,7 @@ func (s *Server) admit(ctx context.Context, sent *submission) error {
 		return errFlooding
 	}
 	opened := s.backend.Ledger.Final().Height
+	sent.isTailed = sent.tails(opened + 1)
 	if err := s.check(ctx, sent); err != nil {
 		return err
 	}
@@ -29,7 +30,13 @@ func (s *Server) admit(ctx context.Context, sent *submission) error {
 	}
 	var fresh []*instruction.Envelope
 	for _, a := range sent.sound() {
-		if s.watchAndJudge(sent, a, opened); a.pending > 0 {
+		if sent.isTailed {
+			a.isCopy = s.taken.add(a.names, opened)
+			s.judge(sent, a)
+		} else {
+			s.watchAndJudge(sent, a, opened)
+		}
+		if a.pending > 0 {
 			fresh = append(fresh, a.envelope)
 		}
 	}
@@ -93,7 +100,7 @@ func (s *Server) check(ctx context.Context, sent *submission) error {
 			from.account.await(overdraft, ctx.Done())
 			some = some[:min(len(some), maxOnTrust)]
 		}
-		if err := s.inTurn(ctx, checking, func() { s.verify(some) }); err != nil {
+		if err := s.inTurn(ctx, checking, func() { s.verify(some, sent.isTailed) }); err != nil {
 			return err
 		}
 		for _, a := range some {
@@ -109,12 +116,12 @@ func (s *Server) check(ctx context.Context, sent *submission) error {
 	return nil
 }
 
-func (s *Server) verify(arrivals []*arrival) {
+func (s *Server) verify(arrivals []*arrival, isTailed bool) {
 	var opened []*arrival
 	var envelopes []*instruction.Envelope
 	for _, a := range arrivals {
 		if a.fault == nil {
-			a.open(s.backend.Ledger.IsPlainlyNew)
+			a.open(isTailed, s.backend.Ledger.IsPlainlyNew)
 		}
 		if a.fault == nil {
 			opened, envelopes = append(opened, a), append(envelopes, a.envelope)
@@ -154,6 +161,9 @@ func (s *Server) watchAndJudge(sent *submission, a *arrival, opened uint64) {
 func (s *Server) unwatch(sent *submission) {
 	var all []*watch
 	for _, a := range sent.sound() {
+		if !a.isCopy {
+			s.taken.remove(a.names)
+		}
 		for i := range a.watches {
 			all = append(all, &a.watches[i])
 		}
@@ -163,7 +173,7 @@ func (s *Server) unwatch(sent *submission) {
 
 // judge looks a verified envelope's doubtful instructions up in the ledger, which may read old blocks.
 func (s *Server) judge(sent *submission, a *arrival) {
-	ledger, verdicts := s.backend.Ledger, sent.verdicts[a.first:][:len(a.watches)]
+	ledger, verdicts := s.backend.Ledger, sent.verdicts[a.first:][:len(a.sealed.Bodies)]
 	now := max(s.backend.Now().UnixMilli(), int64(ledger.Final().Time))
 	isAhead := a.envelope.SignedAt-now > ledger.Succession().Epoch.Parameters.ClockTolerance.Duration().Milliseconds()
 	if isAhead {

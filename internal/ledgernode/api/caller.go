@@ -38,6 +38,11 @@ func (s *Server) authorise(token access.Token) error {
 	if err := s.awaitCurrent(); err != nil {
 		return err
 	}
+	return s.checkToken(token)
+}
+
+// checkToken is authorise by the ledger as it is, which may be behind.
+func (s *Server) checkToken(token access.Token) error {
 	key, known := s.backend.Ledger.Key(token.Member, token.KeyVersion)
 	if !known {
 		return unauthenticated(fmt.Errorf("%s is unknown", instruction.DescribeKey(token.Member, token.KeyVersion)))

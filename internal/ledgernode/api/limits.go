@@ -18,6 +18,8 @@ const (
 	// the node calls itself stalled. Matching usually takes milliseconds, and stuckTime is half of the promised time
 	// for a confirmation.
 	stuckTime = 5 * time.Second
+	// busyInterval is how often a Settle stream says that the node is still at work on a request.
+	busyInterval = 100 * time.Millisecond
 	// idleTimeout is how long a connection that has no call stays open. It is longer than the usual HTTP clients keep
 	// an idle connection, so the client closes first, and never writes to a connection that we have closed.
 	idleTimeout = 2 * time.Minute
@@ -131,6 +133,8 @@ const (
 	// A watch is forgotten after watchLife heights, since an instruction can fail to get any outcome, say if its
 	// signer's key is replaced. Clients resend far sooner.
 	watchLife = 128
+	// namesHeights is for how many heights, at least, an instruction that is not watched counts as pending.
+	namesHeights = 8
 	// usualWait is how many heights nearly every instruction is answered within. Until then dropBarred spends no time on it.
 	usualWait = 2
 )
@@ -168,6 +172,8 @@ const (
 	receiptsPerMessage = 512
 	// sharedProofBytes does the same for receipts that share a proof, by the size of their leaves.
 	sharedProofBytes = 128 << 10
+	// A read of a tail gets up to tailPages, of half a megabyte each, if it starts within tailHeights of the newest block.
+	tailPages, tailHeights = 32, 6
 )
 
 // What observers may cost a relay. A member can permit any number of observers, so the limits that end in OfOne apply
@@ -200,6 +206,8 @@ const (
 	// maxUnsentBlocks is for Settle, which keeps each block's outcomes in memory until
 	// it has sent them. Sessions share the blocks, so this bounds all of them together.
 	maxUnsentBlocks = 64
+	// maxReads is for Settle too: a client has one read of a tail under way for each key.
+	maxReads, maxTokenBytes = 4096, 256
 	// maxNotices is for Settle too, and bounds all the news that waits to be sent. It is large because after a stall,
 	// the pool may report very many submissions as replicated in one go.
 	maxNotices = 1 << 16

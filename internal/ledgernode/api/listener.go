@@ -180,7 +180,9 @@ type call struct {
 	received int
 	// stopTiming is nil unless a request has begun.
 	stopTiming func()
-	served     atomic.Bool
+	// begun, if not nil, is called at the first byte of each request of a stream.
+	begun  func()
+	served atomic.Bool
 }
 
 type callKey struct{}
@@ -194,7 +196,9 @@ func (c *call) Read(into []byte) (int, error) {
 	}
 	read, err := c.ReadCloser.Read(into)
 	if c.manyRequests && c.received == 0 && read > 0 {
-		c.beginRequest()
+		if c.beginRequest(); c.begun != nil {
+			c.begun()
+		}
 	}
 	if c.received += read; err == io.EOF {
 		c.endRequest()

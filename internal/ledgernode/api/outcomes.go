@@ -53,7 +53,7 @@ func (s *Server) shownTo(token access.Token, status *v1.InstructionStatus) *v1.I
 // that an instruction that moves on meanwhile is still found.
 func (s *Server) lookUp(of name, last *v1.InstructionStatus) *v1.InstructionStatus {
 	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_UNKNOWN}
-	if s.waiting.has(of) {
+	if s.waiting.has(of) || s.taken.has(of, s.backend.Ledger.Final().Height) {
 		status.Stage = v1.Stage_STAGE_PENDING
 	}
 	if header, executed := s.backend.Ledger.Executed(of.keyed()); executed {

@@ -17,7 +17,7 @@ import (
 func (s *Server) recall(sent *submission) iter.Seq2[*replica.Excerpt, []match] {
 	byHeight := map[uint64][]match{}
 	for index, verdict := range sent.verdicts {
-		if place := verdict.Place; verdict.Answered && (!place.Open || place.Height > sent.stepsAfter) {
+		if place := verdict.Place; verdict.Answered && (!place.Open || place.Height > sent.stepsAfter) && !sent.tails(place.Height) {
 			byHeight[place.Height] = append(byHeight[place.Height], match{slot{sent.number, uint32(index)}, place.Index})
 		}
 	}
@@ -77,10 +77,14 @@ func shareProof(outcomes *replica.Excerpt, matches []match) *v1.SharedProof {
 		proof.Leaves, proof.Places = wire.AppendBytes(proof.Leaves, leaf), append(proof.Places, uint32(m.leaf))
 		proof.Submissions, proof.Indexes = append(proof.Submissions, m.submission), append(proof.Indexes, m.index)
 	}
-	hashes := outcomes.AppendProof(nil, leavesOf(matches[:len(proof.Places)]))
-	proof.Hashes = make([]byte, 0, len(hashes)*len(merkle.Hash{}))
-	for i := range hashes {
-		proof.Hashes = append(proof.Hashes, hashes[i][:]...)
-	}
+	proof.Hashes = joinHashes(outcomes.AppendProof(nil, leavesOf(matches[:len(proof.Places)])))
 	return proof
+}
+
+func joinHashes(hashes []merkle.Hash) []byte {
+	joined := make([]byte, 0, len(hashes)*len(merkle.Hash{}))
+	for i := range hashes {
+		joined = append(joined, hashes[i][:]...)
+	}
+	return joined
 }

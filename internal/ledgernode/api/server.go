@@ -121,6 +121,7 @@ type TLS struct {
 type Server struct {
 	backend Backend
 	waiting waitingList
+	taken   recentNames
 	reports reportLog
 	feeds   feeds
 	// deliveringSince is when the server began to match the newest final blocks with those who wait, or nil if it has finished.
@@ -136,7 +137,9 @@ type Server struct {
 	listing *memberQueue
 	// recalling is likewise for the pages of histories and books.
 	recalling *memberQueue
-	queues    [tasks]*queue
+	// tailing is for the pages of the newest blocks, which are in memory.
+	tailing *memberQueue
+	queues  [tasks]*queue
 }
 
 // New returns a server that is not yet listening.
@@ -148,7 +151,7 @@ func New(backend Backend) *Server {
 		backend: backend,
 		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newByteLimiter(),
-		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(), recalling: newMemberQueue(),
+		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(), recalling: newMemberQueue(), tailing: newMemberQueue(),
 		queues: newQueues(),
 		feeds:  feeds{all: newFeedShare(feedRate), admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}

@@ -25,6 +25,8 @@ type notice struct {
 	submission uint64
 	askAgain   bool
 	last       bool
+	// do, if not nil, sends whatever else is to be sent.
+	do func() error
 }
 
 // A session is one Settle stream. Its handler reads and acknowledges submissions;
@@ -42,6 +44,8 @@ type session struct {
 	// unsentBlocks counts the notices of blocks that have yet to be sent, including those that the writer has taken
 	// from notices.
 	unsentBlocks atomic.Int32
+	// reads counts the requests for tails that have yet to be answered.
+	reads atomic.Int32
 
 	// sharesProofs says that the caller has asked for shared proofs.
 	sharesProofs atomic.Bool
@@ -93,7 +97,11 @@ func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.Settle
 
 func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
 	call, account := callOf(desk.ctx), &connectionOf(desk.ctx).account
+	pulse := &pulse{session: desk}
+	defer pulse.stop()
+	call.begun = pulse.start
 	for desk.ctx.Err() == nil {
+		pulse.stop()
 		call.held.release()
 		account.await(overdraft, desk.ctx.Done()) // net/http may have read 20,000 requests already.
 		request, err := stream.Receive()
@@ -112,10 +120,50 @@ func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest
 	return nil
 }
 
+// A pulse tells a session's caller that the node is alive, for as long as one request takes.
+type pulse struct {
+	*session
+	timer *time.Timer
+	// queued says that a beat has yet to be sent. It is not repeated, since the caller may not be reading.
+	running, queued atomic.Bool
+}
+
+func (p *pulse) start() {
+	if p.running.Store(true); p.timer == nil {
+		p.timer = time.AfterFunc(time.Hour, p.beat)
+	}
+	p.timer.Reset(busyInterval)
+}
+
+func (p *pulse) beat() {
+	if !p.running.Load() {
+		return
+	}
+	if !p.queued.Swap(true) {
+		p.notify(notice{do: func() error {
+			p.queued.Store(false)
+			return p.send(&v1.SettleResponse{Event: &v1.SettleResponse_Busy{Busy: true}})
+		}})
+	}
+	p.timer.Reset(busyInterval)
+}
+
+func (p *pulse) stop() {
+	if p.running.Store(false); p.timer != nil {
+		p.timer.Stop()
+	}
+}
+
 // answer acknowledges a request, after taking in whatever it submits. hold claims the memory for that.
 func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(bytes int) error) error {
 	if request.SharedProofs {
 		desk.sharesProofs.Store(true)
+	}
+	if read := request.Tail; read != nil {
+		if len(read.Token) > maxTokenBytes || desk.reads.Add(1) > maxReads {
+			return invalid("tail", "the token is too long, or over %d reads are under way", maxReads)
+		}
+		desk.notify(notice{do: func() error { defer desk.reads.Add(-1); return s.sendTail(desk, read) }})
 	}
 	acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
 	current := s.checkCurrent() == nil
@@ -123,7 +171,7 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 		acknowledgement.FinalHeight = s.backend.Ledger.Final().Height
 	}
 	if len(request.Instructions) > 0 {
-		sent := &submission{session: desk, number: request.Submission, unwanted: request.Unwanted, stepsAfter: request.StepsAfterHeight}
+		sent := &submission{session: desk, number: request.Submission, unwanted: request.Unwanted, stepsAfter: request.StepsAfterHeight, tailsAfter: request.TailsAfterHeight}
 		if err := sent.read(request.Instructions, hold); err != nil {
 			return err
 		}
@@ -234,6 +282,9 @@ func (d *session) sendNotices() (err error) {
 func (d *session) sendNotice(news notice) error {
 	if news.last {
 		return io.EOF
+	}
+	if news.do != nil {
+		return news.do()
 	}
 	if news.askAgain {
 		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_AskAgain{AskAgain: news.submission}})

@@ -22,7 +22,13 @@ type submission struct {
 	number     uint64
 	unwanted   []byte
 	stepsAfter uint64
+	// tailsAfter is the request's TailsAfterHeight. isTailed says that the ledger has reached that, so no watch is needed.
+	tailsAfter *uint64
+	isTailed   bool
 }
+
+// tails reports whether the caller reads the outcomes of a block for itself.
+func (s *submission) tails(height uint64) bool { return s.tailsAfter != nil && height > *s.tailsAfter }
 
 // An arrival is one envelope of a submission.
 type arrival struct {
@@ -32,8 +38,10 @@ type arrival struct {
 	fault    error
 	// first is the index of its first instruction.
 	first int
-	// watches has one for each instruction. doubtful are the places of those that were not plainly new when it was opened.
+	// It has either a watch or the hash of a name for each instruction. doubtful are the places of those that were not
+	// plainly new when it was opened.
 	watches  []watch
+	names    []uint64
 	doubtful []int
 	// These count its wanted instructions by their verdicts. isCopy says that some were pending here already.
 	pending, answered, rejected int
@@ -104,10 +112,18 @@ func (s *submission) parse(index int) (in instruction.Instruction) {
 func isPending(v replica.Verdict) bool { return !v.Answered && v.Rejection == nil }
 
 // open is the one time that a new instruction is parsed at the door. isNew must not read the disk.
-func (a *arrival) open(isNew func(*instruction.Instruction) bool) {
-	a.watches = make([]watch, len(a.sealed.Bodies))
+func (a *arrival) open(isTailed bool, isNew func(*instruction.Instruction) bool) {
+	if isTailed {
+		a.names = make([]uint64, len(a.sealed.Bodies))
+	} else {
+		a.watches = make([]watch, len(a.sealed.Bodies))
+	}
 	a.envelope, a.fault = a.sealed.Open(func(i int, in *instruction.Instruction) {
-		a.watches[i] = watch{chainLink: chainLink{hash: nameOf(in).hash()}, name: nameOf(in), body: a.sealed.Bodies[i], checked: in.Checked}
+		if of := nameOf(in); isTailed {
+			a.names[i] = of.hash()
+		} else {
+			a.watches[i] = watch{chainLink: chainLink{hash: of.hash()}, name: of, body: a.sealed.Bodies[i], checked: in.Checked}
+		}
 		if !isNew(in) {
 			a.doubtful = append(a.doubtful, i)
 		}
@@ -115,14 +131,14 @@ func (a *arrival) open(isNew func(*instruction.Instruction) bool) {
 }
 
 func (a *arrival) doubtAll() {
-	a.doubtful = make([]int, len(a.watches))
+	a.doubtful = make([]int, len(a.sealed.Bodies))
 	for i := range a.doubtful {
 		a.doubtful[i] = i
 	}
 }
 
 func (s *submission) count(a *arrival) {
-	for index := a.first; index < a.first+len(a.watches); index++ {
+	for index := a.first; index < a.first+len(a.sealed.Bodies); index++ {
 		switch verdict := &s.verdicts[index]; {
 		case verdict.Answered:
 			a.answered++

@@ -11,18 +11,20 @@ type watchTable struct {
 
 // chainLink is a watch's place in its bucket. previous is whichever pointer leads to it.
 type chainLink struct {
-	hash     uint32
+	hash     uint64
 	previous **watch
 	next     *watch
 }
 
 var nameSeed = maphash.MakeSeed()
 
-func (n name) hash() uint32 { return uint32(maphash.Comparable(nameSeed, n)) }
+func (n name) hash() uint64 {
+	return maphash.String(nameSeed, n.ref) ^ maphash.Comparable(nameSeed, n.member)
+}
 
 func newWatchTable() watchTable { return watchTable{buckets: make([]*watch, 64)} }
 
-func (t *watchTable) bucket(hash uint32) **watch { return &t.buckets[int(hash)&(len(t.buckets)-1)] }
+func (t *watchTable) bucket(hash uint64) **watch { return &t.buckets[int(hash)&(len(t.buckets)-1)] }
 
 // add takes a watch whose hash is set.
 func (t *watchTable) add(w *watch) {

@@ -63,7 +63,7 @@ func (r *Replica) show(stored *histories.Stored, detail history.Detail) (history
 	for i, place := range stored.Places {
 		start := len(leaves)
 		leaves = excerpt.AppendLeaf(leaves, place)
-		if entry.Items[i].Leaf = leaves[start:]; detail == history.Receipts {
+		if entry.Items[i].Leaf, entry.Items[i].Place = leaves[start:], place; detail == history.Receipts {
 			entry.Items[i].Path = merkle.NewPath(place, excerpt.Len(), excerpt.Path(place))
 		}
 	}

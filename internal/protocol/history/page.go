@@ -55,6 +55,8 @@ type Item struct {
 	// Leaf is empty if the outcome is given only as its hash.
 	Leaf []byte
 	Path merkle.Path
+	// Place is the leaf's index in its block. It is not encoded, so only the node that makes the page knows it.
+	Place int
 }
 
 // Size returns about how many bytes the entry takes in a page.

@@ -795,8 +795,12 @@ type SettleRequest struct {
 	SharedProofs bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
 	// The caller has the steps up to this height, and needs them no more.
 	StepsAfterHeight uint64 `protobuf:"varint,5,opt,name=steps_after_height,json=stepsAfterHeight,proto3" json:"steps_after_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller reads the outcomes of the blocks above this height for itself, with `tail`, so the node need not send them.
+	TailsAfterHeight *uint64 `protobuf:"varint,6,opt,name=tails_after_height,json=tailsAfterHeight,proto3,oneof" json:"tails_after_height,omitempty"`
+	// Asks for a member's newest outcomes. The request is acknowledged like any other, and the pages follow.
+	Tail          *TailRequest `protobuf:"bytes,7,opt,name=tail,proto3" json:"tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleRequest) Reset() {
@@ -864,6 +868,268 @@ func (x *SettleRequest) GetStepsAfterHeight() uint64 {
 	return 0
 }
 
+func (x *SettleRequest) GetTailsAfterHeight() uint64 {
+	if x != nil && x.TailsAfterHeight != nil {
+		return *x.TailsAfterHeight
+	}
+	return 0
+}
+
+func (x *SettleRequest) GetTail() *TailRequest {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+type TailRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's own number, which the pages repeat.
+	Tail uint64 `protobuf:"varint,1,opt,name=tail,proto3" json:"tail,omitempty"`
+	// A token of the member, by a key that may read all its accounts.
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// As in FeedRequest.
+	FromNumber    uint64 `protobuf:"varint,3,opt,name=from_number,json=fromNumber,proto3" json:"from_number,omitempty"`
+	FromHeight    uint64 `protobuf:"varint,4,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailRequest) Reset() {
+	*x = TailRequest{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailRequest) ProtoMessage() {}
+
+func (x *TailRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
+func (*TailRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TailRequest) GetTail() uint64 {
+	if x != nil {
+		return x.Tail
+	}
+	return 0
+}
+
+func (x *TailRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *TailRequest) GetFromNumber() uint64 {
+	if x != nil {
+		return x.FromNumber
+	}
+	return 0
+}
+
+func (x *TailRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+// TailPage is a page of the member's feed at the detail `OUTCOMES`, with what makes ordinary receipts of the
+// outcomes of the member's own instructions (docs/api.md).
+type TailPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tail  uint64                 `protobuf:"varint,1,opt,name=tail,proto3" json:"tail,omitempty"`
+	// As in FeedResponse.
+	Finality []byte `protobuf:"bytes,2,opt,name=finality,proto3" json:"finality,omitempty"`
+	Page     []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	// One for each of the page's entries.
+	Proofs []*SentProof `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// The number of the next outcome, and the height that `finality` is of. They let a caller skip a page that it has had.
+	NextNumber uint64 `protobuf:"varint,5,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	Height     uint64 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
+	// No more pages answer this request. If the page does not reach the head, ask again.
+	Last bool `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	// If not empty, why the node gives no page.
+	Refusal       string `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailPage) Reset() {
+	*x = TailPage{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailPage) ProtoMessage() {}
+
+func (x *TailPage) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailPage.ProtoReflect.Descriptor instead.
+func (*TailPage) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TailPage) GetTail() uint64 {
+	if x != nil {
+		return x.Tail
+	}
+	return 0
+}
+
+func (x *TailPage) GetFinality() []byte {
+	if x != nil {
+		return x.Finality
+	}
+	return nil
+}
+
+func (x *TailPage) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *TailPage) GetProofs() []*SentProof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *TailPage) GetNextNumber() uint64 {
+	if x != nil {
+		return x.NextNumber
+	}
+	return 0
+}
+
+func (x *TailPage) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *TailPage) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *TailPage) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+// SentProof is as SharedProof, for those outcomes of one entry whose instructions the member has sent.
+type SentProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the entry's block. It is empty if that is the page's own block, or if there are no such outcomes.
+	Finality      []byte   `protobuf:"bytes,1,opt,name=finality,proto3" json:"finality,omitempty"`
+	Places        []uint32 `protobuf:"varint,2,rep,packed,name=places,proto3" json:"places,omitempty"`
+	Count         uint32   `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Hashes        []byte   `protobuf:"bytes,4,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SentProof) Reset() {
+	*x = SentProof{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SentProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SentProof) ProtoMessage() {}
+
+func (x *SentProof) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SentProof.ProtoReflect.Descriptor instead.
+func (*SentProof) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SentProof) GetFinality() []byte {
+	if x != nil {
+		return x.Finality
+	}
+	return nil
+}
+
+func (x *SentProof) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *SentProof) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SentProof) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type SettleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Event:
@@ -872,6 +1138,8 @@ type SettleResponse struct {
 	//	*SettleResponse_Replicated
 	//	*SettleResponse_Final
 	//	*SettleResponse_AskAgain
+	//	*SettleResponse_Tail
+	//	*SettleResponse_Busy
 	Event         isSettleResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -879,7 +1147,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1159,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1172,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SettleResponse) GetEvent() isSettleResponse_Event {
@@ -950,6 +1218,24 @@ func (x *SettleResponse) GetAskAgain() uint64 {
 	return 0
 }
 
+func (x *SettleResponse) GetTail() *TailPage {
+	if x != nil {
+		if x, ok := x.Event.(*SettleResponse_Tail); ok {
+			return x.Tail
+		}
+	}
+	return nil
+}
+
+func (x *SettleResponse) GetBusy() bool {
+	if x != nil {
+		if x, ok := x.Event.(*SettleResponse_Busy); ok {
+			return x.Busy
+		}
+	}
+	return false
+}
+
 type isSettleResponse_Event interface {
 	isSettleResponse_Event()
 }
@@ -975,6 +1261,17 @@ type SettleResponse_AskAgain struct {
 	AskAgain uint64 `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3,oneof"`
 }
 
+type SettleResponse_Tail struct {
+	// Answers a request's `tail`.
+	Tail *TailPage `protobuf:"bytes,5,opt,name=tail,proto3,oneof"`
+}
+
+type SettleResponse_Busy struct {
+	// Sent ten times a second while a request takes longer than that to arrive and be acknowledged, so that a
+	// caller can tell a busy node from a dead one.
+	Busy bool `protobuf:"varint,6,opt,name=busy,proto3,oneof"`
+}
+
 func (*SettleResponse_Acknowledgement) isSettleResponse_Event() {}
 
 func (*SettleResponse_Replicated) isSettleResponse_Event() {}
@@ -982,6 +1279,10 @@ func (*SettleResponse_Replicated) isSettleResponse_Event() {}
 func (*SettleResponse_Final) isSettleResponse_Event() {}
 
 func (*SettleResponse_AskAgain) isSettleResponse_Event() {}
+
+func (*SettleResponse_Tail) isSettleResponse_Event() {}
+
+func (*SettleResponse_Busy) isSettleResponse_Event() {}
 
 // Acknowledgement says that a submission is pending, except for what it lists.
 type Acknowledgement struct {
@@ -1006,7 +1307,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1319,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1332,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Acknowledgement) GetSubmission() uint64 {
@@ -1099,7 +1400,7 @@ type FinalReceipts struct {
 
 func (x *FinalReceipts) Reset() {
 	*x = FinalReceipts{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1412,7 @@ func (x *FinalReceipts) String() string {
 func (*FinalReceipts) ProtoMessage() {}
 
 func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1425,7 @@ func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReceipts.ProtoReflect.Descriptor instead.
 func (*FinalReceipts) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinalReceipts) GetFinality() []byte {
@@ -1176,7 +1477,7 @@ type SharedProof struct {
 
 func (x *SharedProof) Reset() {
 	*x = SharedProof{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1489,7 @@ func (x *SharedProof) String() string {
 func (*SharedProof) ProtoMessage() {}
 
 func (x *SharedProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1502,7 @@ func (x *SharedProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedProof.ProtoReflect.Descriptor instead.
 func (*SharedProof) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SharedProof) GetSubmissions() []uint64 {
@@ -1260,7 +1561,7 @@ type SubmissionReceipt struct {
 
 func (x *SubmissionReceipt) Reset() {
 	*x = SubmissionReceipt{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1573,7 @@ func (x *SubmissionReceipt) String() string {
 func (*SubmissionReceipt) ProtoMessage() {}
 
 func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1586,7 @@ func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReceipt.ProtoReflect.Descriptor instead.
 func (*SubmissionReceipt) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmissionReceipt) GetSubmission() uint64 {
@@ -1330,7 +1631,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1643,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1656,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusRequest) GetRefs() []string {
@@ -1391,7 +1692,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1704,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1717,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusResponse) GetStatuses() []*InstructionStatus {
@@ -1444,7 +1745,7 @@ type GetAuthorisationRequest struct {
 
 func (x *GetAuthorisationRequest) Reset() {
 	*x = GetAuthorisationRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1757,7 @@ func (x *GetAuthorisationRequest) String() string {
 func (*GetAuthorisationRequest) ProtoMessage() {}
 
 func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1770,7 @@ func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationRequest.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetAuthorisationRequest) GetSender() uint64 {
@@ -1499,7 +1800,7 @@ type GetAuthorisationResponse struct {
 
 func (x *GetAuthorisationResponse) Reset() {
 	*x = GetAuthorisationResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1812,7 @@ func (x *GetAuthorisationResponse) String() string {
 func (*GetAuthorisationResponse) ProtoMessage() {}
 
 func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1825,7 @@ func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationResponse.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetAuthorisationResponse) GetAuthorisation() []byte {
@@ -1552,7 +1853,7 @@ type GetAdmissionRequest struct {
 
 func (x *GetAdmissionRequest) Reset() {
 	*x = GetAdmissionRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1865,7 @@ func (x *GetAdmissionRequest) String() string {
 func (*GetAdmissionRequest) ProtoMessage() {}
 
 func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1878,7 @@ func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionRequest.ProtoReflect.Descriptor instead.
 func (*GetAdmissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAdmissionRequest) GetBic() string {
@@ -1608,7 +1909,7 @@ type GetAdmissionResponse struct {
 
 func (x *GetAdmissionResponse) Reset() {
 	*x = GetAdmissionResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1921,7 @@ func (x *GetAdmissionResponse) String() string {
 func (*GetAdmissionResponse) ProtoMessage() {}
 
 func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1934,7 @@ func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionResponse.ProtoReflect.Descriptor instead.
 func (*GetAdmissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAdmissionResponse) GetReceipt() []byte {
@@ -1671,7 +1972,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1984,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1997,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchOutcomesRequest) GetFromHeight() uint64 {
@@ -1738,7 +2039,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +2051,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +2064,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchOutcomesResponse) GetBlock() *Block {
@@ -1819,7 +2120,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2132,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2145,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetFields() map[string]string {
@@ -1866,7 +2167,7 @@ type ListPositionsRequest struct {
 
 func (x *ListPositionsRequest) Reset() {
 	*x = ListPositionsRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2179,7 @@ func (x *ListPositionsRequest) String() string {
 func (*ListPositionsRequest) ProtoMessage() {}
 
 func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2192,7 @@ func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPositionsRequest) GetAccount() string {
@@ -1924,7 +2225,7 @@ type ListPositionsResponse struct {
 
 func (x *ListPositionsResponse) Reset() {
 	*x = ListPositionsResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2237,7 @@ func (x *ListPositionsResponse) String() string {
 func (*ListPositionsResponse) ProtoMessage() {}
 
 func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2250,7 @@ func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPositionsResponse) GetStage() Stage {
@@ -1992,7 +2293,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2305,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2318,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatementRequest) GetHeight() uint64 {
@@ -2051,7 +2352,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2364,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2377,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatementResponse) GetHeight() uint64 {
@@ -2120,7 +2421,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2433,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2446,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Position) GetAccount() string {
@@ -2179,7 +2480,7 @@ type ListUsersRequest struct {
 
 func (x *ListUsersRequest) Reset() {
 	*x = ListUsersRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2492,7 @@ func (x *ListUsersRequest) String() string {
 func (*ListUsersRequest) ProtoMessage() {}
 
 func (x *ListUsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2505,7 @@ func (x *ListUsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsersRequest.ProtoReflect.Descriptor instead.
 func (*ListUsersRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListUsersRequest) GetFromNumber() uint64 {
@@ -2233,7 +2534,7 @@ type ListUsersResponse struct {
 
 func (x *ListUsersResponse) Reset() {
 	*x = ListUsersResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2546,7 @@ func (x *ListUsersResponse) String() string {
 func (*ListUsersResponse) ProtoMessage() {}
 
 func (x *ListUsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2559,7 @@ func (x *ListUsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsersResponse.ProtoReflect.Descriptor instead.
 func (*ListUsersResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListUsersResponse) GetHeight() uint64 {
@@ -2317,7 +2618,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2630,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2643,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *User) GetNumber() uint64 {
@@ -2385,7 +2686,7 @@ type ListOpenTradesRequest struct {
 
 func (x *ListOpenTradesRequest) Reset() {
 	*x = ListOpenTradesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2698,7 @@ func (x *ListOpenTradesRequest) String() string {
 func (*ListOpenTradesRequest) ProtoMessage() {}
 
 func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2711,7 @@ func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
@@ -2443,7 +2744,7 @@ type ListOpenTradesResponse struct {
 
 func (x *ListOpenTradesResponse) Reset() {
 	*x = ListOpenTradesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2756,7 @@ func (x *ListOpenTradesResponse) String() string {
 func (*ListOpenTradesResponse) ProtoMessage() {}
 
 func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2769,7 @@ func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOpenTradesResponse) GetStage() Stage {
@@ -2521,7 +2822,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2834,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2847,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OpenTrade) GetBody() []byte {
@@ -2619,7 +2920,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2932,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2945,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -2679,7 +2980,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2992,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +3005,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -2725,7 +3026,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +3038,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +3051,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -2777,7 +3078,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +3090,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +3103,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -2824,7 +3125,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3137,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3150,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -2882,7 +3183,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3195,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3208,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -2946,7 +3247,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3259,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3272,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -2986,7 +3287,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3299,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3312,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -3029,7 +3330,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3342,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3355,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
 }
 
 type GetNetworkResponse struct {
@@ -3101,7 +3402,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3414,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3427,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -3284,7 +3585,7 @@ type SettlementClock struct {
 
 func (x *SettlementClock) Reset() {
 	*x = SettlementClock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3597,7 @@ func (x *SettlementClock) String() string {
 func (*SettlementClock) ProtoMessage() {}
 
 func (x *SettlementClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3610,7 @@ func (x *SettlementClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
 func (*SettlementClock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SettlementClock) GetTime() uint64 {
@@ -3351,7 +3652,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3664,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3677,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -3433,7 +3734,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3746,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3759,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -3485,7 +3786,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3798,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3811,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -3532,7 +3833,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3845,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3858,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3589,7 +3890,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3902,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3915,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -3691,7 +3992,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x123\n" +
-	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\xc2\x01\n" +
+	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\xbb\x02\n" +
 	"\rSettleRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -3699,14 +4000,41 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\finstructions\x18\x02 \x03(\fR\finstructions\x12\x1a\n" +
 	"\bunwanted\x18\x03 \x01(\fR\bunwanted\x12#\n" +
 	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\x12,\n" +
-	"\x12steps_after_height\x18\x05 \x01(\x04R\x10stepsAfterHeight\"\xda\x01\n" +
+	"\x12steps_after_height\x18\x05 \x01(\x04R\x10stepsAfterHeight\x121\n" +
+	"\x12tails_after_height\x18\x06 \x01(\x04H\x00R\x10tailsAfterHeight\x88\x01\x01\x12-\n" +
+	"\x04tail\x18\a \x01(\v2\x19.tidewater.v1.TailRequestR\x04tailB\x15\n" +
+	"\x13_tails_after_height\"y\n" +
+	"\vTailRequest\x12\x12\n" +
+	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1f\n" +
+	"\vfrom_number\x18\x03 \x01(\x04R\n" +
+	"fromNumber\x12\x1f\n" +
+	"\vfrom_height\x18\x04 \x01(\x04R\n" +
+	"fromHeight\"\xe6\x01\n" +
+	"\bTailPage\x12\x12\n" +
+	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1a\n" +
+	"\bfinality\x18\x02 \x01(\fR\bfinality\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\x12/\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x17.tidewater.v1.SentProofR\x06proofs\x12\x1f\n" +
+	"\vnext_number\x18\x05 \x01(\x04R\n" +
+	"nextNumber\x12\x16\n" +
+	"\x06height\x18\x06 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04last\x18\a \x01(\bR\x04last\x12\x18\n" +
+	"\arefusal\x18\b \x01(\tR\arefusal\"m\n" +
+	"\tSentProof\x12\x1a\n" +
+	"\bfinality\x18\x01 \x01(\fR\bfinality\x12\x16\n" +
+	"\x06places\x18\x02 \x03(\rR\x06places\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
+	"\x06hashes\x18\x04 \x01(\fR\x06hashes\"\x9e\x02\n" +
 	"\x0eSettleResponse\x12I\n" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12 \n" +
 	"\n" +
 	"replicated\x18\x02 \x01(\x04H\x00R\n" +
 	"replicated\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05final\x12\x1d\n" +
-	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgainB\a\n" +
+	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgain\x12,\n" +
+	"\x04tail\x18\x05 \x01(\v2\x16.tidewater.v1.TailPageH\x00R\x04tail\x12\x14\n" +
+	"\x04busy\x18\x06 \x01(\bH\x00R\x04busyB\a\n" +
 	"\x05event\"\xf4\x03\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
@@ -4012,7 +4340,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
@@ -4025,155 +4353,161 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 8: tidewater.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 9: tidewater.v1.SubmitResponse
 	(*SettleRequest)(nil),            // 10: tidewater.v1.SettleRequest
-	(*SettleResponse)(nil),           // 11: tidewater.v1.SettleResponse
-	(*Acknowledgement)(nil),          // 12: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),            // 13: tidewater.v1.FinalReceipts
-	(*SharedProof)(nil),              // 14: tidewater.v1.SharedProof
-	(*SubmissionReceipt)(nil),        // 15: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 16: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 17: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 18: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 19: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 20: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 21: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 22: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 23: tidewater.v1.WatchOutcomesResponse
-	(*Outcome)(nil),                  // 24: tidewater.v1.Outcome
-	(*ListPositionsRequest)(nil),     // 25: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 26: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 27: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 28: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 29: tidewater.v1.Position
-	(*ListUsersRequest)(nil),         // 30: tidewater.v1.ListUsersRequest
-	(*ListUsersResponse)(nil),        // 31: tidewater.v1.ListUsersResponse
-	(*User)(nil),                     // 32: tidewater.v1.User
-	(*ListOpenTradesRequest)(nil),    // 33: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 34: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 35: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 36: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 37: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 38: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 39: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 40: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 41: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 42: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 43: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 44: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 45: tidewater.v1.GetNetworkResponse
-	(*SettlementClock)(nil),          // 46: tidewater.v1.SettlementClock
-	(*Proposal)(nil),                 // 47: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 48: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 49: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 50: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 51: tidewater.v1.Evidence
-	nil,                              // 52: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 53: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 54: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 55: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 56: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 57: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 58: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 59: tidewater.v1.User.FieldsEntry
-	nil,                              // 60: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 61: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 62: tidewater.v1.GetBooksRequest
-	(*ListAssetsRequest)(nil),        // 63: tidewater.v1.ListAssetsRequest
-	(*ListMembersRequest)(nil),       // 64: tidewater.v1.ListMembersRequest
-	(*GetGovernanceRequest)(nil),     // 65: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 66: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 67: tidewater.v1.GetBooksResponse
-	(*ListAssetsResponse)(nil),       // 68: tidewater.v1.ListAssetsResponse
-	(*ListMembersResponse)(nil),      // 69: tidewater.v1.ListMembersResponse
-	(*GetGovernanceResponse)(nil),    // 70: tidewater.v1.GetGovernanceResponse
+	(*TailRequest)(nil),              // 11: tidewater.v1.TailRequest
+	(*TailPage)(nil),                 // 12: tidewater.v1.TailPage
+	(*SentProof)(nil),                // 13: tidewater.v1.SentProof
+	(*SettleResponse)(nil),           // 14: tidewater.v1.SettleResponse
+	(*Acknowledgement)(nil),          // 15: tidewater.v1.Acknowledgement
+	(*FinalReceipts)(nil),            // 16: tidewater.v1.FinalReceipts
+	(*SharedProof)(nil),              // 17: tidewater.v1.SharedProof
+	(*SubmissionReceipt)(nil),        // 18: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 19: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 20: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 21: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 22: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 23: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 24: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 25: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 26: tidewater.v1.WatchOutcomesResponse
+	(*Outcome)(nil),                  // 27: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 28: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 29: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 30: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 31: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 32: tidewater.v1.Position
+	(*ListUsersRequest)(nil),         // 33: tidewater.v1.ListUsersRequest
+	(*ListUsersResponse)(nil),        // 34: tidewater.v1.ListUsersResponse
+	(*User)(nil),                     // 35: tidewater.v1.User
+	(*ListOpenTradesRequest)(nil),    // 36: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 37: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 38: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 39: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 40: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 41: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 42: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 43: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 44: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 45: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 46: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 47: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 48: tidewater.v1.GetNetworkResponse
+	(*SettlementClock)(nil),          // 49: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 50: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 51: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 52: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 53: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 54: tidewater.v1.Evidence
+	nil,                              // 55: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 56: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 57: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 58: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 59: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 60: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 61: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 62: tidewater.v1.User.FieldsEntry
+	nil,                              // 63: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 64: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 65: tidewater.v1.GetBooksRequest
+	(*ListAssetsRequest)(nil),        // 66: tidewater.v1.ListAssetsRequest
+	(*ListMembersRequest)(nil),       // 67: tidewater.v1.ListMembersRequest
+	(*GetGovernanceRequest)(nil),     // 68: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 69: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 70: tidewater.v1.GetBooksResponse
+	(*ListAssetsResponse)(nil),       // 71: tidewater.v1.ListAssetsResponse
+	(*ListMembersResponse)(nil),      // 72: tidewater.v1.ListMembersResponse
+	(*GetGovernanceResponse)(nil),    // 73: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
 	6,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	52, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	55, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
 	1,  // 4: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
 	5,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	13, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
-	12, // 7: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	13, // 8: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	7,  // 9: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	53, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	54, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
-	15, // 12: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	14, // 13: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
-	55, // 14: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
-	5,  // 15: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	56, // 16: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	57, // 17: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
-	4,  // 18: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	24, // 19: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	58, // 20: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
-	0,  // 21: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	29, // 22: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	32, // 23: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
-	59, // 24: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
-	0,  // 25: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	35, // 26: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	2,  // 27: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	2,  // 28: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	60, // 29: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	38, // 30: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	4,  // 31: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	41, // 32: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	4,  // 33: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	3,  // 34: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	4,  // 35: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	4,  // 36: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	48, // 37: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	47, // 38: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	46, // 39: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
-	51, // 40: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	6,  // 41: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	8,  // 42: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	10, // 43: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	16, // 44: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	18, // 45: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	20, // 46: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	61, // 47: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	62, // 48: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	22, // 49: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	25, // 50: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	27, // 51: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	33, // 52: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	30, // 53: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
-	63, // 54: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
-	64, // 55: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
-	36, // 56: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	39, // 57: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	42, // 58: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	44, // 59: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	49, // 60: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	65, // 61: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	9,  // 62: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	11, // 63: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	17, // 64: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	19, // 65: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	21, // 66: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	66, // 67: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	67, // 68: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	23, // 69: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	26, // 70: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	28, // 71: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	34, // 72: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	31, // 73: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
-	68, // 74: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
-	69, // 75: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
-	37, // 76: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	40, // 77: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	43, // 78: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	45, // 79: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	50, // 80: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	70, // 81: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	62, // [62:82] is the sub-list for method output_type
-	42, // [42:62] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	16, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
+	11, // 7: tidewater.v1.SettleRequest.tail:type_name -> tidewater.v1.TailRequest
+	13, // 8: tidewater.v1.TailPage.proofs:type_name -> tidewater.v1.SentProof
+	15, // 9: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	16, // 10: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	12, // 11: tidewater.v1.SettleResponse.tail:type_name -> tidewater.v1.TailPage
+	7,  // 12: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	56, // 13: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	57, // 14: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	18, // 15: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	17, // 16: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
+	58, // 17: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	5,  // 18: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	59, // 19: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	60, // 20: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	4,  // 21: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	27, // 22: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	61, // 23: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	0,  // 24: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
+	32, // 25: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	35, // 26: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
+	62, // 27: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
+	0,  // 28: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	38, // 29: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	2,  // 30: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	2,  // 31: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	63, // 32: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	41, // 33: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	4,  // 34: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	44, // 35: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	4,  // 36: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	3,  // 37: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	4,  // 38: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	4,  // 39: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	51, // 40: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	50, // 41: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	49, // 42: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	54, // 43: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	6,  // 44: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	8,  // 45: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	10, // 46: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	19, // 47: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	21, // 48: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	23, // 49: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	64, // 50: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	65, // 51: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	25, // 52: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	28, // 53: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	30, // 54: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	36, // 55: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	33, // 56: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
+	66, // 57: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
+	67, // 58: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
+	39, // 59: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	42, // 60: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	45, // 61: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	47, // 62: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	52, // 63: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	68, // 64: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	9,  // 65: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	14, // 66: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	20, // 67: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	22, // 68: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	24, // 69: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	69, // 70: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	70, // 71: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	26, // 72: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	29, // 73: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	31, // 74: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	37, // 75: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	34, // 76: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	71, // 77: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
+	72, // 78: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
+	40, // 79: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	43, // 80: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	46, // 81: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	48, // 82: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	53, // 83: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	73, // 84: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	65, // [65:85] is the sub-list for method output_type
+	45, // [45:65] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -4185,22 +4519,25 @@ func file_tidewater_v1_desk_proto_init() {
 	file_tidewater_v1_history_proto_init()
 	file_tidewater_v1_register_proto_init()
 	file_tidewater_v1_desk_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[7].OneofWrappers = []any{
+	file_tidewater_v1_desk_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[10].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),
 		(*SettleResponse_Replicated)(nil),
 		(*SettleResponse_Final)(nil),
 		(*SettleResponse_AskAgain)(nil),
+		(*SettleResponse_Tail)(nil),
+		(*SettleResponse_Busy)(nil),
 	}
-	file_tidewater_v1_desk_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[29].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[41].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[32].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   57,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
