@@ -13,7 +13,7 @@ import (
 // once all of a submission's items have had a step or an ending, the submission is "awaiting settlement". It leaves the
 // queue by which relays are judged, and its list of copies now only says which relays will send the endings.
 //
-// Such a submission is sent again if those relays fail. In case the present ones are withholding an ending, it also goes
+// Unless a tail finds its endings, such a submission is sent again if those relays fail. In case the present ones are withholding an ending, it also goes
 // to one more relay each second, until those that hold it are credible or the whole pool does.
 // There may be a million such items, and a relay must check each whole envelope again. So such a precaution goes only
 // to a relay that is idle, and the relays' own speed sets a pace that leaves them free for new instructions.
@@ -115,6 +115,8 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 		s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool { return held.link.dropped })
 		s.withdrawDeferred(now)
 		switch {
+		case s.isTailed():
+			s.copies = nil
 		case c.backlogged:
 		case s.isUrgent(now):
 			c.sendCopy(s, now)
@@ -174,6 +176,7 @@ func (c *Client) submitAfresh(s *submission, indexes []uint32) {
 	awaiting := s.awaitingSettlement
 	for _, index := range indexes {
 		if it := s.items[index]; !it.answered.Swap(true) {
+			it.leaveTail()
 			c.countAwaited(s, -1)
 			fresh.items[index] = it.successor()
 			fresh.items[index].releasedSlot = true

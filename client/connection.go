@@ -200,7 +200,7 @@ func (n *Connection) Token(ctx context.Context, signer instruction.Signer, life 
 		}
 		validator, _ = n.validator()
 	}
-	return access.NewToken(n.client.network.ID, signer, validator, time.Now().Add(life))
+	return access.NewToken(n.client.network.ID, signer, validator, n.client.now().Add(life))
 }
 
 // A tokenName says whose a token is.
@@ -216,7 +216,7 @@ type madeToken struct {
 
 // recentToken uses a token again for tokenReuse, since a key in an HSM is slow.
 func (n *Connection) recentToken(ctx context.Context, signer instruction.Signer) (string, error) {
-	name, now := tokenName{keyName{signer.Member, signer.KeyVersion}, signer.Public()}, time.Now().Round(0) // The wall clock is what dates it.
+	name, now := tokenName{keyName{signer.Member, signer.KeyVersion}, signer.Public()}, n.client.now().Round(0) // The wall clock is what dates it.
 	if last, has := n.tokens.Load(name); has && now.Sub(last.(madeToken).madeAt).Abs() < tokenReuse {
 		return last.(madeToken).text, nil
 	}

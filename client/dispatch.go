@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ type outgoing struct {
 	// envelopes are those of its Instructions. newest is the time of the newest block that the client has verified.
 	envelopes []*envelope
 	newest    int64
+	// reader signs the token for connection, if the request is for a tail.
+	reader     instruction.Signer
+	connection *Connection
 }
 
 // dispatcher returns the key that addresses an order's envelope, or nil if there is none, or no need for one.
@@ -55,6 +59,9 @@ func (o *order) dispatcher(sealed instruction.Sealed, dispatchers []instruction.
 
 // dispatch returns the request as it is sent. An envelope whose dispatcher fails goes as it is, and may still find room.
 func (out outgoing) dispatch() *v1.SettleRequest {
+	if out.Tail != nil { // Without a token the relay refuses, and the tail goes on elsewhere or breaks off.
+		out.Tail.Token, _ = out.connection.recentToken(context.Background(), out.reader)
+	}
 	for i, e := range out.envelopes {
 		if e.dispatcher == nil || out.Instructions[i] == nil {
 			continue

@@ -99,8 +99,9 @@ func (c *Client) findPassedOver(now time.Time) {
 		c.frontier.backlog = 0
 	}
 	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier))
+	isRead := c.tailsAreCurrent()
 	for _, l := range c.links {
-		if l.height >= c.final {
+		if l.height >= c.final && isRead {
 			l.passedOver = c.frontier.passed(l.clearedTo)
 		}
 		if l.passedOver || l.stuck(c.replicationTime(), now) {
@@ -113,7 +114,7 @@ func (c *Client) findPassedOver(now time.Time) {
 // time. It first gives the block's receipts time to arrive.
 func (c *Client) countPasses(now time.Time) {
 	f := &c.frontier
-	if f.counted == f.blocks || now.Sub(f.learnedAt) < lagMargin {
+	if f.counted == f.blocks || now.Sub(f.learnedAt) < lagMargin || !c.tailsAreCurrent() {
 		return
 	}
 	f.counted = f.blocks

@@ -9,21 +9,21 @@ import (
 // A signature costs every relay as much as three transfers do, and a message costs the relay that takes it as much as a
 // hundred. So a member's instructions are gathered, and go in one envelope.
 //
-// A member with nothing outstanding sends at once. For any other, gathering costs no time while the next block is far
-// off, since an instruction that was sent at once would only wait for that block at a relay. So envelopes leave when they
-// are full, or by a timetable that counts back from the next block. It has only the five departures that the reasons
-// below call for. The figures are for 2 s blocks.
+// A member with nothing outstanding sends at once. Any other's envelopes leave by a timetable that counts back from the
+// next block, or as soon as they are large. The figures are for 2 s blocks.
 //
-//  - A relay may fail with an envelope in hand. The client finds out after 700 ms, or after 350 ms if the relay has not
-//    even acknowledged it. So the envelope that leaves 1,200 ms before the block can always reach the block through
-//    another relay, and the one at 590 ms mostly can.
-//  - The one at 160 ms is the last that reaches a proposer in the farthest region. The departure at 280 ms keeps it
-//    small, and so quick to check.
-//  - The one at 80 ms reaches a proposer nearby. An instruction that comes later would miss the block anyway, and
-//    waits for the next block's first departure.
+//   - They leave every 200 ms, since nobody knows which will be the last to make the block. In a peak that is decided a
+//     second before it, and after a fault blocks open at odd times. Fewer departures would also come in bursts.
+//   - The one at 160 ms is the last that reaches a proposer in the farthest region. The departure at 280 ms keeps it
+//     small, and so quick to check.
+//   - The one at 80 ms reaches a proposer nearby.
 
 // departures are the timetable, in thousandths of the block interval before a block.
-var departures = [...]time.Duration{600, 295, 140, 80, 40}
+var departures = [...]time.Duration{900, 800, 700, 600, 500, 400, 300, 210, 140, 80, 40}
+
+// An envelope is large at largeEnvelope instructions, unless they have come in under largeTime, as from a file. Its relay
+// must send it some twenty times, so a busy member's go out sooner in pieces, through several.
+const largeEnvelope, largeTime = 1024, 50 * time.Millisecond
 
 // untilDeparture is the time until the next departure. It expects blocks at whole intervals after the newest, whose age
 // is negative if it is not known. A wrong clock can't make the wait longer than the timetable's longest gap.
@@ -41,9 +41,9 @@ func untilDeparture(interval, age time.Duration) time.Duration {
 }
 
 // SignWith has the client sign the instruction in one envelope with the sender's others of about the same time. Each key
-// then signs about five times for each block, or once for each 4,096 instructions if that is more often.
+// then signs up to eleven times for each block, or once for each 1,024 instructions if that is more often.
 //
-// Unless the sender has nothing outstanding, the client keeps the instruction for up to 44% of the block interval, which
+// Unless the sender has nothing outstanding, the client keeps the instruction for up to 14% of the block interval, which
 // seldom makes it miss a block. The caller must not change the memory that the instruction points to. Any signatures that
 // it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
 func SignWith(signers ...instruction.Signer) SubmitOption {
@@ -85,7 +85,8 @@ func (c *Client) gather(it *item, via route) {
 		c.gatherings[at] = g
 		c.departAfter(c.gatherTime(at, g.beganAt), g)
 	}
-	if g.items = append(g.items, it); len(g.items) == maxSubmissionItems {
+	g.items = append(g.items, it)
+	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
 		c.departAfter(0, g)
 	}

@@ -38,6 +38,9 @@ type item struct {
 	awaitingSettlement, releasedSlot bool
 	// steppedAt is the height of the newest step of the instruction that the client has verified, or 0.
 	steppedAt uint64
+	// tailedIn is its submission, while a tail looks for its receipts. sameRef is the next such item with its ref.
+	tailedIn *submission
+	sameRef  *item
 }
 
 // unwanted stands in a submission for an instruction that is in its envelope, and that another submission follows.

@@ -20,6 +20,8 @@ type order struct {
 	signers []instruction.Signer
 	// fixed says that the instruction bears a signature whose key the client lacks, so that it can't be signed again.
 	fixed bool
+	// gathered says that it was submitted with SignWith.
+	gathered bool
 	// submittedAt, in Unix milliseconds, is what each copy's signatures give as their time. A later one would keep a desk
 	// with a fast clock waiting afresh for each copy.
 	submittedAt int64

@@ -9,6 +9,9 @@ import "time"
 type pace struct {
 	// usualReplication is the smoothed time from sending a first copy to hearing that it is replicated.
 	usualReplication time.Duration
+	// slowestReplication is about the longest of late, up to longestCut. Relays make few batches when many are busy, and
+	// how long one takes then depends on how near its next is.
+	slowestReplication time.Duration
 	// congested says that the relays have had no room for a busy member within congestionMemory, last at backloggedAt.
 	congested    bool
 	backloggedAt time.Time
@@ -27,6 +30,7 @@ func (p *pace) review(f *frontier, interval time.Duration, now time.Time) {
 // done no better. A member sends only a few envelopes for each block, so that must tell soon. It takes several slow relays
 // to raise the usual time beyond maxReplicationTime.
 func (p *pace) noteReplication(took time.Duration, othersLate int) {
+	p.slowestReplication = max(min(took, longestCut), p.slowestReplication*31/32)
 	most := max(maxReplicationTime, p.usualReplication)
 	if othersLate >= 2 {
 		most = answerTimeout
@@ -46,7 +50,7 @@ func (p *pace) replicationTime() time.Duration {
 	if p.congested {
 		return answerTimeout
 	}
-	return min(max(p.usualReplication*5/2, minReplicationTime), max(maxReplicationTime, p.usualReplication*3/2))
+	return min(max(p.usualReplication*5/2, p.slowestReplication*5/4, minReplicationTime), max(maxReplicationTime, p.usualReplication*3/2))
 }
 
 // isSlow reports whether batches may take so long to spread that a spare copy would do harm.

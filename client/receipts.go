@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -76,17 +77,34 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 			c.submitAfresh(s, afresh[number])
 		}
 	}
-	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesSlot }) {
-		l.behindSince = now
-		c.frontier.answeredAt = now
-	}
+	c.noteAnswers(l, answers, now)
 	if news {
 		c.advance(block, now)
 	}
-	if final.Complete {
-		l.height = max(l.height, header.Height)
+	if final.Complete && header.Height > l.height {
+		if header.Height > l.height+1 || !claimsNoOutcomes(final.Finality) {
+			l.newsAt = header.Height
+		}
+		l.height = header.Height
+		c.reviewTails(now)
 	}
 	return answers, nil
+}
+
+func (c *Client) noteAnswers(from *link, answers []answer, now time.Time) {
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesSlot }) {
+		from.behindSince, c.frontier.answeredAt = now, now
+	}
+}
+
+var noOutcomes = merkle.Root(nil)
+
+// claimsNoOutcomes reads from a proof, without checking it, whether its block is empty.
+func claimsNoOutcomes(finality []byte) bool {
+	r := wire.NewReader(finality)
+	r.Uvarint()
+	chain.ReadHeader(r)
+	return chain.ReadHeader(r).Results.Outcomes == noOutcomes
 }
 
 // onlyCloses reports whether a block is the empty one after the newest, and so is not worth the milliseconds that its
@@ -150,8 +168,8 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	if e := claim.item.envelope; c.credential == nil || e.count <= c.credential.count {
 		c.credential = e
 	}
-	for _, l := range c.links {
-		if claim.item.dispute != nil && l.serving && claim.item.wasFaultedBy(l.validator, claim.receipt) {
+	for i := 0; claim.item.dispute != nil && i < len(c.links); i++ {
+		if l := c.links[i]; l.serving && claim.item.wasFaultedBy(l.validator, claim.receipt) {
 			l.node.suspect(now)
 		}
 	}

@@ -156,6 +156,7 @@ func (c *Client) draftsOf(items []*item) (_ []instruction.Draft, latest int64) {
 func (c *Client) signAgain(s *submission, it *item) *item {
 	in, next := it.instruction(), it.successor()
 	it.answered.Store(true) // It stays, so that the others keep their indexes.
+	it.leaveTail()
 	c.leaveQueue(s, it)
 	in.Signatures, next.envelope, next.body = nil, nil, nil
 	next.draft = instruction.Draft{Instruction: &in, Signers: it.signers}

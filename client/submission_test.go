@@ -19,7 +19,7 @@ func offlineClient() *Client {
 	c := &Client{
 		options: Options{Copies: 2}, refs: new(refChecker), slots: semaphore.NewWeighted(maxOutstanding),
 		receipts:          must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
-		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, submissions: map[uint64]*submission{}},
+		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, submissions: map[uint64]*submission{}, tails: tails{byKey: map[keyName]*tail{}}},
 	}
 	c.table = latestTable(c.receipts)
 	for validator := range stake.Index(2) {

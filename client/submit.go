@@ -59,7 +59,7 @@ func (c *Client) submit(by caller, in *instruction.Instruction, options []Submit
 		by.steps = &stepSequencer{onStep: chosen.onStep}
 	}
 	now := c.now()
-	it := &item{caller: by, order: order{signers: chosen.signers, submittedAt: now.UnixMilli()}}
+	it := &item{caller: by, order: order{signers: chosen.signers, gathered: !chosen.alone, submittedAt: now.UnixMilli()}}
 	it.draft.Instruction = copyForDraft(in)
 	if it.draft.Signers, err = c.prepare(by.ctx, &it.order, it.draft.Instruction); err != nil {
 		return err

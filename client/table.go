@@ -154,6 +154,7 @@ func (c *Client) followTable(now time.Time) {
 	if c.shownEpoch < c.table.Number {
 		c.shown = min(c.shown, c.table.since)
 	}
+	c.disownTails(now)
 	kept := slices.Clone(c.candidates)
 	for _, l := range c.links {
 		if l.connection.isLeaf() || l.connection.hasOldKey() {

@@ -22,9 +22,11 @@ const (
 
 	// A relay is given two and a half times the usual time to replicate a submission, within these bounds. The lower
 	// bound covers the wait for its next batch and a round trip, and is what a desk loses to a relay that is cut off
-	// from the others. A relay that doesn't even acknowledge the submission is given half as long. The upper bound
+	// from the others. The upper bound
 	// keeps one slow relay from raising the usual time without end: see pace.
 	minReplicationTime, maxReplicationTime = 700 * time.Millisecond, 2 * time.Second
+	// longestCut is the longest that a relay in good health takes to replicate, if all of some hundreds are busy.
+	longestCut = 1100 * time.Millisecond
 	// congestionMemory is as long as a full block can take on relays that are short of cores.
 	congestionMemory = 10 * time.Second
 	// lateBlockTime is how late a block must be for the network to count as slow.
@@ -35,6 +37,13 @@ const (
 	// lagMemory is for how long other relays are preferred to a relay that was later than lagMargin. It is a few
 	// blocks.
 	lagMemory = 5 * time.Second
+	// silenceTime is the longest that a relay may owe an acknowledgement and send nothing, beyond a round trip. One that
+	// is only busy says so ten times a second.
+	silenceTime = 300 * time.Millisecond
+	// A relay that is asked for a tail has between these times, beyond a round trip, before another is asked too.
+	minTailPatience, maxTailPatience = 150 * time.Millisecond, time.Second
+	// tailTimeout is how long a tail may get no page of a block that has been shown, before it breaks off.
+	tailTimeout = 10 * time.Second
 	// doubtTime is how late an acknowledgement may be, beyond a round trip. After that the client prefers
 	// other relays, and pings them to see whether they have failed too.
 	doubtTime = 100 * time.Millisecond

@@ -86,7 +86,7 @@ func (p *SentPage) add(entry *history.PageEntry, block *Block, proof SentProof) 
 	if len(hashes) == 0 {
 		return nil
 	}
-	if block.Height != entry.To.Height {
+	if block.Height != entry.To.Height || block.Time != entry.To.Time {
 		return errors.New("an entry has the proof of another block")
 	}
 	places := make([]int, count)

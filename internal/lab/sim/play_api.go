@@ -109,7 +109,16 @@ func (s *stream) respond(response *v1.SettleResponse) {
 	if proof != nil && p.agent != nil {
 		proof.Leaves = p.agent.Receipt(proof.Leaves)
 	}
-	cost := meter.Send + costs.ForBytes(meter.Kilobyte, size) + meter.Receipt*time.Duration(len(proof.GetPlaces()))
+	receipts := len(proof.GetPlaces())
+	if page := response.GetTail(); page != nil {
+		for _, sent := range page.Proofs {
+			receipts += len(sent.Places)
+		}
+		if p.agent != nil {
+			page.Page = p.agent.Receipt(page.Page)
+		}
+	}
+	cost := meter.Send + costs.ForBytes(meter.Kilobyte, size) + meter.Receipt*time.Duration(receipts)
 	p.spend(p.front.sender, costs.API, cost, func() {
 		p.computer.carry(s.desk.computer, size, s.trip, func() {
 			s.desk.answering = p.machine
@@ -199,6 +208,17 @@ func (f *front) take(s *stream, next *v1.SettleRequest) {
 	if f.requests = append(f.requests, request{next, s}); len(f.requests) == 1 {
 		f.check()
 	}
+	f.sayBusy(s, next)
+}
+
+// sayBusy does for a request that waits what the real server's timer does.
+func (f *front) sayBusy(s *stream, next *v1.SettleRequest) {
+	f.after(100*time.Millisecond, func() {
+		if !s.closed && slices.Contains(f.requests, request{next, s}) {
+			s.respond(&v1.SettleResponse{Event: &v1.SettleResponse_Busy{Busy: true}})
+			f.sayBusy(s, next)
+		}
+	})
 }
 
 // check spends the time of a request's admission check beside the loop. The server then does that check on the loop, and finds the signatures remembered.
