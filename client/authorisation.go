@@ -24,7 +24,7 @@ func (n *Connection) Authorisation(ctx context.Context, signer instruction.Signe
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.bulk.GetAuthorisation(ctx, &v1.GetAuthorisationRequest{Sender: sender, Ref: ref})
+	response, err := n.bulk().GetAuthorisation(ctx, &v1.GetAuthorisationRequest{Sender: sender, Ref: ref})
 	if err != nil {
 		return nil, err
 	}

@@ -331,7 +331,7 @@ func TestAwaitGetsAReceiptThoughOtherCallsHaveEveryPlaceForWaiting(t *testing.T)
 		for range cap(answered) {
 			call := must.Get(hog.as(t.Context(), ledgertest.Signer(2, 0)))
 			go func() {
-				_, err := hog.service.GetStatus(call, request)
+				_, err := hog.service().GetStatus(call, request)
 				answered <- err
 			}()
 		}

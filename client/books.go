@@ -65,7 +65,7 @@ func (b *booksReader) page(ctx context.Context, n *Connection, request *v1.GetBo
 	defer cancel()
 	ctx, err := n.as(ctx, b.signer)
 	if err == nil {
-		err = b.inTime(0, cancel, func() (err error) { page, err = n.service.GetBooks(ctx, request); return err })
+		err = b.inTime(0, cancel, func() (err error) { page, err = n.service().GetBooks(ctx, request); return err })
 	}
 	return page, err
 }

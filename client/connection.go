@@ -38,10 +38,12 @@ const (
 // A Connection talks to one node, with no failover. It connects when first
 // used, and only to a validator of the latest table or to the observer that its address names.
 type Connection struct {
-	client  *Client
-	service tidewaterv1connect.DeskServiceClient
-	bulk    tidewaterv1connect.DeskServiceClient // like service, but a message may have maxBulkBytes
-	whole   tidewaterv1connect.DeskServiceClient // like bulk, but receipts come with their decoded fields too
+	client *Client
+	// Each of these is made when first needed, since that takes longer than a call that is refused.
+	settle  func() *connect.Client[v1.SettleRequest, v1.SettleResponse]
+	service func() tidewaterv1connect.DeskServiceClient
+	bulk    func() tidewaterv1connect.DeskServiceClient // like service, but a message may have maxBulkBytes
+	whole   func() tidewaterv1connect.DeskServiceClient // like bulk, but receipts come with their decoded fields too
 	ctx     context.Context
 	close   context.CancelFunc
 	tokens  sync.Map // of madeToken, by tokenName
@@ -75,8 +77,14 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 		Protocols:              new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)
-	over := func(transport http.RoundTripper, maxBytes, maxFields int) tidewaterv1connect.DeskServiceClient {
-		return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base, frugal.Options(maxBytes, maxFields))
+	over := func(transport http.RoundTripper, maxBytes, maxFields int) func() tidewaterv1connect.DeskServiceClient {
+		return sync.OnceValue(func() tidewaterv1connect.DeskServiceClient {
+			return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base, frugal.Options(maxBytes, maxFields))
+		})
+	}
+	n.settle = func() *connect.Client[v1.SettleRequest, v1.SettleResponse] {
+		return connect.NewClient[v1.SettleRequest, v1.SettleResponse](&http.Client{Transport: bytesOnly{transport}},
+			base+tidewaterv1connect.DeskServiceSettleProcedure, frugal.Options(maxAnswerBytes, maxAnswerFields))
 	}
 	n.whole = over(transport, maxBulkBytes, maxWholeFields)
 	n.service, n.bulk = over(bytesOnly{transport}, maxAnswerBytes, maxAnswerFields), over(bytesOnly{transport}, maxBulkBytes, maxAnswerFields)
@@ -183,11 +191,11 @@ func (n *Connection) name() string {
 func (n *Connection) Close() { n.close() }
 
 // Service gives the whole API. Nothing that comes through it is verified.
-func (n *Connection) Service() tidewaterv1connect.DeskServiceClient { return n.whole }
+func (n *Connection) Service() tidewaterv1connect.DeskServiceClient { return n.whole() }
 
 // Status returns what the node says of itself and the network, unverified.
 func (n *Connection) Status(ctx context.Context) (*v1.GetNetworkResponse, error) {
-	return n.service.GetNetwork(ctx, &v1.GetNetworkRequest{})
+	return n.service().GetNetwork(ctx, &v1.GetNetworkRequest{})
 }
 
 // Token returns a bearer token with which this node, and no other, serves the
@@ -246,7 +254,7 @@ type Report struct {
 // Reports passes on what the node reports, in order, until the stream breaks.
 // It starts with the node's newest final block.
 func (n *Connection) Reports(ctx context.Context, each func(Report)) error {
-	stream, err := n.service.WatchBlocks(ctx, &v1.WatchBlocksRequest{})
+	stream, err := n.service().WatchBlocks(ctx, &v1.WatchBlocksRequest{})
 	if err != nil {
 		return err
 	}

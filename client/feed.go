@@ -127,7 +127,7 @@ func (f *feedReader) open(ctx context.Context, n *Connection) func() (*v1.FeedRe
 		if err != nil {
 			return nil, err
 		}
-		return n.service.Feed(call, request)
+		return n.service().Feed(call, request)
 	})
 	return func() (*v1.FeedResponse, error) {
 		stream, err := opened()

@@ -15,7 +15,7 @@ import (
 // The sentences that describe the amendments are left out.
 func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
 	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (*v1.GetGovernanceResponse, uint64, error) {
-		response, err := n.service.GetGovernance(ctx, &v1.GetGovernanceRequest{})
+		response, err := n.service().GetGovernance(ctx, &v1.GetGovernanceRequest{})
 		if err == nil { // Nodes that run different releases may word these sentences differently.
 			response.ChangeInWords, response.WaitingInWords = nil, nil
 		}
@@ -29,7 +29,7 @@ func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, err
 func (c *Client) GlanceAtGovernance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
 	seen := c.floorNow()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (*v1.GetGovernanceResponse, error) {
-		response, err := n.service.GetGovernance(ctx, &v1.GetGovernanceRequest{})
+		response, err := n.service().GetGovernance(ctx, &v1.GetGovernanceRequest{})
 		if err == nil && response.FinalHeight < seen {
 			return nil, errBehind(n, response.FinalHeight, seen)
 		}
@@ -53,7 +53,7 @@ func (c *Client) Evidence(ctx context.Context, validator uint32) (pairs [][]byte
 
 func (n *Connection) evidence(ctx context.Context, validator uint32) ([]byte, error) {
 	for request := new(v1.ListEvidenceRequest); ; {
-		page, err := n.service.ListEvidence(ctx, request)
+		page, err := n.service().ListEvidence(ctx, request)
 		for _, evidence := range page.GetEvidence() {
 			if evidence.Validator == validator {
 				return evidence.Votes, nil
@@ -70,7 +70,7 @@ func (n *Connection) evidence(ctx context.Context, validator uint32) ([]byte, er
 func (c *Client) Blocks(ctx context.Context, from uint64) ([]*receipt.Block, error) {
 	seen := c.floorNow()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (blocks []*receipt.Block, _ error) {
-		page, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: from, Limit: blocksAtOnce})
+		page, err := n.service().ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: from, Limit: blocksAtOnce})
 		if err == nil && len(page.Blocks) == 0 && from <= seen {
 			return nil, fmt.Errorf("%s has not reached height %d", n.name(), from)
 		}

@@ -99,7 +99,7 @@ func (n *Connection) listHandovers(ctx context.Context, after uint32) (*v1.ListH
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	return n.service.ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: after})
+	return n.service().ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: after})
 }
 
 // fetchFromStranger fetches handovers without knowing who answers. Nothing else is sent on such a connection.

@@ -41,7 +41,7 @@ func (c *Client) LastHeightBefore(ctx context.Context, moment time.Time) (uint64
 }
 
 func (n *Connection) timeOf(ctx context.Context, height uint64) (unixMilli int64, _ error) {
-	response, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: height})
+	response, err := n.service().ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: height})
 	if err != nil {
 		return 0, err
 	}

@@ -66,7 +66,7 @@ func (n *Connection) admission(ctx context.Context, signer instruction.Signer, r
 	if err != nil {
 		return nil, 0, err
 	}
-	response, err := n.service.GetAdmission(ctx, request)
+	response, err := n.service().GetAdmission(ctx, request)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -186,7 +186,7 @@ func (p *nodePool) ownIsUnheard(heard stake.Set) bool {
 // provenHeight returns the height of the node's newest final block, whose proof it verifies. It is 0 if the node says
 // that no block is final yet.
 func (n *Connection) provenHeight(ctx context.Context) (uint64, error) {
-	response, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{})
+	response, err := n.service().ListBlocks(ctx, &v1.ListBlocksRequest{})
 	if err != nil || len(response.Blocks) == 0 {
 		return 0, err
 	}
@@ -243,7 +243,7 @@ func (n *Connection) positions(ctx context.Context, signer instruction.Signer, a
 	}
 	positions := []Position{}
 	height, err := readPages(allowance, func(token []byte) (page, int, error) {
-		response, err := n.service.ListPositions(ctx, &v1.ListPositionsRequest{PageToken: token})
+		response, err := n.service().ListPositions(ctx, &v1.ListPositionsRequest{PageToken: token})
 		for _, position := range response.GetPositions() {
 			if position.Account == "" || position.Asset == "" {
 				return nil, 0, fmt.Errorf("%w: a position of nothing", ErrForged)

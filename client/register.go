@@ -29,7 +29,7 @@ func (c *Client) Assets(ctx context.Context, only string) (assets []Asset, _ err
 	}
 	for request := (&v1.ListAssetsRequest{Asset: only}); ; {
 		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListAssetsResponse, error) {
-			return n.service.ListAssets(ctx, request)
+			return n.service().ListAssets(ctx, request)
 		})
 		if err != nil {
 			return nil, err
@@ -74,7 +74,7 @@ type Member struct {
 func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
 	for request := new(v1.ListMembersRequest); ; {
 		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListMembersResponse, error) {
-			return n.service.ListMembers(ctx, request)
+			return n.service().ListMembers(ctx, request)
 		})
 		if err != nil {
 			return nil, err

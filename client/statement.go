@@ -74,7 +74,7 @@ func (q *statementQuery) read(ctx context.Context, n *Connection, allowance int)
 	hash := sha256.New()
 	for request := (&v1.GetStatementRequest{Height: q.atLeast}); read.size <= maxListSize; {
 		forPage, cancel := context.WithTimeout(ctx, listingTimeout)
-		page, err := n.service.GetStatement(forPage, request)
+		page, err := n.service().GetStatement(forPage, request)
 		cancel()
 		if err != nil {
 			return read, err

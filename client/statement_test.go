@@ -126,8 +126,8 @@ func TestEachPageOfAStatementHasItsOwnTime(t *testing.T) {
 			chain.Step()
 		}
 		n := warmClient(t, chain, nodesOf(chain)).Connect(nodesOf(chain)[0])
-		service, query := &bytewise{DeskServiceClient: n.service}, &statementQuery{signer: payer, atLeast: 1}
-		n.service = service
+		service, query := &bytewise{DeskServiceClient: n.service()}, &statementQuery{signer: payer, atLeast: 1}
+		n.service = func() tidewaterv1connect.DeskServiceClient { return service }
 		query.allowance.Store(firstAllowance)
 		must.Get(query.ask(t.Context(), n))
 		if first, last := service.deadlines[0], service.deadlines[len(service.deadlines)-1]; !last.After(first) {

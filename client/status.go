@@ -208,7 +208,7 @@ func (n *Connection) statuses(ctx context.Context, signer instruction.Signer, re
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.bulk.GetStatus(ctx, &v1.GetStatusRequest{Refs: refs, WaitMs: uint32(wait.Milliseconds())})
+	response, err := n.bulk().GetStatus(ctx, &v1.GetStatusRequest{Refs: refs, WaitMs: uint32(wait.Milliseconds())})
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func (n *Connection) openTrades(ctx context.Context, signer instruction.Signer, 
 	}
 	var trades []OpenTrade
 	height, err := readPages(allowance, func(token []byte) (page, int, error) {
-		response, err := n.service.ListOpenTrades(ctx, &v1.ListOpenTradesRequest{Counterparty: counterparty, PageToken: token})
+		response, err := n.service().ListOpenTrades(ctx, &v1.ListOpenTradesRequest{Counterparty: counterparty, PageToken: token})
 		for _, listed := range response.GetTrades() {
 			trade, err := readOpenTrade(listed, signer.Member)
 			if err != nil {

@@ -100,8 +100,8 @@ func (l *link) isFirstTry() bool { return !l.serving && l.node.redialAt.IsZero()
 // reviewWitnesses keeps the desk's own nodes connected, as many as fit in the pool, and lets idle witnesses go.
 func (c *Client) reviewWitnesses(now time.Time) {
 	isOwn := func(l *link) bool { return l.node.Own }
-	for _, node := range c.candidates {
-		if node.Own && !node.linked && !node.redialAt.After(now) && count(c.links, isOwn) < poolSize {
+	for i := 0; i < len(c.candidates) && c.hasOwn; i++ {
+		if node := c.candidates[i]; node.Own && !node.linked && !node.redialAt.After(now) && count(c.links, isOwn) < poolSize {
 			c.dial(node, now)
 		}
 	}

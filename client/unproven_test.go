@@ -251,7 +251,7 @@ func TestAnAnswerOfEmptyElementsIsNotDecoded(t *testing.T) {
 			}
 		}})
 		n := warmClient(t, chain, nodesOf(chain)).Connect(liar)
-		for _, service := range []tidewaterv1connect.DeskServiceClient{n.service, n.bulk, n.whole} {
+		for _, service := range []tidewaterv1connect.DeskServiceClient{n.service(), n.bulk(), n.whole()} {
 			response, err := service.GetStatus(must.Get(n.as(testContext(t), payer)), &v1.GetStatusRequest{Refs: []string{"new"}})
 			if !errors.Is(err, frugal.ErrTooManyElements) {
 				t.Errorf("decoded %d statuses: %v", len(response.GetStatuses()), err)

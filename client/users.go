@@ -55,7 +55,7 @@ func (n *Connection) users(ctx context.Context, signer instruction.Signer, from 
 	if err != nil {
 		return nil, 0, err
 	}
-	page, err := n.service.ListUsers(ctx, &v1.ListUsersRequest{FromNumber: from})
+	page, err := n.service().ListUsers(ctx, &v1.ListUsersRequest{FromNumber: from})
 	if err == nil {
 		height, page.Height = page.Height, 0
 	}
