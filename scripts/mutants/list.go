@@ -628,7 +628,7 @@ var mutants = []mutant{
 	{"one node's listing is believed", client + "/agreement.go",
 		`!c.believes(given[at].nodes)`, `false`, []string{client}},
 	{"a relay that sends a backlog's receipts counts as behind", client + "/receipts.go",
-		`l.behindSince = now`, ``, []string{client}},
+		`from.behindSince, c.frontier.answeredAt = now, now`, `c.frontier.answeredAt = now`, []string{client}},
 
 	// The settlement clock.
 	{"the clock spends cash from its future", ledger + "/state/agenda.go",
@@ -890,7 +890,7 @@ var mutants = []mutant{
 	{"a replaced key is sent the receipts that it was waiting for", api + "/watches.go",
 		` && ours.MayRead(&theirs)`, ``, []string{api}},
 	{"a submission keeps its turn while it reads old blocks", api + "/admission.go",
-		`s.judge(sent, a)`, `_ = s.queues[checking].do(context.Background(), party{}, func() { s.judge(sent, a) })`, []string{api}},
+		"s.judge(sent, a)\n\tvar decided", "_ = s.queues[checking].do(context.Background(), party{}, func() { s.judge(sent, a) })\n\tvar decided", []string{api}},
 	{"a node whose API is stuck claims health", api + "/errors.go",
 		`s.Qualify(s.backend.Status())`, `s.backend.Status()`, []string{api}},
 	{"a stranger may fetch an authorisation", api + "/authorisation.go",
