@@ -13,13 +13,24 @@ import (
 
 func (r *registry) isBehind() bool { return !r.register.IsIdle() || len(r.Agenda.Events) > 0 }
 
+// paceAt returns the clock's pace in a child of this block. A closing block has its parent's time, and keeps its pace.
+func (r *registry) paceAt(time int64) state.Pace {
+	switch {
+	case !r.isBehind():
+		return state.Pace{}
+	case time == r.Time:
+		return r.Agenda.Pace
+	}
+	return r.Agenda.Pace.After(time-r.Time, r.amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds())
+}
+
 // IsLongCycleDue reports whether an empty block may take a while to execute, if it follows the newest block and has the
-// same time. It may if many trades are open, and the clock is behind or a cycle is due.
+// same time. It may if the clock is behind, or a cycle is due that has many trades to see to.
 func (l *Ledger) IsLongCycleDue() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tip := l.tip()
-	return (tip.isBehind() || tip.register.CycleAt(tip.Time) == trades.RegularCycle) && tip.register.Len() >= l.Limits.Work/16
+	return tip.isBehind() || tip.register.CycleAt(tip.Time) == trades.RegularCycle && l.queues.HasWork(tip.Time, l.Limits.Work)
 }
 
 // A Clock is where the settlement clock stands after a block.

@@ -36,6 +36,8 @@ type agenda struct {
 	Events []Event
 	// reached counts the events that have left the agenda since the ledger was opened or restored.
 	reached int
+	// Pace is the clock's, for as long as it is behind.
+	Pace Pace
 }
 
 // A Figure names a number that instructions change and the clock reads: a position, or one of the three below.
@@ -147,7 +149,7 @@ func (u *Update) Note(e Event) {
 // PassEvent takes the first event off the agenda.
 func (u *Update) PassEvent() {
 	u.leads.pop(u.Agenda.Events[0])
-	if u.Agenda = (agenda{u.Agenda.Events[1:], u.Agenda.reached + 1}); len(u.Agenda.Events) == 0 {
+	if u.Agenda.Events, u.Agenda.reached = u.Agenda.Events[1:], u.Agenda.reached+1; len(u.Agenda.Events) == 0 {
 		u.Agenda.Events = nil
 	}
 }
@@ -175,6 +177,7 @@ func (u *Update) Usable(at Place, held uint64) uint64 { return held - u.leadOf(a
 func (u *Update) AsOfNow(f Figure, present int) int { return present - int(u.leadOf(f).net) }
 
 func EncodeAgenda(e codec.Encoder, a agenda) {
+	e.Number(a.Pace.cut)
 	e.Number(len(a.Events))
 	for _, event := range a.Events {
 		e.Numbers(uint64(event.Kind), event.Subject, uint64(event.Value))
@@ -182,6 +185,9 @@ func EncodeAgenda(e codec.Encoder, a agenda) {
 }
 
 func DecodeAgenda(d *codec.Decoder, at *Version) (a agenda) {
+	if a.Pace.cut = int(d.Number()); uint(a.Pace.cut) > mostCut {
+		d.Fail("bad pace")
+	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		kind := d.Number()
 		e := Event{EventKind(kind), d.Number(), int64(d.Number())}

@@ -24,6 +24,36 @@ const SpareRoomWork = 4000
 // standardBudget is about a second, so that a closing block is done before the next height gives up on its proposers.
 const standardBudget, hurriedShare = 1_000_000_000, 16
 
+// A Pace cuts the budget on a network whose machines are too slow for it, so that the clock's work doesn't hold back
+// transfers. Blocks' times show that, and are the same for all nodes. The zero value cuts nothing.
+type Pace struct {
+	// cut is in parts of wholePace.
+	cut int
+}
+
+const (
+	// A faulty proposer can make pairs of blocks slow, but can't take more than mostCut.
+	wholePace, mostCut, recovery = 16, 12, 2
+	// toleratedDelay is how many milliseconds more than the interval a pair of blocks may take.
+	toleratedDelay = 1000
+)
+
+// After returns the pace once a pair of blocks that left the clock behind has taken so many milliseconds. A slow pair cuts
+// the budget to what would have made it just tolerable, but at most by half. A punctual one gives some back.
+func (p Pace) After(took, interval int64) Pace {
+	switch tolerated, left := interval+toleratedDelay, wholePace-p.cut; {
+	case took > tolerated:
+		left = max(int(int64(left)*tolerated/took), left/2)
+		return Pace{min(wholePace-left, mostCut)}
+	case took <= interval:
+		return Pace{max(p.cut-recovery, 0)}
+	}
+	return p
+}
+
+// Of returns what is left of a budget.
+func (p Pace) Of(limit int) int { return limit - limit/wholePace*p.cut }
+
 // A Budget is how much work one block may do for the settlement clock.
 type Budget struct {
 	limit, spent int

@@ -75,6 +75,18 @@ func (r *Register) CycleAt(time int64) CycleKind {
 	return RegularCycle
 }
 
+// HasWork reports whether a cycle at some time would find at least so many trades queued or due.
+func (q *Queues) HasWork(time int64, trades int) bool {
+	trades -= q.short.Len()
+	for key := range q.dated.All() {
+		if trades <= 0 || key.time() > time {
+			break
+		}
+		trades--
+	}
+	return trades <= 0
+}
+
 // Step does the next piece of work. It reports false if that must wait for another block.
 func (x *Run) Step() bool {
 	r := x.register

@@ -1,0 +1,21 @@
+package state
+
+import (
+	"math"
+	"testing"
+)
+
+func TestTheBudgetFollowsHowLongPairsOfBlocksTake(t *testing.T) {
+	var pace Pace
+	for i, pair := range []struct {
+		took int64
+		left int
+	}{{2000, 1600}, {3000, 1600}, {4000, 1200}, {2500, 1200}, {60_000, 600}, {60_000, 400}, {60_000, 400}, {2000, 600}, {100, 800}} {
+		if pace = pace.After(pair.took, 2000); pace.Of(1600) != pair.left {
+			t.Fatalf("pair %d took %d ms, and left %d of the budget and not %d", i, pair.took, pace.Of(1600), pair.left)
+		}
+	}
+	if least := (Pace{mostCut}); least.Of(1) != 1 || least.Of(math.MaxInt) < math.MaxInt/4 {
+		t.Error("the smallest or the largest budget is lost")
+	}
+}
