@@ -61,7 +61,9 @@ const layers = `
 	ledger ledger/ledgertest ledger/naive
 	ledger/amendments ledger/payouts ledger/trades ledger/users
 	ledger/state
-	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/refs ledger/prefetch
+	ledger/refs
+	ledger/rowlog
+	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/prefetch
 
 	format1/recording format1/stored
 	devnet/workload csvfile totals

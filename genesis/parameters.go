@@ -118,7 +118,7 @@ func DefaultParameters() Parameters {
 		Collectors:           2,
 		MaxBlockBatches:      1024,
 		MaxBlockBytes:        24 << 20,
-		CheckpointInterval:   32,
+		CheckpointInterval:   8,
 		RefsKept:             1 << 21,
 	}
 }

@@ -109,7 +109,7 @@ func (m *market) timeCheckpoint(b *testing.B) {
 		b.ReportMetric(float64(saved.Len())/1e6, "MB-written")
 
 		before, start := liveBytes(), time.Now()
-		restored, _, err := ledger.Restore(m.file, m.height, &saved, int64(saved.Len()))
+		restored, err := ledger.Restore(m.file, m.height, &saved, int64(saved.Len()))
 		must.Do(err)
 		b.ReportMetric(time.Since(start).Seconds(), "s-to-restore")
 		b.ReportMetric((liveBytes()-before)/1e6, "MB-live")

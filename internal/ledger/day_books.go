@@ -9,20 +9,13 @@ import (
 )
 
 // AppendBooks appends a member's positions and open instructions, as docs/histories.md specifies a day's books. Like
-// Write, it holds up execution only to copy the member's positions.
+// Write, it holds up execution only for moments.
 func (s *Snapshot) AppendBooks(out []byte, id uint64) []byte {
 	member, _ := s.at.Members.Index(id)
-	held := state.NewBook()
-	s.ledger.mutex.Lock()
-	s.ledger.copyBook(held, s.at, member)
-	s.ledger.mutex.Unlock()
-
-	const usualPositionSize = 16
-	list, l := make([]byte, 0, usualPositionSize*held.Size), state.Lister{Accounts: &held.Accounts, Codes: s.at.Assets.Codes}
-	for entries := range held.All() {
-		for _, position := range entries {
-			list = l.Append(list, position)
-		}
+	var list []byte
+	l := state.Lister{Accounts: new(s.accounts(member)), Codes: s.at.Assets.Codes}
+	for entries := range s.positions(member, state.Position{}) {
+		list = l.AppendAll(list, entries)
 	}
 	out = wire.AppendBytes(out, list)
 

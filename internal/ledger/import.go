@@ -39,7 +39,7 @@ func NewImporter(file *genesis.File, height uint64, time int64, roles genesis.Ro
 // AddAsset adds the next bond or currency, with its issuer or cash agent.
 func (im *Importer) AddAsset(name string, owner uint64) {
 	im.at.Assets.Add(state.AssetCode(name))
-	im.at.Assets.Owners = append(im.at.Assets.Owners, owner)
+	im.at.Assets.Owners, im.at.Supplies = append(im.at.Assets.Owners, owner), append(im.at.Supplies, state.Supply{})
 }
 
 // An ImportedMember is a member with its accounts and positions.
@@ -81,6 +81,7 @@ func (im *Importer) AddMember(m ImportedMember) {
 		entries := make([]state.Entry, len(some))
 		for i, p := range some {
 			entries[i] = state.Entry{Position: state.Position{Account: uint64(p.Account), Asset: p.Asset}, Quantity: p.Quantity}
+			im.at.Supplies[p.Asset] = im.at.Supplies[p.Asset].Plus(p.Quantity)
 		}
 		b.Extend(entries)
 	}
@@ -98,13 +99,15 @@ func (im *Importer) AddPayout(open ImportedPayout) {
 }
 
 // Snapshot returns the state. What it writes is an opening state, for a genesis that has a Predecessor.
-func (im *Importer) Snapshot() *Snapshot { return newLedger(im.file, im.at, im.books).Snapshot() }
+func (im *Importer) Snapshot() *Snapshot {
+	return newLedger(im.file, im.at, im.books, trades.QueuesOf(im.at.register)).Snapshot()
+}
 
 // openImported is Open for such a genesis. The table and the waiting amendments come from the genesis, since they name
 // the chain's id, which covers the opening state.
 func openImported(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	sum := sha256.New()
-	l, _, err := Restore(file, file.Predecessor.Height, io.TeeReader(opening, sum), size)
+	l, err := Restore(file, file.Predecessor.Height, io.TeeReader(opening, sum), size)
 	if err != nil || genesis.Hash(sum.Sum(nil)) != file.Opening {
 		return nil, errors.Join(errors.New("the opening state is not the one that the genesis file names"), err)
 	}

@@ -112,8 +112,8 @@ type Effects struct {
 	Behind bool
 }
 
-func newLedger(file *genesis.File, first *layer, books []*state.Book) *Ledger {
-	l := &Ledger{Limits: state.LimitsOf(file), Scheme: chain.BLS(), store: state.NewStore(file, &first.Version, books), queues: trades.QueuesOf(first.register)}
+func newLedger(file *genesis.File, first *layer, books []*state.Book, queues *trades.Queues) *Ledger {
+	l := &Ledger{Limits: state.LimitsOf(file), Scheme: chain.BLS(), store: state.NewStore(file, &first.Version, books), queues: queues}
 	l.layers = []*layer{first}
 	l.publishMembership(first)
 	return l
@@ -162,15 +162,9 @@ func (l *Ledger) trim() {
 	for drop < l.final && l.layers[drop].snapshots == 0 && !l.isListed(l.layers[drop]) {
 		drop++
 	}
+	for _, passed := range l.layers[1 : drop+1] {
+		l.store.Recycle(&passed.undo)
+	}
 	l.layers = slices.Delete(l.layers, 0, drop)
 	l.final -= drop
-	l.store.Recycle(&l.layers[0].undo)
-}
-
-// copyBook copies a member's book as it was after the given layer's block.
-func (l *Ledger) copyBook(into *state.Book, at *layer, member uint32) {
-	l.store.Books[member].CopyTo(into)
-	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
-		l.layers[i].undo.Revert(member, into)
-	}
 }

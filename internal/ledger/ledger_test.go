@@ -2,12 +2,9 @@ package ledger
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
-	"io"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
@@ -23,8 +20,7 @@ import (
 )
 
 func restore(file *genesis.File, height uint64, snapshot []byte) (*Ledger, error) {
-	restored, _, err := Restore(file, height, bytes.NewReader(snapshot), int64(len(snapshot)))
-	return restored, err
+	return Restore(file, height, bytes.NewReader(snapshot), int64(len(snapshot)))
 }
 
 func world() (file *genesis.File, holdings []Holding, opening []byte) {
@@ -71,6 +67,9 @@ type trial struct {
 	// steps[0] is the last committed block.
 	steps []step
 	seen  map[instruction.Outcome]int
+	// saved is the checkpoint of steps[0].
+	saved  Saved
+	pieces ledgertest.Pieces
 }
 
 type step struct {
@@ -172,7 +171,7 @@ func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters, a
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			file, holdings, _ := world()
-			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), seen: seen}
+			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), seen: seen, pieces: ledgertest.Pieces{}}
 			r.ledger.Limits, file.Parameters = limits, parameters
 			r.source.Schedules, r.source.Payouts = true, seed%2 == 0
 			if parameters != genesis.DefaultParameters() {
@@ -182,6 +181,7 @@ func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters, a
 				adjust(r.source)
 			}
 			r.steps = []step{r.step(0, naive.New(file, asNaive(holdings), naive.Limits(limits)))}
+			r.saved = r.ledger.Snapshot().SaveFirst(r.pieces.Keep)
 			for range 100 {
 				r.advance()
 				r.compareFinalState()
@@ -234,12 +234,26 @@ func (r *trial) advance() {
 		r.ledger.Commit()
 		r.finish(r.steps[0])
 		r.steps = r.steps[1:]
+		r.ledger.layers[r.ledger.final].snapshots++
+		previous := r.saved
+		r.saved = (&Snapshot{r.ledger, r.ledger.layers[r.ledger.final]}).Save(previous, r.pieces.Keep)
+		previous.Release()
 	}
 }
 
 func (r *trial) restart() {
-	final := r.steps[0]
-	r.ledger = r.restore(final)
+	final, limits := r.steps[0], r.ledger.Limits
+	if final.height == 0 {
+		r.ledger = r.restore(final)
+		r.saved.Snapshot = r.ledger.Snapshot()
+	} else {
+		var err error
+		r.ledger, r.saved, err = Load(founding(), r.saved.Checkpoint, Source{Fetch: r.pieces.Fetch, Beside: func(work func()) { go work() }})
+		if err != nil || !bytes.Equal(encode(r.ledger.Snapshot()), final.early) {
+			r.Fatalf("the state at height %d is not that of its checkpoint: %v", final.height, err)
+		}
+		r.ledger.Limits = limits
+	}
 	r.steps = []step{r.step(final.height, final.naive)}
 }
 
@@ -429,71 +443,5 @@ func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
 	}
 	if most := genesis.DefaultMaxOpen*tradeSize + limits.Accounts*accountSize + limits.Positions*positionSize; most > 295e6 {
 		t.Errorf("with the spare room, one member can take %d bytes of every relay's memory", most)
-	}
-}
-
-// Accounts hold from none to four assets, so marks fall within accounts, between them, and anywhere in a group.
-func TestThePagesOfALongStatementAddUpWhereverTheyStart(t *testing.T) {
-	file, holdings, _ := world()
-	member, random := holdings[0].Account.Member, rand.New(rand.NewPCG(1, 1))
-	var accounts []Account
-	for number := range 2 * state.MarkEvery {
-		account := instruction.Account{Member: member, ID: fmt.Sprint("client ", number*number)}
-		accounts = append(accounts, Account{Account: account})
-		for _, asset := range []string{"CHF", "EUR", "GBP", "USD"}[:random.IntN(5)] {
-			holdings = append(holdings, Holding{account, asset, 1 + random.Uint64N(1<<random.IntN(30))})
-		}
-	}
-	var opening bytes.Buffer
-	file.Opening = must.Get(WriteOpening(&opening, holdings, accounts...))
-	encoded := encode(must.Get(Open(file, &opening, int64(opening.Len()))).Snapshot())
-	stored := must.Get(OpenSnapshot(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))))
-	for _, book := range stored.Books {
-		for _, size := range []int{5000, state.MarkEvery, state.MarkEvery + 1, 5 * state.MarkEvery} {
-			sum := sha256.New()
-			for skip, more := 0, true; more; skip += size {
-				list, goesOn, err := stored.List(book, skip, size)
-				must.Do(err)
-				sum.Write(list)
-				more = goesOn
-			}
-			if [32]byte(sum.Sum(nil)) != book.List {
-				t.Errorf("member %d's pages of %d are not its list", book.Member, size)
-			}
-		}
-	}
-}
-
-type countingReader struct {
-	io.ReaderAt
-	count int
-}
-
-func (r *countingReader) ReadAt(into []byte, offset int64) (int, error) {
-	read, err := r.ReaderAt.ReadAt(into, offset)
-	r.count += read
-	return read, err
-}
-
-// Otherwise a statement's time grows with the square of its length, and millions of positions outlast a client's 30 s.
-func TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook(t *testing.T) {
-	file, holdings, _ := world()
-	const positions = 200_000
-	member := holdings[0].Account.Member
-	for number := range positions {
-		holdings = append(holdings, Holding{instruction.Account{Member: member, ID: fmt.Sprint("client ", number)}, holdings[0].Asset, 1})
-	}
-	var opening bytes.Buffer
-	file.Opening = must.Get(WriteOpening(&opening, holdings))
-	encoded := encode(must.Get(Open(file, bytes.NewReader(opening.Bytes()), int64(opening.Len()))).Snapshot())
-	disk := &countingReader{ReaderAt: bytes.NewReader(encoded)}
-	stored := must.Get(OpenSnapshot(io.NewSectionReader(disk, 0, int64(len(encoded)))))
-	book := stored.Books[slices.IndexFunc(stored.Books, func(book BookSummary) bool { return book.Member == member })]
-	disk.count = 0
-	if _, _, err := stored.List(book, positions, 1); err != nil {
-		t.Fatal(err)
-	}
-	if disk.count > len(encoded)/2 {
-		t.Errorf("%d bytes of %d were read for one position", disk.count, len(encoded))
 	}
 }

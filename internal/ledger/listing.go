@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -124,7 +123,7 @@ func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 			wanted.From = state.Position{Account: only}
 		}
 	}
-	entries, read := l.entriesAt(at, listing.Member, wanted, listing.Limit)
+	entries, read := l.entriesAt(nil, at, listing.Member, wanted, listing.Limit)
 	var next *bookmark
 	if read != wanted {
 		next = &bookmark{from: read.End}
@@ -150,34 +149,16 @@ func (l *Ledger) accountsAt(at *layer, member uint64, id string) (names state.Di
 // entriesAt returns the first entries of a span as they were after a layer's block, and the part of the span that they
 // cover. It copies the current entries, and then takes back the later blocks' changes. Taking them back can be slow, so
 // it is done outside the lock, where it doesn't hold up execution.
-func (l *Ledger) entriesAt(at *layer, member uint64, within state.Span, limit int) ([]state.Entry, state.Span) {
+func (l *Ledger) entriesAt(room []state.Entry, at *layer, member uint64, within state.Span, limit int) ([]state.Entry, state.Span) {
 	index, known := at.Members.Index(member)
 	if !known {
 		return nil, within
 	}
 	l.mutex.Lock()
-	entries := within.Cut(l.store.Books[index].Read(within, limit), limit)
-	var later []state.UndoLog
-	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
-		later = append(later, l.layers[i].undo)
-	}
+	present := within.Cut(l.store.Books[index].Read(room[:0], within, limit), limit)
+	later := l.undoBetween(at, l.tip())
 	l.mutex.Unlock()
-
-	earlier := map[state.Position]uint64{}
-	for _, undo := range later {
-		for p, before := range undo.Overwritten(index) {
-			if within.Contains(p) {
-				earlier[p] = before
-			}
-		}
-	}
-	entries = slices.DeleteFunc(entries, func(e state.Entry) bool { _, changed := earlier[e.Position]; return changed })
-	maps.DeleteFunc(earlier, func(_ state.Position, quantity uint64) bool { return quantity == 0 })
-	for p, quantity := range earlier {
-		entries = append(entries, state.Entry{Position: p, Quantity: quantity})
-	}
-	slices.SortFunc(entries, func(a, b state.Entry) int { return a.Compare(b.Position) })
-	entries = within.Cut(entries, limit)
+	entries := within.Cut(state.Undone(present, index, within, later), limit)
 	return entries, within
 }
 

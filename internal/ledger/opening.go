@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bufio"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -45,19 +44,20 @@ func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byt
 		f.holdings = append(f.holdings, &holdings[i])
 	}
 	sum := sha256.New()
-	e := codec.Encoder{Writer: bufio.NewWriterSize(io.MultiWriter(w, sum), codec.BufferSize)}
+	e, out := codec.NewEncoder(), io.MultiWriter(w, sum)
 	state.EncodeAssets(e, known)
 	e.Number(len(founders))
 	for _, member := range slices.Sorted(maps.Keys(founders)) {
 		b, err := founders[member].book(known)
 		if err == nil {
-			_, err = state.EncodeBook(e, member, b)
+			state.EncodeBook(e, member, b)
+			_, err = e.WriteTo(out)
 		}
 		if err != nil {
 			return [32]byte{}, fmt.Errorf("member %d: %w", member, err)
 		}
 	}
-	err = e.Flush()
+	_, err = e.WriteTo(out)
 	return [32]byte(sum.Sum(nil)), err
 }
 

@@ -101,14 +101,6 @@ func encodeRefs(e codec.Encoder, memory *refs.Memory) {
 	}
 }
 
-func decodeRefs(d *codec.Decoder) *refs.Memory {
-	memory, err := refs.Read(d.Sized)
-	if err != nil {
-		d.Fail("%v", err)
-	}
-	return memory
-}
-
 // OpenUnder returns the open instruction that has a ref, or nil.
 func (r *registry) openUnder(key RefKey) *state.OpenInstruction {
 	return cmp.Or(r.payouts.OpenUnder(key), r.register.OpenUnder(key), r.users.OpenUnder(key))

@@ -43,30 +43,5 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	if genesis.Hash(sum.Sum(nil)) != file.Opening {
 		return nil, errors.New("opening positions: they are not the ones that the genesis file names")
 	}
-	return newLedger(file, &layer{registry: parts}, books), nil
-}
-
-// Restore returns the ledger that wrote a snapshot of size bytes at that height, and the snapshot's table of contents.
-func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, Contents, error) {
-	d := codec.NewDecoder(snapshot, size)
-	parts := registry{Version: state.Version{Height: height, Time: int64(d.Number()), Clock: int64(d.Number())}}
-	parts.amendments = decodeAmendments(d)
-	parts.Members = state.DecodeMembers(d)
-	parts.refs = decodeRefs(d)
-	parts.Assets = state.DecodeAssets(d)
-	parts.Assets.Owners = make([]uint64, len(parts.Assets.Codes))
-	for i := range parts.Assets.Owners {
-		parts.Assets.Owners[i] = d.Number()
-	}
-	books := state.DecodeBooks(d, &parts.Version)
-	parts.register = trades.Decode(d, parts.Members, books, file.Calendar())
-	parts.payouts = payouts.Decode(d, &parts.Version, books)
-	parts.users = users.Decode(d, parts.Members)
-	parts.Terms = state.DecodeTerms(d)
-	parts.Agenda = state.DecodeAgenda(d, &parts.Version)
-	contents := decodeContents(d)
-	if err := d.Finish(); err != nil {
-		return nil, contents, fmt.Errorf("snapshot: %w", err)
-	}
-	return newLedger(file, &layer{registry: parts}, books), contents, nil
+	return newLedger(file, &layer{registry: parts}, books, new(trades.Queues)), nil
 }

@@ -1,27 +1,27 @@
 package ledger
 
 import (
-	"bufio"
+	"encoding/binary"
 	"io"
+	"iter"
+	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 )
 
-// A snapshot is its block's time, the pending amendments, the members, what the ledger remembers of refs, the assets,
-// their owners, the books, the open trades, the payouts, the users and its table of contents, in that order. The file of opening
-// positions has the assets and the books alone. A book is a member's accounts, and then its positions. Equal states
-// have equal bytes, since validators agree on their hash.
+// The state is saved as a head and some tables. The head is all that is small, and is saved whole. What can be large is
+// in a table: see tables.go. Equal states have equal bytes, since validators agree on their hash.
 
 // Snapshot is the state after one block, held still while later blocks run.
 type Snapshot struct {
 	ledger *Ledger
 	at     *layer
-	// Contents is set by Write.
-	Contents Contents
 }
 
 // Snapshot holds the state after the newest block. Until Release is called, the ledger keeps the undo log of every
@@ -41,37 +41,83 @@ func (s *Snapshot) Release() {
 	s.ledger.trim()
 }
 
-// Write encodes the snapshot. It holds up execution only to copy one member's
-// book at a time, so w may be as slow as it likes.
-func (s *Snapshot) Write(w io.Writer) error {
-	out := &countingWriter{Writer: w}
-	e := codec.Encoder{Writer: bufio.NewWriterSize(out, codec.BufferSize)}
-	offset := func() uint64 { return out.count + uint64(e.Buffered()) }
-	e.Numbers(uint64(s.at.Time), uint64(s.at.Clock))
-	e.Sized(s.at.amendments.Append(nil))
-	state.EncodeMembers(e, s.at.Members)
-	encodeRefs(e, s.at.refs)
-	s.Contents = Contents{assets: offset()}
-	state.EncodeAssets(e, s.at.Assets)
-	e.Numbers(s.at.Assets.Owners...)
-	e.Number(len(s.at.Members.List))
-	book := state.NewBook()
-	for index, holder := range s.at.Members.List {
-		s.ledger.mutex.Lock()
-		s.ledger.copyBook(book, s.at, uint32(index))
-		s.ledger.mutex.Unlock()
-		summary := BookSummary{Member: holder.ID, List: state.HashList(book, s.at.Assets), offset: offset()}
-		var err error
-		if summary.marks, err = state.EncodeBook(e, holder.ID, book); err != nil {
-			return err
+// Write writes the whole state as one stream, for Restore: the head's sections, and then each table's pieces and an empty
+// one, all with their lengths. It holds up execution only for moments, so w may be as slow as it likes.
+func (s *Snapshot) Write(w io.Writer) (err error) {
+	write := func(data []byte) {
+		for _, part := range [...][]byte{binary.AppendUvarint(nil, uint64(len(data))), data} {
+			if err == nil {
+				_, err = w.Write(part)
+			}
 		}
-		s.Contents.Books = append(s.Contents.Books, summary)
 	}
-	trades.Encode(e, s.at.register)
-	payouts.Encode(e, s.at.payouts)
-	users.Encode(e, s.at.users)
-	state.EncodeTerms(e, &s.at.Terms)
-	state.EncodeAgenda(e, s.at.Agenda)
-	encodeContents(e, s.Contents, offset())
-	return e.Flush()
+	for _, section := range s.head() {
+		write(section)
+	}
+	for _, t := range tables {
+		for _, piece := range rowlog.Pack(t.from(s, 0)) {
+			write(piece)
+		}
+		write(nil)
+	}
+	return err
+}
+
+// A head has three sections, so that one which hasn't changed needn't be stored again: the times, which always have, the
+// memory of refs, and the rest. loading.load reads them.
+type head [3][]byte
+
+func (s *Snapshot) head() head {
+	times, remembered, rest := codec.NewEncoder(), codec.NewEncoder(), codec.NewEncoder()
+	times.Numbers(uint64(s.at.Time), uint64(s.at.Clock))
+	trades.Encode(times, s.at.register)
+	encodeRefs(remembered, s.at.refs)
+	rest.Sized(s.at.amendments.Append(nil))
+	state.EncodeMembers(rest, s.at.Members)
+	payouts.Encode(rest, s.at.payouts)
+	users.Encode(rest, s.at.users)
+	state.EncodeAgenda(rest, s.at.Agenda)
+	return head{times.Bytes(), remembered.Bytes(), rest.Bytes()}
+}
+
+// undoBetween returns the logs of the blocks after one layer, up to another. The mutex must be held.
+func (l *Ledger) undoBetween(after, last *layer) (logs []state.UndoLog) {
+	for _, each := range l.layers[slices.Index(l.layers, after)+1 : slices.Index(l.layers, last)+1] {
+		logs = append(logs, each.undo)
+	}
+	return logs
+}
+
+// undoSince returns the logs of the blocks that lead from an earlier snapshot to this one.
+func (s *Snapshot) undoSince(earlier *Snapshot) []state.UndoLog {
+	s.ledger.mutex.Lock()
+	defer s.ledger.mutex.Unlock()
+	return s.ledger.undoBetween(earlier.at, s.at)
+}
+
+// accounts returns a directory that can't look an account up.
+func (s *Snapshot) accounts(member uint32) state.Directory {
+	l := s.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	accounts := l.store.Books[member].Accounts.Copy()
+	for _, undo := range slices.Backward(l.undoBetween(s.at, l.tip())) {
+		undo.RevertAccounts(member, &accounts)
+	}
+	return accounts
+}
+
+// positions yields a member's positions in order, from the first on, some at a time.
+func (s *Snapshot) positions(member uint32, first state.Position) iter.Seq[[]state.Entry] {
+	const atOnce = 1 << 15 // Execution waits a millisecond for so many.
+	end := state.Position{Account: math.MaxUint64}
+	return func(yield func([]state.Entry) bool) {
+		var room []state.Entry
+		for read := (state.Span{End: first}); read.End != end; {
+			room, read = s.ledger.entriesAt(room, s.at, s.at.Members.List[member].ID, state.Span{From: read.End, End: end}, atOnce)
+			if !yield(room) {
+				return
+			}
+		}
+	}
 }

@@ -20,10 +20,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/release"
 )
 
-// relayCheckpoints is how many checkpoints a relay keeps. A peer that starts to fetch the newest then has about four
-// minutes before that checkpoint is removed.
-const relayCheckpoints = 8
-
 var errStopped = errors.New("the node has stopped")
 
 // ledgerNode is the process of a validator's ledger node.
@@ -162,7 +158,7 @@ func (l *ledgerNode) open() (err error) {
 	l.wiring.attach(l.transport)
 	settings := l.settings(l)
 	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
-	settings.Store.KeepCheckpoints, settings.WrapHost, settings.NewVerifier = relayCheckpoints, l.wiring.WrapHost, l.wiring.NewVerifier
+	settings.WrapHost, settings.NewVerifier = l.wiring.WrapHost, l.wiring.NewVerifier
 	settings.Remote = l.Home.Ledger.IsRemote()
 	settings.Congested = l.transport.Congested
 	l.node, err = ledgernode.Open(settings, l.clock.Now)

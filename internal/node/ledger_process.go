@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -14,6 +15,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
+
+// keptCheckpoints gives a peer that starts to fetch the newest about four minutes. It is also enough to read a statement
+// of a list that is hashed as seldom as any.
+const keptCheckpoints = 2 * ledger.MostTurns
 
 // ledgerProcess is what every ledger node's process has, whether it is a validator's or an observer.
 type ledgerProcess struct {
@@ -27,7 +32,7 @@ func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config
 	settings := ledgernode.Config{
 		Beside:  func(work func()) { go work() },
 		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
-		Store:          store.Options{Archive: l.Home.History.Archive, KeepHeights: l.Home.History.KeepBlocks},
+		Store:          store.Options{Archive: l.Home.History.Archive, KeepHeights: l.Home.History.KeepBlocks, KeepCheckpoints: keptCheckpoints},
 		ArchiveByStake: l.Home.History.ArchiveByStake, Jobs: &l.loop.lanes, Listener: listener, Log: l.log, Mistakes: l.Mistakes,
 	}
 	rand.Read(settings.Seed[:])

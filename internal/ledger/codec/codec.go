@@ -14,18 +14,16 @@ import (
 
 const BufferSize = 64 << 10
 
-// Encoder writes the parts of a snapshot. Its methods needn't check each write, since a bufio.Writer remembers its
-// first error and returns it from Flush.
-type Encoder struct{ *bufio.Writer }
+// Encoder gathers the parts of a snapshot in memory, so no write fails.
+type Encoder struct{ *bytes.Buffer }
+
+func NewEncoder() Encoder { return Encoder{new(bytes.Buffer)} }
 
 func (e Encoder) Number(n int) { e.Numbers(uint64(n)) }
 
 func (e Encoder) Numbers(values ...uint64) {
-	out := e.AvailableBuffer()
-	for _, value := range values {
-		out = binary.AppendUvarint(out, value)
-	}
-	e.Write(out)
+	e.Grow(len(values) * binary.MaxVarintLen64)
+	e.Write(wire.AppendUvarints(e.AvailableBuffer(), values...))
 }
 
 func (e Encoder) Sized(data []byte) {
@@ -55,6 +53,9 @@ func NewDecoder(source io.Reader, size int64) *Decoder {
 	return &Decoder{source: bufio.NewReaderSize(source, BufferSize), Remaining: size}
 }
 
+// DecoderOf returns a decoder of bytes that are in memory.
+func DecoderOf(data []byte) Decoder { return Decoder{Window: data, Remaining: int64(len(data))} }
+
 func (d *Decoder) Fail(format string, args ...any) {
 	if d.Err == nil {
 		d.Window, d.Err = nil, fmt.Errorf("%w: %s", wire.ErrMalformed, fmt.Sprintf(format, args...))
@@ -63,7 +64,7 @@ func (d *Decoder) Fail(format string, args ...any) {
 
 // Want makes the window at least size bytes long, unless the stream ends sooner.
 func (d *Decoder) Want(size int) {
-	if len(d.Window) >= size || d.Err != nil {
+	if len(d.Window) >= size || d.Err != nil || d.source == nil {
 		return
 	}
 	_, _ = d.source.Discard(d.source.Buffered() - len(d.Window)) // can't fail: they are buffered
@@ -90,6 +91,11 @@ func (d *Decoder) Borrow(size int) []byte {
 }
 
 func (d *Decoder) Number() uint64 {
+	if len(d.Window) > 0 && d.Window[0] < 0x80 {
+		value := uint64(d.Window[0])
+		d.Window, d.Remaining = d.Window[1:], d.Remaining-1
+		return value
+	}
 	d.Want(binary.MaxVarintLen64)
 	value, size := binary.Uvarint(d.Window)
 	if size <= 0 {

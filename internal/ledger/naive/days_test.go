@@ -150,7 +150,7 @@ func (d *day) restart(l *ledger.Ledger, height uint64) *ledger.Ledger {
 	snapshot := l.Snapshot()
 	defer snapshot.Release()
 	must.Do(snapshot.Write(&saved))
-	restored, _, err := ledger.Restore(d.file, height, &saved, int64(saved.Len()))
+	restored, err := ledger.Restore(d.file, height, &saved, int64(saved.Len()))
 	must.Do(err)
 	restored.Limits = l.Limits
 	return restored

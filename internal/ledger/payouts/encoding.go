@@ -21,8 +21,7 @@ func Encode(e codec.Encoder, all *Register) {
 	}
 }
 
-// Decode reads the open payouts. It adds the cash that they have reserved and not yet paid to the currencies'
-// supplies, which so far count only positions.
+// Decode reads the open payouts.
 func Decode(d *codec.Decoder, at *state.Version, books []*state.Book) *Register {
 	all := NewRegister()
 	all.numbered = d.Number()
@@ -32,9 +31,6 @@ func Decode(d *codec.Decoder, at *state.Version, books []*state.Book) *Register 
 		if d.Err != nil || all.byKey[p.Newest.Key] != nil || p.paid.Amount > p.reserved || cash == state.UnknownAsset && p.step == instruction.Paying && p.reserved > 0 {
 			d.Fail("bad payout")
 			break
-		}
-		if cash != state.UnknownAsset {
-			at.Supplies[cash] = at.Supplies[cash].Plus(p.reserved - p.paid.Amount)
 		}
 		all.add(p)
 	}

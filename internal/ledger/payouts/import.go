@@ -37,5 +37,8 @@ func (all *Register) Import(open ImportedPayout, from state.Origin) {
 			p.saved.Put([1]uint64{state.Party{Member: holder.Member, Account: uint64(holder.Account)}.Word()}, holder.Unpaid)
 		}
 	}
+	if cash := from.Assets.Index(state.AssetCode(open.Terms.Currency)); cash != state.UnknownAsset {
+		from.Supplies[cash] = from.Supplies[cash].Plus(p.reserved - p.paid.Amount) // It is in no position.
+	}
 	all.add(p)
 }

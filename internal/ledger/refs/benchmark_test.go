@@ -81,7 +81,7 @@ func BenchmarkACheckpoint(b *testing.B) {
 		size := 0
 		for b.Loop() {
 			size = 0
-			for part := range t.Parts() {
+			for _, part := range partsOf(t.Memory) {
 				size += len(part)
 			}
 		}

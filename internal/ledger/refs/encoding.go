@@ -3,33 +3,25 @@ package refs
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Parts yields the memory's encoding in small parts, since all of it takes tens of megabytes. First come the counts,
-// then each sender followed by its pages, then each reservation. A part is valid until the next is yielded. Equal
-// memories have equal parts.
+// Parts yields the encoding of all the memory but its keys, which are rows. First come the counts, then each sender
+// followed by its pages, then each reservation. A part is valid until the next is yielded. Equal memories have equal parts.
 func (m *Memory) Parts() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var buffer []byte
 		more := true
 		emit := func(part []byte) { buffer, more = part[:0], more && yield(part) }
 		emit(wire.AppendUvarints(buffer, m.used, m.reservations.made, uint64(len(m.senders)), uint64(m.reservations.all.Len())))
-		for _, id := range slices.Sorted(maps.Keys(m.senders)) {
+		for _, id := range m.inOrder() {
 			s := m.senders[id]
-			emit(s.floors.append(s.stems.append(wire.AppendUvarints(buffer, id, s.horizon, uint64(len(s.full))))))
-			number := s.keys.first
+			emit(s.floors.append(s.stems.append(wire.AppendUvarints(buffer, id, s.horizon, s.keys.first, uint64(len(s.full))))))
 			for _, p := range append(slices.Clip(s.full), s.newest) {
-				part := wire.AppendUvarints(p.tops.append(buffer), p.height, p.used, uint64(p.count))
-				for end := number + uint64(p.count); number < end; number++ {
-					part = append(part, s.keys.at(number)[:]...)
-				}
-				emit(part)
+				emit(wire.AppendUvarints(p.tops.append(buffer), p.height, p.used, uint64(p.count)))
 			}
 		}
 		for _, r := range m.reservations.all.All() {
@@ -57,9 +49,10 @@ func (t tops) append(out []byte) []byte {
 	return out
 }
 
-// Read returns the memory whose Parts are given by successive calls of next.
-func Read(next func() []byte) (*Memory, error) {
-	d := decoder{Memory: new(Memory), next: next}
+// Read starts to load the memory whose Parts are given by successive calls of next. It takes what keys it can from an
+// earlier memory of the same chain, for which it counts as a call of Next.
+func Read(next func() []byte, earlier *Memory) (*Loader, error) {
+	d := decoder{Memory: new(Memory), next: next, earlier: earlier}
 	var senders, reservations uint64
 	d.part(func(r *wire.Reader) {
 		d.used, d.reservations.made, senders, reservations = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
@@ -73,13 +66,15 @@ func Read(next func() []byte) (*Memory, error) {
 	if d.err != nil {
 		return nil, fmt.Errorf("the memory of refs: %w", d.err)
 	}
-	return d.Memory, nil
+	return &Loader{d.Memory, d.lists}, nil
 }
 
 type decoder struct {
 	*Memory
-	next func() []byte
-	err  error
+	earlier *Memory
+	lists   []loadingList
+	next    func() []byte
+	err     error
 }
 
 // part reads the next part, unless an earlier one was malformed.
@@ -93,27 +88,27 @@ func (d *decoder) part(read func(*wire.Reader)) {
 
 func (d *decoder) sender() {
 	var s *sender
-	var full uint64
+	var id, first, full uint64
 	d.part(func(r *wire.Reader) {
-		s = d.own(r.Uvarint())
-		s.horizon, full, s.stems, s.floors = r.Uvarint(), r.Uvarint(), readStems(r), readTops(r)
+		id = r.Uvarint()
+		if s = d.own(id); s.place != uint64(len(d.lists)) {
+			r.Fail("a sender is repeated")
+		}
+		s.horizon, first, full, s.stems, s.floors = r.Uvarint(), r.Uvarint(), r.Uvarint(), readStems(r), readTops(r)
 	})
+	end := first
 	for ; full > 0 && d.err == nil; full-- {
-		s.full = append(s.full, d.page(&s.keys))
+		s.full = append(s.full, d.page(&end))
 	}
-	s.newest = d.page(&s.keys)
-	s.keys.index()
+	s.newest, s.keys = d.page(&end), d.earlier.find(id).keys.from(first)
+	d.lists = append(d.lists, loadingList{&s.keys, end})
 }
 
-func (d *decoder) page(keys *keyList) (p page) {
+func (d *decoder) page(end *uint64) (p page) {
 	d.part(func(r *wire.Reader) {
-		p = page{tops: readTops(r), height: r.Uvarint(), used: r.Uvarint(), count: r.Count(math.MaxInt32)}
-		var key instruction.RefKey
-		for range p.count {
-			r.Fill(key[:])
-			keys.addUnindexed(key)
-		}
+		p = page{tops: readTops(r), height: r.Uvarint(), used: r.Uvarint(), count: int(min(r.Uvarint(), math.MaxInt32))}
 	})
+	*end += uint64(p.count)
 	return p
 }
 

@@ -64,6 +64,8 @@ type Memory struct {
 type sender struct {
 	// height is that of the block which may still change this copy.
 	height uint64
+	// place counts the senders that the memory had before this one.
+	place uint64
 	// keys has the keys of all its pages, oldest first.
 	keys    keyList
 	full    []page
@@ -144,7 +146,11 @@ func (m *Memory) own(id uint64) *sender {
 	if m.senders == nil {
 		m.senders = map[uint64]*sender{}
 	}
-	s = new(*s)
+	if s == &blankSender {
+		s = &sender{place: uint64(len(m.senders))}
+	} else {
+		s = new(*s)
+	}
 	s.height, s.newest.tops = m.block.Height, slices.Clone(s.newest.tops)
 	m.senders[accountOf(id)] = s
 	return s

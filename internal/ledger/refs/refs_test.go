@@ -2,6 +2,7 @@ package refs
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -23,19 +25,32 @@ func after(m *Memory, kept uint32, used ...string) *Memory {
 	return m
 }
 
+// partsOf returns the memory's parts, and then its rows' pieces.
 func partsOf(m *Memory) (parts [][]byte) {
 	for part := range m.Parts() {
 		parts = append(parts, bytes.Clone(part))
+	}
+	for _, piece := range rowlog.Pack(m.From(0)) {
+		parts = append(parts, bytes.Clone(piece))
 	}
 	return parts
 }
 
 func read(parts [][]byte) (*Memory, error) {
-	return Read(func() (next []byte) {
+	loader, err := Read(func() (next []byte) {
 		if len(parts) > 0 {
 			next, parts = parts[0], parts[1:]
 		}
 		return next
+	}, new(Memory))
+	if err != nil {
+		return nil, err
+	}
+	return loader.Load(func(put rowlog.Put) (err error) {
+		for _, piece := range parts {
+			err = errors.Join(err, rowlog.Unpack(piece, rowlog.Everything, put))
+		}
+		return err
 	})
 }
 

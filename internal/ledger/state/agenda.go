@@ -55,6 +55,12 @@ func (at Place) Figure() Figure {
 	return Figure(Party{at.Member, at.Account}.Word()<<AssetBits | uint64(at.Asset))
 }
 
+// Place is the reverse of Place.Figure.
+func (f Figure) Place() Place {
+	owner := PartyOf(uint64(f) >> AssetBits)
+	return Place{Member: owner.Member, Position: Position{owner.Account, uint32(f & UnknownAsset)}}
+}
+
 // A lead is how far instructions have taken one figure ahead of the clock.
 type lead struct {
 	// net is the sum of their changes.
@@ -205,7 +211,4 @@ func (e Event) IsCredit() bool {
 }
 
 // Place returns the position that a credit has raised.
-func (e Event) Place() Place {
-	owner := PartyOf(e.Subject >> AssetBits)
-	return Place{Member: owner.Member, Position: Position{owner.Account, uint32(e.Subject & UnknownAsset)}}
-}
+func (e Event) Place() Place { return Figure(e.Subject).Place() }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Position names a quantity within a book.
@@ -115,10 +116,13 @@ func (b *Book) move(account uint64, size int) {
 
 // reserve makes room for more cells at the array's end. A new array has enough to spare to pay for the copying.
 func (b *Book) reserve(more int) {
-	if len(b.cells)+more <= cap(b.cells) {
-		return
+	if len(b.cells)+more > cap(b.cells) {
+		b.compact(len(b.cells) - b.gaps + more)
 	}
-	needed := len(b.cells) - b.gaps + more
+}
+
+// compact copies the tables to a new array, without the gaps.
+func (b *Book) compact(needed int) {
 	cells := make([]cell, 0, needed+(needed+len(b.extents))/4)
 	for account := range b.extents {
 		t := b.table(uint64(account))
@@ -140,13 +144,6 @@ func (b *Book) Extend(entries []Entry) {
 		}
 		entries = entries[same:]
 	}
-}
-
-// CopyTo overwrites another book, in the memory that it has already.
-func (b *Book) CopyTo(other *Book) {
-	b.Accounts.copyTo(&other.Accounts)
-	other.extents, other.cells = append(other.extents[:0], b.extents...), append(other.cells[:0], b.cells...)
-	other.Size, other.gaps = b.Size, b.gaps
 }
 
 // All yields the positions in order, some at a time.
@@ -189,15 +186,15 @@ func (b *Book) From(first Position) iter.Seq[[]Entry] {
 	}
 }
 
-// Read returns a span's entries in order. It stops once it has more than limit.
-func (b *Book) Read(within Span, limit int) (entries []Entry) {
+// Read appends a span's entries in order. It stops once it has more than limit.
+func (b *Book) Read(entries []Entry, within Span, limit int) []Entry {
 	for some := range b.From(within.From) {
-		for _, e := range some {
-			if !within.Contains(e.Position) || len(entries) > limit {
-				return entries
-			}
-			entries = append(entries, e)
+		if len(entries) > limit {
+			break
+		} else if !within.Contains(some[len(some)-1].Position) {
+			return append(entries, some[:slices.IndexFunc(some, func(e Entry) bool { return !within.Contains(e.Position) })]...)
 		}
+		entries = append(entries, some...)
 	}
 	return entries
 }

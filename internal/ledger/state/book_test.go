@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,7 +21,7 @@ func expectPositions(t *testing.T, b *Book, reference map[Position]uint64) {
 		t.Fatal("the book's contents differ from the map's")
 	}
 	for skipped := 0; skipped < len(want); skipped += 1 + skipped/2 {
-		if got := b.Read(Span{want[skipped].Position, Position{Account: 1 << 20}}, 200); !slices.Equal(got, want[skipped:min(skipped+201, len(want))]) {
+		if got := b.Read(nil, Span{want[skipped].Position, Position{Account: 1 << 20}}, 200); !slices.Equal(got[:min(201, len(got))], want[skipped:min(skipped+201, len(want))]) {
 			t.Fatalf("the book's contents from %v on differ from the map's", want[skipped])
 		}
 	}
@@ -31,7 +30,7 @@ func expectPositions(t *testing.T, b *Book, reference map[Position]uint64) {
 // Accounts hold anything from one asset to a thousand, and the book fills and empties by turns.
 func TestBookAgreesWithMap(t *testing.T) {
 	random, reference := rand.New(rand.NewPCG(1, 1)), map[Position]uint64{}
-	subject, copied := NewBook(), NewBook()
+	subject := NewBook()
 	for step := range 400_000 {
 		account := random.Uint64N(32)
 		p := Position{3 * account, 977 * random.Uint32N(1+uint32(account*account))}
@@ -47,13 +46,6 @@ func TestBookAgreesWithMap(t *testing.T) {
 			delete(reference, p)
 		}
 		if step%5000 == 0 {
-			subject.CopyTo(copied)
-			changed := maps.Clone(reference)
-			for asset := range uint32(100) {
-				changed[Position{p.Account, asset}] = 7
-				copied.set(Position{p.Account, asset}, 7)
-			}
-			expectPositions(t, copied, changed)
 			expectPositions(t, subject, reference)
 		}
 	}

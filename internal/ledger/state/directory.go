@@ -26,6 +26,8 @@ type Directory struct {
 	unsolicited []byte
 	// slots is a hash table with linear probing.
 	slots []slot
+	// fetched keeps the compiler from dropping the loads that warm the cache.
+	fetched uint64
 }
 
 const (
@@ -80,13 +82,18 @@ func (d *Directory) Size() int { return d.count }
 
 // decode returns an account's identifier, and where its code ends. It reads no text beyond that.
 func (d *Directory) decode(account uint64, room *idBuffer) (id []byte, end int) {
-	text, length := d.text, 0
 	end = int(d.starts[account/GroupSize])
 	for range account%GroupSize + 1 {
-		length, end = int(text[end]), end+1
-		for last := false; !last; length, end = length+1, end+1 {
-			room[length], last = text[end]&^lastCharacter, text[end] >= lastCharacter
-		}
+		id, end = d.decodeAt(end, room)
+	}
+	return id, end
+}
+
+// decodeAt decodes the identifier whose code starts somewhere in the text, in the room that has the one before it.
+func (d *Directory) decodeAt(start int, room *idBuffer) (id []byte, end int) {
+	text, length, end := d.text, int(d.text[start]), start+1
+	for last := false; !last; length, end = length+1, end+1 {
+		room[length], last = text[end]&^lastCharacter, text[end] >= lastCharacter
 	}
 	return room[:length], end
 }
@@ -164,29 +171,56 @@ func (d *Directory) Add(id string) (account uint64, added bool) {
 
 func (d *Directory) appendID(id string) {
 	shared := 0
-	if d.count%GroupSize == 0 {
-		d.starts, d.unsolicited = append(d.starts, uint32(len(d.text))), append(d.unsolicited, 0)
-	} else {
+	if d.count%GroupSize != 0 {
 		before := d.spell(uint64(d.count-1), new(idBuffer))
 		for shared < min(len(before), len(id)-1) && before[shared] == id[shared] {
 			shared++
 		}
 	}
-	d.text = append(append(d.text, byte(shared)), id[shared:]...)
-	d.text[len(d.text)-1] |= lastCharacter
+	var room [1 + len(idBuffer{})]byte
+	code := append(append(room[:0], byte(shared)), id[shared:]...)
+	code[len(code)-1] |= lastCharacter
+	d.appendCode(code)
+}
+
+func (d *Directory) appendCode(code []byte) {
+	if d.count%GroupSize == 0 {
+		d.starts, d.unsolicited = append(d.starts, uint32(len(d.text))), append(d.unsolicited, 0)
+	}
+	d.text = append(d.text, code...)
 	d.count++
 }
 
 // Reserve makes room for that many accounts in all, and rebuilds the hash table. It enters the accounts oldest first,
-// which removeNewest relies on.
-func (d *Directory) Reserve(count int) {
+// which removeNewest relies on. It reports whether their identifiers all differ.
+func (d *Directory) Reserve(count int) (distinct bool) {
 	more := GroupsOf(count) - len(d.starts)
 	d.starts, d.unsolicited = slices.Grow(d.starts, more), slices.Grow(d.unsolicited, more)
 	d.slots = slotsFor(count)
-	for account := range uint64(d.count) {
-		slot, name := d.slotOf(d.ID(account))
-		*slot = name.slotFor(account)
+	// Each slot is a cache miss. So those of a batch are loaded first, and the misses overlap.
+	var names [64]name
+	var room idBuffer
+	for first, end := 0, 0; first < d.count; first += len(names) {
+		batch := names[:min(len(names), d.count-first)]
+		for i := range batch {
+			var id []byte
+			id, end = d.decodeAt(end, &room)
+			batch[i] = nameOf(string(id))
+		}
+		for i := range batch {
+			d.fetched += d.slots[d.home(batch[i].hash)].tail
+		}
+		for i := range batch {
+			slot := &d.slots[d.candidate(d.home(batch[i].hash), &batch[i])]
+			if !slot.isEmpty() {
+				if slot, _ = d.slotOf(d.ID(uint64(first + i))); !slot.isEmpty() {
+					return false
+				}
+			}
+			*slot = batch[i].slotFor(uint64(first + i))
+		}
 	}
+	return true
 }
 
 // removeNewest takes back the account that was opened last. It can simply empty that account's slot: no account was
@@ -211,14 +245,14 @@ func (d *Directory) Names() Directory {
 	return Directory{count: d.count, text: d.text, starts: d.starts}
 }
 
-// CopyTo copies the directory into other, without the hash table. So the copy can't look an account up by identifier.
-func (d *Directory) copyTo(other *Directory) {
-	unsolicited := append(other.unsolicited[:0], d.unsolicited...)
-	*other = d.Names()
-	other.unsolicited = unsolicited
+// Copy returns a copy without the hash table. So the copy can't look an account up by identifier.
+func (d *Directory) Copy() Directory {
+	other := d.Names()
+	other.unsolicited = slices.Clone(d.unsolicited)
+	return other
 }
 
-// In a snapshot a directory is its count of accounts, its coded identifiers, and the bits of unsolicited.
+// In the opening positions a directory is its count of accounts, its coded identifiers, and the bits of unsolicited.
 
 func encodeAccounts(e codec.Encoder, d *Directory) {
 	e.Numbers(uint64(d.count), uint64(len(d.text)))
@@ -227,42 +261,38 @@ func encodeAccounts(e codec.Encoder, d *Directory) {
 }
 
 func decodeAccounts(d *codec.Decoder, into *Directory) {
-	decodeIdentifiers(d, into)
-	into.slots = slotsFor(into.count)
-	for account := range uint64(into.count) {
-		id := into.ID(account)
-		slot, name := into.slotOf(id)
-		if !slot.isEmpty() || instruction.CheckAccountID(id) != nil {
-			d.Fail("bad account")
-			*into = Directory{}
-			return
+	count := d.Count(MaxAccounts)
+	into.text = make([]byte, 0, d.Count(count*(1+instruction.MaxAccountIDLength)))
+	var room idBuffer
+	for id := room[:0]; into.count < count && d.Err == nil; {
+		if into.count%GroupSize == 0 {
+			id = nil
 		}
-		*slot = name.slotFor(account)
+		var code []byte
+		code, id = decodeIdentifier(d, len(id), &room)
+		into.appendCode(code)
+	}
+	for group := range into.unsolicited {
+		into.unsolicited[group] = d.Borrow(1)[0]
+	}
+	if used := count % GroupSize; d.Err == nil && used > 0 && into.unsolicited[count/GroupSize]>>used != 0 {
+		d.Fail("an account that is not open takes bonds")
+	}
+	if d.Err != nil || !into.Reserve(count) {
+		d.Fail("an account is repeated")
+		*into = Directory{}
 	}
 }
 
-// decodeIdentifiers reads a directory without building its hash table, which would take most of the time. So the directory
-// can't look an account up by identifier.
-func decodeIdentifiers(d *codec.Decoder, into *Directory) {
-	count := d.Count(MaxAccounts)
-	text, starts := make([]byte, 0, d.Count(count*(1+instruction.MaxAccountIDLength))), make([]uint32, 0, GroupsOf(count))
-	for account, length := 0, 0; account < count && d.Err == nil; account++ {
-		if account%GroupSize == 0 {
-			starts, length = append(starts, uint32(len(text))), 0
+// decodeIdentifier reads and checks the next identifier, in the room that has the one before, which is of some length.
+func decodeIdentifier(d *codec.Decoder, length int, room *idBuffer) (code, id []byte) {
+	if code = decodeIdentifierAfter(d, length); d.Err == nil {
+		id = room[:int(code[0])+copy(room[code[0]:], code[1:])]
+		if id[len(id)-1] &^= lastCharacter; instruction.CheckAccountID(string(id)) != nil {
+			d.Fail("bad account")
 		}
-		code := decodeIdentifierAfter(d, length)
-		text, length = append(text, code...), int(code[0])+len(code)-1
 	}
-	unsolicited := make([]byte, len(starts))
-	for group := range unsolicited {
-		unsolicited[group] = d.Borrow(1)[0]
-	}
-	if used := count % GroupSize; d.Err == nil && used > 0 && unsolicited[count/GroupSize]>>used != 0 {
-		d.Fail("an account that is not open takes bonds")
-	}
-	if d.Err == nil {
-		*into = Directory{count: count, text: text, starts: starts, unsolicited: unsolicited}
-	}
+	return code, id
 }
 
 // decodeIdentifierAfter reads the code of the next identifier. length is that of the identifier before, and so the most

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bufio"
 	"bytes"
 	"fmt"
 	"math/rand/v2"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // The directory grows and shrinks by turns, so accounts are removed from tables that have been rebuilt.
@@ -64,11 +62,9 @@ func TestADirectoryComesBackFromItsEncoding(t *testing.T) {
 }
 
 func encodeDirectory(d *Directory) []byte {
-	var out bytes.Buffer
-	e := codec.Encoder{Writer: bufio.NewWriter(&out)}
+	e := codec.NewEncoder()
 	encodeAccounts(e, d)
-	must.Do(e.Flush())
-	return out.Bytes()
+	return e.Bytes()
 }
 
 func FuzzDirectory(f *testing.F) {

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
-
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -105,53 +103,33 @@ func DecodeAssets(d *codec.Decoder) *Assets {
 	return a
 }
 
-// MarkEvery is how many positions lie between two marks.
-const MarkEvery = 16384
-
-// A Mark lets a reader start within a book. The nth is after n times MarkEvery positions.
-type Mark struct {
-	// Account is that of the position before the mark.
-	Account uint64
-	// Group is where that account's group starts among the book's identifiers, and Position is where the next position
-	// starts among its positions. Both count bytes.
-	Group, Position uint64
-}
-
-// EncodeBook returns the marks from which what it has written can be read.
-func EncodeBook(e codec.Encoder, member uint64, b *Book) (marks []Mark, _ error) {
-	var account, count, written uint64
-	var out []byte
+// EncodeBook writes a member's part of the opening positions.
+func EncodeBook(e codec.Encoder, member uint64, b *Book) {
+	var account uint64
 	e.Numbers(member)
 	encodeAccounts(e, &b.Accounts)
 	e.Number(b.Size)
 	for entries := range b.All() {
-		out = out[:0]
 		for _, held := range entries {
-			if count%MarkEvery == 0 && count > 0 {
-				marks = append(marks, Mark{account, uint64(b.Accounts.starts[account/GroupSize]), written + uint64(len(out))})
-			}
-			out = binary.AppendUvarint(out, held.Account-account)
-			out = binary.AppendUvarint(out, uint64(held.Asset))
-			out, account, count = binary.AppendUvarint(out, held.Quantity), held.Account, count+1
+			e.Numbers(held.Account-account, uint64(held.Asset), held.Quantity)
+			account = held.Account
 		}
-		if _, err := e.Write(out); err != nil {
-			return nil, err
-		}
-		written += uint64(len(out))
 	}
-	return marks, nil
 }
 
+// DecodeBooks reads the opening positions.
 func DecodeBooks(d *codec.Decoder, at *Version) []*Book {
 	at.Supplies = make([]Supply, len(at.Assets.Codes))
 	books := make([]*Book, len(at.Members.List))
 	for i := range books {
 		books[i] = NewBook()
 	}
+	var filler bookFiller
+	defer filler.end()
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		id := d.Number()
 		if index, known := at.Members.Index(id); known {
-			books[index] = decodeBook(d, at.Supplies)
+			books[index] = decodeBook(d, at.Supplies, &filler)
 		} else {
 			d.Fail("%d has positions but is not a member", id)
 		}
@@ -163,25 +141,20 @@ func DecodeBooks(d *codec.Decoder, at *Version) []*Book {
 const EntriesAtOnce = 256
 
 // decodeBook reads one member's accounts and positions, and adds the positions to their assets' supplies.
-func decodeBook(d *codec.Decoder, supplies []Supply) *Book {
-	b, entries := NewBook(), make([]Entry, 0, EntriesAtOnce)
+func decodeBook(d *codec.Decoder, supplies []Supply, filler *bookFiller) *Book {
+	b := NewBook()
 	decodeAccounts(d, &b.Accounts)
 	var last Position
-	count := d.Count(codec.Unlimited)
-	for b.reserve(count); count > 0; count-- {
+	for i := range d.Count(codec.Unlimited) {
 		account, asset, quantity := last.Account+d.Number(), d.Number(), d.Number()
 		next := Position{account, uint32(asset)}
 		known := account < uint64(b.Accounts.Size()) && asset < uint64(len(supplies))
-		if !known || quantity == 0 || quantity > MaxPosition || b.Size+len(entries) > 0 && last.Compare(next) >= 0 {
+		if !known || quantity == 0 || quantity > MaxPosition || i > 0 && last.Compare(next) >= 0 {
 			d.Fail("bad position")
 			break
 		}
-		supplies[asset] = supplies[asset].Plus(quantity)
-		entries, last = append(entries, Entry{next, quantity}), next
-		if len(entries) == EntriesAtOnce || count == 1 {
-			b.Extend(entries)
-			entries = entries[:0]
-		}
+		supplies[asset], last = supplies[asset].Plus(quantity), next
+		filler.add(b, Entry{next, quantity})
 	}
 	return b
 }

@@ -1,67 +1,51 @@
 package state
 
 import (
-	"crypto/sha256"
+	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 )
 
-// A speller knows the identifiers of a book's accounts.
-type speller interface {
-	spell(account uint64, room *idBuffer) []byte
-}
-
 // A Lister encodes a book's positions for a statement.
 type Lister struct {
-	Accounts speller
+	Accounts *Directory
 	Codes    []uint64
 	// Account is the account number of the position before, plus one. The identifier is written only when the account
 	// changes.
 	Account uint64
-	room    idBuffer
+	// room has the last identifier that was written, and end is where its code ends.
+	room idBuffer
+	end  int
 }
 
 func (l *Lister) Append(list []byte, held Entry) []byte {
-	var id []byte
-	if l.Account != held.Account+1 {
-		id, l.Account = l.Accounts.spell(held.Account, &l.room), held.Account+1
-	}
-	return portfolio.AppendPosition(list, id, l.Codes[held.Asset], held.Quantity)
+	return portfolio.AppendPosition(list, l.name(held.Account), l.Codes[held.Asset], held.Quantity)
 }
 
-func HashList(b *Book, known *Assets) [32]byte {
-	const hashedAtOnce = 8 << 10
-	sum, l := sha256.New(), Lister{Accounts: &b.Accounts, Codes: known.Codes}
-	list := make([]byte, 0, 2*hashedAtOnce)
-	for entries := range b.All() {
-		for _, held := range entries {
-			list = l.Append(list, held)
+// AppendAll is Append for entries that are in order. It looks several assets' codes up at once, so that the cache misses overlap.
+func (l *Lister) AppendAll(list []byte, entries []Entry) []byte {
+	var codes [64]uint64
+	for some := range slices.Chunk(entries, len(codes)) {
+		for i := range some {
+			codes[i] = l.Codes[some[i].Asset]
 		}
-		if len(list) >= hashedAtOnce {
-			sum.Write(list)
-			list = list[:0]
+		for i := range some {
+			list = portfolio.AppendPosition(list, l.name(some[i].Account), codes[i], some[i].Quantity)
 		}
 	}
-	sum.Write(list)
-	return [32]byte(sum.Sum(nil))
+	return list
 }
 
-// StoredIdentifiers reads a directory's text from the start of a group on. It can spell accounts only in rising order,
-// and always into the same room, since an identifier begins like the one before.
-type StoredIdentifiers struct {
-	*codec.Decoder
-	// Next is the account whose code comes next, and length is that of the identifier before it.
-	Next   uint64
-	length int
-}
-
-func (s *StoredIdentifiers) spell(account uint64, room *idBuffer) []byte {
-	for ; s.Next <= account && s.Err == nil; s.Next++ {
-		if code := decodeIdentifierAfter(s.Decoder, s.length); s.Err == nil {
-			s.length = int(code[0]) + copy(room[code[0]:], code[1:])
-			room[s.length-1] &^= lastCharacter
-		}
+// name returns an account's identifier, or nothing if the position before was of the same account.
+func (l *Lister) name(account uint64) (id []byte) {
+	switch {
+	case l.Account == account+1:
+		return nil
+	case l.Account == account && l.end > 0:
+		id, l.end = l.Accounts.decodeAt(l.end, &l.room)
+	default:
+		id, l.end = l.Accounts.decode(account, &l.room)
 	}
-	return room[:s.length]
+	l.Account = account + 1
+	return id
 }

@@ -39,7 +39,7 @@ func (u *Update) Balance(key PositionKey) uint64 {
 // Write is the only way in which a block changes a position.
 func (u *Update) Write(at Place, quantity uint64) {
 	before := u.Books[at.Member].set(at.Position, quantity)
-	u.undo.record(at.Member, at.Position, before)
+	u.undo.record(at, before, quantity)
 	u.BondWatcher.PositionChanged(at, before, quantity)
 	if !u.noteChange(at.Figure(), int64(quantity-before)) && quantity > before {
 		u.CreditWatcher.Credited(at)

@@ -5,6 +5,7 @@ package state
 import (
 	"crypto/sha256"
 	"hash"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -36,7 +37,8 @@ type Store struct {
 // scratch is memory that one block hands on to the next.
 type scratch struct {
 	written []byte
-	changes []change
+	// spare are undo logs that are no longer needed.
+	spare [][]change
 	// moreLeaves is how many more leaves than instructions the last block with any instructions had.
 	moreLeaves int
 }
@@ -51,14 +53,19 @@ func (s *Store) Revert(undo *UndoLog, parent *Version) {
 	for member, book := range s.Books {
 		undo.Revert(uint32(member), book)
 	}
-	s.leads = leadsOf(parent.Agenda)
+	s.Resume(parent)
 }
 
-// Recycle empties an undo log that is no longer needed, and keeps its memory for the next block.
+// Resume says that the positions are now those of a version that is not the last block's.
+func (s *Store) Resume(at *Version) { s.leads = leadsOf(at.Agenda) }
+
+// Recycle empties an undo log that is no longer needed, and keeps its memory for a later block.
 func (s *Store) Recycle(undo *UndoLog) {
-	if undo.changes != nil {
-		s.scratch.changes, *undo = undo.changes[:0], UndoLog{}
+	const mostSpare, leastWorthKeeping = 4, 1024 // Each checkpoint frees those of several blocks.
+	if cap(undo.changes) >= leastWorthKeeping && len(s.scratch.spare) < mostSpare {
+		s.scratch.spare = append(s.scratch.spare, undo.changes[:0])
 	}
+	*undo = UndoLog{}
 }
 
 // A BondWatcher follows who holds the bonds, and may keep one from moving.
@@ -105,12 +112,16 @@ type Update struct {
 // Begin starts a block of so many instructions. The block changes next, which must start as a copy of parent with the
 // block's height and time, and fills undo.
 func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, count int) *Update {
-	*undo = UndoLog{changes: s.scratch.changes, newest: make([]uint32, len(s.Books))}
+	*undo = UndoLog{newest: make([]uint32, len(s.Books))}
+	if spare := s.scratch.spare; count > 0 && len(spare) > 0 {
+		undo.changes = spare[len(spare)-1]
+		s.scratch.spare = slices.Delete(spare, len(spare)-1, len(spare))
+	}
 	// The recycled slice is too small, or is far too large after a backlog.
 	if room := cap(undo.changes); room < 3*count || count > 0 && room > 16*max(count, 256) {
 		undo.changes = make([]change, 0, 4*count)
 	}
-	s.scratch.changes, s.scratch.written = nil, s.scratch.written[:0]
+	s.scratch.written = s.scratch.written[:0]
 	// Instructions may match open trades or let them settle, which takes about as many more leaves as it did last time.
 	room := count + min(s.scratch.moreLeaves+count/8, count)
 	return &Update{Version: next, Store: s, Limits: limits, parent: parent, undo: undo, positions: sha256.New(),

@@ -5,6 +5,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // Terms are what the register knows of a bond beyond its owner. The zero value restricts nothing.
@@ -59,27 +61,49 @@ func (t *TermsTable) put(asset uint32, terms Terms) {
 	(*page)[asset%termsPerPage] = terms
 }
 
-// EncodeTerms writes each row that is not zero after its asset's index plus one, and then a zero.
-func EncodeTerms(e codec.Encoder, t *TermsTable) {
-	for asset := range uint32(len(t.pages) * termsPerPage) {
-		if row := t.Of(asset); *row != noTerms {
-			e.Numbers(uint64(asset+1), row.Minimum, row.Multiple, uint64(row.Maturity), uint64(row.Currency), codec.PackFlags(row.Fixed, row.Repaid))
+// In a checkpoint each asset that has terms is a row, under its index. No row is ever removed.
+
+// From yields the rows from an index on.
+func (t *TermsTable) From(first uint64) rowlog.Rows { return t.rows(first, new(TermsTable)) }
+
+// Changed yields the rows that differ from an earlier copy's.
+func (t *TermsTable) Changed(since *TermsTable) rowlog.Rows { return t.rows(0, since) }
+
+func (t *TermsTable) rows(first uint64, since *TermsTable) rowlog.Rows {
+	return func(yield func(uint64, []byte) bool) {
+		var out []byte
+		for page := first / termsPerPage; page < uint64(len(t.pages)); page++ {
+			if t.pages[page] == nil || page < uint64(len(since.pages)) && t.pages[page] == since.pages[page] {
+				continue
+			}
+			for asset := max(first, page*termsPerPage); asset < (page+1)*termsPerPage; asset++ {
+				if row := t.Of(uint32(asset)); *row != *since.Of(uint32(asset)) {
+					out = wire.AppendUvarints(out[:0], row.Minimum, row.Multiple, uint64(row.Maturity), uint64(row.Currency), codec.PackFlags(row.Fixed, row.Repaid))
+					if !yield(asset, out) {
+						return
+					}
+				}
+			}
 		}
 	}
-	e.Number(0)
 }
 
-// DecodeTerms reads what EncodeTerms has written.
-func DecodeTerms(d *codec.Decoder) (t TermsTable) {
-	for next := d.Number(); next != 0; next = d.Number() {
-		row := Terms{Lot: DecodeLot(d), Maturity: uint32(d.Number()), Currency: uint16(d.Number())}
-		if d.Flags(&row.Fixed, &row.Repaid); next > UnknownAsset {
+// Load gives the table an earlier copy's terms, and the rows that read puts.
+func (t *TermsTable) Load(read func(rowlog.Put) error, earlier *TermsTable) error {
+	t.pages = slices.Clone(earlier.pages)
+	return read(func(asset uint64, value []byte) error {
+		d := codec.DecoderOf(value)
+		row := Terms{Lot: DecodeLot(&d), Maturity: uint32(d.Number()), Currency: uint16(d.Number())}
+		if d.Flags(&row.Fixed, &row.Repaid); asset >= UnknownAsset {
 			d.Fail("the terms of no asset")
-			break
+			return d.Err
 		}
-		t.put(uint32(next-1), row)
-	}
-	return t
+		if page := asset / termsPerPage; page < uint64(len(earlier.pages)) && t.pages[page] != nil && t.pages[page] == earlier.pages[page] {
+			t.pages[page] = new(*t.pages[page])
+		}
+		t.put(uint32(asset), row)
+		return d.Finish()
+	})
 }
 
 // DecodeLot reads a minimum and a multiple.

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// UndoLog is the quantities that one block overwrote. Each member's changes are
+// UndoLog is the quantities that one block overwrote, and those that it wrote, for the next checkpoint. Each member's changes are
 // chained, newest first, so one book can be taken back without reading the rest.
 type UndoLog struct {
 	changes []change
@@ -20,15 +20,17 @@ type accountChange struct {
 }
 
 type change struct {
-	account, before uint64
-	asset, previous uint32
+	at            Figure
+	before, after uint64
+	previous      uint32
 }
 
-func (u *UndoLog) record(member uint32, p Position, before uint64) {
+func (u *UndoLog) record(at Place, before, after uint64) {
+	member := at.Member
 	for int(member) >= len(u.newest) {
 		u.newest = append(u.newest, 0)
 	}
-	u.changes = append(u.changes, change{p.Account, before, p.Asset, u.newest[member]})
+	u.changes = append(u.changes, change{at.Figure(), before, after, u.newest[member]})
 	u.newest[member] = uint32(len(u.changes))
 }
 
@@ -46,7 +48,7 @@ func (u *UndoLog) Overwritten(member uint32) iter.Seq2[Position, uint64] {
 			return
 		}
 		for at := u.newest[member]; at != 0; at = u.changes[at-1].previous {
-			if c := &u.changes[at-1]; !yield(Position{c.account, c.asset}, c.before) {
+			if c := &u.changes[at-1]; !yield(c.at.Place().Position, c.before) {
 				return
 			}
 		}
@@ -57,10 +59,19 @@ func (u *UndoLog) Revert(member uint32, b *Book) {
 	for p, before := range u.Overwritten(member) {
 		b.set(p, before)
 	}
+	u.RevertAccounts(member, &b.Accounts)
+}
+
+func (u *UndoLog) RevertAccounts(member uint32, accounts *Directory) {
 	for _, change := range slices.Backward(u.accounts[member]) {
-		b.Accounts.SetUnsolicited(uint64(change.account), change.wasUnsolicited)
+		accounts.SetUnsolicited(uint64(change.account), change.wasUnsolicited)
 		if change.opened {
-			b.Accounts.removeNewest()
+			accounts.removeNewest()
 		}
 	}
+}
+
+// HasWritten reports whether the block wrote any position of a member's.
+func (u *UndoLog) HasWritten(member uint32) bool {
+	return int(member) < len(u.newest) && u.newest[member] != 0
 }

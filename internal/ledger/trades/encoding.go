@@ -6,13 +6,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot has the register's trades and cursors, and none of its indexes. It has
+// A checkpoint has the register's cursors, a row for each trade, and none of the indexes. It has
 // nothing of a trade that can be read from the instructions' bodies.
 
+// Encode writes all of the register but its trades.
 func Encode(e codec.Encoder, r *Register) {
 	e.Numbers(r.numbered, uint64(r.revocationTurn), uint64(len(r.shares)))
 	for _, s := range r.shares {
@@ -23,10 +24,16 @@ func Encode(e codec.Encoder, r *Register) {
 		e.Numbers(key[0], key[1], uint64(number))
 	}
 	encodeClock(e, r)
-	e.Number(r.byNumber.Len())
-	for _, t := range r.byNumber.All() {
-		encodeTrade(e, t)
-	}
+}
+
+// From yields the rows of the trades from a number on.
+func (r *Register) From(number uint64) rowlog.Rows {
+	return rowlog.TreeFrom(&r.byNumber, number, encodeTrade)
+}
+
+// Changed yields the rows that differ from an earlier version's.
+func (r *Register) Changed(since *Register) rowlog.Rows {
+	return rowlog.TreeChanges(&since.byNumber, &r.byNumber, encodeTrade)
 }
 
 func encodeClock(e codec.Encoder, r *Register) {
@@ -48,7 +55,7 @@ func encodeTrade(e codec.Encoder, t *trade) {
 	for i := range t.instructions() {
 		encodeOpenInstruction(e, &t.sides[i])
 	}
-	e.Numbers(t.number, uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
+	e.Numbers(uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
 		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
 	e.Sized([]byte(t.marks))
@@ -59,7 +66,7 @@ func encodeTrade(e codec.Encoder, t *trade) {
 }
 
 func encodeOpenInstruction(e codec.Encoder, open *state.OpenInstruction) {
-	e.Write(wire.AppendBytes(e.AvailableBuffer(), open.Body))
+	e.Sized(open.Body)
 	e.Numbers(open.Newest.Height, uint64(open.Newest.Leaf))
 }
 
@@ -72,9 +79,31 @@ type registerDecoder struct {
 	in       instruction.Instruction
 }
 
-// Decode reads what Encode has written.
-func Decode(d *codec.Decoder, m *state.Members, books []*state.Book, calendar genesis.Calendar) *Register {
-	return (&registerDecoder{Decoder: d, members: m, books: books, calendar: calendar}).register()
+// Decode reads what Encode has written. The register has an earlier version's trades, and can't be used until Load has
+// brought those up to date.
+func Decode(d *codec.Decoder, earlier *Register, books []*state.Book) *Register {
+	r := (&registerDecoder{Decoder: d, books: books}).register()
+	r.byNumber = earlier.byNumber.Fork()
+	return r
+}
+
+// Load takes the rows that read puts, once the books have their accounts. It returns the register's queues.
+func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*state.Book, calendar genesis.Calendar) (*Queues, error) {
+	rows := registerDecoder{members: m, books: books, calendar: calendar}
+	err := read(rowlog.PutInTree(&r.byNumber, func(d *codec.Decoder, number uint64) *trade {
+		if rows.Decoder = d; number == 0 || number > r.numbered {
+			d.Fail("an open trade has a number that was never given")
+		}
+		return rows.trade(number)
+	}))
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range r.byNumber.All() {
+		r.count(t, 1)
+	}
+	r.indexAfresh()
+	return QueuesOf(r), nil
 }
 
 func (d *registerDecoder) register() *Register {
@@ -88,16 +117,6 @@ func (d *registerDecoder) register() *Register {
 		r.revokedKeys.Put([2]uint64{d.Number(), d.Number()}, uint32(d.Number()))
 	}
 	d.clock(r)
-	var last uint64
-	for count := d.Count(codec.Unlimited); count > 0; count-- {
-		t := d.trade()
-		if d.Err != nil || t.number <= last || t.number > r.numbered {
-			d.Fail("bad open trade")
-			break
-		}
-		r.replace(nil, t)
-		last = t.number
-	}
 	return r
 }
 
@@ -130,13 +149,13 @@ func (d *registerDecoder) keyOfPosition(key []uint64) {
 	}
 }
 
-func (d *registerDecoder) trade() *trade {
+func (d *registerDecoder) trade(number uint64) *trade {
 	sides := d.Count(2)
 	t := d.side()
 	if sides == 2 {
 		t = joined(&t, new(d.side()))
 	}
-	t.number, t.step = d.Number(), instruction.Outcome(d.Number())
+	t.number, t.step = number, instruction.Outcome(d.Number())
 	day := instruction.Date(d.Number())
 	t.need, t.total = d.Number(), instruction.Movement{Quantity: d.Number(), Amount: d.Number()}
 	t.revocations = [2]uint32{uint32(d.Number()), uint32(d.Number())}

@@ -49,13 +49,17 @@ func (s *Server) statementPage(member uint64, request *v1.GetStatementRequest) (
 		if witness.Checkpoint < max(request.Height, 1) {
 			return new(v1.GetStatementResponse), nil
 		}
+		// A long list may have been hashed last at an earlier checkpoint.
+		if hashed, err := s.backend.Ledger.Statement(witness.Checkpoint, member, 0, 0); err != nil || hashed.Leaf.Height < request.Height {
+			return new(v1.GetStatementResponse), err
+		}
 		response.Height = witness.Checkpoint
 	}
 	page, err := s.backend.Ledger.Statement(response.Height, member, int(request.Skip), provenPositionsPerPage)
 	if err != nil {
 		return nil, err
 	}
-	response.Positions = page.List
+	response.Height, response.Positions = page.Leaf.Height, page.List
 	if request.Skip == 0 {
 		response.Proof = receipt.AppendStatementProof(nil, witness.Finality.Append(nil), witness.State, page.Leaf, page.Index, page.Count, page.Path)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -31,11 +32,6 @@ func (s *server) holdings() holdings {
 }
 
 func (s *server) answer(request message) ([]byte, error) {
-	if request.kind == askState && s.staging().height > 0 {
-		if piece, err := s.Store.StagedPiece(request.piece); err == nil {
-			return piece, nil
-		}
-	}
 	switch request.kind {
 	case askBlocks:
 		return s.blocks(request.height, min(request.count, maxBlocksPerAnswer))
@@ -48,7 +44,7 @@ func (s *server) answer(request message) ([]byte, error) {
 	case askManifest:
 		return s.manifest(request.height)
 	case askState:
-		return s.Replica.StatePiece(request.height, int(request.index))
+		return s.pieces(request.pieces)
 	}
 	return nil, nil
 }
@@ -93,6 +89,20 @@ func (s *server) signedBatches(height uint64, first, count int) (body []byte, er
 	}
 	for next := first; next < first+count && len(body) < fullAnswer; next++ {
 		body = wire.AppendBytes(body, all[next])
+	}
+	return body, nil
+}
+
+func (s *server) pieces(hashes []chain.Hash) (body []byte, _ error) {
+	for _, hash := range hashes {
+		piece, err := s.Store.Piece(hash)
+		if err != nil || len(body) > 0 && len(body)+len(piece) > fullAnswer {
+			break
+		}
+		body = wire.AppendBytes(body, piece)
+	}
+	if len(body) == 0 {
+		return nil, errLacking
 	}
 	return body, nil
 }

@@ -18,6 +18,7 @@
 //	snapshot_sync     fetching a checkpoint in place of the blocks before it
 //	staging           passing a checkpoint's pieces on to others who are fetching it
 //	repair, stretch   filling the gaps in the history, once caught up
+//	mender            fetching the pieces that its own checkpoints lack
 //	archives          making archives known, and sparing what they have yet to fetch
 //	challenge         checking that archives have the history
 //	server, answers   serving others fairly, within a budget
@@ -74,7 +75,7 @@ type Config struct {
 	Lacking func(lacking bool) []stake.Index
 	Logger  *slog.Logger
 	// ExtraPieces is for the simulator, whose ledger stands for a larger one. In choosing between a snapshot sync and
-	// replaying, a checkpoint counts as if it had this many more pieces.
+	// replaying, a whole checkpoint counts as if it had this many more pieces.
 	ExtraPieces int
 }
 
@@ -84,6 +85,7 @@ type Service struct {
 	fetcher    *fetcher
 	server     *server
 	repairs    repairs
+	mender     mender
 	archives   archives
 	challenger challenger
 	// stored is the height up to which the store may have blocks that the replica has yet to replay, after damage.
@@ -114,8 +116,12 @@ type syncSession struct {
 	weighed uint64
 	// unstored is the last height that was sought in the store in vain.
 	unstored uint64
-	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded: see costOfSnapshotSync.
+	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded, and snapshotSize how many bytes it
+	// was to fetch: see costOfSnapshotSync.
 	snapshotTook time.Duration
+	snapshotSize int
+	// whole says to fetch all that the next checkpoint needs, since the changes that would have done could not be had.
+	whole bool
 }
 
 // New returns a service that is caught up, as far as it knows.
@@ -125,6 +131,7 @@ func New(config Config) *Service {
 	s.fetcher.changed = s.Tick
 	s.fetcher.inquiry = s.inquiry
 	s.server = newServer(&s.Config)
+	s.mender = mender{Service: s}
 	s.archives = archives{Service: s, claims: map[stake.Index]claim{}}
 	s.challenger = challenger{Service: s, audit: custody.NewAudit()}
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1}
@@ -209,6 +216,7 @@ func (s *Service) Tick(now time.Time) {
 		s.session.advance(now)
 	}
 	s.repairs.advance(now)
+	s.mender.advance(now)
 	s.archives.advance(now)
 	s.fetcher.dispatch(now)
 	s.server.serveNext(now)
@@ -263,7 +271,7 @@ func (s *syncSession) end(now time.Time) {
 	s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
 		// The store may be ahead of the ledger, with blocks that were in doubt before this session.
 		s.Store.MarkSigned(store.Gap{First: s.Store.Height() + 1, Last: store.EndOfTime})
-		return s.Store.DiscardPieces(nil)
+		return s.Store.WantPieces(nil)
 	}})
 }
 

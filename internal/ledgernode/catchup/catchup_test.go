@@ -2,8 +2,10 @@ package catchup
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -191,11 +193,57 @@ func TestUsesSnapshotSyncWhenTheBlocksAreGone(t *testing.T) {
 	must.Succeed(t, c.catchUp(empty, old))
 	c.run(time.Second)
 	for _, n := range []*node{empty, old} {
-		if staged, _ := n.files.List("data/pieces"); !slices.Equal(n.applied, heights(64, 70)) || len(staged) > 0 {
-			t.Fatalf("applied %v, and left %v", n.applied, staged)
+		if unlisted := n.unlistedPieces(); !slices.Equal(n.applied, heights(64, 70)) || len(unlisted) > 0 {
+			t.Fatalf("applied %v, and left %v", n.applied, unlisted)
 		}
 	}
 	c.follow(80, c.nodes...)
+}
+
+// unlistedPieces returns the names of the pieces on a node's disk that none of its checkpoints lists.
+func (n *node) unlistedPieces() []string {
+	names := must.Get(n.files.List("data/pieces"))
+	for _, height := range n.Store.Checkpoints() {
+		c := must.Get(n.Store.ReadCheckpoint(height))
+		for _, hash := range slices.Concat(c.Needs, c.Spares) {
+			names = slices.DeleteFunc(names, func(name string) bool { return name == hex.EncodeToString(hash[:]) })
+		}
+	}
+	return names
+}
+
+func (n *node) lackingPieces() []chain.Hash {
+	return slices.DeleteFunc(slices.Clone(n.Store.Needs(slices.Max(n.Store.Checkpoints()))), n.Store.HasPiece)
+}
+
+func TestAReturnFetchesOnlyWhatHasChangedAndTheRestLater(t *testing.T) {
+	c := newClusterOfPieces(t, 4, pruning, 3)
+	server, returning := c.nodes[0], c.nodes[3]
+	c.follow(17, returning)
+	c.follow(70, server)
+	must.Succeed(t, c.catchUp(returning))
+	if !slices.Equal(returning.applied, heights(64, 70)) || returning.received > fullAnswer/8 || len(returning.lackingPieces()) == 0 {
+		t.Fatalf("it applied %v, for %d bytes, and lacks %d pieces", returning.applied, returning.received, len(returning.lackingPieces()))
+	}
+	if !c.runUntil(2*mendPatience, func() bool { return len(returning.lackingPieces()) == 0 }) {
+		t.Error("its checkpoint never became whole")
+	}
+}
+
+func TestAPieceThatRotsIsFoundAndFetchedAgain(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	rotting := c.nodes[3]
+	c.follow(14, c.nodes[0], rotting)
+	needs := rotting.Store.Needs(8)
+	for _, hash := range needs[:2] {
+		rotting.memory().Damage("data/pieces/"+hex.EncodeToString(hash[:]), 0)
+	}
+	c.run(time.Duration(len(needs))*pieceScrubInterval + mendPatience)
+	for _, hash := range needs {
+		if _, err := rotting.Store.Piece(hash); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
@@ -234,13 +282,29 @@ func TestUsesSnapshotSyncOnlyWhenThatIsQuicker(t *testing.T) {
 	}
 }
 
-func TestACrowdWithFewToServeItPrefersBlocks(t *testing.T) {
+// They have been away for too long to fetch only the changes.
+func TestACrowdWithFewToServeItPrefersBlocksToAWholeCheckpoint(t *testing.T) {
 	c := newCluster(t, 12, keeping)
 	c.follow(1, c.nodes...)
-	c.follow(76, c.nodes[0])
-	must.Succeed(t, c.catchUp(c.nodes[1:]...))
-	if pieces := asked(askState, c.nodes); pieces > len(c.nodes)/3 {
-		t.Fatalf("%d of them fetched a checkpoint", pieces)
+	c.follow(172, c.nodes[0])
+	for _, n := range c.nodes {
+		n.ExtraPieces = 4
+	}
+	alone, crowd := c.nodes[1], c.nodes[2:]
+	for _, n := range crowd {
+		n.stop()
+	}
+	if must.Succeed(t, c.catchUp(alone)); alone.applied[0] != 168 {
+		t.Fatalf("by itself a relay went on from height %d", alone.applied[0])
+	}
+	alone.stop()
+	for _, n := range crowd {
+		n.restart()
+		n.ExtraPieces = 4
+	}
+	must.Succeed(t, c.catchUp(crowd...))
+	if jumped := slices.DeleteFunc(slices.Clone(crowd), func(n *node) bool { return n.applied[0] == 2 }); len(jumped) > len(c.nodes)/3 {
+		t.Fatalf("%d of them fetched a checkpoint", len(jumped))
 	}
 }
 
@@ -422,46 +486,48 @@ func TestResumesWhereverTheDiskFails(t *testing.T) {
 func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	c := newClusterOfPieces(t, 4, pruning, 3)
 	server, returning := c.nodes[0], c.nodes[3]
-	c.follow(17, returning)
+	returning.forgetOpening()
 	c.follow(70, server)
-	var given []uint32
+	needs, given := server.Store.Needs(64), map[chain.Hash]int{}
 	// A process numbers its requests from a random start. One of the first's may still be on its way when it has ended.
 	firstID := returning.fetcher.nextID
 	refuse(busy, func(request message) bool {
-		if request.kind != askState {
-			return false
+		if slices.Contains(request.pieces, needs[len(needs)-1]) && request.id-firstID < 1<<20 {
+			return true
 		}
-		piece := request.index
-		withheld := piece == 2 && request.id-firstID < 1<<20
-		if !withheld {
-			given = append(given, piece)
+		for _, hash := range request.pieces {
+			given[hash]++
 		}
-		return withheld
+		return false
 	}, server)
 	c.reach(returning)
 	c.run(3 * stuckAfter)
+	if len(given) == 0 || returning.height() > 0 {
+		t.Fatalf("it was given %d pieces, and is at height %d", len(given), returning.height())
+	}
 	returning.restart()
+	returning.forgetOpening()
 	must.Succeed(t, c.catchUp(returning))
-	slices.Sort(given)
-	if !slices.Equal(given, []uint32{0, 1, 2}) {
-		t.Fatalf("pieces %v were sent", given)
+	if len(given) != len(needs) || slices.Max(slices.Collect(maps.Values(given))) > 1 {
+		t.Fatalf("of %d pieces, these were sent so often: %v", len(needs), given)
 	}
 }
 
-// The only relay that stayed sends the first to return every piece but one, and the second none.
+// The only relay that stayed sends the first to return every answer but one, and the second none.
 func TestRelaysInSnapshotSyncPassPiecesOn(t *testing.T) {
 	c := newClusterOfPieces(t, 4, pruning, 3)
 	server, first, second := c.nodes[0], c.nodes[2], c.nodes[3]
+	first.forgetOpening()
+	second.forgetOpening()
 	c.follow(70, server)
-	isFirst := func(request message) bool { return request.kind == askState && request.index == 0 }
-	refuse(busy, isFirst, server)
+	refuse(busy, func(request message) bool { return slices.Contains(request.pieces, server.Store.Needs(64)[0]) }, server)
 	c.reach(first)
 	c.run(stuckAfter / 2)
 	refuse(busy, func(request message) bool { return request.kind == askState }, server)
 	c.reach(second)
 	c.run(stuckAfter / 3)
-	if staged := must.Get(second.files.List("data/pieces")); len(staged) != 2 || first.height() > 0 {
-		t.Fatalf("it has %d of the 3 pieces, with the first at height %d", len(staged), first.height())
+	if staged := second.unlistedPieces(); len(staged) < 2 || !slices.Equal(staged, first.unlistedPieces()) || first.height() > 0 {
+		t.Fatalf("it has %d of the first's %d pieces, with that at height %d", len(staged), len(first.unlistedPieces()), first.height())
 	}
 	refuse(busy, func(message) bool { return false }, server)
 	must.Succeed(t, c.catchUp(first, second))
@@ -477,7 +543,7 @@ func TestAStagedPieceThatIsDamagedIsFetchedAgain(t *testing.T) {
 		staged = must.Get(returning.files.List("data/pieces"))
 		return len(staged) > 0
 	})
-	returning.memory().Damage("data/pieces/"+staged[0], 20)
+	returning.memory().Damage("data/pieces/"+staged[0], 0)
 	must.Succeed(t, c.catchUp(returning))
 }
 
@@ -530,7 +596,7 @@ func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
 	proof := &chain.Finality{Headers: make([]chain.Header, 2), Validation: certificate, Seal: certificate}
-	f.Add(message{kind: askState, id: 1, height: 8, index: 2}.encode())
+	f.Add(message{kind: askState, id: 1, height: 8, pieces: make([]chain.Hash, 2)}.encode())
 	f.Add(message{kind: answered, holdings: holdings{oldest: 1, newest: 300}, body: []byte("\x03one\x03two")}.encode())
 	f.Add(replica.Summary{}.Append(chain.FinalBlock{Block: &chain.Block{}, Finality: proof}.Append(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -87,7 +89,7 @@ func fieldsOf(about kind, body []byte) (fields []any, encode func() []byte) {
 			}
 			return out
 		}
-	case askBatches, askSignedBatches:
+	case askBatches, askSignedBatches, askState:
 		batches := must.Get(decodeBatches(body))
 		return []any{&batches}, func() (out []byte) {
 			for _, batch := range batches {
@@ -100,9 +102,10 @@ func fieldsOf(about kind, body []byte) (fields []any, encode func() []byte) {
 		return []any{&summary, &hashes, &part}, func() []byte { return append(chain.AppendHashes(summary.Append(nil), hashes), part...) }
 	case askManifest:
 		final, witness, summary := chain.ReadFinalBlock(r), chain.ReadFinality(r), replica.ReadSummary(r)
-		pieces, refs := chain.ReadHashes(r, len(body)), r.Uint64()
-		return []any{&final, witness, &summary, &pieces, &refs}, func() []byte {
-			return binary.BigEndian.AppendUint64(chain.AppendHashes(summary.Append(witness.Append(final.Append(nil))), pieces), refs)
+		described, usedRefs, past, state := replica.ReadSummary(r), r.Uvarint(), rowlog.ReadPieces(r), ledger.ReadCheckpoint(r)
+		return []any{&final, witness, &summary, &described, &usedRefs, &past, state}, func() []byte {
+			out := described.Append(summary.Append(witness.Append(final.Append(nil))))
+			return state.Append(rowlog.AppendPieces(binary.AppendUvarint(out, usedRefs), past))
 		}
 	}
 	return []any{&body}, func() []byte { return body }
@@ -112,6 +115,9 @@ func fieldsOf(about kind, body []byte) (fields []any, encode func() []byte) {
 func (n *node) tryLies(r *request, truth []byte) (count int) {
 	try := func(name string, lie []byte) {
 		isShorterListing := r.query.kind == askBlocks && len(lie) > 0 && bytes.HasPrefix(truth, lie) && listsWholeBlocks(lie)
+		if pieces, err := decodeBatches(lie); r.query.kind == askState && err == nil && len(pieces) > 0 && bytes.HasPrefix(truth, lie) {
+			return // A peer may lack the later pieces.
+		}
 		if bytes.Equal(lie, truth) || isShorterListing || r.query.kind == askBatches && n.cluster.onlyAddsSignatures(r.query.height, truth, lie) {
 			return
 		}
@@ -130,6 +136,7 @@ func (n *node) tryLies(r *request, truth []byte) (count int) {
 	try("length", truth[:len(truth)-1])
 	try("length", append(slices.Clip(truth), 0))
 	query := r.query
+	query.pieces = slices.Clone(query.pieces)
 	eachChange(&query, func(field string) { // True answers, but to other questions.
 		reply := n.server.reply(query)
 		if reply.kind == answered {
@@ -227,7 +234,7 @@ func TestARequestWithOneFieldChangedDoesAServerNoHarm(t *testing.T) {
 	server := c.nodes[0]
 	c.follow(20, server)
 	for about := askHoldings; about.isRequest(); about++ {
-		query := message{kind: about, id: 1, height: 16, count: 1}
+		query := message{kind: about, id: 1, height: 16, count: 1, pieces: slices.Clone(server.Store.Needs(16))}
 		if server.server.reply(query).kind != answered {
 			t.Fatalf("the request of kind %d is not valid to begin with", about)
 		}

@@ -29,7 +29,7 @@ const (
 	askOutcomes
 	// askManifest is answered with the manifest of a checkpoint at height or above.
 	askManifest
-	// askState is answered with piece index of the state in the checkpoint of height.
+	// askState is answered with the pieces of a checkpoint that it names, up to the first that the peer lacks.
 	askState
 
 	answered
@@ -45,6 +45,8 @@ func (k kind) isLarge() bool { return k == askBatches || k == askSignedBatches |
 const (
 	// maxBlocksPerAnswer bounds a listing of blocks. So many take about 50 ms to verify.
 	maxBlocksPerAnswer = 16
+	// maxPiecesPerAnswer bounds the small pieces that come together. Each is a file to open.
+	maxPiecesPerAnswer = 64
 	// fullAnswer is the size at which nothing more is added to an answer.
 	fullAnswer = 1 << 20
 )
@@ -57,9 +59,8 @@ type message struct {
 	height       uint64
 	index, count uint32
 	patient      bool
-	// piece is the hash of the piece that askState wants. A peer that is still fetching the same checkpoint
-	// finds the piece by that hash, among those that it has staged.
-	piece chain.Hash
+	// pieces are the hashes of the pieces that askState wants.
+	pieces []chain.Hash
 	// held has a bit for each of the block's batches that the sender of askBatches doesn't need.
 	held bitmap
 
@@ -95,7 +96,7 @@ func (m message) encode() []byte {
 		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, m.height), m.index)
 		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, m.count), m.patient)
 		if m.kind == askState {
-			out = append(out, m.piece[:]...)
+			out = chain.AppendHashes(out, m.pieces)
 		} else if m.kind == askBatches {
 			out = wire.AppendBytes(out, []byte(m.held))
 		}
@@ -117,7 +118,7 @@ func decodeMessage(data []byte) (message, error) {
 	case m.kind.isRequest():
 		m.height, m.index, m.count, m.patient = r.Uint64(), r.Uint32(), r.Uint32(), r.Bool()
 		if m.kind == askState {
-			m.piece = chain.ReadHash(r)
+			m.pieces = chain.ReadHashes(r, maxPiecesPerAnswer)
 		} else if m.kind == askBatches {
 			m.held = r.Bytes(genesis.MaxBlockBatchesLimit / 8)
 		}

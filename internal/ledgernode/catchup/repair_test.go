@@ -671,6 +671,8 @@ func TestAnArchiveBansNoPeerOverABlockThatMayYetBeReplaced(t *testing.T) {
 				refuse(unavailable, func(request message) bool { return request.patient && request.height == lacking }, keeper)
 				c.run(2 * time.Minute)
 			}
+			// A pass that has already given up on the gap above goes on to the signatures, as it should.
+			c.runUntil(10*time.Minute, func() bool { return len(returning.repairs.stretches)+len(returning.repairs.underWay) == 0 })
 			asked := 0
 			keeper.conduct = func(request, reply message) *message {
 				if request.kind == askSignedBatches && request.height == 4 {

@@ -3,12 +3,15 @@ package catchup
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -65,17 +68,6 @@ var growingWithPadding = map[string]func(c *cluster, padding int) int{
 		c.extendTo(6)
 		return len(record) - len(replica.Summary{}.Append(nil))
 	},
-	"a checkpoint's state": func(c *cluster, padding int) (size int) {
-		c.extend(scheduled(9_500, padding, int64(c.network.Origin.Time)+86_400_000))
-		c.extendTo(6)
-		for index := 0; ; index++ {
-			piece, err := c.author.Replica.StatePiece(4, index)
-			if err != nil {
-				return size
-			}
-			size += len(piece)
-		}
-	},
 	"the batches of an answer": func(c *cluster, padding int) int {
 		c.extend(scheduled(14_000, padding, 0))
 		return sizeOfAnswer(c.batches[0][:99], mempool.Unsigned)
@@ -127,5 +119,17 @@ func TestCountsOfBlocksAroundAFullListing(t *testing.T) {
 			c.extendTo(count)
 			c.returnsUnharmed()
 		}
+	}
+}
+
+// A piece ends with the row that takes it to a size, so it can be a row larger than that.
+func TestAPieceOfTheLargestRowsIsFetched(t *testing.T) {
+	t.Parallel()
+	c := foundCluster(t, 4, archive, 4)
+	c.extend(scheduled(19_000, 19_000*(instruction.MaxRefLength-20), int64(c.network.Origin.Time)+86_400_000))
+	c.extendTo(6)
+	c.returnsUnharmed()
+	if !slices.ContainsFunc(c.nodes[3].Store.Needs(4), func(hash chain.Hash) bool { return len(must.Get(c.nodes[3].Store.Piece(hash))) >= rowlog.PieceSize }) {
+		t.Error("no piece was full")
 	}
 }

@@ -1,7 +1,9 @@
 package catchup
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -10,32 +12,34 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 const (
-	// pieceCost is the time to take in one piece of a checkpoint.
+	// pieceCost is the time to take in one full piece of a checkpoint.
 	pieceCost = 25 * time.Millisecond
 	// pieceTransfer is the time to fetch one piece, if as many relays want the checkpoint as have it. It takes into
 	// account that the relays which are fetching pass pieces on to each other.
 	pieceTransfer = 30 * time.Millisecond
+	// instructionSize is about what an instruction takes in a block.
+	instructionSize = 90
 	// snapshotOverhead is for the syncs and the extra round trip that any snapshot sync takes, however small.
 	snapshotOverhead = 150 * time.Millisecond
-	// maxPiecesAhead bounds the pieces that are asked for or wait to be staged.
+	// maxPiecesAhead bounds the answers with pieces that are asked for or wait to be staged.
 	maxPiecesAhead = 2 * maxAttempts
 )
 
-// A snapshotSync takes the ledger straight to a checkpoint, without the blocks before it. Replaying takes longer the
-// longer the absence was, and needs blocks that peers may have pruned, while a checkpoint's size doesn't depend on the
-// length of the absence. A checkpoint's manifest is proven by a final block and lists the hash of each piece, so any
-// peer may send any piece.
+// A snapshotSync takes the ledger straight to a checkpoint, without the blocks before it. It fetches only the rows that
+// have changed since the ledger's own last checkpoint, which cost a fraction of the blocks that changed them. After a long
+// absence it fetches the pieces of the whole state that it lacks. A checkpoint's manifest is proven by a final block and
+// lists the hash of each piece, so any peer may send any piece.
 //
-// For example, a relay returns at height 100 when 1,000 is final, and there is a checkpoint every 32 heights. No header
-// has the root of checkpoint 992 yet, so the relay asks for the manifest of 960. If weigh finds that quicker than
-// replaying 860 blocks, it fetches the pieces, and the blocks from 961 on meanwhile. It imports the checkpoint, and
-// replays those blocks.
+// For example, a relay returns at height 100 when 150 is final, and there is a checkpoint every 8 heights. The newest whose
+// root is in a header is 144, so the relay asks for its manifest. If weigh finds that quicker than replaying 44 blocks, it
+// fetches the changes since 96, and the blocks from 145 on meanwhile. It imports the checkpoint, and replays those blocks.
 //
-// Each piece is staged, which is to save it on disk under its hash until the import. So pieces from an earlier attempt
-// can be used again, even if that attempt was at another checkpoint.
+// Each piece is staged, which is to save it on disk under its hash. So pieces from an earlier attempt can be used again,
+// even if that attempt was at another checkpoint.
 type snapshotSync struct {
 	askedAt  time.Time
 	requests []*request
@@ -45,9 +49,10 @@ type snapshotSync struct {
 	forced, takesOlder bool
 
 	manifest *replica.Manifest // nil until weigh has decided to go ahead
-	// wanted are the indexes of the pieces that have yet to be asked for.
-	wanted []int
-	// underWay counts the pieces that have been asked for or are being staged, plus one while findWantedPieces is at
+	errand   replica.Errand
+	// wanted are the indexes of the pieces that have yet to be asked for, grouped by answer.
+	wanted [][]int
+	// underWay counts the answers that have been asked for or are being staged, plus one while findWantedPieces is at
 	// work.
 	underWay int
 	// listed says that wanted has been worked out. A failed import clears it, so that damaged pieces are fetched again.
@@ -65,7 +70,7 @@ func (s *syncSession) advanceSnapshotSync(now time.Time) {
 	case stuck || s.height() >= snapshot.manifest.Height:
 		s.abandonSnapshotSync()
 		s.dropBlocks()
-		s.progressAt, s.weighed, s.snapshotTook = now, 0, now.Sub(snapshot.askedAt)
+		s.progressAt, s.weighed, s.snapshotTook, s.whole = now, 0, now.Sub(snapshot.askedAt), stuck && !s.whole
 	case len(snapshot.wanted) > 0 || snapshot.underWay > 0:
 		s.requestPieces(snapshot)
 	case !snapshot.listed:
@@ -126,35 +131,36 @@ func (s *syncSession) awaitManifest(now time.Time, stuck bool) {
 }
 
 func (s *syncSession) requestManifest(least uint64) {
-	snapshot := s.snapshot
+	snapshot, whole := s.snapshot, s.whole
 	snapshot.requests = append(snapshot.requests, s.fetcher.add(&request{
 		query: message{kind: askManifest, height: least}, servedBy: offersCheckpoint(least), cost: 2 * proofCost,
 		check: func(body []byte) (func(time.Time), error) {
 			manifest, err := replica.CheckManifest(s.Network, body)
-			if err == nil && manifest.Height < least {
-				err = errors.New("it sent an older manifest than was asked for")
+			if err != nil || manifest.Height < least {
+				return nil, cmp.Or(err, errors.New("it sent an older manifest than was asked for"))
 			}
-			refs := s.Replica.UsedRefs()
-			return func(now time.Time) { s.weigh(now, snapshot, manifest, refs) }, err
+			errand := s.Replica.ErrandFor(manifest, whole)
+			return func(now time.Time) { s.weigh(now, snapshot, manifest, errand) }, nil
 		},
 	}))
 }
 
 // weigh decides whether to fetch the checkpoint. It does if no peer delivers the next block, or if a snapshot sync is
-// quicker than replaying. It saves executing the instructions, each of which used a ref, and verifying the blocks' proofs.
-func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *replica.Manifest, heldRefs uint64) {
+// quicker than replaying. It saves fetching and executing the instructions, each of which used a ref, and verifying the blocks' proofs.
+func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *replica.Manifest, errand replica.Errand) {
 	s.withdrawRequests(snapshot)
 	if manifest.Height <= s.height() {
 		s.snapshot = nil
 		return
 	}
-	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(max(manifest.Refs, heldRefs)-heldRefs)*instructionCost
-	if !snapshot.forced && !s.nextBlockIsGone() && saved <= s.costOfSnapshotSync(manifest) {
+	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(errand.SkippedRefs)*instructionCost
+	saved += forBytes(int(errand.SkippedRefs)*instructionSize, s.transferTime(manifest))
+	if !snapshot.forced && !s.nextBlockIsGone() && saved <= s.costOfSnapshotSync(manifest, errand) {
 		s.snapshot = nil
 		return
 	}
-	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(manifest.Pieces))
-	snapshot.manifest, s.goal = manifest, max(s.goal, manifest.Height)
+	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(errand.Lacking), "bytes", errand.Fetched, "whole", errand.Whole)
+	snapshot.manifest, snapshot.errand, s.goal, s.snapshotSize = manifest, errand, max(s.goal, manifest.Height), errand.Fetched
 	s.skipTo(now, manifest.Height+1)
 	s.watchForFork()
 	s.findWantedPieces(snapshot)
@@ -184,84 +190,131 @@ func (s *syncSession) watchForFork() {
 	})
 }
 
-// costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. That grows with the number of
-// relays that want it for each that has it: if 150 return together and 50 stayed, a piece takes three times
-// pieceTransfer. The estimate is never less than the last snapshot sync really took. Otherwise, on a slow link, each
-// snapshot sync could leave the relay so far behind that another looks worthwhile.
-func (s *syncSession) costOfSnapshotSync(manifest *replica.Manifest) time.Duration {
+// transferTime estimates how long a full answer takes to fetch. That grows with the number of relays that are behind a
+// checkpoint for each that has it: if 150 return together and 50 stayed, it takes three times pieceTransfer.
+func (s *syncSession) transferTime(manifest *replica.Manifest) time.Duration {
 	serving := s.fetcher.count(offersCheckpoint(manifest.Height))
 	crowd := s.fetcher.count(func(h holdings) bool { return h != holdings{} && h.newest < manifest.Height })
-	transfer := pieceTransfer * time.Duration(crowd+1) / time.Duration(max(serving, 1))
-	return max(snapshotOverhead+time.Duration(len(manifest.Pieces)+s.ExtraPieces)*(pieceCost+transfer), s.snapshotTook)
+	return pieceTransfer * time.Duration(crowd+1) / time.Duration(max(serving, 1))
+}
+
+// costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. The estimate is never less than the
+// last snapshot sync really took, for as many bytes. Otherwise, on a slow link, each snapshot sync could leave the relay so
+// far behind that another looks worthwhile.
+func (s *syncSession) costOfSnapshotSync(manifest *replica.Manifest, errand replica.Errand) time.Duration {
+	fetched, loaded := errand.Fetched, errand.Loaded
+	if errand.Whole {
+		fetched, loaded = fetched+s.ExtraPieces*fullAnswer, loaded+s.ExtraPieces*fullAnswer
+	}
+	share := min(float64(errand.Fetched)/float64(max(s.snapshotSize, 1)), 1)
+	return max(snapshotOverhead+forBytes(loaded, pieceCost)+forBytes(fetched, s.transferTime(manifest)), time.Duration(share*float64(s.snapshotTook)))
+}
+
+// forBytes returns what so many bytes take, given the time for a full piece.
+func forBytes(bytes int, piece time.Duration) time.Duration {
+	return time.Duration(float64(piece) * float64(bytes) / fullAnswer)
 }
 
 // findWantedPieces lists the pieces that are not staged yet.
 func (s *syncSession) findWantedPieces(snapshot *snapshotSync) {
-	var wanted []int
+	var errand replica.Errand
+	whole := s.whole
 	snapshot.underWay++
 	s.start(job.Ledger, answerCost, func() error {
-		for index, hash := range snapshot.manifest.Pieces {
-			if _, err := s.Store.StagedPiece(hash); err != nil {
-				wanted = append(wanted, index)
-			}
-		}
-		return s.Store.DiscardPieces(snapshot.manifest.Pieces)
+		err := s.Store.WantPieces(snapshot.manifest.Pieces)
+		errand = s.Replica.ErrandFor(snapshot.manifest, whole)
+		return err
 	}, func(now time.Time) {
 		snapshot.underWay--
+		wanted := inAnswers(snapshot.manifest, errand.Lacking)
 		s.fetcher.random.Shuffle(len(wanted), func(a, b int) { wanted[a], wanted[b] = wanted[b], wanted[a] })
 		snapshot.wanted, snapshot.listed, s.progressAt = wanted, true, now
 	})
-}
-
-func (s *Service) stagedPieces(manifest *replica.Manifest) func(index int) ([]byte, error) {
-	return func(index int) ([]byte, error) { return s.Store.StagedPiece(manifest.Pieces[index]) }
 }
 
 func (s *syncSession) requestPieces(snapshot *snapshotSync) {
 	snapshot.requests = slices.DeleteFunc(snapshot.requests, func(r *request) bool { return r.ended })
 	for ; len(snapshot.wanted) > 0 && snapshot.underWay < maxPiecesAhead; snapshot.wanted = snapshot.wanted[1:] {
 		snapshot.underWay++
-		snapshot.requests = append(snapshot.requests, s.fetcher.add(s.pieceRequest(snapshot, snapshot.wanted[0])))
+		snapshot.requests = append(snapshot.requests, s.fetcher.add(s.piecesRequest(snapshot, snapshot.wanted[0])))
 	}
 }
 
-func (s *syncSession) pieceRequest(snapshot *snapshotSync, index int) *request {
-	height, hash := snapshot.manifest.Height, snapshot.manifest.Pieces[index]
-	query, keeps := message{kind: askState, height: height, index: uint32(index), piece: hash}, offersCheckpoint(height)
-	r := &request{query: query, rank: height, cost: answerCost, servedBy: func(h holdings) bool { return keeps(h) || h.staged.has(height, index) }}
-	r.check = func(piece []byte) (func(time.Time), error) {
-		if sha256.Sum256(piece) != hash {
+// inAnswers groups pieces, by their indexes, into as many as fit in an answer.
+func inAnswers(manifest *replica.Manifest, indexes []int) (groups [][]int) {
+	for len(indexes) > 0 {
+		count, size := 1, manifest.Sizes[indexes[0]]
+		for ; count < min(len(indexes), maxPiecesPerAnswer); count++ {
+			if size += binary.MaxVarintLen32 + manifest.Sizes[indexes[count]]; size > fullAnswer {
+				break
+			}
+		}
+		groups, indexes = append(groups, indexes[:count]), indexes[count:]
+	}
+	return groups
+}
+
+func (s *syncSession) piecesRequest(snapshot *snapshotSync, indexes []int) *request {
+	height, hashes := snapshot.manifest.Height, make([]chain.Hash, len(indexes))
+	for i, index := range indexes {
+		hashes[i] = snapshot.manifest.Pieces[index]
+	}
+	r := requestPieces(hashes, func(keep func(*store.Store) error, count int) {
+		if count < len(indexes) {
+			snapshot.wanted = append(snapshot.wanted, indexes[count:])
+		}
+		s.stage(snapshot, indexes[:count], keep)
+	})
+	r.query.height, r.rank = height, height
+	r.servedBy = func(h holdings) bool { return h.checkpoint >= height || h.staged.has(height, indexes[0]) }
+	return r
+}
+
+// requestPieces tells accept how many of the first pieces have come, and how to store them.
+func requestPieces(hashes []chain.Hash, accept func(keep func(*store.Store) error, count int)) *request {
+	r := &request{query: message{kind: askState, pieces: hashes}, cost: answerCost}
+	r.check = func(body []byte) (func(time.Time), error) {
+		pieces, err := decodeList(body, len(hashes), func(r *wire.Reader) []byte { return r.Bytes(len(body)) })
+		if err != nil || !slices.EqualFunc(pieces, hashes[:len(pieces)], func(piece []byte, hash chain.Hash) bool { return sha256.Sum256(piece) == hash }) {
 			return nil, errors.New("it sent a piece that is not the checkpoint's")
 		}
-		return func(time.Time) { s.stage(snapshot, index, hash, piece) }, nil
+		keep := func(in *store.Store) (err error) {
+			for i := 0; i < len(pieces) && err == nil; i++ {
+				err = in.PutPiece(hashes[i], pieces[i])
+			}
+			return err
+		}
+		return func(time.Time) { accept(keep, len(pieces)) }, nil
 	}
 	return r
 }
 
-func (s *syncSession) stage(snapshot *snapshotSync, index int, hash chain.Hash, piece []byte) {
-	s.start(job.Ledger, answerCost, func() error { return s.Store.StagePiece(hash, piece) }, func(now time.Time) {
+func (s *syncSession) stage(snapshot *snapshotSync, indexes []int, keep func(*store.Store) error) {
+	s.start(job.Ledger, answerCost, func() error { return keep(s.Store) }, func(now time.Time) {
 		snapshot.underWay--
 		s.progressAt = now
-		if s.snapshot == snapshot {
-			s.server.staged.Store(new(s.server.staging().with(snapshot.manifest.Height, index)))
+		for _, index := range indexes {
+			if s.snapshot == snapshot {
+				s.server.staged.Store(new(s.server.staging().with(snapshot.manifest.Height, index)))
+			}
 		}
 	})
 }
 
 func (s *syncSession) importCheckpoint(snapshot *snapshotSync) {
 	manifest := snapshot.manifest
-	s.change(time.Duration(len(manifest.Pieces))*pieceCost, func() ([]chain.FinalBlock, error) {
+	s.change(forBytes(snapshot.errand.Loaded, pieceCost), func() ([]chain.FinalBlock, error) {
 		if manifest.Height <= s.height() {
 			return nil, nil
 		}
-		err := s.Replica.Import(manifest, s.stagedPieces(manifest))
+		err := s.Replica.Import(manifest)
 		if s.Store.Err() == nil && (errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrNotFound)) {
 			return nil, nil // A staged piece has been damaged.
 		}
 		return []chain.FinalBlock{manifest.Final()}, err
 	}, func() {
 		if s.height() >= manifest.Height {
-			s.snapshot, s.snapshotTook = nil, s.progressAt.Sub(snapshot.askedAt)
+			s.snapshot, s.snapshotTook, s.whole = nil, s.progressAt.Sub(snapshot.askedAt), false
 			s.repairs.stretches = nil // The pass that is under way may take days, and the new gap can't wait.
 		}
 		snapshot.listed = false

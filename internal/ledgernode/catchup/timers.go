@@ -55,6 +55,11 @@ const (
 	// repairRest is the pause after a pass of repairs in which some block could not be had. A peer that has the block
 	// may come back meanwhile.
 	repairRest = 3 * time.Second
+	// pieceScrubInterval is how often one more piece of the newest checkpoint is read for damage.
+	pieceScrubInterval = 5 * time.Second
+	// mendPatience is for how long checkpoints may lack pieces before those are fetched. After a return the chain has no
+	// time to spare, and on a busy one the sweeps soon make them needless.
+	mendPatience = 30 * time.Second
 )
 
 // The timers by which relays know of archives.

@@ -3,7 +3,6 @@ package replica
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"hash"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -20,13 +19,6 @@ import (
 // for that checkpoint. The third is a hash of the block's outcomes as the store keeps them: see record_parts.go.
 // The fourth is the roots over the members' histories and their books of every day: see history.go.
 
-const (
-	// pieceSize is the size of the parts that a checkpoint is fetched and checked in.
-	pieceSize = 1 << 20
-	// maxPieces bounds a list of pieces that is being decoded. So many pieces would be a petabyte.
-	maxPieces = 1 << 30
-)
-
 // A Summary is what a block's Results.State is the hash of.
 type Summary struct {
 	running chain.Hash
@@ -42,8 +34,8 @@ type commitment struct {
 	past past
 	// usedRefs is how many refs the network has ever used.
 	usedRefs uint64
-	// next is the checkpoint that has been taken but is not yet vouched for.
-	next *checkpoint
+	// last is the newest checkpoint that has been taken. next is the same until that is vouched for, and then nil.
+	last, next *checkpoint
 }
 
 // checkpointName identifies a checkpoint by its height and roots. It is zero for no checkpoint.
@@ -103,48 +95,4 @@ func (c *commitment) takenAt(height uint64) *checkpoint {
 		return c.next
 	}
 	return nil
-}
-
-func (c *commitment) append(out []byte) []byte {
-	return binary.AppendUvarint(c.past.append(c.Summary.Append(out)), c.usedRefs)
-}
-
-func readCommitment(r *wire.Reader) (c commitment) {
-	c.Summary, c.past, c.usedRefs = ReadSummary(r), readPast(r), r.Uvarint()
-	return c
-}
-
-// checkpointRoot hashes the list of the pieces of a checkpoint's state, and the number of refs ever used. That number is
-// in the state as well. It is repeated here so that a relay can tell how much it has missed before it fetches any piece.
-func checkpointRoot(statePieces []chain.Hash, refs uint64) chain.Hash {
-	return sha256.Sum256(binary.BigEndian.AppendUint64(chain.AppendHashes([]byte("tidewater/checkpoint"), statePieces), refs))
-}
-
-// pieceHasher hashes a stream in pieces.
-type pieceHasher struct {
-	hashes []chain.Hash
-	open   hash.Hash
-	size   int64
-}
-
-func newPieceHasher() *pieceHasher { return &pieceHasher{open: sha256.New()} }
-
-func (p *pieceHasher) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
-		taken := min(len(rest), pieceSize-int(p.size%pieceSize))
-		p.open.Write(rest[:taken])
-		rest, p.size = rest[taken:], p.size+int64(taken)
-		if p.size%pieceSize == 0 {
-			p.hashes = append(p.hashes, chain.Hash(p.open.Sum(nil)))
-			p.open.Reset()
-		}
-	}
-	return len(data), nil
-}
-
-func (p *pieceHasher) pieces() []chain.Hash {
-	if p.size%pieceSize == 0 {
-		return p.hashes
-	}
-	return append(p.hashes, chain.Hash(p.open.Sum(nil)))
 }

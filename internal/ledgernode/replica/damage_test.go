@@ -17,7 +17,7 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()
 	links := append([]link{w.origin()}, leader.lead(2*testInterval+3)...)
-	for _, directory := range []string{"data/checkpoints", "data/archived-refs", "data/chain"} {
+	for _, directory := range []string{"data/checkpoints", "data/pieces", "data/archived-refs", "data/chain"} {
 		for tenth := range int64(10) {
 			v := w.validatorWith(store.Options{Archive: directory == "data/archived-refs"})
 			v.follow(links)
@@ -25,6 +25,9 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 			v.stop()
 			names := must.Get(v.disk.List(directory))
 			path := filepath.Join(directory, names[len(names)-1])
+			if directory == "data/pieces" {
+				path = filepath.Join(directory, names[int(tenth)*len(names)/10])
+			}
 			file := must.Get(v.disk.Open(path))
 			v.disk.Damage(path, file.Size()*(2*tenth+1)/20)
 			must.Do(file.Close())

@@ -1,15 +1,11 @@
 package replica
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"slices"
-	"sync"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -19,31 +15,36 @@ import (
 // pieces can come from a different peer, and be checked alone.
 type Manifest struct {
 	Height uint64
-	// Pieces is the SHA-256 of each piece of the state.
+	// Pieces is the SHA-256 of each piece that it lists, and Sizes their lengths. The first Needed are enough for a node
+	// that has nothing.
 	Pieces []chain.Hash
-	// Refs is how many refs the network had used by then.
-	Refs uint64
+	Sizes  []int
+	Needed int
 
-	final chain.FinalBlock
+	file checkpointFile
 }
 
 // CheckManifest verifies what another validator's Offer returned, against
 // nothing but the genesis.
 func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	r := wire.NewReader(data)
-	final, witness, summary := chain.ReadFinalBlock(r), chain.ReadFinality(r), ReadSummary(r)
-	statePieces, refs := chain.ReadHashes(r, maxPieces), r.Uint64()
+	final, witness, summary, d := chain.ReadFinalBlock(r), chain.ReadFinality(r), ReadSummary(r), readDescription(r)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	claimed := checkpointName{final.Height, checkpointRoot(statePieces, refs), summary.vouched.holdings}
-	if claimed != summary.vouched || summary.state() != witness.Results().State {
+	claimed := checkpointName{final.Height, d.root(), summary.vouched.holdings}
+	if claimed != summary.vouched || summary.state() != witness.Results().State || d.state.Height != final.Height || !d.summary.Describes(final) {
 		return nil, errors.New("manifest: its block does not vouch for these pieces")
 	}
 	if err := errors.Join(final.Verify(network), witness.Verify(network)); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	return &Manifest{Height: final.Height, Pieces: statePieces, Refs: refs, final: final}, nil
+	needs := d.needs(d.state.Whole())
+	m := &Manifest{Height: final.Height, Needed: len(needs), file: checkpointFile{d, final, true}}
+	for _, p := range slices.Concat(needs, without(d.pieces(), needs)) {
+		m.Pieces, m.Sizes = append(m.Pieces, p.Hash), append(m.Sizes, p.Size)
+	}
+	return m, nil
 }
 
 // ManifestProofs returns the proofs in a manifest that CheckManifest has passed: of its block, and of the one that vouches for it.
@@ -53,33 +54,19 @@ func ManifestProofs(data []byte) []*chain.Finality {
 }
 
 // Final returns the checkpoint's block.
-func (m *Manifest) Final() chain.FinalBlock { return m.final }
+func (m *Manifest) Final() chain.FinalBlock { return m.file.final }
 
 // UsedRefs returns how many refs the network has used, up to the final block.
 func (r *Replica) UsedRefs() uint64 { return r.view.Load().commitment.usedRefs }
 
-// offer is what a checkpoint's manifest is made from. It is only worked out on demand.
-type offer struct {
-	final       chain.FinalBlock
-	statePieces []chain.Hash
-	refs        uint64
-}
-
-// offers has at most one entry for each checkpoint in the store.
-type offers struct {
-	mutex    sync.Mutex
-	byHeight map[uint64]*offer
-}
-
 // Offer returns the manifest of the newest checkpoint on this disk that a final block vouches for, if there is one.
 func (r *Replica) Offer() ([]byte, bool) {
 	w := r.newestWitness()
-	o, err := r.offerOf(w.summary.vouched.height)
-	if err != nil {
+	f, err := r.readCheckpoint(w.summary.vouched.height)
+	if err != nil || f.root() != w.summary.vouched.root {
 		return nil, false
 	}
-	out := w.summary.Append(w.finality.Append(o.final.Append(nil)))
-	return binary.BigEndian.AppendUint64(chain.AppendHashes(out, o.statePieces), o.refs), true
+	return f.append(w.summary.Append(w.finality.Append(f.final.Append(nil)))), true
 }
 
 // Offered returns the height of the checkpoint that Offer would describe, or 0.
@@ -98,72 +85,41 @@ func (r *Replica) newestWitness() witness {
 	return witness{}
 }
 
-func (r *Replica) offerOf(height uint64) (*offer, error) {
-	r.offers.mutex.Lock()
-	defer r.offers.mutex.Unlock()
-	held := r.store.Checkpoints()
-	maps.DeleteFunc(r.offers.byHeight, func(height uint64, _ *offer) bool { return !slices.Contains(held, height) })
-	if !slices.Contains(held, height) {
-		return nil, fmt.Errorf("checkpoint %d: %w", height, store.ErrNotFound)
-	}
-	if o := r.offers.byHeight[height]; o != nil {
-		return o, nil
-	}
-	o, err := r.readOffer(height)
-	if err != nil {
-		return nil, errors.Join(err, r.discardIfCorrupt(height, err))
-	}
-	r.offers.byHeight[height] = o
-	return o, nil
+// An Errand is what it would take to import a checkpoint.
+type Errand struct {
+	// Whole says that the ledger would be made afresh, and not brought on by the changes since its own last checkpoint.
+	Whole bool
+	// Lacking are the indexes of the pieces to fetch. Fetched counts their bytes, and Loaded those of all that is to be read.
+	Lacking         []int
+	Fetched, Loaded int
+	// SkippedRefs is how many instructions would not have to be executed.
+	SkippedRefs uint64
 }
 
-// discardIfCorrupt removes a checkpoint if reading it has shown a wrong checksum. One that the disk could not read stays,
-// since that may pass.
-func (r *Replica) discardIfCorrupt(checkpoint uint64, readError error) error {
-	if errors.Is(readError, store.ErrCorrupt) && !errors.Is(readError, store.ErrUnreadable) {
-		return r.store.RemoveCheckpoint(checkpoint)
+// ErrandFor plans for the changes alone, unless whole is set or the checkpoint is too far ahead. It doesn't wait for the disk.
+func (r *Replica) ErrandFor(m *Manifest, whole bool) Errand {
+	own := &r.view.Load().commitment
+	plan, reaches := m.file.state.Since(own.last.height)
+	errand := Errand{Whole: whole || !reaches || r.IsBlank(), SkippedRefs: max(m.file.usedRefs, own.usedRefs) - own.usedRefs}
+	if errand.Whole {
+		plan = m.file.state.Whole()
 	}
-	return nil
+	needs, read := m.file.needs(plan), map[chain.Hash]bool{}
+	for _, p := range needs {
+		read[p.Hash] = true
+	}
+	for index, hash := range m.Pieces {
+		if read[hash] && !r.store.HasPiece(hash) {
+			errand.Lacking, errand.Fetched = append(errand.Lacking, index), errand.Fetched+m.Sizes[index]
+		}
+	}
+	errand.Loaded = rowlog.SizeOf(needs)
+	return errand
 }
 
-func (r *Replica) readOffer(height uint64) (*offer, error) {
-	file, err := openCheckpoint(r.store, height)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	hasher := newPieceHasher()
-	c, err := readSection(io.TeeReader(file.state, hasher), file.state.Size(), readCommitment)
-	if err == nil {
-		_, err = io.Copy(hasher, file.state)
-	}
-	return &offer{file.final, hasher.pieces(), c.usedRefs}, err
-}
-
-// StatePiece returns one of the pieces of a checkpoint's state.
-func (r *Replica) StatePiece(height uint64, index int) ([]byte, error) {
-	piece, err := r.readStatePiece(height, int64(index)*pieceSize)
-	return piece, errors.Join(err, r.discardIfCorrupt(height, err))
-}
-
-func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
-	file, err := openCheckpoint(r.store, height)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	if offset < 0 || offset >= file.state.Size() {
-		return nil, fmt.Errorf("offset %d of checkpoint %d: %w", offset, height, store.ErrNotFound)
-	}
-	piece := make([]byte, min(pieceSize, file.state.Size()-offset))
-	_, err = io.ReadFull(io.NewSectionReader(file.state, offset, int64(len(piece))), piece)
-	return piece, err
-}
-
-// Import jumps to a checkpoint above the final height, skipping the blocks before it.
-// It may ask for a piece more than once. If a piece is wrong or can't be had, the replica stays as it
-// was.
-func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) error {
+// Import jumps to a checkpoint above the final height, skipping the blocks before it. The store must have been told that its
+// pieces are wanted, and given those of an errand. If one is damaged or missing, the replica stays as it was.
+func (r *Replica) Import(m *Manifest) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.failure != nil {
@@ -172,59 +128,23 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 	if final := r.applied[0].block.Height; m.Height <= final {
 		return fmt.Errorf("checkpoint %d is not above the final height, %d", m.Height, final)
 	}
-	source := pieceSource{m, piece}
-	start, err := r.readState(m.final, &stateReader{source: source}, int64(len(m.Pieces))*pieceSize)
+	// The changes alone are of no use after a restart, unless the checkpoint that they start from is on the disk too.
+	var fresh map[chain.Hash][]byte
+	if last := r.applied[0].commitment.last; !r.ErrandFor(m, false).Whole {
+		if err := r.fail(last.save(r.store)); err != nil {
+			return err
+		}
+		fresh = last.cut()
+	}
+	start, err := r.advanceTo(m.file)
+	if errors.Is(err, store.ErrNotFound) {
+		start, err = r.loadWhole(m.file)
+	}
 	if err != nil {
 		return err
 	}
-	start.imported = true
-	if err := r.saveImported(source); err != nil {
+	if err := r.fail(m.file.write(r.store, fresh)); err != nil {
 		return err
 	}
-	r.giveUpUnsaved()
 	return r.fail(r.adopt(start))
-}
-
-func (r *Replica) saveImported(source pieceSource) error {
-	return writeCheckpoint(r.store, checkpointHeader{source.final, true}, func(out io.Writer) error {
-		_, err := io.Copy(out, &stateReader{source: source})
-		return err
-	})
-}
-
-// pieceSource fetches a manifest's pieces and checks their hashes. They were checked on arrival, but may have waited on
-// disk since.
-type pieceSource struct {
-	*Manifest
-	fetch func(index int) ([]byte, error)
-}
-
-func (s pieceSource) get(index int) ([]byte, error) {
-	data, err := s.fetch(index)
-	if err == nil && sha256.Sum256(data) != s.Pieces[index] {
-		return nil, fmt.Errorf("piece %d of checkpoint %d: %w", index, s.Height, store.ErrCorrupt)
-	}
-	return data, err
-}
-
-// stateReader joins the pieces of a checkpoint's state.
-type stateReader struct {
-	source pieceSource
-	next   int
-	rest   []byte
-}
-
-func (r *stateReader) Read(into []byte) (read int, err error) {
-	if len(r.rest) == 0 {
-		if r.next == len(r.source.Pieces) {
-			return 0, io.EOF
-		}
-		if r.rest, err = r.source.get(r.next); err != nil {
-			return 0, err
-		}
-		r.next++
-	}
-	read = copy(into, r.rest)
-	r.rest = r.rest[read:]
-	return read, nil
 }

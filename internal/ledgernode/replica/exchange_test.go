@@ -2,9 +2,9 @@ package replica
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -24,14 +25,30 @@ func (v *validator) manifest() (*Manifest, []byte) {
 	return must.Get(CheckManifest(v.network, data)), data
 }
 
-func (v *validator) piece(m *Manifest, index int) ([]byte, error) {
-	return v.StatePiece(m.Height, index)
+// fetch gives a validator the pieces that it lacks of a checkpoint.
+func (v *validator) fetch(m *Manifest, whole bool, server *validator) error {
+	err := v.store.WantPieces(m.Pieces)
+	for _, index := range v.ErrandFor(m, whole).Lacking {
+		err = errors.Join(err, v.store.PutPiece(m.Pieces[index], must.Get(server.store.Piece(m.Pieces[index]))))
+	}
+	return err
 }
 
-func (v *validator) importFrom(server *validator) error {
+func (v *validator) importFrom(server *validator) error { return v.importAll(false, server) }
+
+func (v *validator) importAll(whole bool, server *validator) error {
 	m, _ := server.manifest()
-	piece := func(i int) ([]byte, error) { return server.piece(m, i) }
-	return v.Import(m, piece)
+	if err := v.fetch(m, whole, server); err != nil {
+		return err
+	}
+	return v.Import(m)
+}
+
+// mend gives a validator the pieces that its newest checkpoint lacks, as catching up does after a while.
+func (v *validator) mend(server *validator) {
+	for _, hash := range v.store.Needs(slices.Max(v.store.Checkpoints())) {
+		must.Do(v.store.PutPiece(hash, must.Get(server.store.Piece(hash))))
+	}
 }
 
 func TestManifestDoesNotGrowWithEachCheckpoint(t *testing.T) {
@@ -49,7 +66,7 @@ func TestManifestDoesNotGrowWithEachCheckpoint(t *testing.T) {
 		_, data := leader.manifest()
 		return len(data)
 	}
-	if before, after := grow(2), grow(5); after > before {
+	if before, after := grow(20), grow(20); after > before+before/20 { // Its numbers may take more bytes.
 		t.Errorf("the manifest grew from %d bytes to %d", before, after)
 	}
 	must.Do(v.importFrom(leader))
@@ -71,8 +88,7 @@ func TestACheckpointIsOfferedUntilALaterOneIsOnTheDisk(t *testing.T) {
 		t.Fatalf("it offers checkpoint %d", server.Offered())
 	}
 	m := must.Get(CheckManifest(v.network, data))
-	piece := func(i int) ([]byte, error) { return server.piece(m, i) }
-	must.Do(v.Import(m, piece))
+	must.Do(errors.Join(v.fetch(m, false, server), v.Import(m)))
 	v.follow(links)
 	v.agreeWith(leader, links[testInterval:])
 }
@@ -124,6 +140,7 @@ func (v *validator) standsAt(links []link, had int, witness *validator) {
 }
 
 func TestImportInManyPieces(t *testing.T) {
+	testkit.Slow(t)
 	var holdings []ledger.Holding
 	for number := range uint64(100_000) {
 		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, ID: fmt.Sprint(10 + number)}, Asset: "USD", Quantity: 1 << 60})
@@ -136,22 +153,21 @@ func TestImportInManyPieces(t *testing.T) {
 	}
 	links := append([]link{leader.settle(many...)}, leader.lead(testInterval+testInterval/2-1)...)
 	m, _ := leader.manifest()
-	if len(m.Pieces) != 3 {
-		t.Fatalf("%d pieces", len(m.Pieces))
+	if changes, whole := v.ErrandFor(m, false), v.ErrandFor(m, true); changes.Fetched <= pieceSize || whole.Fetched <= changes.Fetched+pieceSize/2 {
+		t.Fatalf("the changes take %d bytes, and the whole %d", changes.Fetched, whole.Fetched)
 	}
-	for bad := range m.Pieces {
-		err := v.Import(m, func(i int) ([]byte, error) {
-			piece := must.Get(leader.piece(m, i))
-			if sha256.Sum256(piece) != m.Pieces[i] || len(piece) > pieceSize {
-				t.Fatalf("piece %d is not the one listed", i)
+	for _, whole := range []bool{false, true} {
+		for _, bad := range w.validator().ErrandFor(m, whole).Lacking {
+			v := w.validator()
+			v.withoutOpening = whole
+			must.Do(v.fetch(m, whole, leader))
+			v.disk.Damage(fmt.Sprintf("data/pieces/%x", m.Pieces[bad][:]), 0)
+			if err := v.Import(m); !errors.Is(err, store.ErrCorrupt) || v.Final().Height != 0 || v.UsedRefs() != 0 {
+				t.Fatalf("with piece %d wrong: %v, at height %d", bad, err, v.Final().Height)
 			}
-			if i == bad {
-				piece[len(piece)-1]++
+			if !whole {
+				v.follow(links[:1])
 			}
-			return piece, nil
-		})
-		if err == nil || v.Final().Height != 0 || v.UsedRefs() != 0 {
-			t.Fatalf("with piece %d wrong: %v, at height %d", bad, err, v.Final().Height)
 		}
 	}
 	must.Do(v.importFrom(leader))
@@ -211,12 +227,46 @@ func FuzzCheckManifest(f *testing.F) {
 	})
 }
 
-func FuzzReadCommitment(f *testing.F) {
-	f.Add((&commitment{usedRefs: 7}).append(nil))
+func FuzzReadDescription(f *testing.F) {
+	leader := newWorld(f).validator()
+	leader.lead(testInterval + testInterval/2)
+	m, _ := leader.manifest()
+	f.Add(m.file.append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
-		if c := readCommitment(r); r.Finish() == nil && !bytes.Equal(c.append(nil), data) {
+		if d := readDescription(r); r.Finish() == nil && !bytes.Equal(d.append(nil), data) {
 			t.Fatalf("%x has another encoding", data)
 		}
 	})
+}
+
+// It has none of the sweeps since it left, so its newest checkpoints can only be reached from an older one.
+func TestANodeThatFetchedOnlyTheChangesRestartsWhereItStopped(t *testing.T) {
+	var holdings []ledger.Holding
+	for number := range uint64(5000) {
+		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, ID: fmt.Sprint(10 + number)}, Asset: "USD", Quantity: 1})
+	}
+	w := newWorld(t, holdings...)
+	leader, v := w.validator(), w.validatorWith(pruningOptions)
+	links := leader.lead(4*testInterval + testInterval/2)
+	v.follow(links[:testInterval+3])
+	m, _ := leader.manifest()
+	if must.Do(v.importFrom(leader)); !v.ErrandFor(m, true).Whole || len(v.ErrandFor(m, true).Lacking) == 0 {
+		t.Fatal("it has fetched the whole checkpoint")
+	}
+	for range 8 {
+		links = append(links, leader.lead(testInterval)...)
+		v.follow(links)
+		if v.losePower(); v.Final().Height != leader.Final().Height {
+			t.Fatalf("it stopped at height %d, and starts at %d", leader.Final().Height, v.Final().Height)
+		}
+		v.agreeWith(leader, nil)
+	}
+	v.saveCheckpoints()
+	v.mend(leader)
+	links = append(links, leader.lead(testInterval)...)
+	v.follow(links)
+	if kept := v.store.Checkpoints(); len(kept) != 2 {
+		t.Errorf("though it has a whole checkpoint, it keeps %v", kept)
+	}
 }

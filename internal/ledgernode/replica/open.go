@@ -74,7 +74,6 @@ func Open(config Config) (*Replica, error) {
 	r.store.CheckOutcomesWith(CheckOutcomes)
 	r.store.TellUnsignedWith(isUnsigned)
 	r.preview.Store(&Preview{Replaced: make(chan struct{})})
-	r.offers.byHeight = map[uint64]*offer{}
 	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)
 	if config.NewVerifier != nil {
 		r.verifier = config.NewVerifier(r.Key)
@@ -95,7 +94,15 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(r.adopt(start), r.resumeArchiving()); err != nil {
+	for next := start; next != nil; {
+		if start, err = next, r.adopt(next); err == nil {
+			next, err = r.newestThat(r.advanceTo)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := r.resumeArchiving(); err != nil {
 		return err
 	}
 	if !replayAll && r.store.Height() > start.replayLimit(checkpoints) {
@@ -155,20 +162,33 @@ func (r *Replica) readBlock(height uint64) (store.Listing, [][]byte, error) {
 }
 
 func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
-	for _, height := range slices.Backward(r.store.Checkpoints()) {
-		start, err := r.loadCheckpoint(height)
-		switch {
-		case errors.Is(err, store.ErrCorrupt):
-			if err := r.discardIfCorrupt(height, err); err != nil {
-				return nil, err
-			}
-		case err != nil:
-			return nil, fmt.Errorf("checkpoint %d can't be loaded, and has been left as it is: %w", height, err)
-		default:
-			return start, nil
-		}
+	if start, err := r.newestThat(r.loadWhole); start != nil || err != nil {
+		return start, err
 	}
 	return r.loadOpening(opening)
+}
+
+// newestThat returns the newest stored checkpoint that can be loaded in some way, or nil.
+func (r *Replica) newestThat(load func(checkpointFile) (*base, error)) (*base, error) {
+	for _, height := range slices.Backward(r.store.Checkpoints()) {
+		if r.ledger != nil && height <= r.Final().Height {
+			break
+		}
+		var start *base
+		file, err := r.readCheckpoint(height)
+		if err == nil {
+			start, err = load(file)
+		}
+		if err == nil {
+			err = r.checkChain(start)
+		}
+		if err == nil {
+			return start, nil
+		} else if !isLacking(err) {
+			return nil, fmt.Errorf("checkpoint %d can't be loaded, and has been left as it is: %w", height, err)
+		}
+	}
+	return nil, r.store.Err()
 }
 
 // IsBlank reports whether the replica has had no state to start from. It can't execute any block.
@@ -192,50 +212,21 @@ func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
 	}
 	hash := r.network.Genesis.Opening
 	start := &base{final: r.network.Origin, results: chain.Results{State: hash}, ledger: opened, commitment: commitment{Summary: Summary{running: hash}}}
+	start.commitment.last = &checkpoint{height: start.final.Height, snapshot: opened.Snapshot()}
 	return start, start.begin(inherited)
 }
 
-func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
-	file, err := openCheckpoint(r.store, height)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	// The file's checksums don't show whether it is from another chain's data directory, so we verify its block. That
-	// can't be done if handovers have been lost, and then we rely on the chain id in the checkpoint's state.
-	if err := file.final.Verify(r.network); err != nil && !errors.Is(err, chain.ErrUnknownElectorate) {
-		return nil, fmt.Errorf("checkpoint %d is not of this chain: %w", height, err)
-	}
-	start, err := r.readState(file.final, file.state, file.state.Size())
-	if err != nil {
-		return nil, err
+// checkChain finds out whether a stored checkpoint is from another chain's data directory, which checksums don't show.
+func (r *Replica) checkChain(start *base) error {
+	// The block can't be verified if handovers have been lost, and then we rely on the chain id in the state.
+	if err := start.final.Verify(r.network); err != nil && !errors.Is(err, chain.ErrUnknownElectorate) {
+		return fmt.Errorf("it is not of this chain: %w", err)
 	}
 	within := start.ledger.Membership().Succession().Epoch
 	if within.Chain != r.network.ID {
-		return nil, fmt.Errorf("checkpoint %d is not of this chain", height)
+		return errors.New("it is not of this chain")
 	}
-	start.imported = file.imported
-	return start, r.versions.Check(within.Version)
-}
-
-// readState reads a checkpoint's state, of at most size bytes.
-func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64) (*base, error) {
-	hasher := newPieceHasher()
-	state = io.TeeReader(state, hasher)
-	c, err := readSection(state, size, readCommitment)
-	if err != nil {
-		return nil, err
-	}
-	if c.state() != final.Finality.Results().State {
-		return nil, fmt.Errorf("checkpoint %d is not of its block", final.Height)
-	}
-	restored, contents, err := ledger.Restore(r.network.Genesis, final.Height, state, size)
-	if err != nil {
-		return nil, err
-	}
-	c.next = &checkpoint{height: final.Height, name: new(c.nameOf(&final.Header, hasher.pieces(), contents))}
-	r.takeBooksIfDue(&c, restored, &final.Header)
-	return &base{final, final.Finality.Results(), restored, c, false, c.past.nextBooks}, nil
+	return r.versions.Check(within.Version)
 }
 
 // levelStore raises the store's height to that of a checkpoint, if the checkpoint is ahead. An imported checkpoint is
@@ -263,6 +254,12 @@ func (r *Replica) adopt(start *base) error {
 	if history := epoch.HistoryOf(r.network); history != nil {
 		start.ledger.Scheme = history.Scheme()
 	}
+	if start.ledger == r.ledger {
+		for _, passed := range r.held {
+			passed.snapshot.Release()
+		}
+	}
+	r.held, r.unsaved = []*checkpoint{start.commitment.last}, nil
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
 	r.places = newRecentRefs(start.final.Height)

@@ -22,11 +22,18 @@ import (
 // bytes. A part comes with the summary and the hashes of all the parts. So each part can be checked alone, and we know
 // which peer sent a bad part.
 
+const (
+	pieceSize = 1 << 20
+	// maxPieces bounds a list of parts that is being decoded. So many would be a petabyte.
+	maxPieces = 1 << 30
+)
+
 // hashParts returns the hash of each part of a record, which is given without its summary.
-func hashParts(contents []byte) []chain.Hash {
-	hasher := newPieceHasher()
-	hasher.Write(contents)
-	return hasher.pieces()
+func hashParts(contents []byte) (hashes []chain.Hash) {
+	for part := range slices.Chunk(contents, pieceSize) {
+		hashes = append(hashes, sha256.Sum256(part))
+	}
+	return hashes
 }
 
 func recordDigest(parts []chain.Hash) chain.Hash {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -185,19 +184,15 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 	v := w.validatorWith(pruningOptions)
 	v.lead(4 * testInterval)
 	v.saveCheckpoints()
-	file := must.Get(openCheckpoint(v.store, 4*testInterval))
-	state := must.Get(io.ReadAll(file.state))
-	for _, spoiled := range [][]byte{append(state, 0), state[:len(state)-1], []byte("\x00\x00\x00\x07rubbish")} {
-		must.Do(writeCheckpoint(v.store, file.checkpointHeader, func(out io.Writer) error {
-			_, err := out.Write(spoiled)
-			return err
-		}))
+	file := must.Get(v.store.ReadCheckpoint(4 * testInterval))
+	for _, spoiled := range [][]byte{append(slices.Clone(file.Contents), 0), file.Contents[:len(file.Contents)-1], []byte("\x00\x00\x00\x07rubbish")} {
+		must.Do(v.store.WriteCheckpoint(store.Checkpoint{Height: file.Height, Needs: file.Needs, Spares: file.Spares, Contents: spoiled}, nil))
 		v.stop()
-		before := v.filesIn("data/chain", "data/checkpoints")
+		before := v.filesIn("data/chain", "data/checkpoints", "data/pieces")
 		if err := v.tryToStart(); err == nil || !strings.Contains(err.Error(), "checkpoint 32") {
 			t.Fatalf("started with: %v", err)
 		}
-		if !maps.EqualFunc(before, v.filesIn("data/chain", "data/checkpoints"), bytes.Equal) {
+		if !maps.EqualFunc(before, v.filesIn("data/chain", "data/checkpoints", "data/pieces"), bytes.Equal) {
 			t.Fatal("the files were changed")
 		}
 		// An operator may move it away, and start from the one before.
@@ -255,11 +250,9 @@ func TestAnArchiveStartsInBoundedTime(t *testing.T) {
 		m, _ := leader.manifest()
 		for writes, done := 0, false; !done; writes++ {
 			v := copyOfArchive()
-			for i, hash := range m.Pieces {
-				must.Do(v.store.StagePiece(hash, must.Get(leader.piece(m, i))))
-			}
+			must.Do(v.fetch(m, false, leader))
 			v.disk.FailAfter(writes, errors.New("the power is cut"))
-			done = v.Import(m, func(i int) ([]byte, error) { return v.store.StagedPiece(m.Pieces[i]) }) == nil
+			done = v.Import(m) == nil
 			v.disk.CutPower()
 			v.stop()
 			if executed := must.Get(v.startCounting()); executed > bound {
@@ -287,7 +280,7 @@ func TestAnUnreadableSectorCostsOnlyHeight(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()
 	links := leader.lead(2*testInterval + 3)
-	for _, folder := range []string{"data/checkpoints", "data/archived-refs", "data/chain"} {
+	for _, folder := range []string{"data/checkpoints", "data/pieces", "data/archived-refs", "data/chain"} {
 		for quarter := range int64(4) {
 			v := w.validatorWith(store.Options{Archive: folder == "data/archived-refs"})
 			v.follow(links)

@@ -122,11 +122,9 @@ func TestAJumpOverAllRememberedRefsSurvivesAFailureAtAnyWrite(t *testing.T) {
 		v := w.validatorWith(pruningOptions)
 		v.follow(links[:testInterval+2])
 		v.saveCheckpoints()
-		for i, hash := range m.Pieces {
-			must.Do(v.store.StagePiece(hash, must.Get(leader.piece(m, i))))
-		}
+		must.Do(v.fetch(m, false, leader))
 		v.disk.FailAfter(writes, errors.New("the disk is full"))
-		done = v.Import(m, func(i int) ([]byte, error) { return v.store.StagedPiece(m.Pieces[i]) }) == nil
+		done = v.Import(m) == nil
 		v.disk.FailAfter(0, nil)
 		v.stop()
 		v.start()

@@ -39,8 +39,7 @@ func TestAReplaySavesNoCheckpointUntilItIsLongOrOver(t *testing.T) {
 	v.agreeWith(leader, links)
 }
 
-// A replay takes a checkpoint's root on a quorum's word, but must not save a state that has another.
-func TestARootThatWasTakenOnTrustIsCheckedWhenItIsSaved(t *testing.T) {
+func TestAReplayChecksTheRootOfEachCheckpoint(t *testing.T) {
 	const vouching = testInterval + testInterval/2
 	w := newWorld(t)
 	leader, v := w.validator(), w.validator()
@@ -50,8 +49,7 @@ func TestARootThatWasTakenOnTrustIsCheckedWhenItIsSaved(t *testing.T) {
 	last.Summary.vouched.root[0]++
 	forged.results.State = last.Summary.state()
 	last.Final = w.proof(forged)
-	must.Do(v.Replay(blocks...))
-	if err := v.apply(v.grow(v.tip(), nil)); !errors.Is(err, ErrDiverged) || len(v.store.Checkpoints()) > 0 {
+	if err := v.Replay(blocks...); !errors.Is(err, ErrDiverged) || len(v.store.Checkpoints()) > 0 {
 		t.Fatalf("got %v, and the checkpoints %v", err, v.store.Checkpoints())
 	}
 }

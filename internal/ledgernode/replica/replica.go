@@ -54,7 +54,6 @@ type Replica struct {
 	preview        atomic.Pointer[Preview]
 	archive        archive
 	archived       archiveProgress
-	offers         offers
 	withoutOpening bool
 	calendar       genesis.Calendar
 	shelves        shelves
@@ -69,6 +68,8 @@ type Replica struct {
 	executed map[chain.Hash]*execution
 	// applied is the newest final block, then the fork that the ledger is on.
 	applied []*execution
+	// held are the final checkpoints whose snapshots have yet to be released, oldest first.
+	held []*checkpoint
 	// unsaved is the newest final checkpoint, until it is due to be saved.
 	unsaved *checkpoint
 	// scheduled is the height of the last checkpoint that was loaded, or that fell due to be saved.
@@ -77,7 +78,7 @@ type Replica struct {
 	// checkpoint. Each validator draws its own, so that few are busy saving at any moment.
 	saveTurn float64
 
-	// due is the checkpoint that waits for a job to save it. Whoever takes a checkpoint from here must release it.
+	// due is the checkpoint that waits for a job to save it.
 	due atomic.Pointer[checkpoint]
 	// upkeeping says that a job of upkeep is running. Only the node's loop may use it.
 	upkeeping bool
@@ -94,9 +95,8 @@ type execution struct {
 	hash    chain.Hash
 	batches []*mempool.Batch
 	results chain.Results
-	// summary is the Summary that came with a final block which is being replayed. It gives us the checkpoint's root
-	// without hashing the ledger. It is nil for a block that consensus has us execute.
-	summary *Summary
+	// replayed says that the block was final already, and did not come from consensus.
+	replayed bool
 	// succession is the ledger's epoch after the block, with any change to that epoch.
 	succession *ledger.Succession
 
@@ -112,7 +112,7 @@ type execution struct {
 func (r *Replica) Execute(block *chain.Block, batches []*mempool.Batch) (chain.Results, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	e, err := r.execute(block, batches, nil)
+	e, err := r.execute(block, batches, false)
 	if err != nil {
 		return chain.Results{}, err
 	}
@@ -120,7 +120,7 @@ func (r *Replica) Execute(block *chain.Block, batches []*mempool.Batch) (chain.R
 	return e.results, nil
 }
 
-func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch, summary *Summary) (*execution, error) {
+func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch, replayed bool) (*execution, error) {
 	hash := block.Hash()
 	if known := r.executed[hash]; known != nil || r.failure != nil {
 		return known, r.failure
@@ -134,7 +134,7 @@ func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch, summary 
 	case len(r.executed) > maxSpeculativeBlocks:
 		return nil, fmt.Errorf("height %d: %d blocks are not yet final", block.Height, maxSpeculativeBlocks)
 	}
-	e := &execution{block: block, hash: hash, batches: batches, summary: summary}
+	e := &execution{block: block, hash: hash, batches: batches, replayed: replayed}
 	if err := r.fail(r.reach(e)); err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (r *Replica) undoTo(length int) {
 	for len(r.applied) > length {
 		top := r.applied[len(r.applied)-1]
 		if taken := top.commitment.takenAt(top.block.Height); taken != nil {
-			taken.release()
+			taken.snapshot.Release()
 		}
 		top.commitment.booksTakenAt(top.block.Height).release()
 		r.ledger.Undo()
@@ -193,7 +193,7 @@ func (r *Replica) apply(e *execution) error {
 	seed := e.commitment.saltSeed(e.block.Batches)
 	r.cutter.Begin(e.commitment.past.heads, histories.Block{Height: e.block.Height, Time: e.block.Time, Clock: e.commitment.roots.clock, Count: len(block.Bodies)})
 	tree := newTreeBuilder(seed, r.cutter, r.beside)
-	if e.summary != nil {
+	if e.replayed {
 		tree.beside = nil // A replay stays on its own thread, which has a lower priority.
 	}
 	block.Emitted = tree.follow
@@ -265,7 +265,7 @@ func (r *Replica) replay(blocks []PastBlock, from provenance) error {
 		if block.Final.Height == own.block.Height+1 && block.Final.Parent != own.hash {
 			return r.conflictWith(block.Final)
 		}
-		if _, err := r.execute(block.Final.Block, block.Contents, &block.Summary); err != nil {
+		if _, err := r.execute(block.Final.Block, block.Contents, true); err != nil {
 			return err
 		}
 	}

@@ -1,11 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
@@ -23,11 +22,11 @@ type holdingsTree struct {
 }
 
 // newHoldingsTree makes the salts from the running hash, which no desk sees: see salt.go.
-func newHoldingsTree(at *chain.Header, running chain.Hash, books []ledger.BookSummary) holdingsTree {
+func newHoldingsTree(running chain.Hash, books []ledger.BookSummary) holdingsTree {
 	leaves, hashes := make([]portfolio.Leaf, len(books)), make([]merkle.Hash, len(books))
 	for i, book := range books {
 		salt := sha256.Sum256(binary.BigEndian.AppendUint64(append([]byte("tidewater/holdings salt"), running[:]...), book.Member))
-		leaves[i] = portfolio.Leaf{Salt: [16]byte(salt[:]), Height: at.Height, Time: at.Time, Member: book.Member, List: book.List}
+		leaves[i] = portfolio.Leaf{Salt: [16]byte(salt[:]), Height: book.Height, Time: book.Time, Member: book.Member, List: book.List}
 		hashes[i] = leaves[i].Hash()
 	}
 	return holdingsTree{merkle.NewTree(hashes), leaves}
@@ -57,34 +56,35 @@ func (r *Replica) Witness() Witness {
 	return Witness{view.final.Finality, view.commitment.parts(), view.commitment.vouched.height}
 }
 
-// Statement reads at most limit of a member's positions from a checkpoint's file, after the first skip.
-// It fails with store.ErrNotFound if this node lacks the checkpoint, or the member was admitted after it.
-func (r *Replica) Statement(checkpoint, member uint64, skip, limit int) (StatementPage, error) {
-	page, err := r.readStatement(checkpoint, member, skip, limit)
-	return page, r.discardIfCorrupt(checkpoint, err)
-}
-
-func (r *Replica) readStatement(checkpoint, member uint64, skip, limit int) (page StatementPage, err error) {
-	file, err := openCheckpoint(r.store, checkpoint)
+// Statement reads at most limit of a member's positions, after the first skip, as a checkpoint proves them. The leaf says
+// which height they are of, since for a long list that can be an earlier checkpoint's. It fails with store.ErrNotFound if this
+// node lacks that checkpoint, or the member was admitted after it.
+func (r *Replica) Statement(checkpoint, member uint64, skip, limit int) (page StatementPage, err error) {
+	defer func() {
+		if isLacking(err) {
+			err = fmt.Errorf("member %d at height %d: %w", member, checkpoint, store.ErrNotFound)
+		}
+	}()
+	view := r.view.Load()
+	if checkpoint > view.final.Height {
+		return page, store.ErrNotFound
+	}
+	file, err := r.readCheckpoint(checkpoint)
 	if err != nil {
 		return page, err
 	}
-	defer file.Close()
-	c, err := readSection(file.state, file.state.Size(), readCommitment)
-	start, seekErr := file.state.Seek(0, io.SeekCurrent)
-	if err := errors.Join(err, seekErr); err != nil {
-		return page, err
+	books, err := file.state.Summaries(file.final.Time, r.store.Piece)
+	index := slices.IndexFunc(books, func(book ledger.BookSummary) bool { return book.Member == member })
+	if err != nil || index < 0 {
+		return page, cmp.Or(err, store.ErrNotFound)
 	}
-	snapshot, err := ledger.OpenSnapshot(io.NewSectionReader(file.state, start, file.state.Size()-start))
-	if err != nil {
-		return page, err
-	}
-	index := slices.IndexFunc(snapshot.Books, func(book ledger.BookSummary) bool { return book.Member == member })
-	if index < 0 {
-		return page, fmt.Errorf("member %d at height %d: %w", member, checkpoint, store.ErrNotFound)
-	}
-	tree := newHoldingsTree(&file.final.Header, c.running, snapshot.Books)
+	tree := newHoldingsTree(file.summary.running, books)
 	page = StatementPage{Leaf: tree.leaves[index], Index: index, Count: len(tree.leaves), Path: tree.Path(index)}
-	page.List, page.More, err = snapshot.List(snapshot.Books[index], skip, limit)
+	if limit > 0 && page.Leaf.Height != checkpoint {
+		file, err = r.readCheckpoint(page.Leaf.Height)
+	}
+	if limit > 0 && err == nil {
+		page.List, page.More, err = view.ledger.List(file.state, books[index], skip, limit, r.store.Piece)
+	}
 	return page, err
 }

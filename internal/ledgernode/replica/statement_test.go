@@ -41,6 +41,7 @@ func TestStatementsShowThePositionsAtTheCheckpointHoweverANodeCameByIt(t *testin
 	then.follow(links[:2*testInterval])
 	must.Do(importer.importFrom(leader))
 	importer.follow(links)
+	importer.mend(leader)
 	leader.losePower()
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
 		for pageSize, v := range map[int]*validator{1: leader, 4: importer, 1000: leader} {

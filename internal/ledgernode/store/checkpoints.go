@@ -1,16 +1,14 @@
 package store
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
-	"sync"
 
-	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
-	"github.com/tidewater-clearing/tidewater/internal/storage/record"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 const (
@@ -20,12 +18,47 @@ const (
 	minCheckpoints = 2
 	// leastSpareHeights is how much longer even a short history may grow for an archive's sake: about a quarter of an hour.
 	leastSpareHeights = 1024
-
-	// A checkpoint's file is its contents in pages, then their length, each with a checksum.
-	checkpointPageSize = 64 << 10
-	storedPageSize     = checkpointPageSize + record.ChecksumSize
-	trailerSize        = 8 + record.ChecksumSize
 )
+
+// A Checkpoint is a small file that lists pieces, most of which other checkpoints list too. It is whole if the store has
+// all that it needs. One that is not can still be reached from an older one, by the pieces that have the changes between.
+type Checkpoint struct {
+	Height uint64
+	// Needs are the pieces that it takes to load it by itself, and Spares the others that it lists.
+	Needs, Spares []chain.Hash
+	Contents      []byte
+}
+
+func (c *Checkpoint) pieces() []chain.Hash { return slices.Concat(c.Needs, c.Spares) }
+
+// openCheckpoints finds out which pieces are listed. A checkpoint that can't be read lists none.
+func (s *Store) openCheckpoints() (err error) {
+	s.pieces = pieceShelf{fs: s.fs, directory: s.folderPath(pieceFolder), states: map[chain.Hash]pieceState{}, listed: map[chain.Hash]int{}}
+	s.lists = map[uint64]*Checkpoint{}
+	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {
+		return err
+	}
+	for _, height := range s.checkpoints {
+		if c, err := s.ReadCheckpoint(height); err == nil {
+			s.setList(height, &c)
+		}
+	}
+	return s.pieces.open()
+}
+
+// setList notes which pieces a checkpoint lists, or with nil that it is gone.
+func (s *Store) setList(height uint64, c *Checkpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if old := s.lists[height]; old != nil {
+		s.pieces.list(old.pieces(), -1)
+		delete(s.lists, height)
+	}
+	if c != nil {
+		s.lists[height] = &Checkpoint{Needs: c.Needs, Spares: c.Spares}
+		s.pieces.list(c.pieces(), 1)
+	}
+}
 
 // Checkpoints returns the heights of the checkpoints, oldest first.
 func (s *Store) Checkpoints() []uint64 {
@@ -34,30 +67,88 @@ func (s *Store) Checkpoints() []uint64 {
 	return slices.Clone(s.checkpoints)
 }
 
-// WriteCheckpoint writes a checkpoint, whole or not at all. It then removes old
-// checkpoints, and prunes old blocks. If the function write fails for a reason of its own, its error is returned, and
-// the store stays usable.
-func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) error {
+// Needs returns the pieces that a checkpoint needs, or none if the store can't tell.
+func (s *Store) Needs(height uint64) []chain.Hash {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cmp.Or(s.lists[height], new(Checkpoint)).Needs
+}
+
+func (s *Store) isWhole(height uint64) bool {
+	needs := s.Needs(height)
+	return len(needs) > 0 && !slices.ContainsFunc(needs, func(hash chain.Hash) bool { return !s.HasPiece(hash) })
+}
+
+// ReadCheckpoint returns the checkpoint of a height.
+func (s *Store) ReadCheckpoint(height uint64) (Checkpoint, error) {
+	file, err := s.openPaged(s.path(checkpointFolder, height))
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("checkpoint %d: %w", height, err)
+	}
+	defer file.Close()
+	data := make([]byte, file.Size())
+	if _, err := file.ReadAt(data, 0); err != nil {
+		return Checkpoint{}, fmt.Errorf("checkpoint %d: %w", height, err)
+	}
+	r := wire.NewReader(data)
+	c := Checkpoint{height, chain.ReadHashes(r, len(data)), chain.ReadHashes(r, len(data)), r.Take(r.Remaining())}
+	if err := r.Finish(); err != nil {
+		return Checkpoint{}, fmt.Errorf("checkpoint %d: %w", height, errors.Join(ErrUnusable, err))
+	}
+	return c, nil
+}
+
+// WriteCheckpoint durably writes a checkpoint, after those of its pieces that are in fresh. It then removes old
+// checkpoints, and prunes old blocks.
+func (s *Store) WriteCheckpoint(c Checkpoint, fresh map[chain.Hash][]byte) error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	if err := s.writePaged(s.path(checkpointFolder, height), write); err != nil {
+	for _, hash := range c.pieces() {
+		if data, given := fresh[hash]; given {
+			if err := s.PutPiece(hash, data); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.fail(s.pieces.sync(c.pieces())); err != nil {
 		return err
 	}
+	err := s.writePaged(s.path(checkpointFolder, c.Height), func(out io.Writer) error {
+		_, err := out.Write(append(chain.AppendHashes(chain.AppendHashes(nil, c.Needs), c.Spares), c.Contents...))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.setList(c.Height, &c)
 	s.mutex.Lock()
-	if at, found := slices.BinarySearch(s.checkpoints, height); !found {
-		s.checkpoints = slices.Insert(s.checkpoints, at, height)
+	if at, found := slices.BinarySearch(s.checkpoints, c.Height); !found {
+		s.checkpoints = slices.Insert(s.checkpoints, at, c.Height)
 	}
 	s.mutex.Unlock()
 	return s.fail(s.discardOld())
 }
 
+// discardOld keeps the newest checkpoint that is whole, however old, and all that follow it.
 func (s *Store) discardOld() error {
 	kept := s.Checkpoints()
-	for ; len(kept) > max(s.options.KeepCheckpoints, minCheckpoints); kept = kept[1:] {
-		if err := s.removeCheckpoint(kept[0]); err != nil {
+	old := max(len(kept)-max(s.options.KeepCheckpoints, minCheckpoints), 0)
+	for i, height := range slices.Backward(kept) {
+		if s.isWhole(height) {
+			old = min(old, i)
+			break
+		}
+	}
+	for _, height := range kept[:old] {
+		if err := s.removeCheckpoint(height); err != nil {
+			return err
+		}
+	}
+	if kept = kept[old:]; old > 0 {
+		if err := s.pieces.tidy(); err != nil {
 			return err
 		}
 	}
@@ -89,146 +180,6 @@ func (s *Store) removeCheckpoint(height uint64) error {
 	s.mutex.Lock()
 	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(h uint64) bool { return h == height })
 	s.mutex.Unlock()
+	s.setList(height, nil)
 	return s.remove(checkpointFolder, height)
-}
-
-// writePaged writes a file in pages, whole or not at all. An error of write's own leaves the store usable.
-func (s *Store) writePaged(path string, write func(io.Writer) error) error {
-	var abandoned error
-	err := disk.Replace(s.fs, path, func(out io.Writer) error {
-		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, storedPageSize)}
-		abandoned = write(pages)
-		if abandoned != nil {
-			return abandoned
-		}
-		return pages.finish()
-	})
-	if abandoned != nil {
-		return abandoned
-	}
-	return s.fail(err)
-}
-
-type pageWriter struct {
-	store *Store
-	out   io.Writer
-	page  []byte
-	size  uint64 // of the pages written
-}
-
-func (w *pageWriter) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
-		taken := min(len(rest), checkpointPageSize-len(w.page))
-		w.page, rest = append(w.page, rest[:taken]...), rest[taken:]
-		if len(w.page) < checkpointPageSize {
-			break
-		}
-		if err := w.flush(); err != nil {
-			return 0, err
-		}
-	}
-	return len(data), nil
-}
-
-func (w *pageWriter) flush() error {
-	if err := w.store.Err(); err != nil || len(w.page) == 0 {
-		return err
-	}
-	_, err := w.out.Write(record.AppendChecksum(w.page, 0, w.size/checkpointPageSize))
-	w.size, w.page = w.size+uint64(len(w.page)), w.page[:0]
-	return w.store.fail(err)
-}
-
-func (w *pageWriter) finish() error {
-	if err := w.flush(); err != nil {
-		return err
-	}
-	_, err := w.out.Write(record.AppendChecksum(binary.LittleEndian.AppendUint64(nil, w.size), 0, 0))
-	return err
-}
-
-// A PagedFile is an open checkpoint, or file of a Shelf. It stays readable if it is removed meanwhile.
-type PagedFile struct {
-	file disk.File
-	size int64
-
-	mutex    sync.Mutex
-	buffer   []byte
-	number   int64
-	contents []byte // of the page last read, or nil
-}
-
-// OpenCheckpoint opens the checkpoint of a height.
-func (s *Store) OpenCheckpoint(height uint64) (*PagedFile, error) {
-	file, err := s.openPaged(s.path(checkpointFolder, height))
-	if err != nil {
-		return nil, fmt.Errorf("checkpoint %d: %w", height, err)
-	}
-	return file, nil
-}
-
-func (s *Store) openPaged(path string) (*PagedFile, error) {
-	file, err := s.fs.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotFound
-	} else if err != nil {
-		return nil, err
-	}
-	size, err := readTrailer(file)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &PagedFile{file: file, size: size, buffer: make([]byte, storedPageSize)}, nil
-}
-
-func readTrailer(file disk.File) (size int64, err error) {
-	trailer := make([]byte, trailerSize)
-	if err := record.ReadFull(file, trailer, file.Size()-trailerSize); err != nil {
-		return 0, err
-	}
-	if trailer, err = record.CheckPage(trailer, 0); err != nil {
-		return 0, err
-	}
-	size = int64(binary.LittleEndian.Uint64(trailer))
-	pages := (size + checkpointPageSize - 1) / checkpointPageSize
-	if size < 0 || file.Size() != size+pages*record.ChecksumSize+trailerSize {
-		return 0, ErrCorrupt
-	}
-	return size, nil
-}
-
-// Size returns the number of bytes that were written.
-func (c *PagedFile) Size() int64 { return c.size }
-
-// Close closes the file.
-func (c *PagedFile) Close() error { return c.file.Close() }
-
-// ReadAt implements io.ReaderAt. A damaged page is ErrCorrupt.
-func (c *PagedFile) ReadAt(into []byte, offset int64) (read int, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for read < len(into) {
-		if offset < 0 || offset >= c.size {
-			return read, io.EOF
-		}
-		if err := c.load(offset / checkpointPageSize); err != nil {
-			return read, err
-		}
-		copied := copy(into[read:], c.contents[offset%checkpointPageSize:])
-		read, offset = read+copied, offset+int64(copied)
-	}
-	return read, nil
-}
-
-func (c *PagedFile) load(number int64) (err error) {
-	if c.contents != nil && c.number == number {
-		return nil
-	}
-	c.number, c.contents = number, nil
-	page := c.buffer[:min(checkpointPageSize, c.size-number*checkpointPageSize)+record.ChecksumSize]
-	if err := record.ReadFull(c.file, page, number*storedPageSize); err != nil {
-		return err
-	}
-	c.contents, err = record.CheckPage(page, uint64(number))
-	return err
 }

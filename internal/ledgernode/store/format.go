@@ -26,8 +26,7 @@ const (
 
 	// kindRepaired is a block in a bundle: see bundle.go.
 	kindRepaired
-	// Each of these kinds is the only record in its file: a piece of a checkpoint, or a list of gaps.
-	kindPiece
+	// kindGaps is a list of gaps, which is the only record in its file.
 	kindGaps
 
 	// kindVouched is a record of the log: the held batches that a Check vote depends on, encoded as in kindHeld.

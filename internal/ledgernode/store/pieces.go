@@ -1,54 +1,207 @@
 package store
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/storage/record"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
-func (s *Store) piecePath(name string) string { return filepath.Join(s.folderPath(pieceFolder), name) }
+// pieceShelf keeps the pieces of checkpoints, each in a file that is named by its SHA-256. A piece stays for as long as
+// a checkpoint lists it, or a fetch wants it.
+type pieceShelf struct {
+	fs        disk.FS
+	directory string
+	// changing is held while a file is written or removed, so that mutex needn't be. It is taken before mutex.
+	changing sync.Mutex
 
-// StagePiece keeps a piece of a checkpoint that is being fetched. It is not
-// synced: what a power loss takes is fetched again.
-func (s *Store) StagePiece(hash chain.Hash, data []byte) error {
-	if err := s.Err(); err != nil {
-		return err
-	}
-	file, err := s.fs.Create(s.piecePath(hex.EncodeToString(hash[:])))
-	if err != nil {
-		return s.fail(err)
-	}
-	_, err = file.Write(record.Append(nil, kindPiece, data))
-	return s.fail(errors.Join(err, file.Close()))
+	mutex  sync.Mutex
+	states map[chain.Hash]pieceState
+	// listed counts the checkpoints that list each piece.
+	listed map[chain.Hash]int
+	wanted map[chain.Hash]bool
 }
 
-// StagedPiece returns what StagePiece kept.
-func (s *Store) StagedPiece(hash chain.Hash) ([]byte, error) {
-	data, err := s.readSingleRecord(s.piecePath(hex.EncodeToString(hash[:])))
+type pieceState uint8
+
+const (
+	absent pieceState = iota
+	// A leftover was there at the start, and no checkpoint listed it. A power loss may have torn it.
+	leftover
+	unsynced
+	synced
+)
+
+func (p *pieceShelf) path(hash chain.Hash) string {
+	return filepath.Join(p.directory, hex.EncodeToString(hash[:]))
+}
+
+// open lists the files, once the checkpoints have said which they list.
+func (p *pieceShelf) open() error {
+	if err := p.fs.MakeDirectory(p.directory); err != nil {
+		return err
+	}
+	names, err := p.fs.List(p.directory)
+	for _, name := range names {
+		if hash, err := hex.DecodeString(name); err == nil && len(hash) == sha256.Size {
+			p.states[chain.Hash(hash)] = leftover
+			if p.listed[chain.Hash(hash)] > 0 {
+				p.states[chain.Hash(hash)] = synced
+			}
+		}
+	}
+	return err
+}
+
+func (p *pieceShelf) state(hash chain.Hash) pieceState {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.states[hash]
+}
+
+func (p *pieceShelf) set(hash chain.Hash, state pieceState) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.states[hash] = state; state == absent {
+		delete(p.states, hash)
+	}
+}
+
+func (p *pieceShelf) has(hash chain.Hash) bool { return p.state(hash) >= unsynced }
+
+func (p *pieceShelf) list(hashes []chain.Hash, change int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, hash := range hashes {
+		if p.listed[hash] += change; p.listed[hash] == 0 {
+			delete(p.listed, hash)
+		}
+	}
+}
+
+func (p *pieceShelf) put(hash chain.Hash, data []byte) error {
+	p.changing.Lock()
+	defer p.changing.Unlock()
+	if p.has(hash) {
+		return nil
+	}
+	file, err := p.fs.Create(p.path(hash))
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	file.StartSync()
+	if err = errors.Join(err, file.Close()); err == nil {
+		p.set(hash, unsynced)
+	}
+	return err
+}
+
+func (p *pieceShelf) read(hash chain.Hash) ([]byte, error) {
+	data, err := disk.ReadFile(p.fs, p.path(hash))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNotFound
+	} else if err == nil && sha256.Sum256(data) != hash {
+		return nil, ErrCorrupt
 	}
 	return data, err
 }
 
-// DiscardPieces removes all the pieces that StagePiece kept, except those with the given hashes.
-func (s *Store) DiscardPieces(except []chain.Hash) error {
+// sync makes those of some pieces durable that the shelf has.
+func (p *pieceShelf) sync(hashes []chain.Hash) error {
+	for _, hash := range hashes {
+		if p.state(hash) != unsynced {
+			continue
+		}
+		if file, err := p.fs.Open(p.path(hash)); errors.Is(err, fs.ErrNotExist) {
+			p.set(hash, absent)
+		} else if err != nil {
+			return err
+		} else if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		} else {
+			p.set(hash, synced)
+		}
+	}
+	return p.fs.SyncDirectory(p.directory)
+}
+
+// tidy removes the pieces that are neither listed nor wanted. That needs no sync: one that comes back is a leftover.
+func (p *pieceShelf) tidy() error {
+	var needless []chain.Hash
+	p.changing.Lock()
+	defer p.changing.Unlock()
+	p.mutex.Lock()
+	for hash := range p.states {
+		if p.listed[hash] == 0 && !p.wanted[hash] {
+			needless = append(needless, hash)
+			delete(p.states, hash)
+		}
+	}
+	p.mutex.Unlock()
+	slices.SortFunc(needless, func(a, b chain.Hash) int { return slices.Compare(a[:], b[:]) }) // The simulator must repeat itself.
+	for _, hash := range needless {
+		if err := p.fs.Remove(p.path(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// HasPiece reports whether the store has a piece of a checkpoint, as far as it knows. It never waits for the disk.
+func (s *Store) HasPiece(hash chain.Hash) bool { return s.pieces.has(hash) }
+
+// Piece returns a piece of a checkpoint, checked against its hash. A piece that can't be read is lacking from then on,
+// until it is put again.
+func (s *Store) Piece(hash chain.Hash) ([]byte, error) {
+	if !s.pieces.has(hash) {
+		return nil, fmt.Errorf("piece %x: %w", hash, ErrNotFound)
+	}
+	data, err := s.pieces.read(hash)
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {
+		s.pieces.set(hash, absent)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("piece %x: %w", hash, err)
+	}
+	return data, nil
+}
+
+// PutPiece keeps a piece that a checkpoint lists, or that is wanted. It is synced with the next checkpoint that lists it.
+func (s *Store) PutPiece(hash chain.Hash, data []byte) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	kept := make(map[string]bool, len(except))
-	for _, hash := range except {
-		kept[hex.EncodeToString(hash[:])] = true
-	}
-	names, err := s.fs.List(s.folderPath(pieceFolder))
-	for _, name := range names {
-		if !kept[name] {
-			err = errors.Join(err, s.fs.Remove(s.piecePath(name)))
+	return s.fail(s.pieces.put(hash, data))
+}
+
+// WantPieces says which pieces to keep for a checkpoint that is being fetched, in place of any earlier ones. Those that an
+// earlier process fetched are used again, if they are sound.
+func (s *Store) WantPieces(hashes []chain.Hash) error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	wanted := make(map[chain.Hash]bool, len(hashes))
+	for _, hash := range hashes {
+		if wanted[hash] = true; s.pieces.state(hash) != leftover {
+			continue
+		}
+		// It is written again, since a sync of it may have failed: see disk.DropCache.
+		if data, err := s.pieces.read(hash); err == nil {
+			_ = s.PutPiece(hash, data) // A failure is the store's, and is returned below.
 		}
 	}
-	return s.fail(err)
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.pieces.mutex.Lock()
+	s.pieces.wanted = wanted
+	s.pieces.mutex.Unlock()
+	return s.fail(s.pieces.tidy())
 }

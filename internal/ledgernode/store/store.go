@@ -106,6 +106,9 @@ type Store struct {
 
 	checkpointing sync.Mutex // held while a checkpoint is written or removed; taken before syncing
 	checkpoints   []uint64   // guarded by mutex
+	// lists has the pieces that each checkpoint lists. It is guarded by mutex.
+	lists  map[uint64]*Checkpoint
+	pieces pieceShelf
 }
 
 // A boundary is where the history begins.
@@ -133,7 +136,7 @@ func (s *Store) open() (err error) {
 	if s.lock, err = datadir.Lock(s.fs, s.directory); err != nil {
 		return err
 	}
-	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {
+	if err := s.openCheckpoints(); err != nil {
 		return err
 	}
 	if err := s.loadGaps(); err != nil {
@@ -144,7 +147,7 @@ func (s *Store) open() (err error) {
 	}
 	s.gaps.remove(Gap{s.Height() + 1, EndOfTime}) // Heights beyond the log's end will be appended, not repaired.
 	s.unsigned.remove(Gap{s.Height() + 1, EndOfTime})
-	if err := errors.Join(s.pruneRepaired(), s.fs.MakeDirectory(s.folderPath(pieceFolder))); err != nil {
+	if err := s.pruneRepaired(); err != nil {
 		return err
 	}
 	if s.options.Archive {

@@ -109,20 +109,19 @@ func checkAll(t *testing.T, s *Store) {
 	}
 }
 
+// checkpoint writes one that needs a piece of its own, which has the contents too.
 func checkpoint(s *Store, height uint64, contents []byte) error {
-	return s.WriteCheckpoint(height, func(w io.Writer) error {
-		_, err := w.Write(contents)
-		return err
-	})
+	piece := fmt.Append(bytes.Clone(contents), height)
+	hash := chain.Hash(sha256.Sum256(piece))
+	return s.WriteCheckpoint(Checkpoint{Height: height, Needs: []chain.Hash{hash}, Contents: contents}, map[chain.Hash][]byte{hash: piece})
 }
 
 func readCheckpoint(s *Store, height uint64) ([]byte, error) {
-	file, err := s.OpenCheckpoint(height)
-	if err != nil {
-		return nil, err
+	c, err := s.ReadCheckpoint(height)
+	if err == nil {
+		_, err = s.Piece(c.Needs[0])
 	}
-	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
+	return c.Contents, err
 }
 
 func logContents(t *testing.T, files disk.FS) (all []byte) {
@@ -306,7 +305,7 @@ func TestSkipToACheckpoint(t *testing.T) {
 func TestCheckpointsAreChecksummed(t *testing.T) {
 	files := disk.NewMemory()
 	s := open(t, files, small)
-	for _, size := range []int{0, 1, checkpointPageSize, 3*checkpointPageSize + 7} {
+	for _, size := range []int{0, 1, pageSize - 34, pageSize, 3*pageSize + 7} {
 		want := make([]byte, size)
 		rand.NewChaCha8([32]byte{}).Read(want)
 		must.Succeed(t, checkpoint(s, 8, want))
@@ -319,11 +318,11 @@ func TestCheckpointsAreChecksummed(t *testing.T) {
 		}
 	}
 	abandoned := errors.New("abandoned")
-	if err := s.WriteCheckpoint(16, func(io.Writer) error { return abandoned }); err != abandoned || s.Err() != nil {
+	if err := s.writePaged(s.path(checkpointFolder, 16), func(io.Writer) error { return abandoned }); err != abandoned || s.Err() != nil {
 		t.Fatal(err, s.Err())
 	}
 	must.Succeed(t, s.RemoveCheckpoint(8))
-	if _, err := s.OpenCheckpoint(8); !errors.Is(err, ErrNotFound) || len(s.Checkpoints()) != 0 {
+	if _, err := s.ReadCheckpoint(8); !errors.Is(err, ErrNotFound) || len(s.Checkpoints()) != 0 {
 		t.Fatal(err, s.Checkpoints())
 	}
 }

@@ -1,0 +1,163 @@
+package rowlog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// PieceSize is the size at which a piece ends. The last row may take it a little beyond.
+const PieceSize = 1<<20 - 4<<10
+
+// Hash is the SHA-256 of a piece.
+type Hash = merkle.Hash
+
+// Rows are keys in rising order, each with its value. An empty value says that the row has been removed. A value is
+// valid only until the next is yielded.
+type Rows = iter.Seq2[uint64, []byte]
+
+// A Put takes one row, whose value it must not keep.
+type Put = func(key uint64, value []byte) error
+
+// A Keep takes a new piece, and owns its bytes.
+type Keep func(hash Hash, data []byte)
+
+// A Fetch returns a piece's bytes, once it has checked them against the hash.
+type Fetch func(hash Hash) ([]byte, error)
+
+// A Span is the keys from First to Last, both included. It is empty if First is above Last.
+type Span struct{ First, Last uint64 }
+
+// Everything is the span of all keys.
+var Everything = Span{0, math.MaxUint64}
+
+var nothing = Span{1, 0}
+
+func (s Span) isEmpty() bool { return s.First > s.Last }
+
+func (s Span) within(other Span) Span {
+	return Span{max(s.First, other.First), min(s.Last, other.Last)}
+}
+
+// A Piece names some bytes, which are stored, fetched and checked by themselves.
+type Piece struct {
+	Hash Hash
+	Size int
+	// keys are those of its first and last row, if it has rows.
+	keys Span
+}
+
+func newPiece(data []byte, keys Span, keep Keep) Piece {
+	p := Piece{sha256.Sum256(data), len(data), keys}
+	keep(p.Hash, data)
+	return p
+}
+
+// SizeOf adds up the sizes of some pieces.
+func SizeOf(pieces []Piece) (size int) {
+	for _, p := range pieces {
+		size += p.Size
+	}
+	return size
+}
+
+// Cut makes pieces of bytes that are not rows.
+func Cut(data []byte, keep Keep) (pieces []Piece) {
+	for part := range slices.Chunk(data, PieceSize) {
+		pieces = append(pieces, newPiece(part, Span{}, keep))
+	}
+	return pieces
+}
+
+// Join is the reverse of Cut.
+func Join(pieces []Piece, fetch Fetch) (data []byte, _ error) {
+	for _, p := range pieces {
+		part, err := fetch(p.Hash)
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, part...)
+	}
+	return data, nil
+}
+
+// Pack yields rows in the form that pieces have: for each, how far its key is above the one before, its value's length,
+// and its value. It yields each piece's keys with its bytes, which are valid only until the next.
+func Pack(rows Rows) iter.Seq2[Span, []byte] {
+	return func(yield func(Span, []byte) bool) {
+		var data []byte
+		var keys Span
+		for key, value := range rows {
+			if len(data) == 0 {
+				keys = Span{First: key}
+			}
+			data = append(binary.AppendUvarint(binary.AppendUvarint(data, key-keys.Last), uint64(len(value))), value...)
+			if keys.Last = key; len(data) >= PieceSize {
+				if !yield(keys, data) {
+					return
+				}
+				data = data[:0]
+			}
+		}
+		if len(data) > 0 {
+			yield(keys, data)
+		}
+	}
+}
+
+func piecesOf(rows Rows, keep Keep) (pieces []Piece) {
+	for keys, data := range Pack(rows) {
+		pieces = append(pieces, newPiece(slices.Clone(data), keys, keep))
+	}
+	return pieces
+}
+
+// Unpack puts those of a piece's rows that are in a span.
+func Unpack(data []byte, wanted Span, put Put) error {
+	for key, first := uint64(0), true; len(data) > 0; first = false {
+		step, stepSize := binary.Uvarint(data)
+		length, lengthSize := binary.Uvarint(data[max(stepSize, 0):])
+		if stepSize <= 0 || lengthSize <= 0 || length > uint64(len(data)-stepSize-lengthSize) || !first && key+step <= key {
+			return fmt.Errorf("%w: a row is cut short or out of order", wire.ErrMalformed)
+		}
+		value := data[stepSize+lengthSize:][:length]
+		if key, data = key+step, data[stepSize+lengthSize+len(value):]; key > wanted.Last {
+			return nil
+		} else if key < wanted.First {
+			continue
+		}
+		if err := put(key, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AppendPieces appends a list of pieces.
+func AppendPieces(out []byte, pieces []Piece) []byte {
+	out = wire.AppendUvarints(out, uint64(len(pieces)))
+	for _, p := range pieces {
+		out = wire.AppendUvarints(append(out, p.Hash[:]...), uint64(p.Size), p.keys.First, p.keys.Last-p.keys.First)
+	}
+	return out
+}
+
+// ReadPieces reads what AppendPieces wrote.
+func ReadPieces(r *wire.Reader) []Piece {
+	pieces := make([]Piece, r.Count(r.Remaining()/len(Hash{})))
+	for i := range pieces {
+		p := &pieces[i]
+		r.Fill(p.Hash[:])
+		if p.Size, p.keys.First = int(r.Uvarint()), r.Uvarint(); p.Size < 0 || p.Size > math.MaxInt32 {
+			r.Fail("a piece is too large")
+		}
+		p.keys.Last = p.keys.First + r.Uvarint()
+	}
+	return pieces
+}

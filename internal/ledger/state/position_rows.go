@@ -1,0 +1,176 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// In a checkpoint each position is a row, with its figure as the key and its quantity as the value.
+
+// A figured is a position's quantity at some moment.
+type figured struct {
+	at       Figure
+	quantity uint64
+}
+
+// AppendQuantity appends a position's value, which is empty for zero.
+func AppendQuantity(out []byte, quantity uint64) []byte {
+	if quantity == 0 {
+		return out
+	}
+	return binary.AppendUvarint(out, quantity)
+}
+
+// ReadQuantity is the reverse of AppendQuantity.
+func ReadQuantity(value []byte) (uint64, error) {
+	quantity, size := binary.Uvarint(value)
+	if size != len(value) || quantity > MaxPosition {
+		return 0, fmt.Errorf("%w: bad quantity", wire.ErrMalformed)
+	}
+	return quantity, nil
+}
+
+// WrittenPositions yields the rows that some blocks wrote, given their logs, oldest first. That includes a position that
+// ended as it began, so the rows also bring on a ledger that is at any of the blocks between.
+func WrittenPositions(logs []UndoLog) rowlog.Rows {
+	return func(yield func(uint64, []byte) bool) {
+		count := 0
+		for i := range logs {
+			count += len(logs[i].changes)
+		}
+		written := make([]figured, 0, count)
+		for i := range logs {
+			for _, c := range logs[i].changes {
+				written = append(written, figured{c.at, c.after})
+			}
+		}
+		written = sortedStably(written)
+		var room [binary.MaxVarintLen64]byte
+		for i, w := range written {
+			if (i+1 == count || written[i+1].at != w.at) && !yield(uint64(w.at), AppendQuantity(room[:0], w.quantity)) {
+				return
+			}
+		}
+	}
+}
+
+// sortedStably sorts by figure. For a busy checkpoint's 400,000 a radix sort takes a fifth of the library's time.
+func sortedStably(all []figured) []figured {
+	const digitBits, digits = 11, 1 << 11
+	if len(all) < digits/8 {
+		slices.SortStableFunc(all, func(a, b figured) int { return cmp.Compare(a.at, b.at) })
+		return all
+	}
+	var used Figure
+	for i := range all {
+		used |= all[i].at
+	}
+	spare := make([]figured, len(all))
+	for shift := 0; used>>shift != 0; shift += digitBits {
+		var next [digits]int32
+		for i := range all {
+			next[all[i].at>>shift%digits]++
+		}
+		var sum int32
+		for digit, count := range &next {
+			next[digit], sum = sum, sum+count
+		}
+		for _, each := range all {
+			place := &next[each.at>>shift%digits]
+			spare[*place] = each
+			*place++
+		}
+		all, spare = spare, all
+	}
+	return all
+}
+
+// Undone returns a span of a member's entries as they were before some blocks, given the present ones and those blocks'
+// logs, oldest first.
+func Undone(present []Entry, member uint32, within Span, logs []UndoLog) []Entry {
+	var earlier []figured
+	for i := range slices.Backward(logs) {
+		for p, before := range logs[i].Overwritten(member) {
+			if within.Contains(p) {
+				earlier = append(earlier, figured{Place{Position: p}.Figure(), before})
+			}
+		}
+	}
+	if len(earlier) == 0 {
+		return present
+	}
+	entries := make([]Entry, 0, len(present)+len(earlier))
+	earlier = sortedStably(earlier)
+	for i, was := range earlier {
+		if i+1 < len(earlier) && earlier[i+1].at == was.at {
+			continue
+		}
+		p, same := was.at.Place().Position, 0
+		for same < len(present) && (Place{Position: present[same].Position}).Figure() < was.at {
+			same++
+		}
+		if entries, present = append(entries, present[:same]...), present[same:]; len(present) > 0 && present[0].Position == p {
+			present = present[1:]
+		}
+		if was.quantity != 0 {
+			entries = append(entries, Entry{p, was.quantity})
+		}
+	}
+	return append(entries, present...)
+}
+
+// LoadPositions takes the rows that read puts, once the books have their accounts. If undo is nil, the books must have
+// no positions yet. Otherwise it records the changes there, as a block would.
+func LoadPositions(read func(rowlog.Put) error, books []*Book, assets int, undo *UndoLog) error {
+	var filler bookFiller
+	defer filler.end()
+	filling, least := undo == nil, uint64(0)
+	return read(func(key uint64, value []byte) error {
+		at := Figure(key).Place()
+		quantity, err := ReadQuantity(value)
+		if key>>(AccountBits+AssetBits) >= uint64(len(books)) || at.Account >= uint64(books[at.Member].Accounts.Size()) || int(at.Asset) >= assets || err != nil {
+			return fmt.Errorf("%w: bad position", wire.ErrMalformed)
+		}
+		if filling, least = filling && key >= least && quantity != 0, key+1; filling {
+			filler.add(books[at.Member], Entry{at.Position, quantity})
+			return nil
+		}
+		filler.end()
+		if before := books[at.Member].set(at.Position, quantity); undo != nil {
+			undo.record(at, before, quantity)
+		}
+		return nil
+	})
+}
+
+// A bookFiller gives books that have no positions all of them, in order. It fills each in the same large array, and then
+// copies it to one of the right size. So a ledger that is being loaded leaves no garbage.
+type bookFiller struct {
+	book    *Book
+	account []Entry
+	cells   []cell
+}
+
+func (f *bookFiller) add(to *Book, e Entry) {
+	if to != f.book {
+		f.end()
+		f.book, to.cells, to.extents = to, f.cells[:0], make([]extent, 0, to.Accounts.Size())
+	} else if e.Account != f.account[0].Account {
+		to.Extend(f.account)
+		f.account = f.account[:0]
+	}
+	f.account = append(f.account, e)
+}
+
+func (f *bookFiller) end() {
+	if b := f.book; b != nil {
+		b.Extend(f.account)
+		f.book, f.account, f.cells = nil, f.account[:0], b.cells
+		b.compact(len(b.cells) - b.gaps)
+	}
+}

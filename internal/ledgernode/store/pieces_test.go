@@ -1,0 +1,92 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// Each piece here is one letter.
+
+func hashesOf(letters string) (hashes []chain.Hash) {
+	for _, letter := range []byte(letters) {
+		hashes = append(hashes, sha256.Sum256([]byte{letter}))
+	}
+	return hashes
+}
+
+func writeLetters(s *Store, height uint64, needs, fresh string) {
+	pieces := map[chain.Hash][]byte{}
+	for i, hash := range hashesOf(fresh) {
+		pieces[hash] = []byte{fresh[i]}
+	}
+	must.Do(s.WriteCheckpoint(Checkpoint{Height: height, Needs: hashesOf(needs)}, pieces))
+}
+
+func expectLetters(t *testing.T, s *Store, want string, checkpoints ...uint64) {
+	t.Helper()
+	var got []byte
+	for _, hash := range hashesOf("abcdefgh") {
+		piece, _ := s.Piece(hash)
+		got = append(got, piece...)
+	}
+	if string(got) != want || !slices.Equal(s.Checkpoints(), checkpoints) {
+		t.Fatalf("it has the pieces %q and the checkpoints %v, not %q and %v", got, s.Checkpoints(), want, checkpoints)
+	}
+}
+
+func TestAPieceStaysWhileACheckpointListsItAndAWholeCheckpointUntilThereIsAnother(t *testing.T) {
+	files := disk.NewMemory()
+	s := open(t, files, small)
+	writeLetters(s, 1, "ab", "ab")
+	writeLetters(s, 2, "ac", "c")
+	writeLetters(s, 3, "ade", "d")
+	writeLetters(s, 4, "aef", "f")
+	files.CutPower()
+	s = open(t, files, small)
+	writeLetters(s, 5, "efg", "g")
+	expectLetters(t, s, "acdfg", 2, 3, 4, 5)
+	must.Succeed(t, s.PutPiece(hashesOf("e")[0], []byte("e")))
+	writeLetters(s, 6, "eh", "h")
+	expectLetters(t, s, "efgh", 5, 6)
+	if names := must.Get(files.List("data/pieces")); len(names) != 4 {
+		t.Errorf("%d files are left", len(names))
+	}
+}
+
+func TestADamagedPieceIsLackingUntilItIsPutAgain(t *testing.T) {
+	files, hash := disk.NewMemory(), hashesOf("a")[0]
+	s := open(t, files, small)
+	writeLetters(s, 1, "ab", "ab")
+	files.Damage(s.pieces.path(hash), 0)
+	if _, err := s.Piece(hash); !errors.Is(err, ErrCorrupt) || s.HasPiece(hash) || s.Err() != nil {
+		t.Fatal(err, s.Err())
+	}
+	must.Succeed(t, s.PutPiece(hash, []byte("a")))
+	expectLetters(t, s, "ab", 1)
+}
+
+func TestPiecesThatAnEarlierProcessFetchedAreUsedIfTheyAreSound(t *testing.T) {
+	files := disk.NewMemory()
+	s := open(t, files, small)
+	for i, hash := range hashesOf("abc") {
+		must.Succeed(t, s.PutPiece(hash, []byte{"abc"[i]}))
+	}
+	files.Damage(s.pieces.path(hashesOf("b")[0]), 0)
+	must.Succeed(t, s.Close())
+	s = open(t, files, small)
+	if must.Succeed(t, s.WantPieces(hashesOf("ab"))); s.HasPiece(hashesOf("b")[0]) {
+		t.Error("it counts on a damaged piece")
+	}
+	for height := range uint64(3) {
+		writeLetters(s, 1+height, "d", "d")
+	}
+	expectLetters(t, s, "ad", 2, 3)
+	must.Succeed(t, s.WantPieces(nil))
+	expectLetters(t, s, "d", 2, 3)
+}
