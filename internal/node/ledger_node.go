@@ -107,6 +107,7 @@ func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream 
 func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 	if l.OwnsProcess {
 		l.loop.lanes.background = favourBlocksInFlight()
+		useHugePages()
 	}
 	awaitTable := func() error { return l.awaitTable(ctx, stream) }
 	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
