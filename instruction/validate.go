@@ -86,7 +86,10 @@ func (in *Instruction) ValidateUnsigned() error {
 
 func (in *Instruction) validateUsedFields() error {
 	uses := in.Kind.fields()
-	if err := cmp.Or(checkRef("ref", in.Ref), in.validateSchedule()); err != nil {
+	if err := checkRef("ref", in.Ref); err != nil {
+		return err
+	}
+	if err := in.validateSchedule(); err != nil {
 		return err
 	}
 	if in.Expiry <= 0 {
@@ -127,17 +130,20 @@ func (in *Instruction) validateUsedFields() error {
 func (in *Instruction) validateAssets() error {
 	uses := in.Kind.fields()
 	if uses&hasSecurities != 0 {
-		if err := cmp.Or(CheckISIN(in.ISIN), checkQuantity("quantity", in.Quantity)); err != nil {
+		if err := CheckISIN(in.ISIN); err != nil {
+			return err
+		}
+		if err := checkQuantity("quantity", in.Quantity); err != nil {
 			return err
 		}
 	}
 	if uses&hasCash == 0 {
 		return nil
 	}
-	if in.Amount == 0 && in.Kind.IsProceeds() {
-		return CheckCurrency(in.Currency) // A small holding's part rounds down to nothing.
+	if err := CheckCurrency(in.Currency); err != nil || in.Amount == 0 && in.Kind.IsProceeds() {
+		return err // A small holding's part rounds down to nothing.
 	}
-	return cmp.Or(CheckCurrency(in.Currency), checkQuantity("amount", in.Amount))
+	return checkQuantity("amount", in.Amount)
 }
 
 func (in *Instruction) validatePaths() error {
@@ -159,8 +165,10 @@ func (in *Instruction) validateSigners() error {
 	if err := in.validatePaths(); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(in.Signatures, func(s Signature) bool { return s.SignedAt < 0 || s.SignedAt > MaxTime }) {
-		return invalid("signatures", "each must be made at a time from 1970 to 9999")
+	for i := range in.Signatures {
+		if at := in.Signatures[i].SignedAt; at < 0 || at > MaxTime {
+			return invalid("signatures", "each must be made at a time from 1970 to 9999")
+		}
 	}
 	others := in.Signatures[1:]
 	switch cosigner, needed := in.Cosigner(); {

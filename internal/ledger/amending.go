@@ -3,7 +3,6 @@ package ledger
 import (
 	"time"
 
-	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -56,10 +55,13 @@ func (p presentMembers) IsPresentKey(id uint64, key genesis.Key) bool {
 // authorise checks that an instruction's signers may speak for it. For a validator's petition, that
 // means that it is signed with the validator's network key.
 func (r *registry) authorise(in *instruction.Instruction) error {
-	if in.Kind != instruction.Petition {
-		return cmp.Or(r.Members.Authorise(in), r.users.Authorise(in, r.Time))
+	if in.Kind == instruction.Petition {
+		return r.amendments.Authorise(in)
 	}
-	return r.amendments.Authorise(in)
+	if err := r.Members.Authorise(in); err != nil {
+		return err
+	}
+	return r.users.Authorise(in, r.Time)
 }
 
 // followHeader starts the proposed change, or retires the old table and its operators, if the block's header says so.

@@ -77,6 +77,8 @@ type Block struct {
 	Time int64
 	// Bodies are its instructions, without their signatures.
 	Bodies [][]byte
+	// Valid says that the bodies are known to be valid, or else empty. That saves time, and changes no result.
+	Valid bool
 	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
 	Emitted func(Emission)
 	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the

@@ -23,7 +23,7 @@ func (x *execution) executeAll() {
 	has := func(index int) bool { return uint(index) < uint(len(bodies)) }
 	for i := -state.Stride; i < len(bodies); i++ {
 		if next := i + state.Stride; next%state.Stride == 0 && has(next) {
-			state.Prepare(ahead[next%len(ahead):][:min(state.Stride, len(bodies)-next)], bodies[next:])
+			state.Prepare(ahead[next%len(ahead):][:min(state.Stride, len(bodies)-next)], bodies[next:], x.block.Valid)
 			x.HashWritten()
 			x.showLeaves()
 		}

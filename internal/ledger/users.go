@@ -19,7 +19,7 @@ func (r *registry) OpenTerms(key RefKey) []byte {
 // CarryOut implements users.Rest.
 func (x *execution) CarryOut(body []byte) {
 	approved, approval := make([]state.Prepared, 1), x.Source
-	state.Prepare(approved, [][]byte{body})
+	state.Prepare(approved, [][]byte{body}, true)
 	x.Source = Earlier
 	if outcome := x.decide(&approved[0], body); outcome != state.Reported {
 		x.Emit(Leaf{Body: body, Source: Earlier, Outcome: outcome}, approved[0].OwnKey)

@@ -19,12 +19,15 @@ type Prepared struct {
 	refDigest          hashqueue.Digest
 }
 
-// Prepare fills a window from as many bodies.
-func Prepare(window []Prepared, bodies [][]byte) {
-	q := hashqueue.New()
+// Prepare fills a window from as many bodies. valid says that each has been validated, unless it is empty.
+func Prepare(window []Prepared, bodies [][]byte, valid bool) {
+	parse, q := (*instruction.Instruction).ParseBody, hashqueue.New()
+	if valid {
+		parse = (*instruction.Instruction).ParseValidBody
+	}
 	for i := range window {
 		p := &window[i]
-		p.Malformed = p.ParseBody(bodies[i]) != nil
+		p.Malformed = parse(&p.Instruction, bodies[i]) != nil
 		p.Bond, p.Cash = AssetCode(p.ISIN), AssetCode(p.Currency)
 		p.QueueRefKey(q, &p.refDigest)
 	}

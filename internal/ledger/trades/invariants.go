@@ -19,7 +19,7 @@ func (x *Run) CheckInvariants() {
 		return
 	}
 	q, rebuilt := x.queues, QueuesOf(x.register)
-	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && haveSameKeys(&q.alarms, &rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
+	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for _, t := range x.register.byNumber.All() {

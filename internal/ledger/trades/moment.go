@@ -132,8 +132,8 @@ func (x *Run) stepNetting() bool {
 
 // ringNextAlarm lapses the next trade whose time is up, or wakes one that has rested. It reports false if there is none.
 func (x *Run) ringNextAlarm() bool {
-	next, _, found := x.queues.alarms.First()
-	if !found || next.time() > x.Now {
+	next, found := x.nextAlarm()
+	if !found {
 		return false
 	}
 	if old := x.register.trade(next.number()); !x.stopUnlessLive(old) {

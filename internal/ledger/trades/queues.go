@@ -21,7 +21,7 @@ type Queues struct {
 	unmatched unmatched
 	// dated has the trades that the clock has yet to admit. alarms has the others, by when they wake or lapse.
 	dated  btree.Tree[datedKey, datedTrade]
-	alarms btree.Set[alarmKey]
+	alarms alarms
 	fresh  btree.Tree[freshKey, *trade]
 	// short has each queued trade under the position that it lacks. otherLegs has it under the other one that it would
 	// debit, if any.
@@ -37,7 +37,7 @@ type Queues struct {
 
 // QueuesOf returns the queues of a register that has been restored.
 func QueuesOf(r *Register) *Queues {
-	q := new(Queues)
+	q := &Queues{alarms: alarms{newest: r.numbered}}
 	for _, t := range r.byNumber.All() {
 		q.replace(filing{}, r.filingOf(t))
 	}
@@ -87,6 +87,9 @@ func (x *Run) replace(old, next *trade) {
 
 func (x *Run) refile(old, next filing) {
 	x.queues.replace(old, next)
+	if logged := x.log.replacements; len(logged) == cap(logged) {
+		x.log.replacements = slices.Grow(logged, len(logged)) // By itself a long list grows by only a quarter.
+	}
 	x.log.replacements = append(x.log.replacements, replacement{old, next})
 }
 
@@ -136,7 +139,7 @@ func (f filing) keys() (keys queueKeys) {
 
 func (q *Queues) replace(old, next filing) {
 	was, is := old.keys(), next.keys()
-	rekey(&q.alarms, was.alarm, is.alarm)
+	q.alarms.rekey(was.alarm, is.alarm)
 	rekey(&q.otherLegs, was.otherLeg, is.otherLeg)
 	if rekey(&q.short, was.short, is.short) {
 		q.noteLacked(is.short)

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -37,6 +39,8 @@ type Batch struct {
 	// Digest is the SHA-256 of Data, which is the unsigned batch.
 	Digest chain.Hash
 	Data   []byte
+	// opened says that Open has succeeded.
+	opened atomic.Bool
 	// Size is the length of the signed batch, even if this copy is unsigned, so that all relays agree on it.
 	Size int
 	// Load is the measure, in bytes, by which blocks are limited and shared out. It is that of its envelopes, and
@@ -180,7 +184,17 @@ func (b *Batch) Open() (opened []*instruction.Envelope, err error) {
 			return nil, err
 		}
 	}
+	b.opened.Store(true)
 	return opened, nil
+}
+
+// IsValid reports whether all the batch's instructions are. That takes no time if it has been opened.
+func (b *Batch) IsValid() bool {
+	if b.opened.Load() {
+		return true
+	}
+	var in instruction.Instruction
+	return !slices.ContainsFunc(BodiesOf(b), func(body []byte) bool { return in.ParseBody(body) != nil })
 }
 
 // BodiesOf returns the instructions of some batches, in order and without their signatures.

@@ -5,7 +5,7 @@
 package places
 
 import (
-	"hash/maphash"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -13,6 +13,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 const (
@@ -29,7 +31,6 @@ const (
 // Index has the places of the newest outcomes, from a run of blocks without a gap. It is safe for concurrent use.
 type Index struct {
 	capacity int
-	seed     maphash.Seed
 
 	mutex  sync.RWMutex
 	tables []*table // oldest first
@@ -45,7 +46,7 @@ type table struct {
 }
 
 // New returns an index that keeps at least the newest capacity places. Each takes 12 bytes.
-func New(capacity int) *Index { return &Index{capacity: capacity, seed: maphash.MakeSeed()} }
+func New(capacity int) *Index { return &Index{capacity: capacity} }
 
 // Add takes the places of the block after the newest.
 func (x *Index) Add(refs []ledger.Ref) {
@@ -55,7 +56,12 @@ func (x *Index) Add(refs []ledger.Ref) {
 		if len(x.tables) == 0 || !x.tables[len(x.tables)-1].takes(&refs[i]) {
 			x.tables = append(x.tables, x.newTable(refs[i].Height))
 		}
-		x.enter(x.tables[len(x.tables)-1], &refs[i])
+		t := x.tables[len(x.tables)-1]
+		if ahead := i + 12; ahead < len(refs) {
+			at, _ := t.home(hashOf(refs[ahead].Key))
+			prefetch.Start(&t.slots[at])
+		}
+		x.enter(t, &refs[i])
 	}
 	for len(x.tables) > maxTables || len(x.tables) > 1 && x.count-x.tables[0].count >= x.capacity {
 		x.count -= x.tables[0].count
@@ -88,6 +94,11 @@ func (t *table) takes(ref *ledger.Ref) bool {
 	return t.count < len(t.slots)*2/3 && max(ref.Height, t.anchor)-min(ref.Height, t.anchor) <= math.MaxInt16
 }
 
+// hashOf keeps senders from knowing which keys collide. Its low bits, which make the tag, depend on the whole key.
+func hashOf(key instruction.RefKey) uint64 {
+	return hashtable.Scramble(hashtable.Scramble(binary.LittleEndian.Uint64(key[:])) ^ binary.LittleEndian.Uint64(key[8:]))
+}
+
 // home returns where the search for a hash begins, and the bits that its slots have. Those are never all zero.
 func (t *table) home(hash uint64) (at int, tag uint64) {
 	home, _ := bits.Mul64(hash, uint64(len(t.slots)))
@@ -102,7 +113,7 @@ func (t *table) after(at int) int {
 }
 
 func (x *Index) enter(t *table, ref *ledger.Ref) {
-	at, tag := t.home(maphash.Comparable(x.seed, ref.Key))
+	at, tag := t.home(hashOf(ref.Key))
 	for t.slots[at] != 0 {
 		at = t.after(at)
 	}
@@ -115,7 +126,7 @@ func (x *Index) enter(t *table, ref *ledger.Ref) {
 func (x *Index) Find(key instruction.RefKey) (found []ledger.Ref) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	hash := maphash.Comparable(x.seed, key)
+	hash := hashOf(key)
 	for _, t := range x.tables {
 		for at, tag := t.home(hash); t.slots[at] != 0; at = t.after(at) {
 			if slot := t.slots[at]; slot&^placeMask == tag {

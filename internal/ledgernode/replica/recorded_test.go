@@ -59,9 +59,12 @@ func BenchmarkRecorded(b *testing.B) {
 		v := &validator{Replica: must.Get(Open(from.config))}
 		for height := uint64(1); height <= from.store.Height(); height++ {
 			block := must.Get(from.readPastBlock(height))
-			for _, held := range block.Contents {
+			for i, held := range block.Contents {
 				var opened []*instruction.Envelope
-				timed("open", func() { opened = must.Get(must.Get(mempool.Decode(held.Signed())).Open()) })
+				timed("open", func() {
+					block.Contents[i] = must.Get(mempool.Decode(held.Signed()))
+					opened = must.Get(block.Contents[i].Open())
+				})
 				timed("verify", func() { must.Do(v.verifier.VerifyEnvelopes(opened...)) })
 				timed("store", func() { must.Do(v.store.PutBatch(held.Digest, held.Signed())) })
 				rows += held.Count

@@ -197,6 +197,8 @@ func (r *Replica) apply(e *execution) error {
 		tree.beside = nil // A replay stays on its own thread, which has a lower priority.
 	}
 	block.Emitted = tree.follow
+	// Nearly all of a live block's batches have been opened, and none of a replayed one's.
+	block.Valid = !e.replayed && !slices.ContainsFunc(e.batches, func(b *mempool.Batch) bool { return !b.IsValid() })
 	effects := r.ledger.Apply(block)
 	e.outcomes = tree.finish(effects.Emission)
 	heads, cuts := r.cutter.End()
