@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -86,6 +87,20 @@ func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
 			return members, nil
 		}
 	}
+}
+
+// Calendar returns the genesis file's calendar, with the holidays that credible nodes say the operators have added.
+func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
+	page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListHolidaysResponse, error) {
+		return n.service.ListHolidays(ctx, new(v1.ListHolidaysRequest))
+	})
+	added := make([]instruction.Date, len(page.GetHolidays()))
+	for i, text := range page.GetHolidays() {
+		if added[i].UnmarshalText([]byte(text)) != nil {
+			return genesis.Calendar{}, fmt.Errorf("%w: a holiday is malformed", ErrForged)
+		}
+	}
+	return c.Verifier().Genesis().Calendar().With(added), err
 }
 
 // agreedPage returns a page of a list that seldom changes. It clears the page's height, so that nodes at different

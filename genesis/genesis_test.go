@@ -16,7 +16,8 @@ func example(t testing.TB) *genesis.File {
 	return chaintest.New(t, []uint64{1<<60 + 1, 2}, func(file *genesis.File) {
 		file.Members = []genesis.Member{{ID: 7, Name: "broker", Key: genesis.Key{7}}, {ID: 9, Name: "custodian", Key: genesis.Key{9}}}
 		file.Roles = genesis.Roles{Issuers: []uint64{7}, CashAgents: []uint64{9}, Operators: []uint64{7, 9}, OperatorThreshold: 2}
-		file.Settlement = genesis.Settlement{Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}}
+		file.Settlement = genesis.Settlement{Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance},
+			Zone: genesis.Zone{Name: "Europe/Brussels", Offsets: []genesis.Offset{{From: 30_000_000, Minutes: 60}}}}
 	}).Genesis
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -15,8 +14,16 @@ import (
 // zero value every day is a business day, and amounts must match exactly.
 type Settlement struct {
 	// DayLength, if not zero, gives a test network short days. The first day starts with the chain, and has that
-	// moment's date. Otherwise days run from midnight UTC.
+	// moment's date. Otherwise days run from midnight UTC, unless Zone or DayChange is set.
 	DayLength Milliseconds `json:"day_ms,omitempty"`
+	// Zone is that of the times of day below. Without one they are in UTC.
+	Zone Zone `json:"zone,omitzero"`
+	// DayChange is when a date ends and the next begins, if that is before midnight.
+	DayChange TimeOfDay `json:"day_change,omitempty"`
+	// DvPCutOff is when trades with cash stop settling for the day, and FoPCutOff when free deliveries do. Trades that
+	// have a cut-off settle only on business days. Those that have none settle at any time.
+	DvPCutOff TimeOfDay `json:"dvp_cutoff,omitempty"`
+	FoPCutOff TimeOfDay `json:"fop_cutoff,omitempty"`
 	// ClosedAtWeekends and Holidays, which must be in order, say which days are not business days.
 	// ClosedAtWeekends keeps a market's calendar, which is no gain to measure. `tidewater genesis` turns it on. It is
 	// off for a devnet or a bench, whose dated trades would otherwise wait over a weekend: turn it on there to test a
@@ -91,11 +98,13 @@ func (s *Settlement) validate() error {
 			return errors.New("settlement.tolerances: large must be at least small, and of at most 18 digits")
 		}
 	}
-	return nil
+	return s.validateHours()
 }
 
 // append appends the rules in the form that the chain id covers. It appends nothing for the zero value.
-func (s *Settlement) append(out []byte) []byte {
+func (s *Settlement) append(out []byte) []byte { return s.appendHours(s.appendRules(out)) }
+
+func (s *Settlement) appendRules(out []byte) []byte {
 	if s.DayLength == 0 && !s.ClosedAtWeekends && len(s.Holidays) == 0 && len(s.Tolerances) == 0 && s.MaxOpen|s.MaxAccounts|s.MaxPositions == 0 {
 		return out
 	}
@@ -110,78 +119,4 @@ func (s *Settlement) append(out []byte) []byte {
 	}
 	out, _ = binary.Append(out, binary.BigEndian, []uint32{s.MaxOpen, s.MaxAccounts, s.MaxPositions})
 	return out
-}
-
-// A Calendar relates a network's dates to its blocks' times, which are in Unix milliseconds.
-type Calendar struct {
-	// first is the date of the day that begins at the time start. Other dates are counted from that one.
-	first            instruction.Date
-	start, dayLength int64
-	closedAtWeekends bool
-	holidays         []instruction.Date
-}
-
-// Calendar returns the network's calendar.
-func (f *File) Calendar() Calendar {
-	c := Calendar{dayLength: realDay, closedAtWeekends: f.Settlement.ClosedAtWeekends, holidays: f.Settlement.Holidays}
-	if f.Settlement.DayLength != 0 {
-		c.first, c.start, c.dayLength = instruction.Date(f.Time/realDay), int64(f.Time), int64(f.Settlement.DayLength)
-	}
-	return c
-}
-
-// DateAt returns the date at a time.
-func (c Calendar) DateAt(time int64) instruction.Date {
-	since := time - c.start
-	if since < 0 {
-		since -= c.dayLength - 1 // to round down
-	}
-	return c.first + instruction.Date(since/c.dayLength)
-}
-
-// Start returns the time at which a date begins. It is the Due of a trade with that settlement date.
-func (c Calendar) Start(date instruction.Date) int64 {
-	return c.start + int64(date-c.first)*c.dayLength
-}
-
-// IsEndOfDay reports whether one day ends and the next begins at a time, as they must at a payout's record time.
-func (c Calendar) IsEndOfDay(time int64) bool { return c.Start(c.DateAt(time)) == time }
-
-// IsBusinessDay reports whether dated trades fall due on a date.
-func (c Calendar) IsBusinessDay(date instruction.Date) bool {
-	_, holiday := slices.BinarySearch(c.holidays, date)
-	return !holiday && !c.isClosedWeekend(date)
-}
-
-// AddBusinessDays returns the business day that is so many after a date: T+1 is AddBusinessDays(T, 1).
-// With a count of 0 it returns the date itself if that is a business day, and otherwise the next.
-func (c Calendar) AddBusinessDays(date instruction.Date, count int) instruction.Date {
-	date, count = c.skipWeeks(date, count)
-	for count > 0 || !c.IsBusinessDay(date) {
-		date++
-		if c.IsBusinessDay(date) {
-			count--
-		}
-	}
-	return date
-}
-
-// skipWeeks goes on by the whole weeks that have fewer than count business days, and returns how many are left.
-func (c Calendar) skipWeeks(date instruction.Date, count int) (_ instruction.Date, left int) {
-	perWeek := 7
-	if c.closedAtWeekends {
-		perWeek = 5
-	}
-	weeks := max(count-1, 0) / perWeek
-	end, left := date+instruction.Date(7*weeks), count-perWeek*weeks
-	for next, _ := slices.BinarySearch(c.holidays, date+1); next < len(c.holidays) && c.holidays[next] <= end; next++ {
-		if isRepeat := next > 0 && c.holidays[next-1] == c.holidays[next]; !isRepeat && !c.isClosedWeekend(c.holidays[next]) {
-			left++
-		}
-	}
-	return end, left
-}
-
-func (c Calendar) isClosedWeekend(date instruction.Date) bool {
-	return c.closedAtWeekends && (date.Weekday() == time.Saturday || date.Weekday() == time.Sunday)
 }

@@ -107,6 +107,8 @@ type Instruction struct {
 	Governance
 	// BondTerms are those of a Register of a bond.
 	BondTerms *BondTerms
+	// Date is an AddHoliday's.
+	Date Date
 
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	// That saves the member a signature for each delivery, which we have not measured. It is off by default, because
@@ -225,6 +227,7 @@ const (
 	hasRecord
 	hasUntil
 	hasBondTerms
+	hasDate
 )
 
 var kinds = [...]struct {
@@ -268,7 +271,8 @@ var kinds = [...]struct {
 	RevokeUser: {"REVOKE_USER", hasBy | hasVersion},
 	SetPolicy:  {"SET_POLICY", hasBy | hasPolicy},
 
-	Register: {"REGISTER", hasBy | hasAsset | hasBondTerms},
+	Register:   {"REGISTER", hasBy | hasAsset | hasBondTerms},
+	AddHoliday: {"ADD_HOLIDAY", hasBy | hasDate | byOperators},
 
 	Open:      {"OPEN", hasTo | hasUnsolicited},
 	Pay:       {"PAY", hasFrom | hasTo | hasCash},

@@ -116,6 +116,12 @@ var outcomeNames = [...]string{
 	NotAMultiple:      "not a multiple of the bond's unit",
 	AlreadyRegistered: "already registered",
 
+	MissedCutOff:         "missed the cut-off",
+	DayHasBegun:          "the day has begun",
+	FailingForSecurities: "failing for lack of securities",
+	FailingForCash:       "failing for lack of cash",
+	Failing:              "failing",
+
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",
 	OnHold:                "on hold",

@@ -67,6 +67,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"bic", hasBIC, in.BIC != ""},
 		{"name", hasBIC, in.SubjectName != ""},
 		{"minimum", hasBondTerms, in.BondTerms != nil},
+		{"date", hasDate, in.Date != 0},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
 		{"until", hasUntil, in.Until != 0},
@@ -117,6 +118,9 @@ func (in *Instruction) validateUsedFields() error {
 	}
 	if uses&hasKey != 0 {
 		return cmp.Or(in.Key.Check(), CheckBIC(in.BIC), checkName(in.SubjectName), in.validateGovernance())
+	}
+	if uses&hasDate != 0 && (in.Date <= 0 || in.Date > MaxDate) {
+		return invalid("date", "must be between the years 1970 and 9999")
 	}
 	if uses&hasBondTerms != 0 {
 		return in.validateRegistration()

@@ -76,7 +76,7 @@ func newForge(t *testing.T, name string) *forge {
 	network := chaintest.New(t, stakes, ledgertest.Found, func(file *genesis.File) {
 		file.Parameters.CheckStakePercent = 40
 		file.Name, file.Parameters.CommitteeSeats = name, genesis.MinCommitteeSeats
-		file.Settlement = genesis.Settlement{DayLength: 5000, ClosedAtWeekends: true, Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}, MaxOpen: 9, MaxAccounts: 8, MaxPositions: 7}
+		file.Settlement = genesis.Settlement{DayLength: 5000, DvPCutOff: 16 * 60, ClosedAtWeekends: true, Holidays: []instruction.Date{20_822}, Tolerances: []genesis.Tolerance{genesis.EuroTolerance}, MaxOpen: 9, MaxAccounts: 8, MaxPositions: 7}
 		file.Members = append(file.Members, genesis.Member{ID: math.MaxUint64, Name: `Société "18"`, Key: genesis.Key(ledgertest.Key(math.MaxUint64, 0)), Weight: 3})
 	})
 	verifier, _ := NewVerifier(network.Genesis)
@@ -383,6 +383,10 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.RevokeKey, Ref: "Q", By: 2, Key: ledgertest.Key(2, 2)},
 		{Kind: instruction.Void, Ref: "VOID", By: 2},
 		{Kind: instruction.Reserve, Ref: "RSV", By: 2, Target: "T-1", TargetSender: new(uint64(3)), Until: 1_799_107_200_000},
+		{Kind: instruction.Register, Ref: "BOND", By: 1, Governance: instruction.Governance{Asset: bond}, BondTerms: &instruction.BondTerms{Currency: "EUR", Maturity: 30_000, Minimum: 100_000, Multiple: 1000}},
+		{Kind: instruction.Register, Ref: "CASH", By: 2, Governance: instruction.Governance{Asset: "CHF"}},
+		{Kind: instruction.Admit, Ref: "NAMED", By: 1, Subject: 10, Key: ledgertest.Key(10, 0), SubjectName: "Société Générale"},
+		{Kind: instruction.AddHoliday, Ref: "HOL", By: 1, Date: 21_000},
 		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	}
 }

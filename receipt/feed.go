@@ -174,7 +174,7 @@ func (b *Block) openPage(encoded []byte) (*provenPage, error) {
 // blockOf returns what the page proves of an entry's block.
 func (p *provenPage) blockOf(entry int) *Block {
 	e := &p.Entries[entry]
-	return &Block{ChainID: p.head.ChainID, Height: e.To.Height, Time: e.To.Time, Electorate: p.head.Electorate, finality: p.head.finality}
+	return &Block{ChainID: p.head.ChainID, Height: e.To.Height, Time: e.To.Time, Electorate: p.head.Electorate, finality: p.head.finality, calendar: p.head.calendar}
 }
 
 // receipt returns the receipt by history of one outcome. Its inclusion takes kilobytes, and few are ever saved, so that

@@ -29,6 +29,7 @@ type Field struct{ Name, Value string }
 // JSON readers would round them.
 func (r *Receipt) Fields() []Field {
 	fields := fieldList(append(describeLeaf(&r.Instruction, r.Outcome, r.Progress), Field{"height", decimal(r.Height)}))
+	fields.add(!r.isFormat1, "business_date", r.BusinessDate().String())
 	fields.add(r.stamp != 0, "stamp", formatTime(r.stamp))
 	fields.add(!r.IsByHistory(), "iteration", decimal(uint64(r.Iteration)))
 	fields.add(!r.IsByHistory(), "block_hash", r.BlockHash.String())
@@ -61,6 +62,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Role != 0, Field{"role", in.Role.String()})
 	add(in.Asset != "", Field{"asset", in.Asset})
 	add(true, DescribeBondTerms(in.BondTerms)...)
+	add(in.Date != 0, Field{"date", in.Date.String()})
 	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
 	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})
 	add(in.Record != 0, Field{"record", formatTime(in.Record)})

@@ -42,6 +42,7 @@ type Block struct {
 	outcomes, state merkle.Hash
 	finality        []byte
 	isFormat1       bool
+	calendar        *genesis.Calendar
 }
 
 // A Receipt is the verified, final outcome of an instruction.
@@ -103,9 +104,12 @@ func (b *Block) receiptOf(leaf []byte) (*Receipt, error) {
 	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress}, nil
 }
 
-// AsOf returns the time at which the outcome counts, in Unix milliseconds, and so its business date. That is the
+// AsOf returns the time at which the outcome counts, in Unix milliseconds. That is the
 // settlement clock's time if the clock brought it about, and otherwise its block's.
 func (r *Receipt) AsOf() uint64 { return cmp.Or(uint64(r.Progress.Clock), r.Time) }
+
+// BusinessDate returns the network's date at the time AsOf.
+func (r *Receipt) BusinessDate() instruction.Date { return r.calendar.DateAt(int64(r.AsOf())) }
 
 // Moved returns what this very outcome moved. For a trade that may be only a part of the whole, and the cash goes by
 // the seller's amount.

@@ -1,17 +1,14 @@
 package main
 
 import (
-	"fmt"
-	"strconv"
-	"time"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // scheduleHelp ends the help of every command that can instruct a trade.
@@ -45,7 +42,7 @@ func (s *submission) addSwitch(command *cobra.Command, flag, field, usage string
 }
 
 // readTimes fills in an instruction's schedule, and a payout's record time.
-func (s *submission) readTimes(in *instruction.Instruction) error {
+func (s *submission) readTimes(command *cobra.Command, in *instruction.Instruction) error {
 	if len(s.schedule) == 0 {
 		return nil
 	}
@@ -53,44 +50,15 @@ func (s *submission) readTimes(in *instruction.Instruction) error {
 	if err != nil {
 		return err
 	}
-	if err := drafts.ResolveDates(s.schedule, file.Calendar()); err != nil {
+	calendar := file.Calendar()
+	if slices.ContainsFunc(slices.Collect(maps.Values(s.schedule)), isRelativeDate) {
+		calendar = s.currentCalendar(command, file)
+	}
+	if err := drafts.ResolveDates(s.schedule, calendar); err != nil {
 		return err
 	}
 	in.Schedule, in.Record, err = drafts.ParseTimes(s.schedule)
 	return err
 }
 
-func newCalendarCommand() *cobra.Command {
-	var d desk
-	command := &cobra.Command{
-		Use:   "calendar",
-		Short: "Show the network's date, and its next business days",
-		Long: `Show today's date by the genesis file's calendar and this machine's clock, and when the next
-business days begin. A test network's days may be only seconds long.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			file, err := d.loadGenesis()
-			if err != nil {
-				return err
-			}
-			fields := describeCalendar(file.Calendar(), time.Now())
-			if d.json {
-				return cli.PrintJSON(command.OutOrStdout(), asObject(fields))
-			}
-			return printFields(command.OutOrStdout(), fields)
-		},
-	}
-	command.Flags().StringVar(&d.genesis, "genesis", "genesis.json", "the network's genesis `FILE`")
-	command.Flags().BoolVar(&d.json, "json", false, "print JSON")
-	return command
-}
-
-func describeCalendar(calendar genesis.Calendar, now time.Time) []receipt.Field {
-	today := calendar.DateAt(now.UnixMilli())
-	fields := []receipt.Field{{Name: "today", Value: today.String()}, {Name: "business_day", Value: strconv.FormatBool(calendar.IsBusinessDay(today))}}
-	for days := 1; days <= 2; days++ {
-		date, name := calendar.AddBusinessDays(today, days), fmt.Sprint("T+", days)
-		fields = append(fields, receipt.Field{Name: name, Value: date.String()}, receipt.Field{Name: name + "_begins", Value: formatTime(calendar.Start(date))})
-	}
-	return fields
-}
+func isRelativeDate(text string) bool { return strings.HasPrefix(text, "T+") }

@@ -59,7 +59,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	if err != nil {
 		return err
 	}
-	if err := s.readTimes(&in); err != nil {
+	if err := s.readTimes(command, &in); err != nil {
 		return err
 	}
 	in.Ref, in.Expiry = s.ref, time.Now().Add(s.life).UnixMilli()

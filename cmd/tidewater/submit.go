@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -95,7 +96,7 @@ type lineOutcome struct {
 }
 
 func (f *fileSubmission) submit(command *cobra.Command, path string) (err error) {
-	lines, err := f.read(path)
+	lines, err := f.read(command, path)
 	if err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (t *tally) shortfall() error {
 	return errors.Join(kinds...)
 }
 
-func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
+func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line, error) {
 	signers, err := readSigners(f.keys)
 	if err != nil {
 		return nil, err
@@ -158,12 +159,15 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Open(path)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	lines, err := bulk.Read(file, signers, network.Calendar())
+	calendar := network.Calendar()
+	if bytes.Contains(text, []byte("T+")) {
+		calendar = f.currentCalendar(command, network)
+	}
+	lines, err := bulk.Read(bytes.NewReader(text), signers, calendar)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}

@@ -118,6 +118,8 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		text = who(t.Progress.Held) + " to release"
 	case t.Step == instruction.AwaitingSecurities:
 		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(instruction.FromSide))
+	case t.Step.IsFailing():
+		text = fmt.Sprintf("the next business day (%v)", t.Step)
 	case t.Step == instruction.Paying:
 		text = "the last holder to be paid"
 	case in.Kind == instruction.Pay || in.Kind.IsPayout():

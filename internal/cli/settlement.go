@@ -22,6 +22,16 @@ func AddSettlementFlags(flags *pflag.FlagSet, s *genesis.Settlement, closedAtWee
 		s.DayLength = genesis.Milliseconds(length.Milliseconds())
 		return err
 	})
+	flags.Func("zone", "the time `ZONE` of the network's days, such as Europe/Brussels (default: UTC)", func(name string) (err error) {
+		s.Zone, err = genesis.LoadZone(name)
+		return err
+	})
+	timeOfDay := func(into *genesis.TimeOfDay, name, usage string) {
+		flags.Func(name, usage, func(text string) error { return into.UnmarshalText([]byte(text)) })
+	}
+	timeOfDay(&s.DvPCutOff, "dvp-cutoff", "the `TIME` of day, such as 16:00, from which trades with cash wait for the next business day (default: never)")
+	timeOfDay(&s.FoPCutOff, "fop-cutoff", "the `TIME` of day from which free deliveries do (default: never)")
+	timeOfDay(&s.DayChange, "day-change", "the `TIME` of day, such as 18:45, at which the next date begins (default: midnight)")
 	flags.BoolVar(&s.ClosedAtWeekends, "closed-at-weekends", closedAtWeekends, "Saturdays and Sundays are not business days")
 	flags.Func("holidays", "other `DATES` that are not business days, between commas", func(list string) error {
 		for text := range strings.SplitSeq(list, ",") {

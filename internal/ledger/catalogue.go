@@ -24,6 +24,9 @@ func (m *Membership) Height() uint64 { return m.height }
 // Roles returns who holds which role. Nothing in it may be changed.
 func (m *Membership) Roles() genesis.Roles { return m.members.Roles }
 
+// Holidays returns those that the operators have added, in order. They must not be changed.
+func (m *Membership) Holidays() []instruction.Date { return m.holidays }
+
 // Assets yields the register's assets in order, but for the first few.
 func (m *Membership) Assets(skip uint32) iter.Seq[Asset] {
 	return func(yield func(Asset) bool) {

@@ -81,8 +81,7 @@ func (x *execution) runClockTo(kind state.EventKind) {
 func (x *execution) reach(e state.Event) {
 	switch e.Kind {
 	case state.BlockBegins:
-		if call := x.trading.NextLastCall(min(e.Value, x.payouts.NextLastCall())); call < e.Value {
-			x.beginMoment(call, trades.LastCall)
+		if x.beginLastCall(e.Value) {
 			return // The event stays, since there may be another last call before it.
 		}
 	case state.Tick:
@@ -104,6 +103,21 @@ func (x *execution) reach(e state.Event) {
 		x.paying.TryDeferred(e.Subject)
 	}
 	x.PassEvent()
+}
+
+// beginLastCall begins the next moment that must come before a block of some time, and reports whether there is one.
+func (x *execution) beginLastCall(block int64) bool {
+	call, cutOff := x.trading.NextLastCall(min(block, x.payouts.NextLastCall())), x.Calendar.NextCutOff(x.Clock)
+	switch {
+	case x.Clock != 0 && cutOff <= block && cutOff-1 <= call:
+		x.Charge(state.ChangeWork)
+		x.beginMoment(cutOff-1, trades.BeforeCutOff)
+	case call < block:
+		x.beginMoment(call, trades.LastCall)
+	default:
+		return false
+	}
+	return true
 }
 
 func (x *execution) beginMoment(time int64, cycle trades.CycleKind) {

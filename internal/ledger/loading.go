@@ -125,6 +125,7 @@ func (l *loading) load(sections head, beside func(func()), read func(table int, 
 	}
 	l.payouts = payouts.Decode(rest, &l.Version, books)
 	l.users = users.Decode(rest, l.Members)
+	l.Holidays = state.DecodeHolidays(rest)
 	l.Agenda = state.DecodeAgenda(rest, &l.Version)
 	return rest.Finish()
 }

@@ -17,6 +17,7 @@ type Membership struct {
 	members    *state.Members
 	assets     *state.Assets
 	terms      state.TermsTable
+	holidays   []instruction.Date
 	users      *users.Register
 	openTerms  func(RefKey) []byte
 	amendments *amendments.Pending
@@ -32,7 +33,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.Members, assets: final.Assets, terms: final.Terms, users: final.users, openTerms: new(final.registry).OpenTerms,
+		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, users: final.users, openTerms: new(final.registry).OpenTerms,
 		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }

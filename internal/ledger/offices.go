@@ -22,6 +22,8 @@ func (x *execution) govern(p *state.Prepared) instruction.Outcome {
 		return x.setRole(p.Subject, p.Role, p.Kind == instruction.Appoint)
 	case instruction.Assign:
 		return x.assign(p.Asset, p.Subject)
+	case instruction.AddHoliday:
+		return x.AddHoliday(p.Date)
 	case instruction.AnnounceKey:
 		return x.announceKey(p)
 	case instruction.Object:

@@ -15,9 +15,20 @@ import (
 // scriptStart is the time from which scripts count. It is ten seconds before a Friday begins.
 const scriptStart = int64(friday)*24*3_600_000 - 10_000
 
-func sinceStart(at int64) time.Duration { return time.Duration(at-scriptStart) * time.Millisecond }
+// sinceStart spells a time as parseTime reads it. After the first hour that is by its weekday.
+func sinceStart(at int64) string {
+	if since := time.Duration(at-scriptStart) * time.Millisecond; since < time.Hour {
+		return since.String()
+	}
+	return strings.TrimSuffix(time.UnixMilli(at).UTC().Format("Mon15:04:05.999"), ":00")
+}
 
 func parseTime(text string) int64 {
+	for day := range int64(7) {
+		if clock, found := strings.CutPrefix(text, (friday + instruction.Date(day)).Weekday().String()[:3]); found {
+			return (int64(friday)+day)*24*3_600_000 + must.Get(time.ParseDuration(strings.Replace(clock, ":", "h", 1)+"m")).Milliseconds()
+		}
+	}
 	return scriptStart + must.Get(time.ParseDuration(text)).Milliseconds()
 }
 
@@ -140,6 +151,8 @@ func setRegistration(in *instruction.Instruction, name, value string) (known boo
 	case "terms":
 		parts := strings.Split(value, ":")
 		in.BondTerms = &instruction.BondTerms{Currency: parts[0], Minimum: parseNumber(parts[1]), Multiple: parseNumber(parts[2])}
+	case "date":
+		in.Date = instruction.Date(parseTime(value+"0:0") / (24 * 3_600_000))
 	case "subject":
 		in.Subject = parseNumber(value)
 	default:

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/datadriven"
 
@@ -49,9 +48,9 @@ func (s *script) run(t *testing.T, command *datadriven.TestData) string {
 		s.play, s.sent = newPlay(s.found()), map[string]sent{}
 		return ""
 	case "block":
-		var at time.Duration
+		var at string
 		command.ScanArgs(t, "at", &at)
-		block := Block{Time: scriptStart + at.Milliseconds()}
+		block := Block{Time: parseTime(at)}
 		for _, words := range linesOf(command.Input) {
 			block.Bodies = append(block.Bodies, s.parseInstruction(words, block.Time))
 		}
@@ -67,6 +66,11 @@ func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 	return func() *depository {
 		holdings, accounts := parseOpening(command.Input)
 		d := foundDepository(t, holdings, accounts, func(file *genesis.File) {
+			for name, cutOff := range map[string]*genesis.TimeOfDay{"dvp": &file.Settlement.DvPCutOff, "fop": &file.Settlement.FoPCutOff} {
+				if arg, given := command.Arg(name); given {
+					must.Do(cutOff.UnmarshalText([]byte(arg.Vals[0])))
+				}
+			}
 			if command.HasArg("forgetful") {
 				file.Parameters.RefsKept = 64
 			}

@@ -76,6 +76,7 @@ func (s *Snapshot) head() head {
 	state.EncodeMembers(rest, s.at.Members)
 	payouts.Encode(rest, s.at.payouts)
 	users.Encode(rest, s.at.users)
+	state.EncodeHolidays(rest, s.at.Holidays)
 	state.EncodeAgenda(rest, s.at.Agenda)
 	return head{times.Bytes(), remembered.Bytes(), rest.Bytes()}
 }

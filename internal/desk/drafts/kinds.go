@@ -7,6 +7,8 @@ func (r *reader) ownFields(in *instruction.Instruction) {
 	switch in.Kind {
 	case instruction.Admit:
 		in.SubjectName = r.fields["name"]
+	case instruction.AddHoliday:
+		in.Date = r.date("date")
 	case instruction.Register:
 		if !instruction.IsCurrency(in.Asset) {
 			in.BondTerms = &instruction.BondTerms{Currency: in.Currency, Maturity: r.date("maturity"), Minimum: r.number("minimum"), Multiple: r.number("multiple")}

@@ -166,6 +166,13 @@ func (x *Run) setTimes(p *payout) {
 // sum is taken from the payer's account.
 func (x *Run) advancePayout(p *payout) {
 	x.Charge(state.TryWork)
+	if due := x.AfterHolidays(p.due); due != p.due {
+		p = x.ownPayout(p.Newest.Key)
+		if p.due = due; due > p.lapse {
+			x.reportPayout(p, instruction.Lapsed, instruction.Progress{})
+			return
+		}
+	}
 	outcome := x.judgePayout(p)
 	if outcome == p.step {
 		return

@@ -53,6 +53,9 @@ func (u *Update) Transfer(p *Prepared) instruction.Outcome {
 	if refusal == Unrefused {
 		_, refusal = u.CheckTrade(p)
 	}
+	if refusal == Unrefused && u.SessionOf(0, p.Amount > 0).Due != 0 {
+		refusal = instruction.MissedCutOff
+	}
 	if refusal != Unrefused {
 		return refusal
 	}

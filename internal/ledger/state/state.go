@@ -20,6 +20,8 @@ type Version struct {
 	Assets   *Assets
 	Supplies []Supply // by asset
 	Terms    TermsTable
+	// Holidays are those that the operators have added, in order.
+	Holidays []instruction.Date
 	// Clock is the settlement clock's time.
 	Clock  int64
 	Agenda agenda
@@ -105,6 +107,7 @@ type Update struct {
 	undo         *UndoLog
 	positions    hash.Hash
 	ownsSupplies bool
+	sessions     [2]knownSession
 	// said is where the newest leaves have their Progress, which saves allocating each.
 	said []instruction.Progress
 }

@@ -59,6 +59,7 @@ func encodeTrade(e codec.Encoder, t *trade) {
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
 		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
 	e.Sized([]byte(t.marks))
+	e.Numbers(uint64(t.due-t.askedDue), uint64(t.cutOff), uint64(t.shown))
 	encodeExtras(e, t.extras)
 	if t.request != nil {
 		encodeOpenInstruction(e, t.request)
@@ -166,6 +167,7 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	if t.marks = marks(d.Borrow(d.Count(maxMarksSize))); len(t.marks)%markEntrySize != 0 {
 		d.Fail("bad marks")
 	}
+	t.due, t.cutOff, t.shown = t.askedDue+int64(d.Number()), int64(d.Number()), instruction.Outcome(d.Number())
 	t.extras = decodeExtras(d.Decoder)
 	if t.cancelling != 0 {
 		body := d.body()

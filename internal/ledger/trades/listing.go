@@ -7,7 +7,7 @@ import (
 func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.OpenTrade {
 	for _, open := range t.instructions() {
 		if open.Sender == member || !t.matched {
-			items = append(items, state.OpenTrade{Body: open.Body, Step: t.step, Progress: t.progress(), Lapse: t.lapse})
+			items = append(items, state.OpenTrade{Body: open.Body, Step: t.shownStep(), Progress: t.progress(), Lapse: t.lapse})
 		}
 	}
 	return items

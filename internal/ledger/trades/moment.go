@@ -30,6 +30,8 @@ const (
 	// A LastCall is a cycle between two blocks, for a trade that would otherwise be past its time before its first try.
 	// Members can cause many, so it has only the work that its own trades pay for.
 	LastCall
+	// BeforeCutOff is the last call a millisecond before a cut-off. The moment of the cut-off follows by itself.
+	BeforeCutOff
 	cycleKinds
 )
 
@@ -112,10 +114,18 @@ func (x *Run) Step() bool {
 		return x.retryNext(instruction.High) || x.stepNetting()
 	case draining:
 		if !x.retryNext(instruction.Normal) && (r.cycle == NoCycle || !x.answerNext()) {
-			r.moment = moment{}
+			x.endMoment()
 		}
 	}
 	return true
+}
+
+func (x *Run) endMoment() {
+	cycle := x.register.cycle
+	if x.register.moment = (moment{}); cycle == BeforeCutOff {
+		x.SetClock(x.Now + 1)
+		x.BeginMoment(NoCycle)
+	}
 }
 
 func (x *Run) stepNetting() bool {
@@ -130,13 +140,18 @@ func (x *Run) stepNetting() bool {
 	return true
 }
 
-// ringNextAlarm lapses the next trade whose time is up, or wakes one that has rested. It reports false if there is none.
+// ringNextAlarm lapses the next trade whose time is up, fails one at its cut-off, or wakes one that has rested. It
+// reports false if there is none.
 func (x *Run) ringNextAlarm() bool {
 	next, found := x.nextAlarm()
 	if !found {
 		return false
 	}
-	if old := x.register.trade(next.number()); !x.stopUnlessLive(old) {
+	switch old := x.register.trade(next.number()); {
+	case x.stopUnlessLive(old):
+	case old.cutOff != 0 && old.cutOff <= x.Now:
+		x.fail(old)
+	default:
 		t := new(*old)
 		t.wakes = 0
 		x.replace(old, t)
@@ -155,7 +170,7 @@ func (x *Run) admitNext() bool {
 	if x.queues.dated.Len()%state.Stride == 0 {
 		x.prefetchDue()
 	}
-	if t := dated.trade; !x.stopUnlessLive(t) {
+	if t := dated.trade; !x.stopUnlessLive(t) && !x.postpone(t) {
 		x.Charge(state.AdmitWork + t.surcharge())
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})

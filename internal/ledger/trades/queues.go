@@ -3,6 +3,7 @@ package trades
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -117,7 +118,7 @@ func (f filing) keys() (keys queueKeys) {
 	case f.trade == nil || f.deferredTo != 0:
 		return keys
 	case f.step != instruction.AwaitingDate:
-		keys.alarm = alarmKey{uint64(cmp.Or(f.wakes, max(f.lapse+1, 0))), f.number}
+		keys.alarm = alarmKey{uint64(min(cmp.Or(f.wakes, max(f.lapse+1, 0)), cmp.Or(f.cutOff, math.MaxInt64))), f.number}
 	case !f.admitted:
 		return queueKeys{dated: f.datedKey()}
 	}

@@ -11,8 +11,12 @@ import (
 // advance takes a changed copy of a trade as far as an instruction can, and returns its outcome.
 func (x *Run) advance(t *trade) (instruction.Outcome, instruction.Progress) {
 	t.leaveQueue()
-	switch {
-	case t.step == instruction.Unmatched:
+	if t.step == instruction.Unmatched {
+		return t.step, t.progress()
+	}
+	switch ending := x.roll(t); {
+	case ending != 0:
+		return ending, t.progress()
 	case t.held != 0:
 		t.step = instruction.OnHold
 	case t.due > x.Now:
@@ -43,6 +47,7 @@ func (x *Run) settleOrDefer(t *trade) (instruction.Outcome, instruction.Progress
 func (x *Run) try(t *trade, part instruction.Movement, wait bool) (instruction.Outcome, instruction.Progress) {
 	if invariant.Enabled {
 		invariant.Check(t.due <= x.Now && x.Now <= t.lapse, "trade %d is tried at %d, outside %d to %d", t.number, x.Now, t.due, t.lapse)
+		invariant.Check(t.cutOff == 0 || x.Now < t.cutOff, "trade %d is tried at %d, after its cut-off", t.number, x.Now)
 	}
 	x.Charge(state.TryWork)
 	if x.Members.List[t.seller.Member].Suspended || x.Members.List[t.buyer.Member].Suspended {

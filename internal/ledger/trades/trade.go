@@ -30,9 +30,11 @@ type trade struct {
 	bond, cash    uint64 // asset codes
 	whole, total  instruction.Movement
 
-	// askedDue is the due time that the terms give. due is the same, or the start of the next business day if askedDue
-	// is not in one. giveUp is the time after which the terms want the trade to lapse.
+	// askedDue is the due time that the terms give. due is the same, or the start of the business day to which it
+	// has been rolled. giveUp is the time after which the terms want the trade to lapse.
 	askedDue, due, giveUp int64
+	// cutOff is that of the day on which it is due, or 0 if it has none or is unmatched.
+	cutOff int64
 	// day is the date on which the trade was first due. lapse is the last time at which it is open.
 	day   instruction.Date
 	lapse int64
@@ -76,6 +78,8 @@ type standing struct {
 	// lacking is AwaitingSecurities or AwaitingCash, and names its queue. That is its step too, unless it has had no
 	// outcome since it fell due.
 	lacking instruction.Outcome
+	// shown, unless it is zero, is why the trade awaits its date.
+	shown instruction.Outcome
 	// fresh says that no cycle has ended since it joined a queue.
 	fresh         bool
 	misses, rests uint8

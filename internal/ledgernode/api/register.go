@@ -96,3 +96,14 @@ func rolesOf(member uint64, all genesis.Roles) (roles []string) {
 	}
 	return roles
 }
+
+// ListHolidays implements the schema.
+func (s *Server) ListHolidays(ctx context.Context, _ *v1.ListHolidaysRequest) (*v1.ListHolidaysResponse, error) {
+	return listForAnyone(ctx, s, func(final *ledger.Membership) *v1.ListHolidaysResponse {
+		page := &v1.ListHolidaysResponse{Height: final.Height()}
+		for _, holiday := range final.Holidays() {
+			page.Holidays = append(page.Holidays, holiday.String())
+		}
+		return page
+	})
+}

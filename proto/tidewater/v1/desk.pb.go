@@ -4301,7 +4301,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
 	"\x13CONDITION_REPAIRING\x10\x05\x12\x15\n" +
 	"\x11CONDITION_RETIRED\x10\x06\x12\x19\n" +
-	"\x15CONDITION_WRONG_CLOCK\x10\a2\x8f\r\n" +
+	"\x15CONDITION_WRONG_CLOCK\x10\a2\xe6\r\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -4317,7 +4317,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\tListUsers\x12\x1e.tidewater.v1.ListUsersRequest\x1a\x1f.tidewater.v1.ListUsersResponse\x12O\n" +
 	"\n" +
 	"ListAssets\x12\x1f.tidewater.v1.ListAssetsRequest\x1a .tidewater.v1.ListAssetsResponse\x12R\n" +
-	"\vListMembers\x12 .tidewater.v1.ListMembersRequest\x1a!.tidewater.v1.ListMembersResponse\x12O\n" +
+	"\vListMembers\x12 .tidewater.v1.ListMembersRequest\x1a!.tidewater.v1.ListMembersResponse\x12U\n" +
+	"\fListHolidays\x12!.tidewater.v1.ListHolidaysRequest\x1a\".tidewater.v1.ListHolidaysResponse\x12O\n" +
 	"\n" +
 	"ListBlocks\x12\x1f.tidewater.v1.ListBlocksRequest\x1a .tidewater.v1.ListBlocksResponse\x12X\n" +
 	"\rListHandovers\x12\".tidewater.v1.ListHandoversRequest\x1a#.tidewater.v1.ListHandoversResponse\x12T\n" +
@@ -4410,12 +4411,14 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*GetBooksRequest)(nil),          // 65: tidewater.v1.GetBooksRequest
 	(*ListAssetsRequest)(nil),        // 66: tidewater.v1.ListAssetsRequest
 	(*ListMembersRequest)(nil),       // 67: tidewater.v1.ListMembersRequest
-	(*GetGovernanceRequest)(nil),     // 68: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 69: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 70: tidewater.v1.GetBooksResponse
-	(*ListAssetsResponse)(nil),       // 71: tidewater.v1.ListAssetsResponse
-	(*ListMembersResponse)(nil),      // 72: tidewater.v1.ListMembersResponse
-	(*GetGovernanceResponse)(nil),    // 73: tidewater.v1.GetGovernanceResponse
+	(*ListHolidaysRequest)(nil),      // 68: tidewater.v1.ListHolidaysRequest
+	(*GetGovernanceRequest)(nil),     // 69: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 70: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 71: tidewater.v1.GetBooksResponse
+	(*ListAssetsResponse)(nil),       // 72: tidewater.v1.ListAssetsResponse
+	(*ListMembersResponse)(nil),      // 73: tidewater.v1.ListMembersResponse
+	(*ListHolidaysResponse)(nil),     // 74: tidewater.v1.ListHolidaysResponse
+	(*GetGovernanceResponse)(nil),    // 75: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -4477,34 +4480,36 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	33, // 56: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
 	66, // 57: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
 	67, // 58: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
-	39, // 59: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	42, // 60: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	45, // 61: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	47, // 62: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	52, // 63: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	68, // 64: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	9,  // 65: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	14, // 66: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	20, // 67: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	22, // 68: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	24, // 69: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	69, // 70: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	70, // 71: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	26, // 72: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	29, // 73: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	31, // 74: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	37, // 75: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	34, // 76: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
-	71, // 77: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
-	72, // 78: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
-	40, // 79: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	43, // 80: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	46, // 81: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	48, // 82: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	53, // 83: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	73, // 84: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	65, // [65:85] is the sub-list for method output_type
-	45, // [45:65] is the sub-list for method input_type
+	68, // 59: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
+	39, // 60: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	42, // 61: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	45, // 62: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	47, // 63: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	52, // 64: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	69, // 65: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	9,  // 66: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	14, // 67: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	20, // 68: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	22, // 69: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	24, // 70: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	70, // 71: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	71, // 72: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	26, // 73: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	29, // 74: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	31, // 75: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	37, // 76: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	34, // 77: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	72, // 78: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
+	73, // 79: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
+	74, // 80: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
+	40, // 81: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	43, // 82: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	46, // 83: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	48, // 84: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	53, // 85: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	75, // 86: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	66, // [66:87] is the sub-list for method output_type
+	45, // [45:66] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
 	45, // [45:45] is the sub-list for extension extendee
 	0,  // [0:45] is the sub-list for field type_name

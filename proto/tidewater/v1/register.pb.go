@@ -421,6 +421,96 @@ func (x *Member) GetRoles() []string {
 	return nil
 }
 
+type ListHolidaysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHolidaysRequest) Reset() {
+	*x = ListHolidaysRequest{}
+	mi := &file_tidewater_v1_register_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHolidaysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHolidaysRequest) ProtoMessage() {}
+
+func (x *ListHolidaysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_register_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHolidaysRequest.ProtoReflect.Descriptor instead.
+func (*ListHolidaysRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_register_proto_rawDescGZIP(), []int{6}
+}
+
+type ListHolidaysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The list is as of this final height.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Those that the operators have added, in order, each like 2027-07-21. The genesis file has the rest of the calendar.
+	Holidays      []string `protobuf:"bytes,2,rep,name=holidays,proto3" json:"holidays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHolidaysResponse) Reset() {
+	*x = ListHolidaysResponse{}
+	mi := &file_tidewater_v1_register_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHolidaysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHolidaysResponse) ProtoMessage() {}
+
+func (x *ListHolidaysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_register_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHolidaysResponse.ProtoReflect.Descriptor instead.
+func (*ListHolidaysResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_register_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListHolidaysResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListHolidaysResponse) GetHolidays() []string {
+	if x != nil {
+		return x.Holidays
+	}
+	return nil
+}
+
 var File_tidewater_v1_register_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_register_proto_rawDesc = "" +
@@ -453,7 +543,11 @@ const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03bic\x18\x03 \x01(\tR\x03bic\x12\x1c\n" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\x12\x14\n" +
-	"\x05roles\x18\x05 \x03(\tR\x05rolesBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
+	"\x05roles\x18\x05 \x03(\tR\x05roles\"\x15\n" +
+	"\x13ListHolidaysRequest\"J\n" +
+	"\x14ListHolidaysResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bholidays\x18\x02 \x03(\tR\bholidaysBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_register_proto_rawDescOnce sync.Once
@@ -467,14 +561,16 @@ func file_tidewater_v1_register_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_register_proto_rawDescData
 }
 
-var file_tidewater_v1_register_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tidewater_v1_register_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tidewater_v1_register_proto_goTypes = []any{
-	(*ListAssetsRequest)(nil),   // 0: tidewater.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),  // 1: tidewater.v1.ListAssetsResponse
-	(*Asset)(nil),               // 2: tidewater.v1.Asset
-	(*ListMembersRequest)(nil),  // 3: tidewater.v1.ListMembersRequest
-	(*ListMembersResponse)(nil), // 4: tidewater.v1.ListMembersResponse
-	(*Member)(nil),              // 5: tidewater.v1.Member
+	(*ListAssetsRequest)(nil),    // 0: tidewater.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),   // 1: tidewater.v1.ListAssetsResponse
+	(*Asset)(nil),                // 2: tidewater.v1.Asset
+	(*ListMembersRequest)(nil),   // 3: tidewater.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),  // 4: tidewater.v1.ListMembersResponse
+	(*Member)(nil),               // 5: tidewater.v1.Member
+	(*ListHolidaysRequest)(nil),  // 6: tidewater.v1.ListHolidaysRequest
+	(*ListHolidaysResponse)(nil), // 7: tidewater.v1.ListHolidaysResponse
 }
 var file_tidewater_v1_register_proto_depIdxs = []int32{
 	2, // 0: tidewater.v1.ListAssetsResponse.assets:type_name -> tidewater.v1.Asset
@@ -498,7 +594,7 @@ func file_tidewater_v1_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_register_proto_rawDesc), len(file_tidewater_v1_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,6 +72,9 @@ const (
 	DeskServiceListAssetsProcedure = "/tidewater.v1.DeskService/ListAssets"
 	// DeskServiceListMembersProcedure is the fully-qualified name of the DeskService's ListMembers RPC.
 	DeskServiceListMembersProcedure = "/tidewater.v1.DeskService/ListMembers"
+	// DeskServiceListHolidaysProcedure is the fully-qualified name of the DeskService's ListHolidays
+	// RPC.
+	DeskServiceListHolidaysProcedure = "/tidewater.v1.DeskService/ListHolidays"
 	// DeskServiceListBlocksProcedure is the fully-qualified name of the DeskService's ListBlocks RPC.
 	DeskServiceListBlocksProcedure = "/tidewater.v1.DeskService/ListBlocks"
 	// DeskServiceListHandoversProcedure is the fully-qualified name of the DeskService's ListHandovers
@@ -128,6 +131,8 @@ type DeskServiceClient interface {
 	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
 	// ListMembers lists the register's members.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
+	// ListHolidays lists the holidays that the operators have added.
+	ListHolidays(context.Context, *v1.ListHolidaysRequest) (*v1.ListHolidaysResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -239,6 +244,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListMembers")),
 			connect.WithClientOptions(opts...),
 		),
+		listHolidays: connect.NewClient[v1.ListHolidaysRequest, v1.ListHolidaysResponse](
+			httpClient,
+			baseURL+DeskServiceListHolidaysProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("ListHolidays")),
+			connect.WithClientOptions(opts...),
+		),
 		listBlocks: connect.NewClient[v1.ListBlocksRequest, v1.ListBlocksResponse](
 			httpClient,
 			baseURL+DeskServiceListBlocksProcedure,
@@ -294,6 +305,7 @@ type deskServiceClient struct {
 	listUsers        *connect.Client[v1.ListUsersRequest, v1.ListUsersResponse]
 	listAssets       *connect.Client[v1.ListAssetsRequest, v1.ListAssetsResponse]
 	listMembers      *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	listHolidays     *connect.Client[v1.ListHolidaysRequest, v1.ListHolidaysResponse]
 	listBlocks       *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
 	listHandovers    *connect.Client[v1.ListHandoversRequest, v1.ListHandoversResponse]
 	watchBlocks      *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
@@ -416,6 +428,15 @@ func (c *deskServiceClient) ListMembers(ctx context.Context, req *v1.ListMembers
 	return nil, err
 }
 
+// ListHolidays calls tidewater.v1.DeskService.ListHolidays.
+func (c *deskServiceClient) ListHolidays(ctx context.Context, req *v1.ListHolidaysRequest) (*v1.ListHolidaysResponse, error) {
+	response, err := c.listHolidays.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListBlocks calls tidewater.v1.DeskService.ListBlocks.
 func (c *deskServiceClient) ListBlocks(ctx context.Context, req *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
 	response, err := c.listBlocks.CallUnary(ctx, connect.NewRequest(req))
@@ -505,6 +526,8 @@ type DeskServiceHandler interface {
 	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
 	// ListMembers lists the register's members.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
+	// ListHolidays lists the holidays that the operators have added.
+	ListHolidays(context.Context, *v1.ListHolidaysRequest) (*v1.ListHolidaysResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -612,6 +635,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListMembers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deskServiceListHolidaysHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceListHolidaysProcedure,
+		svc.ListHolidays,
+		connect.WithSchema(deskServiceMethods.ByName("ListHolidays")),
+		connect.WithHandlerOptions(opts...),
+	)
 	deskServiceListBlocksHandler := connect.NewUnaryHandlerSimple(
 		DeskServiceListBlocksProcedure,
 		svc.ListBlocks,
@@ -678,6 +707,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceListAssetsHandler.ServeHTTP(w, r)
 		case DeskServiceListMembersProcedure:
 			deskServiceListMembersHandler.ServeHTTP(w, r)
+		case DeskServiceListHolidaysProcedure:
+			deskServiceListHolidaysHandler.ServeHTTP(w, r)
 		case DeskServiceListBlocksProcedure:
 			deskServiceListBlocksHandler.ServeHTTP(w, r)
 		case DeskServiceListHandoversProcedure:
@@ -753,6 +784,10 @@ func (UnimplementedDeskServiceHandler) ListAssets(context.Context, *v1.ListAsset
 
 func (UnimplementedDeskServiceHandler) ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListMembers is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) ListHolidays(context.Context, *v1.ListHolidaysRequest) (*v1.ListHolidaysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListHolidays is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {

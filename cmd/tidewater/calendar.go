@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func newCalendarCommand() *cobra.Command {
+	var d desk
+	command := &cobra.Command{
+		Use:   "calendar",
+		Short: "Show the network's date, its cut-offs, and its next business days",
+		Long: `Show today's date by this machine's clock, whether the network is open, and when the next
+business days begin. A test network's days may be only seconds long.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			file, err := d.loadGenesis()
+			if err != nil {
+				return err
+			}
+			fields := describeCalendar(d.currentCalendar(command, file), &file.Settlement.Zone, time.Now().UnixMilli())
+			if d.json {
+				return cli.PrintJSON(command.OutOrStdout(), asObject(fields))
+			}
+			return printFields(command.OutOrStdout(), fields)
+		},
+	}
+	d.addFlags(command)
+	return command
+}
+
+// currentCalendar adds the operators' holidays to the genesis file's calendar, or warns that no node is in reach.
+func (d *desk) currentCalendar(command *cobra.Command, file *genesis.File) (calendar genesis.Calendar) {
+	err := d.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) { calendar, err = c.Calendar(ctx); return err })
+	if err != nil {
+		command.PrintErrf("warning: this leaves out any holidays that the operators have added (%s)\n", printable(err.Error()))
+		return file.Calendar()
+	}
+	return calendar
+}
+
+func describeCalendar(calendar genesis.Calendar, zone *genesis.Zone, now int64) (fields []receipt.Field) {
+	add := func(name, value string) { fields = append(fields, receipt.Field{Name: name, Value: value}) }
+	local := func(at int64) string { return zone.Local(at).Format(time.RFC3339) }
+	today := calendar.DateAt(now)
+	add("today", today.String())
+	add("business_day", strconv.FormatBool(calendar.IsBusinessDay(today)))
+	add("zone", cmp.Or(zone.Name, "UTC"))
+	for i, name := range []string{"dvp", "fop"} {
+		if withCash := i == 0; calendar.HasCutOff(withCash) {
+			cutOff := calendar.CutOff(calendar.AddBusinessDays(today, 0), withCash)
+			add(name+"_open", strconv.FormatBool(calendar.IsBusinessDay(today) && now < cutOff))
+			add(name+"_cutoff", local(cutOff))
+		}
+	}
+	for days := 1; days <= 2; days++ {
+		date := calendar.AddBusinessDays(today, days)
+		add(fmt.Sprint("T+", days), date.String())
+		add(fmt.Sprint("T+", days, "_begins"), local(calendar.Start(date)))
+	}
+	var coming []string
+	for _, holiday := range calendar.Holidays() {
+		if holiday >= today && holiday <= today+366 {
+			coming = append(coming, holiday.String())
+		}
+	}
+	add("holidays_within_a_year", cmp.Or(strings.Join(coming, " "), "none"))
+	return fields
+}
+
+func newAddHolidayCommand() *cobra.Command {
+	var s submission
+	in := instruction.Instruction{Kind: instruction.AddHoliday}
+	command := s.command(&in, cobra.Command{
+		Use:     "add-holiday --key FILE --ref REF --date DATE",
+		Short:   "Close the network on a later date",
+		Long:    "Make a later date a holiday, for good. What is due on it waits for the next business day." + operatorsHelp,
+		Example: "  tidewater add-holiday --key operator-a.key --ref H-1 --date 2027-07-21 --draft H-1.draft",
+	})
+	command.Flags().Func("date", "the holiday's `DATE`", func(text string) error { return in.Date.UnmarshalText([]byte(text)) })
+	cli.Require(command, "date")
+	s.addFlags(command)
+	return command
+}

@@ -1,0 +1,71 @@
+package trades
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// A trade that misses its cut-off simply becomes due at the start of the next business day. So a closed network has no
+// trade in any queue, and neither retries nor netting need know the time of day.
+
+// roll has a trade fall due in its next session. It returns the trade's ending if that is too late, and otherwise 0.
+func (x *Run) roll(t *trade) instruction.Outcome {
+	session := x.SessionOf(t.due, t.whole.Amount > 0)
+	moved := session.Due != t.due
+	switch t.due, t.cutOff = session.Due, session.CutOff; {
+	case !moved || t.due <= t.lapse:
+		return 0
+	case t.cutOff == 0:
+		return instruction.Lapsed
+	}
+	return instruction.MissedCutOff
+}
+
+// fail sees to a trade whose cut-off has come.
+func (x *Run) fail(old *trade) {
+	t := *old
+	t.leaveQueue()
+	if ending := x.roll(&t); ending != 0 {
+		x.end(old, ending)
+		return
+	}
+	if t.held == 0 {
+		t.awaitDate()
+	}
+	if x.IsAddedHoliday(x.Now) {
+		x.replace(old, new(t))
+		return
+	}
+	t.shown = failingStep(old.step)
+	x.report(old, &t, t.shown, t.progress())
+}
+
+func failingStep(before instruction.Outcome) instruction.Outcome {
+	switch before {
+	case instruction.AwaitingSecurities:
+		return instruction.FailingForSecurities
+	case instruction.AwaitingCash:
+		return instruction.FailingForCash
+	}
+	return instruction.Failing
+}
+
+// postpone has a trade that is due on an added holiday await the next business day, and reports whether it did.
+func (x *Run) postpone(old *trade) bool {
+	if !x.IsAddedHoliday(old.due) {
+		return false
+	}
+	t := new(*old)
+	switch ending := x.roll(t); {
+	case ending != 0:
+		x.end(old, ending)
+	case t.due != old.due:
+		x.replace(old, t)
+	}
+	return t.due != old.due
+}
+
+// shownStep is the step that a listing gives.
+func (t *trade) shownStep() instruction.Outcome {
+	if t.step == instruction.AwaitingDate && t.shown != 0 {
+		return t.shown
+	}
+	return t.step
+}
