@@ -29,7 +29,9 @@ type Field struct{ Name, Value string }
 // JSON readers would round them.
 func (r *Receipt) Fields() []Field {
 	fields := fieldList(append(describeLeaf(&r.Instruction, r.Outcome, r.Progress), Field{"height", decimal(r.Height)}))
-	fields.add(!r.isFormat1, "business_date", r.BusinessDate().String())
+	if r.calendar != nil && !r.isFormat1 {
+		fields = append(fields, Field{"business_date", r.BusinessDate().String()})
+	}
 	fields.add(r.stamp != 0, "stamp", formatTime(r.stamp))
 	fields.add(!r.IsByHistory(), "iteration", decimal(uint64(r.Iteration)))
 	fields.add(!r.IsByHistory(), "block_hash", r.BlockHash.String())

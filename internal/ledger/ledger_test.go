@@ -88,7 +88,7 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, state.StandardLimits)
 	t.Run("users", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withUsers)) })
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
-		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
+		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended() && !outcome.IsFailing(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
 	}

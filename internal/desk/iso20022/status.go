@@ -78,6 +78,7 @@ var (
 		instruction.UnknownAccount:  {"SAFE", "One of the two safekeeping accounts has not been opened."},
 		instruction.NotAccepted:     {"SAFE", "The receiving account takes a bond only with its own instruction. Deliver with matching."},
 		instruction.UnknownBond:     {"DSEC", "The ISIN is not in the register."},
+		instruction.MissedCutOff:    {"LATE", "It came after the cut-off, and may not wait for the next business day."},
 		instruction.Repaid:          {"DSEC", "The bond has been repaid."},
 		instruction.BeingRepaid:     {"DSEC", "The bond is being repaid."},
 		instruction.UnknownCurrency: {"NCRR", "The currency is not in the register."},
@@ -130,7 +131,7 @@ var awaitingApproval = Fault{"OTHR", "It awaits the approval of further users, a
 
 var awaitingConsent = Fault{"CONF", "The trade is matched, so it may settle until the other side cancels it too."}
 
-// pending gives the reasons why a trade has not settled. After its settlement date it is failing.
+// pending gives the reasons why a trade has not settled. From its settlement date's cut-off on it is failing.
 func (t *trade) pending(r *receipt.Receipt) *element {
 	var why []Fault
 	add := func(applies bool, code, sentence string) {
@@ -138,18 +139,30 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 			why = append(why, Fault{code, sentence})
 		}
 	}
-	now, due := int64(r.Time), t.in.Schedule.Due
-	shortOfSecurities := r.Outcome == instruction.AwaitingSecurities || r.Outcome == instruction.PartlySettled
+	now, due := int64(r.AsOf()), t.in.Schedule.Due
+	shortOfSecurities := r.Outcome == instruction.AwaitingSecurities || r.Outcome == instruction.PartlySettled || r.Outcome == instruction.FailingForSecurities
+	shortOfCash := r.Outcome == instruction.AwaitingCash || r.Outcome == instruction.FailingForCash
+	isFailing := r.Outcome.IsFailing() || due != 0 && now >= t.endOfSettlementDate(due)
 	delivers, pays := t.ownSide()&instruction.FromSide != 0, t.ownSide()&instruction.ToSide != 0
-	add(now < due, "FUTU", "The settlement date has not come.")
+	add(now < due && !isFailing, "FUTU", "The settlement date has not come.")
 	add(r.Progress.Held&t.ownSide() != 0, "PREA", "You have put it on hold.")
 	add(r.Progress.Held&^t.ownSide() != 0, "PRCY", "The other side has put it on hold.")
 	add(r.Progress.Total.Quantity > 0, "PART", "A part has settled.")
 	add(shortOfSecurities && delivers, "LACK", "Your account is short of the securities.")
 	add(shortOfSecurities && !delivers, "CLAC", "The other side is short of the securities.")
-	add(r.Outcome == instruction.AwaitingCash && pays, "MONY", "Your account is short of the cash.")
-	add(r.Outcome == instruction.AwaitingCash && !pays, "CMON", "The other side is short of the cash.")
-	return reasons(pick(due != 0 && t.dateAt(now) > t.dateAt(due), "SttlmSts/Flng", "SttlmSts/Pdg"), why...)
+	add(shortOfCash && pays, "MONY", "Your account is short of the cash.")
+	add(shortOfCash && !pays, "CMON", "The other side is short of the cash.")
+	add(why == nil && (r.Outcome == instruction.AwaitingDate || r.Outcome == instruction.Failing), pick(isFailing, "CYCL", "FUTU"), "It waits for the next business day.")
+	return reasons(pick(isFailing, "SttlmSts/Flng", "SttlmSts/Pdg"), why...)
+}
+
+// endOfSettlementDate returns the cut-off of the date on which the trade is due, or else that date's end.
+func (t *trade) endOfSettlementDate(due int64) int64 {
+	calendar, withCash := t.Network.Calendar(), t.in.Amount > 0
+	if calendar.HasCutOff(withCash) {
+		return calendar.CutOff(t.dateAt(due), withCash)
+	}
+	return calendar.Start(t.dateAt(due) + 1)
 }
 
 func (t *trade) advise(r *receipt.Receipt, statuses ...*element) Reply {
@@ -213,10 +226,10 @@ func (t *trade) effectiveDate(path string, r *receipt.Receipt) *element {
 	return group(path, t.moment(time.UnixMilli(int64(r.AsOf()))))
 }
 
-// moment returns the element for a date and time. On a test network with short days it gives only the date, since those
-// days have no meaningful time of day.
+// moment returns the element for a date and time. It gives only the business date if the time would show another, as it
+// does after an evening's change of day, and on a test network with short days.
 func (d *Desk) moment(at time.Time) *element {
-	if d.Network.Settlement.DayLength != 0 {
+	if d.Network.Settlement.DayLength != 0 || d.dateAt(at.UnixMilli()).String() != at.UTC().Format(time.DateOnly) {
 		return leaf("Dt", d.dateAt(at.UnixMilli()).String())
 	}
 	return leaf("DtTm", dateTime(at))

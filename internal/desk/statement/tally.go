@@ -131,6 +131,9 @@ func (t *tally) follow(o receipt.FeedOutcome) {
 	default:
 		open.Step = o.Outcome
 	}
+	if open.Step.IsFailing() && open.Progress.Held != 0 {
+		open.Step = instruction.OnHold
+	}
 	member := t.statement.Member
 	awaitsOthers := open.Step == instruction.AwaitingApproval && (!in.IsSignedBy(member) || in.Kind.IsPayout() && in.Sender() != member)
 	if o.Outcome.Ended() || awaitsOthers || isOthersSide(in, member) && open.Step != instruction.Unmatched {

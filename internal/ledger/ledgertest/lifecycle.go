@@ -73,6 +73,9 @@ func (s *Source) requestAbout(earlier instruction.Instruction, ref string) instr
 	}
 	kinds := []instruction.Kind{instruction.Cancel, instruction.Cancel, instruction.Hold, instruction.Release}
 	in := instruction.Instruction{Kind: pick(s, kinds), Ref: ref, Expiry: earlier.Expiry, By: pick(s, members), Target: target}
+	if in.Kind != instruction.Cancel && len(target)%2 == 0 {
+		in.Ref = instruction.MarkedRef(s.Height, in.Kind.String())
+	}
 	if in.By != sender {
 		in.TargetSender = &sender
 	}

@@ -28,13 +28,25 @@ func (c cycles) clone() cycles {
 }
 
 // An occasion says what a moment does.
-type occasion struct{ isCycle, isRegular, paysHolders bool }
+type occasion struct{ isCycle, isRegular, isCutOff, paysHolders bool }
 
 // lastCalls begins a block.
-func (n *Ledger) lastCalls() {
+func (n *Ledger) lastCalls(parentTime int64) {
 	blockTime := n.now
+	for cutOff := n.file.Calendar().NextCutOff(parentTime); cutOff <= blockTime && n.refs.height > 1; cutOff = n.file.Calendar().NextCutOff(cutOff) {
+		n.lastCallsBefore(cutOff - 1)
+		n.moment(occasion{isCycle: true})
+		n.now = cutOff
+		n.record()
+		n.moment(occasion{isCutOff: true})
+	}
+	n.lastCallsBefore(blockTime)
+}
+
+// lastCallsBefore moves the time on to an end.
+func (n *Ledger) lastCallsBefore(end int64) {
 	for {
-		n.now = blockTime
+		n.now = end
 		for _, t := range n.where(func(t *trade) bool { return t.step == instruction.AwaitingDate }) {
 			n.now = min(n.now, n.lapse(t))
 		}
@@ -44,7 +56,7 @@ func (n *Ledger) lastCalls() {
 			}
 		}
 		n.record()
-		if n.now == blockTime {
+		if n.now == end {
 			return
 		}
 		n.moment(occasion{isCycle: true})
@@ -64,7 +76,9 @@ func (n *Ledger) endBlock(isEmpty bool) {
 
 func (n *Ledger) moment(at occasion) {
 	before := len(n.Leaves)
-	n.attendToPayouts(at.paysHolders)
+	if !at.isCutOff {
+		n.attendToPayouts(at.paysHolders)
+	}
 	n.endTradesInRepaidBonds()
 	n.soundAlarms()
 	if at.isCycle {
@@ -81,22 +95,32 @@ func (n *Ledger) moment(at occasion) {
 }
 
 func (n *Ledger) soundAlarms() {
-	alarm := func(t *trade) int64 { return cmp.Or(t.wakes, n.lapse(t)+1) }
+	alarm := func(t *trade) int64 { return min(cmp.Or(t.wakes, n.lapse(t)+1), n.cutOffOf(t)) }
 	for {
 		ringing := n.where(func(t *trade) bool { return t.step != instruction.AwaitingDate && alarm(t) <= n.now })
 		if len(ringing) == 0 {
 			return
 		}
-		if t := slices.MinFunc(ringing, func(a, b *trade) int { return cmp.Compare(alarm(a), alarm(b)) }); !n.catchUp(t) {
+		switch t := slices.MinFunc(ringing, func(a, b *trade) int { return cmp.Compare(alarm(a), alarm(b)) }); {
+		case n.catchUp(t):
+		case n.cutOffOf(t) <= n.now:
+			n.fail(t)
+		default:
 			t.wakes, t.queued = 0, true
 		}
 	}
 }
 
 func (n *Ledger) admit() {
-	byDue := func(a, b *trade) int { return cmp.Or(cmp.Compare(n.due(a), n.due(b)), byBond(a, b)) }
-	for _, t := range n.sorted(byDue, func(t *trade) bool { return t.step == instruction.AwaitingDate && n.due(t) <= n.now }) {
+	byDue := func(a, b *trade) int { return cmp.Or(cmp.Compare(a.due, b.due), byBond(a, b)) }
+	for _, t := range n.sorted(byDue, func(t *trade) bool { return t.step == instruction.AwaitingDate && t.due <= n.now }) {
 		if n.catchUp(t) {
+			continue
+		}
+		if ending := n.roll(t); ending != 0 {
+			n.step(t, ending)
+		}
+		if t.due > n.now || !slices.Contains(n.trades, t) {
 			continue
 		}
 		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingSecurities, t.least(t.allowsParts())

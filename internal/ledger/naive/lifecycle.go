@@ -25,6 +25,7 @@ type lifecycle struct {
 	admitted []uint64
 	opened   []instruction.Account
 	revokers map[uint64]bool
+	holidays []instruction.Date
 	cycles
 }
 
@@ -69,8 +70,6 @@ func (n *Ledger) sorted(order func(a, b *trade) int, is func(*trade) bool) []*tr
 	return slices.SortedFunc(slices.Values(n.where(is)), order)
 }
 
-func (n *Ledger) due(t *trade) int64 { return n.onBusinessDay(t.terms().Schedule.Due) }
-
 func (n *Ledger) onBusinessDay(due int64) int64 {
 	calendar := n.file.Calendar()
 	for due != 0 && !calendar.IsBusinessDay(calendar.DateAt(due)) {
@@ -101,7 +100,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		return instruction.Lapsed
 	}
 	n.entered++
-	t, other := &trade{number: n.entered, sides: []instruction.Instruction{in}, unit: n.bonds[in.ISIN].BondTerms}, n.matchFor(in)
+	t, other := &trade{number: n.entered, sides: []instruction.Instruction{in}, due: n.onBusinessDay(in.Schedule.Due), unit: n.bonds[in.ISIN].BondTerms}, n.matchFor(in)
 	if in.Schedule.Hold {
 		t.progress.Held = t.sidesOf(in.Sender())
 	}
@@ -113,7 +112,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 	case in.Kind.OneSided():
 		t.step = instruction.Unmatched
 	}
-	t.day = n.file.Calendar().DateAt(max(n.due(t), n.now))
+	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
 	hasRoom := true
 	if other != nil {
 		t.progress.Held, t.inSpareRoom, t.marks = t.progress.Held|other.progress.Held, other.inSpareRoom, other.marks
@@ -136,7 +135,7 @@ func (n *Ledger) fitsSpareRoom(t *trade) bool {
 	if s := t.terms().Schedule; t.step == instruction.Unmatched && s.Due == 0 && s.GiveUp == 0 && !s.Wait {
 		return len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed/32, n.limits.Borrowed/32/8)
 	}
-	return n.due(t) > n.now && n.file.Calendar().IsEndOfDay(n.due(t)) && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
+	return t.due > n.now && n.file.Calendar().IsEndOfDay(t.due) && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
 }
 
 // fits reports whether a new trade's sender is within its limits for one room.
@@ -199,11 +198,15 @@ func compatible(a, b instruction.Matching) bool {
 
 // advance is what an instruction does to a trade that it has entered, matched, held or released.
 func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instruction.Movement) {
-	switch {
-	case t.step == instruction.Unmatched:
+	if t.failing = 0; t.step == instruction.Unmatched {
+		return t.step, instruction.Movement{}
+	}
+	switch ending := n.roll(t); {
+	case ending != 0:
+		return ending, instruction.Movement{}
 	case t.progress.Held != 0:
 		t.hold()
-	case n.due(t) > n.now:
+	case t.due > n.now:
 		t.step = instruction.AwaitingDate
 	default:
 		outcome, moved := n.try(t, mayPart && t.allowsParts())
@@ -241,7 +244,7 @@ func (n *Ledger) nextPart(t *trade, partial bool) instruction.Instruction {
 
 // try moves what it can, and notes what the trade then lacks.
 func (n *Ledger) try(t *trade, partial bool) (outcome instruction.Outcome, moved instruction.Movement) {
-	if n.suspended(t) {
+	if t.failing = 0; n.suspended(t) {
 		return instruction.MemberSuspended, moved
 	}
 	total, part := &t.progress.Total, n.nextPart(t, partial)
@@ -303,7 +306,7 @@ func (n *Ledger) OpenTrades(member uint64) (listed []OpenTrade) {
 	for _, t := range n.trades {
 		for _, in := range t.sides {
 			if in.Sender() == member || len(t.sides) == 1 && in.Concerns(member) {
-				listed = append(listed, OpenTrade{in.AppendBody(nil), t.step, t.progress, n.lapse(t)})
+				listed = append(listed, OpenTrade{in.AppendBody(nil), cmp.Or(t.failing, t.step), t.progress, n.lapse(t)})
 			}
 		}
 	}

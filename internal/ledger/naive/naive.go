@@ -96,13 +96,14 @@ func firstOrNobody(members []uint64) uint64 {
 
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
+	parentTime := n.now
 	n = new(*n)
 	n.Members, n.Leaves, n.accounts, n.positions = maps.Clone(n.Members), nil, maps.Clone(n.accounts), maps.Clone(n.positions)
 	n.owners, n.bonds, n.made = maps.Clone(n.owners), maps.Clone(n.bonds), maps.Clone(n.made)
 	n.extraRoom, n.pastKeys = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys)
 	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
 	n.copyPayouts()
-	n.lastCalls()
+	n.lastCalls(parentTime)
 	n.followHeader(now)
 	n.checkOffices()
 	for _, body := range bodies {
@@ -155,6 +156,8 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 		return n.announce(in)
 	case in.Kind == instruction.Register:
 		return n.register(in)
+	case in.Kind == instruction.AddHoliday:
+		return n.addHoliday(in.Date)
 	case in.Kind == instruction.Approve:
 		return n.approve(in)
 	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
@@ -213,6 +216,9 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	}
 	if in.Scheduled() || in.Kind.OneSided() {
 		return n.enter(in)
+	}
+	if n.isClosed(in, n.now) {
+		return instruction.MissedCutOff
 	}
 	return n.settle(in)
 }

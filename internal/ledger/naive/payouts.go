@@ -154,7 +154,9 @@ func (n *Ledger) fund(p *payout) {
 	}
 	total, most := p.priceOf(supply), big.NewInt(1e18-1)
 	outcome := n.refusePayout(p.Instruction)
-	switch {
+	switch p.due = n.pastHolidays(p.due); {
+	case p.due > p.lapse:
+		outcome = instruction.Lapsed
 	case n.now < p.due:
 		outcome = instruction.AwaitingDate
 	case n.now > p.lapse && p.step == instruction.AwaitingCash:

@@ -43,6 +43,7 @@ type day struct {
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
 	entered, unsent []instruction.Instruction
 	refs, payouts   int
+	isRepaying bool
 }
 
 type block struct {
@@ -66,7 +67,7 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 			pick(d, d.addTrade, d.addTrade, d.addTrade, d.addChain, d.addCredit, d.addCredit, d.addOtherSide, d.addRequest)()
 		}
 		if d.IntN(2) == 0 {
-			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue, d.addRegistration)()
+			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue, d.addRegistration, d.addHoliday)()
 		}
 		d.blocks = append(d.blocks, d.next, block{ledger.Block{Time: now}, left == 1})
 	}
@@ -75,6 +76,10 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 
 func (d *day) found(validators []genesis.Validator) {
 	d.file = &genesis.File{Time: dawn, Validators: validators, Parameters: genesis.DefaultParameters(), Settlement: genesis.Settlement{DayLength: dayLength}}
+	if d.seed%2 == 1 {
+		d.file.Settlement.DvPCutOff, d.file.Settlement.FoPCutOff = pick[genesis.TimeOfDay](d, 0, 16*60, 18*60, 18*60), pick[genesis.TimeOfDay](d, 0, 18*60, 21*60)
+		d.file.Settlement.ClosedAtWeekends = d.IntN(4) == 0
+	}
 	ledgertest.Found(d.file)
 	for index := range pick(d, 3, 6, 12) {
 		d.accounts = append(d.accounts, instruction.Account{Member: ledgertest.Members[index%ledgertest.Founders], ID: fmt.Sprint(index)})
@@ -99,10 +104,10 @@ func (d *day) found(validators []genesis.Validator) {
 	d.opening = opening.Bytes()
 }
 
-func (d *day) add(in instruction.Instruction) {
+func (d *day) add(in instruction.Instruction, operators ...uint64) {
 	d.refs++
 	in.Ref, in.Expiry = cmp.Or(in.Ref, fmt.Sprint(d.refs)), d.next.Time
-	for _, member := range append([]uint64{in.Sender()}, in.Cosigners()...) {
+	for _, member := range slices.Concat([]uint64{in.Sender()}, in.Cosigners(), operators) {
 		in.Signatures = append(in.Signatures, instruction.Signature{Member: member})
 	}
 	must.Do(in.Validate())
@@ -127,7 +132,7 @@ func (d *day) schedule() instruction.Schedule {
 
 func (d *day) trade() instruction.Instruction {
 	in := instruction.Instruction{Kind: instruction.DVP, From: pick(d, d.accounts...), To: pick(d, d.accounts...), Schedule: d.schedule(),
-		ISIN: pick(d, ledgertest.Bonds...), Quantity: pick(d, 1+d.Uint64N(100), 10+10*d.Uint64N(10)), Currency: currency, Amount: 1 + d.Uint64N(100)}
+		ISIN: d.bond(), Quantity: pick(d, 1+d.Uint64N(100), 10+10*d.Uint64N(10)), Currency: currency, Amount: 1 + d.Uint64N(100)}
 	if d.IntN(50) == 0 {
 		in.ISIN, in.Currency = pick(d, in.ISIN, lateBond), pick(d, currency, "XXX")
 	}
@@ -164,7 +169,7 @@ func (d *day) addTrade() {
 
 // mayTouch reports whether the next block may match, hold, release or cancel a trade.
 func (d *day) mayTouch(trade instruction.Instruction) bool {
-	return d.next.calm || trade.Schedule.Due > d.next.Time
+	return d.next.calm || trade.Schedule.Due > d.next.Time && !(d.isRepaying && trade.ISIN == ledgertest.Bonds[2])
 }
 
 func (d *day) addOtherSide() {
@@ -221,6 +226,20 @@ func (d *day) addRegistration() {
 	}
 }
 
+func (d *day) addHoliday() {
+	if d.IntN(2) == 0 {
+		d.add(instruction.Instruction{Kind: instruction.AddHoliday, By: 0, Date: d.file.Calendar().DateAt(d.next.Time) + instruction.Date(d.IntN(3))}, 3)
+	}
+}
+
+// bond keeps clear of one whose repayment may be in the backlog.
+func (d *day) bond() string {
+	if d.isRepaying && !d.next.calm {
+		return d.lastingBond()
+	}
+	return pick(d, ledgertest.Bonds...)
+}
+
 // lastingBond returns a bond that is never repaid. A repayment debits every holder, which would let the budget show.
 func (d *day) lastingBond() string { return ledgertest.Bonds[d.IntN(2)] }
 
@@ -248,11 +267,12 @@ func (d *day) addPayout() {
 	if d.payouts == 3 {
 		return
 	}
-	in := instruction.Instruction{Kind: instruction.Coupon, From: d.accounts[issuer], ISIN: pick(d, ledgertest.Bonds...), Currency: currency,
+	in := instruction.Instruction{Kind: instruction.Coupon, From: d.accounts[issuer], ISIN: d.bond(), Currency: currency,
 		Quantity: pick[uint64](d, 1000, 20_000), Amount: 1, Record: d.midnight()}
 	in.Schedule = instruction.Schedule{Wait: d.IntN(3) > 0, GiveUp: in.Record + d.Int64N(20_000)}
 	in.Record = pick(d, in.Record, in.Record, 0)
 	if d.payouts++; d.payouts == 1 && d.IntN(2) == 0 {
+		d.isRepaying = true
 		in.Kind, in.ISIN, in.Subject, in.OtherOperators = instruction.Repay, ledgertest.Bonds[2], 0, []uint64{3}
 	}
 	d.add(in)

@@ -16,11 +16,14 @@ type trade struct {
 	request  *instruction.Instruction
 	step     instruction.Outcome
 	progress instruction.Progress
-	// day is the one on which it was first due.
-	day         instruction.Date
-	revoked     instruction.Sides
-	inSpareRoom bool
-	marks       []mark
+	// failing is the step that its last cut-off gave it, for as long as it then awaits its date.
+	failing instruction.Outcome
+	// day is the one on which it was first due. due and rolledTo are its time and day, as it was last rolled.
+	day, rolledTo instruction.Date
+	due           int64
+	revoked       instruction.Sides
+	inSpareRoom   bool
+	marks         []mark
 	// unit has its bond's minimum and multiple, as they were when it entered or was matched.
 	unit instruction.BondTerms
 
@@ -129,7 +132,9 @@ func (t *trade) isQueued() bool { return t.queued }
 func (t *trade) isFresh() bool  { return t.fresh }
 
 // hold takes a trade out of the clock's hands.
-func (t *trade) hold() { t.step, t.queued, t.fresh, t.wakes = instruction.OnHold, false, false, 0 }
+func (t *trade) hold() {
+	t.step, t.failing, t.queued, t.fresh, t.wakes = instruction.OnHold, 0, false, false, 0
+}
 
 // byAsset sorts as numbers in base 36 do.
 func byAsset(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }

@@ -2,6 +2,7 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
+import type { Calendar } from "./calendar.js";
 import { Desk } from "./desk.js";
 import { RefUsed, Undecided } from "./errors.js";
 import type { Cursor, FeedOutcome, FeedPage } from "./feed.js";
@@ -127,6 +128,11 @@ export class Client {
   /** members is like assets. */
   async members(node: string, signal = AbortSignal.timeout(3 * waitMs)): Promise<Member[]> {
     return (await this.listRegister(node, "ListMembers", "members", {}, signal)).map(parseMember);
+  }
+
+  /** calendar gives the genesis file's, with the holidays that a node says have been added since. */
+  async calendar(node: string, signal = AbortSignal.timeout(waitMs)): Promise<Calendar> {
+    return this.verifier.genesis.calendar.with((await this.nodes.call(node, "ListHolidays", {}, signal)).holidays ?? []);
   }
 
   private async listRegister(node: string, method: string, field: string, request: object, signal: AbortSignal): Promise<Record<string, any>[]> {

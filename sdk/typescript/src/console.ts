@@ -1,7 +1,7 @@
 // What the console's page needs. `npm run bundle` builds its verifier.js from this.
 
 export { verifyAuthorisation } from "./authorisation.js";
-export { parseGenesis } from "./genesis.js";
+export { calendarOf, parseGenesis } from "./genesis.js";
 export { Verifier, moved } from "./receipt.js";
 export { verifyStatement } from "./statement.js";
 export { textOf, toHex } from "./wire.js";

@@ -1,8 +1,8 @@
 // The genesis file, which is all that a desk trusts: docs/receipts.md.
 
+import { Calendar, encodeHours } from "./calendar.js";
 import { parseObject } from "./json.js";
 import { type Predecessor, encodePredecessor, inherit, predecessorShape } from "./predecessor.js";
-import { Calendar } from "./schedule.js";
 import { type Shape, decimal, flag, listOf, objectOf, optional, text, whole } from "./shape.js";
 import { type Format, type Parameters, type Table, type Validator, formatOf, isFlag, makeTable, parameterNames } from "./table.js";
 import { check, fromHex, hash, join, list, sized, u32, u64, u8 } from "./wire.js";
@@ -29,6 +29,7 @@ const fileShape = (format: Format): Shape => objectOf({
   }),
   settlement: optional(objectOf({
     day_ms: optional(whole), closed_at_weekends: optional(flag), holidays: optional(listOf(text)),
+    zone: optional(objectOf({ name: text, offsets: listOf(text) })), day_change: optional(text), dvp_cutoff: optional(text), fop_cutoff: optional(text),
     tolerances: optional(listOf(objectOf({ currency: text, threshold: optional(decimal), small: optional(decimal), large: optional(decimal) }))),
     max_open: optional(whole), max_accounts: optional(whole), max_positions: optional(whole),
   })),
@@ -54,6 +55,12 @@ export function parseGenesis(json: string): Genesis {
     format,
     predecessor,
   };
+}
+
+/** calendarOf spares a page the keys of a large genesis file. */
+export function calendarOf(json: string): Calendar {
+  const { time_ms, settlement } = parseObject(json, "the genesis file");
+  return new Calendar(time_ms, settlement);
 }
 
 function parseFounders(members: Record<string, any>[]): Map<bigint, Uint8Array> {
@@ -89,7 +96,7 @@ function chainId({ name, bic, time_ms, parameters, members, roles, settlement, o
     list(validators, (each) => [sized(each.name), u64(each.stake), each.voteKey, each.proofOfPossession, each.networkKey]),
     list<Record<string, any>>(members ?? [], (each) => [u64(each.id), sized(each.name), fromHex(each.key, "a member's key", 32), sized(each.bic ?? "")]),
     ids(roles.issuers), ids(roles.cash_agents), ids(roles.operators), u32(roles.operator_threshold),
-    fromHex(opening, "opening", 32), encodeSettlement(settlement ?? {}),
+    fromHex(opening, "opening", 32), encodeSettlement(settlement ?? {}), encodeHours(settlement ?? {}),
     join(((members ?? []) as Record<string, any>[]).flatMap((each) => (each.weight > 0n ? [u64(each.id), u32(each.weight)] : []))),
     ...(roles.key_recovery_delay_ms > 0n ? [u32(roles.key_recovery_delay_ms)] : []),
     predecessor ? encodePredecessor(predecessor) : "",

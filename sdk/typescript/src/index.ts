@@ -2,6 +2,7 @@
 
 export { relayNodes } from "./addresses.js";
 export { type Authorisation, verifyAuthorisation } from "./authorisation.js";
+export type { Calendar } from "./calendar.js";
 export type { Quorum } from "./certificate.js";
 export { Client, type ClientOptions, type TransferOptions } from "./client.js";
 export { NotCarriedOut, type Reason, RefUsed, Rejected, Undecided } from "./errors.js";
@@ -18,7 +19,7 @@ export type { Archive } from "./nodes.js";
 export type { Detail } from "./page.js";
 export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier, moved } from "./receipt.js";
 export type { Asset, BondTerms, Member } from "./register.js";
-export type { Calendar, Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
+export type { Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
 export type { FeedOptions } from "./sources.js";
 export type { Parameters, Table, Validator } from "./table.js";
 export { type Position, type Statement, verifyStatement } from "./statement.js";

@@ -3,7 +3,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
-import { type Schedule, checkSchedule, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
+import { type Schedule, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
 import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
 import { Reader, check, equal, join, list, sized, u8, varint } from "./wire.js";
 
@@ -35,6 +35,8 @@ interface Fields {
   name: string;
   /** A REGISTER has these if its asset is a bond. */
   bondTerms: BondTerms;
+  /** Such as "2027-07-21". */
+  date: string;
   /** Of a member's key. */
   version: bigint;
   /** Of the operators' amendment. */
@@ -82,6 +84,7 @@ const kinds = {
   INTEREST: { byte: 28, fields: ["by", "to", "securities", "cash"], signers: [] },
   PRINCIPAL: { byte: 29, fields: ["by", "to", "securities", "cash"], signers: [] },
   REGISTER: { byte: 45, fields: ["by", "asset"], signers: ["by"] },
+  ADD_HOLIDAY: { byte: 46, fields: ["by", "date"], signers: ["by"] },
   APPROVE: { byte: 20, fields: ["by", "target", "termsHash"], signers: ["by"] },
   ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
   REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
@@ -103,7 +106,7 @@ export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
 const kindsByByte = new Map<number, Kind>(kindNames.map((name) => [kinds[name].byte, name]));
 const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE"];
-const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY"];
+const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY", "ADD_HOLIDAY"];
 
 /**
  * Terms are what a member asks for, under a ref that is used once, for ever. A stamp is no term, and may differ between copies:
@@ -212,6 +215,7 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     read: (reader) => reader.list(maxSigners - 1, () => reader.varint()),
     check: (members) => check(members.length > 0 && members.every((each, i) => i === 0 || each > members[i - 1]), "otherOperators must be some members, in ascending order"),
   },
+  date: dateCodec,
   name: nameCodec,
   bondTerms: bondTermsCodec,
   version: member,

@@ -1,5 +1,6 @@
 // Dates, waiting, and how far a trade has come: docs/lifecycle.md.
 
+import type { Codec } from "./instruction.js";
 import { type Reader, check, join, sized, u8, varint } from "./wire.js";
 
 const priorities = ["normal", "high", "top"] as const;
@@ -33,7 +34,7 @@ export interface Schedule {
 const matchingBit = 32;
 const maxClientSize = 71;
 
-const dayMs = 86_400_000;
+export const dayMs = 86_400_000;
 /** The end of the year 9999. */
 export const maxTime = 253_402_300_799_999n;
 export const maxDay = maxTime / BigInt(dayMs);
@@ -46,6 +47,16 @@ export function dayOf(date: string): number {
   check(Number.isInteger(day) && day > 0 && dateOf(day) === date, `${date} is not a date after 1970, such as 2027-01-05`);
   return day;
 }
+
+export const dateCodec: Codec<string> = {
+  write: (date) => varint(dayOf(date)),
+  read(reader) {
+    const day = reader.varint();
+    check(day > 0n && day <= maxDay, "a date is malformed");
+    return dateOf(Number(day));
+  },
+  check: dayOf,
+};
 
 /** encodeSchedule gives no bytes for a schedule that asks for nothing. */
 export function encodeSchedule({ tradeDate, due, giveUp, wait, hold, partial, priority, commonRef, fromClient, toClient }: Schedule = {}): Uint8Array {
@@ -138,36 +149,4 @@ export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial,
       netted: progress.netted && "true", as_of: describeTime(progress.asOfMs),
     }),
   });
-}
-
-/** A Calendar relates a network's dates to its blocks' times. */
-export class Calendar {
-  private readonly dayMs: number;
-  /** When the day numbered 0 began, or would have. */
-  private readonly origin: bigint;
-
-  /** It takes the genesis file's time_ms and settlement. */
-  constructor(timeMs: bigint, private readonly rules: { day_ms?: bigint; closed_at_weekends?: boolean; holidays?: string[] } = {}) {
-    this.dayMs = Number(rules.day_ms || dayMs);
-    this.origin = rules.day_ms ? timeMs - (timeMs / BigInt(dayMs)) * rules.day_ms : 0n;
-  }
-
-  dateAt = (timeMs: bigint): string => dateOf(Number((timeMs - this.origin) / BigInt(this.dayMs)));
-
-  /** start is the `due` of a trade with this settlement date. */
-  start = (date: string): bigint => this.origin + BigInt(dayOf(date)) * BigInt(this.dayMs);
-
-  isBusinessDay(date: string): boolean {
-    const weekend = new Date(date).getUTCDay() % 6 === 0;
-    return !this.rules.holidays?.includes(date) && !(weekend && this.rules.closed_at_weekends);
-  }
-
-  /** addBusinessDays(T, 1) is T+1. With 0 it gives the date itself if that is a business day, and otherwise the next. */
-  addBusinessDays(date: string, count: number): string {
-    while (count > 0 || !this.isBusinessDay(date)) {
-      date = dateOf(dayOf(date) + 1);
-      if (this.isBusinessDay(date)) count--;
-    }
-    return date;
-  }
 }

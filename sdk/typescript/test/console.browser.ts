@@ -131,6 +131,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     const instruct = (command: string, member: number, ref: string, quantity: number) =>
       devnet.run(command, "--key", `members/${member}.key`, "--ref", ref, "--quantity", String(quantity), ...terms);
     instruct("receive", 2, "alleged", 7);
+    instruct("deliver", 1, "mistyped", 70);
     instruct("deliver", 1, "short", 2_000_000);
     instruct("receive", 2, "short", 2_000_000);
     await page.click("header >> text=Desk");
@@ -138,7 +139,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, ".problem", /token/i);
     await open(tokenFor(devnet.nodes()[Number(watched)]));
     await shows(page, "#page h2", /\(1\)/);
-    await shows(page, ".listing tr", /^allegedRECEIVE by .+ \(2\).*497.50 USD.*not yet instructed by you$/);
+    await shows(page, ".listing tr", /^allegedRECEIVE by .+ \(2\).*497.50 USD.*not yet instructed by youIt nearly matches mistyped, which has another quantity$/);
     await shows(page, ".listing tr", /^short.*Awaiting securities from you$/);
     await shows(page, ".listing tr", /^1XS0000000017999,500$/);
     await page.fill("#account", "none");

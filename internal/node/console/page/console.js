@@ -8,6 +8,7 @@ import { isOverview, refreshPage, startPages } from "./pages.js";
 import { acceptReceipts } from "./receipt.js";
 import { drawTrends } from "./trends.js";
 import { drawValidators } from "./validators.js";
+import { calendarOf } from "./verifier.js";
 
 const pollMs = 1000;
 const maxBlocks = 3000;
@@ -27,7 +28,7 @@ async function poll() {
   const overview = await ask(`overview.json?after=${view.final.at(-1)?.height ?? 0}`);
   const genesis = !view.network && await askForText("genesis.json");
   if (view.network?.epoch !== overview.epoch) await readTable();
-  if (genesis) acceptReceipts(view, genesis);
+  if (genesis) acceptReceipts(Object.assign(view, { calendar: calendarOf(genesis) }), genesis);
   // Another network has taken this address, as a new devnet does.
   if (view.overview && view.overview.chain_id !== overview.chain_id) location.reload();
   view.overview = overview;

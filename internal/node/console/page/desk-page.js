@@ -53,6 +53,9 @@ function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
     "on hold": "On hold",
     "awaiting securities": `Awaiting securities from ${who(fields.from_member)}`,
     "awaiting cash": `Awaiting cash from ${who(payer)}`,
+    "failing for lack of securities": `Failing: ${who(fields.from_member)} lacked the securities at the cut-off`,
+    "failing for lack of cash": `Failing: ${who(payer)} lacked the cash at the cut-off`,
+    failing: "Failing: it has missed the cut-off",
   };
   return [reasons[step] ?? step, sides(heldBy) && `held by ${sides(heldBy)}`,
     sides(cancellationRequestedBy) && `cancellation requested by ${sides(cancellationRequestedBy)}`].filter(Boolean).join("; ");
@@ -60,7 +63,27 @@ function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
 
 export const addressOfRef = (ref) => `#/ref/${encodeURIComponent(ref)}`;
 
-function tradeRow(network, trade, me) {
+const matchingTerms = {
+  from_account: "delivering account", to_account: "receiving account", isin: "bond", quantity: "quantity", currency: "currency", amount: "amount",
+  trade_date: "trade date", due: "settlement date", closing_due: "closing date", closing_amount: "closing amount",
+};
+
+/** nearMiss names the other side that differs from an unmatched one in the fewest terms, if that is one or two. */
+function nearMiss({ step, fields: ours }, all) {
+  const isOtherSide = (other) => other.step === step && other.fields.kind[0] !== ours.kind[0] && ["from_member", "to_member"].every((name) => other.fields[name] === ours[name]);
+  const differences = (theirs) => [
+    ...Object.keys(matchingTerms).filter((name) => ours[name] !== theirs[name]).map((name) => matchingTerms[name]),
+    ...["common_ref", "from_client", "to_client"].filter((name) => ours[name] && theirs[name] && ours[name] !== theirs[name]).map((name) => name.replace("_", " ")),
+  ];
+  const misses = step === "unmatched" ? all.filter(isOtherSide).map(({ fields }) => ({ ref: fields.ref, differs: differences(fields) })) : [];
+  const [nearest] = misses.filter(({ differs }) => [1, 2].includes(differs.length)).sort((a, b) => a.differs.length - b.differs.length);
+  return nearest && `It nearly matches ${nearest.ref}, which has another ${nearest.differs.join(" and ")}`;
+}
+
+/** when gives a business date for the start of one, and otherwise the time. */
+const when = (calendar, ms) => (calendar.start(calendar.dateAt(BigInt(ms))) === BigInt(ms) ? calendar.dateAt(BigInt(ms)) : utc(ms));
+
+function tradeRow({ network, calendar }, trade, me, all) {
   const { ref, sender, kind, isin, quantity, currency, due, ...rest } = trade.fields;
   const account = (member, id) => (member === me ? `your account ${id}` : `${firm(member)}, account ${id}`);
   const lines = (...texts) => texts.filter(Boolean).map((text) => html("div", {}, text));
@@ -69,14 +92,14 @@ function tradeRow(network, trade, me) {
     lines(`from ${account(rest.from_member, rest.from_account)}`, rest.to_member && `to ${account(rest.to_member, rest.to_account)}`),
     lines(isin && `${amount(network, quantity, isin)} ${isin}`, currency && `${amount(network, rest.amount, currency)} ${currency}`,
       trade.settledQuantity > 0 && `${count(BigInt(trade.settledQuantity))} settled so far`),
-    lines(due && `due ${utc(Date.parse(due))}`, `lapses ${utc(trade.lapseMs)}`),
-    whyOpen(trade, me),
+    lines(rest.trade_date && `traded ${rest.trade_date}`, due && `due ${when(calendar, Date.parse(due))}`, `lapses ${utc(trade.lapseMs)}`),
+    lines(whyOpen(trade, me), nearMiss(trade, all)),
   ];
 }
 
-function openTrades(network, me, trades) {
+function openTrades(view, me, trades) {
   const columns = ["Ref", "Accounts", "Terms", "Dates", "Why it is open"];
-  return listingCard("Open trades, in all accounts", trades, columns, (trade) => tradeRow(network, trade, me), "tidewater trades");
+  return listingCard("Open trades, in all accounts", trades, columns, (trade) => tradeRow(view, trade, me, trades.rows.slice(0, maxRows)), "tidewater trades");
 }
 
 function form(field, label, action) {
@@ -128,7 +151,8 @@ export async function refPage(view, ref) {
   return [html("h2", {}, `Ref ${ref}`, html("nav", {}, findRef(ref))), card("Its newest receipt", ...found)];
 }
 
-export async function deskPage({ network, overview }, account) {
+export async function deskPage(view, account) {
+  const { network, overview } = view;
   if (!keepsLedger(overview)) throw new Error(whyNoLedger(overview));
   if (!token) return signIn("");
   try {
@@ -136,7 +160,7 @@ export async function deskPage({ network, overview }, account) {
     const me = memberOf(token);
     await learnNames();
     const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(error.message)));
-    const cards = [openTrades(network, me, trades), await positions(network, me, account).catch(refusal)];
+    const cards = [openTrades(view, me, trades), await positions(network, me, account).catch(refusal)];
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [
       html("h2", {}, sentence(firm(me)).slice(0, -1), html("nav", {}, findRef(""), form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),

@@ -52,6 +52,7 @@ export function describeReceipt(network, receipt, signers = []) {
     ["Terms", file.minimum && [`in ${file.currency}`, file.maturity && `maturing ${file.maturity}`, `at least ${count(BigInt(file.minimum))}`, `in multiples of ${count(BigInt(file.multiple))}`].filter(Boolean).join(", ")],
     ["Key", file.key],
     ...signers.map(({ member, keyVersion }) => ["Signed by", `${network.firm(member)}, with version ${keyVersion} of its key`]),
+    ["Holiday", file.date], ["Business date", file.business_date],
     ["Block", `height ${count(block.height)}, ${file.iteration ? `iteration ${file.iteration}` : "as a later block proves"}`],
     ["Time", utc(block.timeMs)],
     ["Counts as of", progress?.asOfMs < block.timeMs && utc(progress.asOfMs)],
