@@ -648,7 +648,7 @@ var mutants = []mutant{
 	{"an undone block's credits stay ahead of the clock", ledger + "/state/state.go",
 		`s.Resume(parent)`, ``, []string{naive}},
 	{"a trade that a stall passes gets no last call", ledger + "/clock.go",
-		`call < e.Value {`, `call < 0 {`, []string{naive}},
+		`case call < block:`, `case call < 0:`, []string{naive}},
 	{"a window that doesn't fit is skipped", ledger + "/trades/moment.go",
 		`case !x.findWindow():`, `case !x.findWindow() || !x.Budget.Admits(x.expectedWindowWork()):`, []string{naive}},
 	{"netting comes before priority", ledger + "/trades/moment.go",
