@@ -43,7 +43,7 @@ type day struct {
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
 	entered, unsent []instruction.Instruction
 	refs, payouts   int
-	isRepaying bool
+	isRepaying      bool
 }
 
 type block struct {
