@@ -92,7 +92,7 @@ func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
 // Calendar returns the genesis file's calendar, with the holidays that credible nodes say the operators have added.
 func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 	page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListHolidaysResponse, error) {
-		return n.service.ListHolidays(ctx, new(v1.ListHolidaysRequest))
+		return n.service().ListHolidays(ctx, new(v1.ListHolidaysRequest))
 	})
 	added := make([]instruction.Date, len(page.GetHolidays()))
 	for i, text := range page.GetHolidays() {
