@@ -111,6 +111,23 @@ func TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver(t *testing.T) {
 	}
 }
 
+func TestAClientWarnsIfBlocksComeAndNoReceiptDoes(t *testing.T) {
+	c, began := offlineClient(), time.Now()
+	c.enqueue(t)
+	warnings := 0
+	for after := time.Duration(0); after <= 2*droughtTime; after += time.Second {
+		if c.frontier.learnedAt = began.Add(after); after == 0 {
+			c.droughtSince = began
+		}
+		if c.reviewDrought(began.Add(after)) != nil {
+			warnings++
+		}
+	}
+	if stalled := c.reviewDrought(began.Add(time.Hour)); warnings != 2 || stalled != nil {
+		t.Errorf("it gave %d warnings, and in a stall %v", warnings, stalled)
+	}
+}
+
 func TestAClientThatHasBannedEveryRelayWarnsAndTriesThemAgain(t *testing.T) {
 	c, began := offlineClient(), time.Now()
 	c.final = 1

@@ -89,6 +89,8 @@ const (
 	// searchDelay is how long no relay may serve before the client asks other nodes whether the table has changed. It
 	// is also how long FetchHandovers waits, once one node has answered, for another to bring newer handovers.
 	searchDelay = 2 * time.Second
+	// droughtTime is how long blocks may bring no receipt at all before the desk is warned.
+	droughtTime = 15 * time.Second
 	// banTime keeps a node away that sent something provably false, or is no relay.
 	banTime = 10 * time.Minute
 

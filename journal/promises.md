@@ -40,7 +40,7 @@ Not exercised: damage-mended, flat-disk, flat-stall, large-payout, only-delays
 The audit objects to `governance` because it knows nothing of convictions. `thirds` first broke `past-statements`, by the checker's own mistake below, and the six runs with all the stories were judged again. So were both of `flood`, for `steps`.
 One of those had a row wait 10.57 s, on full cores. The client's pool of relays and the default number of relays changed after these runs. Some further runs were stopped unfinished, for lack of time.
 
-One run of `quick` broke D23. `user revoke --name` was killed and run again, and then gave an error in place of its receipt. That is bug 278, which has no test of its own. The story now asks for the receipt by its ref.
+One run of `quick` broke D23. `user revoke --name` was killed and run again, and then gave an error in place of its receipt. That was [bug 278](bugs/bug-278-a-revocation-run-again.md). The story now asks for the receipt by its ref.
 
 ### While the code was changing
 

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -35,6 +37,7 @@ func newBenchCommand() *cobra.Command {
   tidelab bench --workload outage --out results`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			defer exitSoonAfter(command.Context(), stopTime)()
 			if options.StartAt, err = parseStart(startAt); err != nil {
 				return err
 			}
@@ -72,6 +75,19 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
+// stopTime is how long a bench that is told to stop has to end its validators and finish its record.
+const stopTime = 10 * time.Second
+
+// exitSoonAfter ends the program some time after ctx ends, unless stop has been called before. Founding a network and
+// writing a report look at no context, and on a starved machine even closing the clients can take minutes.
+func exitSoonAfter(ctx context.Context, grace time.Duration) (stop func() bool) {
+	return context.AfterFunc(ctx, func() {
+		time.Sleep(grace)
+		fmt.Fprintln(os.Stderr, "tidelab: stopped before it had finished")
+		os.Exit(1)
+	})
+}
+
 func parseStart(text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
@@ -95,6 +111,7 @@ func newReportCommand() *cobra.Command {
 		Example: "  tidelab report --workload outage --out results fetched/",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, records []string) error {
+			defer exitSoonAfter(command.Context(), 0)()
 			return writeReport(command, workloadDir, out, records...)
 		},
 	}

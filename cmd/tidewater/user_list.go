@@ -54,11 +54,20 @@ func printUsers(output io.Writer, all client.Users, asJSON bool) error {
 	return printFields(output, fields)
 }
 
-// findUser asks the network for the number of the user with a name or a key.
+// findUser asks the network for the number of the user with a name or a key. If there is none, and --ref is that of
+// a revocation, it is the user whom that revoked.
 func (s *submission) findUser(command *cobra.Command, name string, key instruction.Key) (number uint64, _ error) {
 	err := (&memberDesk{s.desk, s.keys[0]}).run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 		all, err := c.Users(ctx, signer)
 		at := slices.IndexFunc(all.Users, func(user client.User) bool { return user.Name == name || user.Key == key })
+		if at < 0 && err == nil && s.ref != "" { // This may be the revocation's own ref, sent again.
+			var first client.Status
+			first, err = c.Status(ctx, signer, s.ref)
+			if r := first.Receipt; r != nil && r.Instruction.Kind == instruction.RevokeUser && (name != "" || r.Instruction.Version == key.UserNumber()) {
+				number = r.Instruction.Version
+				return nil
+			}
+		}
 		if at < 0 {
 			return cmp.Or(err, errors.New("there is no such user, or it has been revoked already"))
 		}

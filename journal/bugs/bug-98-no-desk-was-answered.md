@@ -1,6 +1,6 @@
 # Bug 98: on one run the chain went on, and no desk was answered
 
-**Known issue.** On two runs, desks got no more receipts after a third outage in a row, though blocks went on. We have not found the cause. If you see it, keep the clients' warnings, the nodes' logs and `/health`.
+**Known issue.** On two runs, desks got no more receipts from about the time of a third outage, though blocks went on. We have not found the cause. If you see it, keep the clients' warnings, the nodes' logs and `/health`.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -26,7 +26,32 @@ One of six runs of the peak day on the standard deployment, at `b4dc2ac9`. After
 - No relay batched anything, and all were idle. Empty blocks followed at the usual pace.
 - The clients were not hung: they closed when told to. A new client then read positions at once, and verified receipts of block 113 from the feed.
 
-The best fit is that clients took something of block 113 for a forgery. That bans a relay for ten minutes. But 113 was the newest block for only 1.5 s, too briefly for greetings to get every relay banned, and a ban for receipts should have let some new rows through. The new client accepted that block's stored proof, and reading found no fault in shared proofs or in the sums of keys.
+Our first guess was that clients took something of block 113 for a forgery. That bans a relay for ten minutes. But 113 was the newest block for only 1.5 s, too briefly for greetings to get every relay banned, and a ban for receipts should have let some new rows through. The new client accepted that block's stored proof, and reading found no fault in shared proofs or in the sums of keys.
 The same faults on 24 validators at 300 a second had a worst wait of 3.4 s.
 
 A client for which no relay has worked for 5 s now lifts its bans, and passes its last failure to `Options.Warn`. The bench prints that. This is no proven fix.
+
+## What the report's own counts say
+
+**It began before the kill, and before block 113 was final.** So neither is the cause, and the guess above is wrong.
+
+- Between their samples at 88.0 s and the end, each of 136 ledger nodes received one batch, of about 660 bytes. At 25,000 rows a second, batches that were made at 87.8 s would still have been spreading then.
+- The audit replayed 1,443,580 rows. In runs 2, 7 and 8 that count is 0.9881 of the answered rows, so reading back found only 11,600 of the unanswered ones in the chain. It had covered 39% of them, which are about the small members' share.
+- That is what those members sent at the departure of 85.8 s, with a few stragglers. Nothing of the next, at 86.4 s, is in the chain. Block 111's receipts came between the two, and were all delivered.
+- Block 113 was final 1.1 s after it was due, where full blocks took 2 s. So it was nearly empty.
+
+So three processes on three machines lost every link in both directions within half a second, while their senders ran on time and the relays were idle. We read all that a client does on a block, and all that a relay does, and found nothing that fits:
+
+| Suspect | Against it |
+|---|---|
+| A false shared proof, for some count of leaves | 111's receipts verified. A ban for 113 would have come 2 s later |
+| A wrong sum of keys that a client remembers | Each client has its own first proof of each block, so not all would fail at once |
+| A relay's waiting list is stuck | The new client's streams had to join it |
+| A relay's pool is stuck | Receipts for 113 would have gone out all the same |
+| The budget of the API | It would have shown as a quarter of a core, and does not stop writes |
+
+**What fits is that the three desk machines lost the network** for most of a minute. Other runs on those machines lost one and four of them altogether. That is not proven, since the record could not show it.
+Clients would then have called all 198 relays at once, 12,000 calls from each machine, which may have kept them from recovering. They now call at most 48 each.
+
+The next time should tell. A client's warning says what is wrong with each relay of its pool, and also comes if blocks arrive but no receipts. The bench records those, and saves all its stacks after 10 s without an answer.
+We wrote no random test of proofs' shapes, since the timing rules them out.

@@ -176,6 +176,7 @@ func (r *run) play(ctx context.Context) {
 	recorders.Go(func() { r.showProgress(recording) })
 	if r.desk != nil {
 		recorders.Go(func() { r.desk.playHostileObservers(recording) })
+		recorders.Go(func() { r.desk.watchForDrought(recording) })
 		recorders.Go(func() { r.desk.playSiege(recording) })
 		recorders.Go(func() { r.followTables(ctx, recording.Done()) })
 		players.Go(func() { r.desk.play(ctx) })

@@ -85,8 +85,7 @@ func (r *run) connect() (err error) {
 }
 
 func (r *run) newClient() (*client.Client, error) {
-	warn := func(warning error) { r.warnings.Do(func() { r.display.say("a client warns: %v", warning) }) }
-	return client.New(client.Options{Genesis: r.network.Genesis, Nodes: r.nodes, Warn: warn})
+	return client.New(client.Options{Genesis: r.network.Genesis, Nodes: r.nodes, Warn: r.warn})
 }
 
 func (r *run) disconnect() {

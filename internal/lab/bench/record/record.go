@@ -183,6 +183,8 @@ const (
 	Accused EventKind = "accused"
 	// Amended means that a fault's amendment has been answered. It has a Reason if it was not accepted.
 	Amended EventKind = "amended"
+	// Warned means that a client has given the warning in Reason.
+	Warned EventKind = "warned"
 )
 
 // Event is something that happened to validators.
