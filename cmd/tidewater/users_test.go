@@ -118,10 +118,10 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run("deliver --key ben.key --ref B-3"+sale, "step unmatched")
 	f.run(annaPays+"--amount 500 --ref A-8", "step awaiting approval")
 	f.run("user list --key anna.key", "USD=100.00/150.00 bonds=50/50", "no ben")
-	if first := f.run("user revoke --name anna --ref R-1 --key " + root); f.run("user revoke --name anna --ref R-1 --key "+root) != first {
+	if first := f.run("user revoke --name anna --ref GONE-1 --key " + root); f.run("user revoke --name anna --ref GONE-1 --key "+root) != first {
 		t.Error("run again, the revocation does not give its first receipt")
 	}
-	f.run("user revoke --name anna --ref R-2 --key "+root, fails, "there is no such user")
+	f.run("user revoke --name anna --ref GONE-2 --key "+root, fails, "there is no such user")
 	f.run("user list --key ben.key", "name ben", "name reports", "no "+anna)
 	for ref, want := range map[string]string{"A-6": "on hold", "A-7": "cancelled", "A-8": "cancelled", "B-3": "unmatched"} {
 		f.run("status --key ben.key "+ref, want)
