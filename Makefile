@@ -42,6 +42,7 @@ test-computing:
 	nice -n 19 env $(GO_TEST) $(COMPUTING) ./internal/ledgernode/replica
 
 test-plain:
+	@command -v weed >/dev/null || echo "SKIPPED: the tests of a real bucket need SeaweedFS, with its program weed on the PATH."
 	$(GO_TEST) $(WAITING)
 
 test-race:

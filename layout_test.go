@@ -47,6 +47,7 @@ const layers = `
 	validator/clocks validator/waits
 
 	ledgernode/observer
+	ledgernode/bucket
 	ledgernode
 	ledgernode/api ledgernode/api/apitest node/console
 	ledgernode/catchup
@@ -223,7 +224,7 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 // Each takes in the packages under it, but for those that face the real network.
 var (
 	stateMachines = []string{"validator", "ledgernode", "ledger", "machine", "p2p/health", "link/forest"}
-	servers       = []string{"ledgernode/api", "ledgernode/observer"}
+	servers       = []string{"ledgernode/api", "ledgernode/bucket", "ledgernode/observer"}
 )
 
 func isUnderAny(name string, directories []string) bool {

@@ -15,11 +15,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/format1/recording"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // A migrated is the recording of format 1, once it has been migrated and started.
@@ -192,7 +195,7 @@ func (m migrated) checkGateway() {
 }
 
 // awaitHeight also waits for an archive that has lost the old history to say so, since no peer can give it that.
-func (m migrated) awaitHeight(home config.Home, height uint64, needsBundle bool) {
+func (m migrated) awaitHeight(home config.Home, height uint64, isArchive bool) {
 	file, address := must.Get(genesis.Load(home.Paths.Genesis)), home.Listen.API
 	if home.IsObserver() {
 		address = fmt.Sprintf("%x@%s", [32]byte(must.Get(config.ReadObserverKey(home.Paths.Key)).Public()), address)
@@ -201,8 +204,30 @@ func (m migrated) awaitHeight(home config.Home, height uint64, needsBundle bool)
 	defer desk.Close()
 	waitFor(m.T, func() bool {
 		status, err := desk.Network(m.Context())
-		return err == nil && status.Final.GetHeight() >= height && strings.Contains(status.Reason, "--bundle") == needsBundle
-	}, func() string {
-		return fmt.Sprint(home.Paths.Data, " is wrong about needing the bundle, or has not reached height ", height)
-	})
+		return err == nil && status.Final.GetHeight() >= height && (!isArchive || status.Condition != v1.Condition_CONDITION_REPAIRING)
+	}, func() string { return fmt.Sprint(home.Paths.Data, " is not whole, or has not reached height ", height) })
+	if isArchive {
+		m.expectOldHistoryFrom(desk)
+	}
+}
+
+// expectOldHistoryFrom asks an archive that has lost its disk for what only its peers can have given it.
+func (m migrated) expectOldHistoryFrom(archive *client.Client) {
+	key := must.Get(config.ReadMemberKey(m.dir + "/devnet/members/2.key"))
+	signer := instruction.Signer{Member: 2, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}
+	var refs []string
+	must.Succeed(m, archive.Feed(m.Context(), signer, client.FeedRequest{}, func(page *receipt.FeedPage) error {
+		for _, outcome := range page.Outcomes {
+			refs = append(refs, outcome.Instruction.Ref)
+		}
+		return nil
+	}))
+	if !slices.Contains(refs, "free") || !slices.Contains(refs, "after") {
+		m.Errorf("its history has %q", refs)
+	}
+	waitFor(m.T, func() bool {
+		_, booksErr := archive.Books(m.Context(), signer, 0, 0)
+		_, err := archive.Authorisation(m.Context(), signer, 2, "free")
+		return booksErr == nil && err == nil
+	}, func() string { return "it lacks the first books, or the signatures of an old instruction" })
 }

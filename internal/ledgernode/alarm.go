@@ -77,7 +77,11 @@ func (n *Node) compareLandmark(landmark link.Landmark) {
 	}
 	n.comparing[landmark.From] = true
 	var fork *chain.Fork
-	jobs{n}.Start(job.Job{Lane: job.Serve, Cost: alarmCost, Work: func() error {
+	lane := job.Serve
+	if n.replica.IsInBucket(landmark.Seal.Height) {
+		lane = job.Bucket
+	}
+	jobs{n}.Start(job.Job{Lane: lane, Cost: alarmCost, Work: func() error {
 		if own, err := n.replica.Block(landmark.Seal.Height); err == nil { // If not, another relay may have it.
 			fork = chain.FindFork(own.Lineage(), chain.Lineage{Seal: landmark.Seal})
 		}

@@ -184,6 +184,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	options.Bucket = store.BucketID{}
 	n.openBackup(options)
 	n.start(clock())
 	n.reportFork()

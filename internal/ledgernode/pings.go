@@ -43,6 +43,10 @@ func (p *pings) receive() {
 
 // Start implements job.Runner.
 func (p *pings) Start(next job.Job) {
+	if next.Lane == job.Bucket { // If it is stuck, that is the object store's fault, and a new ledger node would not help.
+		p.runner.Start(next)
+		return
+	}
 	if isChore(next.Lane) && p.awaited.others > 0 {
 		p.heldChores = append(p.heldChores, next)
 		return

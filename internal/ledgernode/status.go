@@ -166,7 +166,7 @@ func (n *Node) unreachedInStall() (u unreached) {
 // repairs says what an archive is fetching.
 func (s Status) repairs() string {
 	if s.lacksInherited {
-		return "the archive lacks the history from before the migration, which no peer gives: stop it, move ledger/ aside, set archive = true, and run `tidewater migrate HOME --bundle BUNDLE`"
+		return "the archive lacks some of the history from before the migration, and is asking its peers for it"
 	}
 	if s.gap != (store.Gap{}) {
 		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)

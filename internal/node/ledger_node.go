@@ -110,7 +110,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 		useHugePages()
 	}
 	awaitTable := func() error { return l.awaitTable(ctx, stream) }
-	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
+	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.prepareBucket, l.open, l.listenForPeers); err != nil {
 		return err
 	}
 	l.assemble(l.backend(), l.transport.Version)
@@ -162,8 +162,10 @@ func (l *ledgerNode) open() (err error) {
 	settings.WrapHost, settings.NewVerifier = l.wiring.WrapHost, l.wiring.NewVerifier
 	settings.Remote = l.Home.Ledger.IsRemote()
 	settings.Congested = l.transport.Congested
-	l.node, err = ledgernode.Open(settings, l.clock.Now)
-	return err
+	if l.node, err = ledgernode.Open(settings, l.clock.Now); err != nil {
+		return err
+	}
+	return l.openBucket(nil)
 }
 
 func (l *ledgerNode) backend() api.Backend {

@@ -24,6 +24,7 @@ const keptCheckpoints = 2 * ledger.MostTurns
 type ledgerProcess struct {
 	peerNode
 	node      *ledgernode.Node
+	older     bucketLink
 	executing prometheus.Histogram
 }
 
@@ -32,7 +33,9 @@ func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config
 	settings := ledgernode.Config{
 		Beside:  func(work func()) { go work() },
 		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
-		Store:          store.Options{Archive: l.Home.History.Archive, KeepHeights: l.Home.History.KeepBlocks, KeepCheckpoints: keptCheckpoints},
+		Store: store.Options{
+			Archive: l.Home.History.Archive || l.Home.Bucket.IsSet(), Bucket: l.older.id(), KeepHeights: l.Home.History.KeepBlocks, KeepCheckpoints: keptCheckpoints,
+		},
 		ArchiveByStake: l.Home.History.ArchiveByStake, Jobs: &l.loop.lanes, Listener: listener, Log: l.log, Mistakes: l.Mistakes,
 	}
 	rand.Read(settings.Seed[:])
@@ -49,6 +52,7 @@ func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index
 		KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: versionOf,
 	})
 	l.metrics = newMetrics(&l.front)
+	l.metrics.watchBucket(l.older.keeper)
 }
 
 // follow runs the node with its source of blocks and any other parts. It returns when ctx ends, when a part or the disk
@@ -68,7 +72,7 @@ func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context)
 		}()
 		return source(sound)
 	}
-	return l.serve(ctx, append(parts, untilAlarm, l.watch, l.serveAdmin)...)
+	return l.serve(ctx, append(parts, untilAlarm, l.watch, l.serveAdmin, l.older.run)...)
 }
 
 func (l *ledgerProcess) watch(ctx context.Context) error {
@@ -84,6 +88,9 @@ func (l *ledgerProcess) watch(ctx context.Context) error {
 // close stops the node and releases its files and ports. It ignores errors: whatever matters was synced before anything
 // relied on it.
 func (l *ledgerProcess) close() {
+	if l.older.stop != nil {
+		l.older.stop()
+	}
 	l.loop.stop()
 	if l.node != nil {
 		_ = l.node.Close()

@@ -23,7 +23,7 @@ type observerNode struct {
 func runObserver(ctx context.Context, options Options) error {
 	n := &observerNode{ledgerProcess: ledgerProcess{peerNode: newPeerNode(newFront(options, options.Home.Paths.Data, "listen.admin", options.Home.Listen.Admin))}}
 	defer n.close()
-	if err := startUp(n.prepare, n.identify, n.listenForDesks, n.listenForAdmin, n.open); err != nil {
+	if err := startUp(n.prepare, n.identify, n.listenForDesks, n.listenForAdmin, n.prepareBucket, n.open); err != nil {
 		return err
 	}
 	backend := api.Backend{Self: access.ObserverNumber(n.permit.Observer), ObserverOf: &n.permit.Member, Ledger: n.node.Replica(), Pool: n.observer}
@@ -56,10 +56,11 @@ func (n *observerNode) open() error {
 		return err
 	}
 	settings := observer.Config{Ledger: n.settings(n), OnLoop: n.loop.urgently, Key: n.networkKey(), Permit: n.currentPermit, Founders: founders}
-	if n.observer, err = observer.Open(settings, n.clock.Now); err == nil {
-		n.node = n.observer.LedgerNode()
+	if n.observer, err = observer.Open(settings, n.clock.Now); err != nil {
+		return err
 	}
-	return err
+	n.node = n.observer.LedgerNode()
+	return n.openBucket(nil)
 }
 
 // Finalized implements ledgernode.Listener. It also shows the console the attestation in the block's proof, since an

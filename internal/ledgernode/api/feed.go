@@ -300,12 +300,17 @@ func (f *feed) sendBlock(height uint64) error {
 // read runs a function that reads the disk, and charges the feed for the time that it took, since a little data can be
 // slow to find.
 func (f *feed) read(height uint64, read func() error) error {
-	if err := f.feeds.reading.Acquire(f.ctx, 1); err != nil {
+	var err error
+	var began time.Time
+	if f.backend.Ledger.IsInBucket(height) { // A wait for the bucket holds up no other feed, and costs them nothing.
+		err, began = read(), time.Now()
+	} else if err = f.feeds.reading.Acquire(f.ctx, 1); err != nil {
 		return err
+	} else {
+		began = time.Now()
+		err = read()
+		f.feeds.reading.Release(1)
 	}
-	began := time.Now()
-	err := read()
-	f.feeds.reading.Release(1)
 	if err != nil {
 		err = connect.NewError(connect.CodeNotFound, fmt.Errorf("this relay lacks block %d or its signatures; an archive has them", height))
 	}

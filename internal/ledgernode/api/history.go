@@ -51,7 +51,7 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 }
 
 func (s *Server) feedPage(ctx context.Context, token access.Token, from history.Cursor, detail history.Detail) (_ *v1.FeedResponse, atHead bool, _ error) {
-	release, err := s.recalling.take(ctx, token.Member)
+	release, err := s.recalling.orOlder(s.backend.Ledger.IsFeedInBucket(token.Member, from)).take(ctx, token.Member)
 	if err != nil {
 		return nil, false, err
 	}
@@ -131,13 +131,14 @@ func (s *Server) GetBooks(ctx context.Context, request *v1.GetBooksRequest) (*v1
 	if s.backend.Ledger.Final().Finality == nil {
 		return nil, retryError(connect.CodeUnavailable, "no block is final yet", catchUpPause)
 	}
-	release, err := s.recalling.take(ctx, token.Member)
+	unbounded := new(uint64(math.MaxUint64))
+	maxHeight, before := *cmp.Or(request.MaxHeight, unbounded), *cmp.Or(request.BeforeMs, unbounded)
+	release, err := s.recalling.orOlder(s.backend.Ledger.AreBooksInBucket(maxHeight, before)).take(ctx, token.Member)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	unbounded := new(uint64(math.MaxUint64))
-	page, err := s.backend.Ledger.Books(token.Member, *cmp.Or(request.MaxHeight, unbounded), *cmp.Or(request.BeforeMs, unbounded), request.Offset, booksPerPage)
+	page, err := s.backend.Ledger.Books(token.Member, maxHeight, before, request.Offset, booksPerPage)
 	if err := cmp.Or(s.authoriseForAll(token), s.checkNotHalted(), historyError(err), hold(ctx, len(page.Contents))); err != nil {
 		return nil, err
 	}

@@ -13,9 +13,24 @@ import (
 type memberQueue struct {
 	queue    *semaphore.Weighted
 	byMember sync.Map // of *semaphore.Weighted
+	// older is a queue of their own for the calls that wait for the bucket, so that they delay no other.
+	older *memberQueue
 }
 
-func newMemberQueue() *memberQueue { return &memberQueue{queue: semaphore.NewWeighted(1)} }
+// olderWidth is how many calls may wait for the bucket at once.
+const olderWidth = 4
+
+func newMemberQueue() *memberQueue {
+	return &memberQueue{queue: semaphore.NewWeighted(1), older: &memberQueue{queue: semaphore.NewWeighted(olderWidth)}}
+}
+
+// orOlder returns the queue for a call, given whether that will wait for the bucket.
+func (q *memberQueue) orOlder(inBucket bool) *memberQueue {
+	if inBucket {
+		return q.older
+	}
+	return q
+}
 
 func (q *memberQueue) take(ctx context.Context, member uint64) (release func(), _ error) {
 	stored, _ := q.byMember.LoadOrStore(member, semaphore.NewWeighted(1))

@@ -62,7 +62,11 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) *v1.InstructionStat
 			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
 		}
 	}
-	use := s.backend.Ledger.FindUse(of.keyed())
+	find := s.backend.Ledger.FindUse
+	if status.Stage != v1.Stage_STAGE_UNKNOWN {
+		find = s.backend.Ledger.FindRecentUse
+	}
+	use := find(of.keyed())
 	switch {
 	case !use.Used:
 		status.ForgottenHeight = use.Forgotten

@@ -22,7 +22,7 @@ func (s *server) reply(request message) message {
 }
 
 func (s *server) holdings() holdings {
-	h := holdings{oldest: s.Store.Oldest(), newest: s.Store.Height(), checkpoint: s.Replica.Offered(), staged: s.staging(), behind: s.behind.Load()}
+	h := holdings{oldest: s.Replica.Oldest(), newest: s.Store.Height(), checkpoint: s.Replica.Offered(), staged: s.staging(), behind: s.behind.Load()}
 	for _, gap := range s.Store.Gaps() {
 		if gap.Last-gap.First >= h.gap.Last-h.gap.First {
 			h.gap = gap
@@ -41,6 +41,8 @@ func (s *server) answer(request message) ([]byte, error) {
 		return s.signedBatches(request.height, int(request.index), int(request.count))
 	case askOutcomes:
 		return s.Replica.OutcomesPart(request.height, int(request.index))
+	case askFile:
+		return s.filePiece(request)
 	case askManifest:
 		return s.manifest(request.height)
 	case askState:
@@ -68,7 +70,7 @@ func (s *server) blocks(first uint64, count uint32) (body []byte, err error) {
 func (s *server) batches(height uint64, first, count int, held bitmap) (body []byte, err error) {
 	wanted := func(index int) bool { return index < first+count && !held.has(index) }
 	for next := first; next < first+count && len(body) < fullAnswer; {
-		some, err := s.Store.ChosenBatches(height, next, fullAnswer-len(body), wanted)
+		some, err := s.Replica.ChosenBatches(height, next, fullAnswer-len(body), wanted)
 		if err != nil || len(some) == 0 {
 			return nil, errLacking
 		}

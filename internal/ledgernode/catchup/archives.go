@@ -30,7 +30,7 @@ type claim struct {
 
 // inquiry makes the message that asks a peer what it holds.
 func (s *Service) inquiry(theirs holdings) message {
-	query := message{kind: askHoldings, patient: s.Archive}
+	query := message{kind: askHoldings, patient: s.Archive, bucket: s.Store.Bucket()}
 	if !s.Archive {
 		return query
 	}
@@ -50,7 +50,7 @@ func (a *archives) hear(now time.Time, from stake.Index, request message) {
 	if request.kind != askHoldings || !request.patient || !a.MayRead(from) {
 		return
 	}
-	a.challenger.audit.Claimed(now, from)
+	a.challenger.audit.Claimed(now, from, request.bucket)
 	if request.height > 0 {
 		a.claims[from] = claim{request.height, now}
 		a.spare(now)

@@ -21,6 +21,7 @@
 //	mender            fetching the pieces that its own checkpoints lack
 //	archives          making archives known, and sparing what they have yet to fetch
 //	challenge         checking that archives have the history
+//	files             fetching days' books and the history from before a migration, for an archive
 //	server, answers   serving others fairly, within a budget
 package catchup
 
@@ -88,6 +89,7 @@ type Service struct {
 	mender     mender
 	archives   archives
 	challenger challenger
+	collector  collector
 	// stored is the height up to which the store may have blocks that the replica has yet to replay, after damage.
 	stored uint64
 	// interval is the number of heights between checkpoints.
@@ -134,6 +136,7 @@ func New(config Config) *Service {
 	s.mender = mender{Service: s}
 	s.archives = archives{Service: s, claims: map[stake.Index]claim{}}
 	s.challenger = challenger{Service: s, audit: custody.NewAudit()}
+	s.collector = collector{Service: s}
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1}
 	return s
 }
@@ -199,6 +202,7 @@ func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
 	default:
 		s.fetcher.receive(now, from, m)
 		s.challenger.receive(now, from, m)
+		s.collector.receive(now, from, m)
 		s.Tick(now)
 	}
 }
@@ -218,6 +222,7 @@ func (s *Service) Tick(now time.Time) {
 	s.repairs.advance(now)
 	s.mender.advance(now)
 	s.archives.advance(now)
+	s.collector.advance(now)
 	s.fetcher.dispatch(now)
 	s.server.serveNext(now)
 }

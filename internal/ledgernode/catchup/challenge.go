@@ -50,18 +50,18 @@ func (c *challenger) advance(now time.Time) {
 		c.enoughAt = now
 		return
 	}
-	var own uint64
+	var own custody.Copy
 	if c.Archive && len(c.repairs.lacking) == 0 {
-		own = table.Of(c.Self)
+		own = custody.Copy{Stake: table.Of(c.Self), Bucket: c.Store.Bucket()}
 	}
 	needed := custody.Needed(table)
-	c.judge(now, own+c.audit.Stake(now, table), needed)
+	c.judge(now, c.audit.Stake(now, table, own), needed)
 	if now.Before(c.nextAt) || c.session != nil {
 		return
 	}
 	c.current, c.nextAt = nil, now.Add(challengePause)
 	draw := func() uint64 { return first + c.fetcher.random.Uint64N(c.height()-first+1) }
-	if peer, height := c.audit.Next(now, table, needed-min(own, needed), draw); height > 0 {
+	if peer, height := c.audit.Next(now, table, needed, own, draw); height > 0 {
 		c.current = &challenge{peer: peer, query: message{kind: askBlocks, height: height, count: 1, patient: true}}
 		c.ask(now)
 	}

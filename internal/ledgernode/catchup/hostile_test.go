@@ -235,6 +235,9 @@ func TestARequestWithOneFieldChangedDoesAServerNoHarm(t *testing.T) {
 	c.follow(20, server)
 	for about := askHoldings; about.isRequest(); about++ {
 		query := message{kind: about, id: 1, height: 16, count: 1, pieces: slices.Clone(server.Store.Needs(16))}
+		if about == askFile {
+			query.height, query.count = 0, uint32(replica.DaysBooks)
+		}
 		if server.server.reply(query).kind != answered {
 			t.Fatalf("the request of kind %d is not valid to begin with", about)
 		}

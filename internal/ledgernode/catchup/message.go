@@ -31,6 +31,8 @@ const (
 	askManifest
 	// askState is answered with the pieces of a checkpoint that it names, up to the first that the peer lacks.
 	askState
+	// askFile is answered with the size of a replica.File, of the kind count, and its piece index, counted from the end.
+	askFile
 
 	answered
 	busy
@@ -40,7 +42,9 @@ const (
 func (k kind) isRequest() bool { return k < answered }
 
 // isLarge reports whether the answer to this kind of request may be as large as fullAnswer.
-func (k kind) isLarge() bool { return k == askBatches || k == askSignedBatches || k == askState }
+func (k kind) isLarge() bool {
+	return k == askBatches || k == askSignedBatches || k == askState || k == askFile
+}
 
 const (
 	// maxBlocksPerAnswer bounds a listing of blocks. So many take about 50 ms to verify.
@@ -63,6 +67,8 @@ type message struct {
 	pieces []chain.Hash
 	// held has a bit for each of the block's batches that the sender of askBatches doesn't need.
 	held bitmap
+	// bucket is that of the archive that sends askHoldings, if it has one.
+	bucket store.BucketID
 
 	// These fields are for answers.
 	holdings holdings
@@ -99,6 +105,8 @@ func (m message) encode() []byte {
 			out = chain.AppendHashes(out, m.pieces)
 		} else if m.kind == askBatches {
 			out = wire.AppendBytes(out, []byte(m.held))
+		} else if m.kind == askHoldings && m.patient {
+			out = append(out, m.bucket[:]...)
 		}
 	case m.kind == answered:
 		for _, height := range []uint64{m.holdings.oldest, m.holdings.newest, m.holdings.gap.First, m.holdings.gap.Last, m.holdings.checkpoint} {
@@ -121,6 +129,8 @@ func decodeMessage(data []byte) (message, error) {
 			m.pieces = chain.ReadHashes(r, maxPiecesPerAnswer)
 		} else if m.kind == askBatches {
 			m.held = r.Bytes(genesis.MaxBlockBatchesLimit / 8)
+		} else if m.kind == askHoldings && m.patient {
+			r.Fill(m.bucket[:])
 		}
 	case m.kind == answered:
 		m.holdings = holdings{r.Uvarint(), r.Uvarint(), store.Gap{First: r.Uvarint(), Last: r.Uvarint()}, r.Uvarint(), readStaging(r), r.Bool()}

@@ -52,6 +52,8 @@ type repairs struct {
 	paidAt time.Time
 	// slowdown is what those rates are divided by.
 	slowdown float64
+	// offloaded is what the store had left to its bucket at the last look.
+	offloaded uint64
 
 	// lacking are the heights that the last look found to need a block or its signatures.
 	lacking []store.Gap
@@ -139,12 +141,20 @@ func (r *repairs) look(now time.Time) {
 		if scrubbed {
 			r.scrubAt = now.Add(scrubRest)
 		}
+		r.dropOffloaded()
 		if idle && !now.Before(r.passAt) {
-			r.plan(gaps, unsigned, backedUp)
+			r.plan(slices.DeleteFunc(gaps, r.Replica.IsComingFromBucket), unsigned, backedUp)
 			r.widenSearch(r.failed && len(r.stretches) > 0)
 			r.failed = false
 		}
 	})
+}
+
+// dropOffloaded ends the stretches that reach into heights which have just been left to the bucket.
+func (r *repairs) dropOffloaded() {
+	before := r.offloaded
+	r.offloaded = r.Store.Offloaded()
+	r.stretches = slices.DeleteFunc(r.stretches, func(s *stretch) bool { return s.First <= r.offloaded && before < min(s.Last, r.offloaded) })
 }
 
 // plan lists the stretches of a pass. What relays have goes first, since they may prune it. What the backup has comes

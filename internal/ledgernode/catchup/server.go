@@ -38,6 +38,8 @@ type server struct {
 	rate    int
 	waiting []queued
 	serving bool
+	// older counts the answers that wait for the bucket.
+	older int
 	// paidAt is when the budget will have paid for all answers so far.
 	paidAt time.Time
 	// usedUntil is, for each peer, when its fair share of the budget will have paid for what it was sent.
@@ -77,6 +79,10 @@ func (s *server) receive(now time.Time, from stake.Index, request message) {
 	if request.kind == askHoldings {
 		s.inquirers.Add(from)
 		s.report()
+		return
+	}
+	if s.needsBucket(request) {
+		s.serveFromBucket(now, queued{from, request})
 		return
 	}
 	s.waiting = append(s.waiting, queued{from, request})

@@ -35,19 +35,23 @@ func TestAFormerKeeperStaysAnArchive(t *testing.T) {
 // playAudit has 100 equal relays claim to be archives for an hour, and returns the least stake that counted after the
 // first 10 minutes, and how many blocks were asked for.
 func playAudit(answers func(stake.Index) bool) (least uint64, asked int) {
+	return playAuditWith(answers, func(stake.Index) [16]byte { return [16]byte{} })
+}
+
+func playAuditWith(answers func(stake.Index) bool, bucketOf func(stake.Index) [16]byte) (least uint64, asked int) {
 	table, audit, began := tableOf(slices.Repeat([]uint64{1}, 100)...), NewAudit(), time.Unix(1_800_000_000, 0)
 	least = table.Total()
 	for now := began; now.Sub(began) < time.Hour; now = now.Add(5 * time.Second) {
 		for _, peer := range table.Largest() {
-			audit.Claimed(now, peer)
+			audit.Claimed(now, peer, bucketOf(peer))
 		}
-		if peer, height := audit.Next(now, table, Needed(table), func() uint64 { return 1 }); height > 0 {
+		if peer, height := audit.Next(now, table, Needed(table), Copy{}, func() uint64 { return 1 }); height > 0 {
 			if asked++; answers(peer) {
 				audit.Proved(now, peer)
 			}
 		}
 		if now.Sub(began) > renewal {
-			least = min(least, audit.Stake(now, table))
+			least = min(least, audit.Stake(now, table, Copy{}))
 		}
 	}
 	return least, asked
@@ -62,5 +66,19 @@ func TestNoMoreArchivesAreAskedThanAreNeeded(t *testing.T) {
 func TestSilentClaimantsKeepNoArchiveFromBeingCounted(t *testing.T) {
 	if least, _ := playAudit(func(peer stake.Index) bool { return peer >= 33 }); least < 34 {
 		t.Errorf("a stake of %d counted", least)
+	}
+}
+
+func TestABucketCountsOnceAndItsSharersKeepNoOtherArchiveFromBeingAsked(t *testing.T) {
+	for sharers, want := range map[stake.Index]uint64{100: 1, 90: 11, 60: 34} {
+		least, _ := playAuditWith(func(stake.Index) bool { return true }, func(peer stake.Index) (bucket [16]byte) {
+			if peer < sharers {
+				bucket[0] = 1
+			}
+			return bucket
+		})
+		if least != want {
+			t.Errorf("with %d in one bucket, a stake of %d counted", sharers, least)
+		}
 	}
 }

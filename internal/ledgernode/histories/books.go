@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 )
 
 // Books are all the members' books after one block.
@@ -51,7 +53,7 @@ func (b Books) Write(to io.Writer) (history.Day, error) {
 // A BooksShelf keeps the files of days' books. It is safe for concurrent use.
 //
 // A node may lack any day's, say if it skipped that day in catching up. That only makes a statement slower, since it can
-// start from any other day's books.
+// start from any other day's books. An archive fetches those that it lacks.
 type BooksShelf struct {
 	shelf store.Shelf
 
@@ -101,15 +103,34 @@ func (s *BooksShelf) Prune(oldest uint64) error {
 	pruned := slices.Clone(s.heights[:max(count-1, 0)])
 	s.mutex.Unlock()
 	for _, height := range pruned {
-		s.forget(height)
-		if err := s.shelf.Remove(booksName(height)); err != nil {
+		if err := s.Remove(height); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *BooksShelf) forget(height uint64) {
+// Remove durably removes a day's books.
+func (s *BooksShelf) Remove(height uint64) error {
+	s.Forget(height)
+	return s.shelf.Remove(booksName(height))
+}
+
+// Open opens the file of a day's books.
+func (s *BooksShelf) Open(height uint64) (*store.PagedFile, error) {
+	return s.shelf.Open(booksName(height))
+}
+
+// Take keeps a file of a day's books, if it passes CheckBooks.
+func (s *BooksShelf) Take(day history.Day, from record.Source) error {
+	if err := CheckBooks(from, day); err != nil {
+		return err
+	}
+	return s.Save(day.Height, copying(from))
+}
+
+// Forget says that a day's file is damaged.
+func (s *BooksShelf) Forget(height uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.heights = slices.DeleteFunc(s.heights, func(kept uint64) bool { return kept == height })
@@ -123,12 +144,12 @@ type BooksPage struct {
 }
 
 // Read returns at most limit bytes of a member's books of a day, from an offset. It fails with store.ErrNotFound if the
-// member was admitted later, or the shelf lacks the day. A damaged file is lacking from then on. It can't be made again,
-// so it stays on the disk, which may read better after a restart.
+// member was admitted later, or the shelf lacks the day. A damaged file is lacking from then on. It stays on the disk
+// until it is replaced, since that may read better after a restart.
 func (s *BooksShelf) Read(day history.Day, member int, offset, limit uint64) (BooksPage, error) {
 	page, err := s.read(day, member, offset, limit)
 	if errors.Is(err, store.ErrCorrupt) {
-		s.forget(day.Height)
+		s.Forget(day.Height)
 		err = fmt.Errorf("the books of height %d are damaged, and so %w", day.Height, store.ErrNotFound)
 	}
 	return page, err
@@ -140,14 +161,14 @@ func (s *BooksShelf) read(day history.Day, member int, offset, limit uint64) (Bo
 		return BooksPage{}, err
 	}
 	defer file.Close()
-	leaves, err := readLeaves(file)
-	tree := history.BooksTree(leaves)
-	switch {
-	case err != nil:
+	return readBooksPage(file, day, member, offset, limit)
+}
+
+func readBooksPage(file record.Source, day history.Day, member int, offset, limit uint64) (BooksPage, error) {
+	leaves, err := ReadBooksTable(file, day)
+	if err != nil {
 		return BooksPage{}, err
-	case tree.Root() != day.Root:
-		return BooksPage{}, store.ErrCorrupt
-	case member >= len(leaves):
+	} else if member >= len(leaves) {
 		return BooksPage{}, store.ErrNotFound
 	}
 	offset = min(offset, leaves[member].Size)
@@ -156,19 +177,50 @@ func (s *BooksShelf) read(day history.Day, member int, offset, limit uint64) (Bo
 		offset += earlier.Size
 	}
 	contents, err := readAt(file, offset, size)
-	return BooksPage{leaves[member], tree.PathOf(member), contents.Take(int(size))}, err
+	return BooksPage{leaves[member], history.BooksTree(leaves).PathOf(member), contents.Take(int(size))}, err
 }
 
-func readLeaves(file *store.PagedFile) (leaves []history.BooksLeaf, _ error) {
+// ReadCheckedBooks returns all of a member's books from a file that is not trusted, or store.ErrCorrupt.
+func ReadCheckedBooks(file record.Source, day history.Day, member int) (BooksPage, error) {
+	page, err := readBooksPage(file, day, member, 0, math.MaxInt64)
+	if err == nil && sha256.Sum256(page.Contents) != page.Leaf.Contents {
+		return BooksPage{}, store.ErrCorrupt
+	}
+	return page, err
+}
+
+// CheckBooks returns store.ErrCorrupt unless a file has a day's books, byte for byte.
+func CheckBooks(file record.Source, day history.Day) error {
+	leaves, err := ReadBooksTable(file, day)
+	var offset int64
+	for i := 0; i < len(leaves) && err == nil; i++ {
+		err = checkHash(file, offset, int64(leaves[i].Size), leaves[i].Contents)
+		offset += int64(leaves[i].Size)
+	}
+	return err
+}
+
+// maxTableSize is room for the leaves of the most members that a network may have.
+const maxTableSize = 6 << 20
+
+// ReadBooksTable returns the leaves at a file's end. It returns store.ErrCorrupt unless they are the day's, and fit its size.
+func ReadBooksTable(file record.Source, day history.Day) (leaves []history.BooksLeaf, _ error) {
 	end := uint64(file.Size() - 8)
 	trailer, err := readAt(file, end, 8)
 	if err != nil {
 		return nil, err
 	}
-	start := min(trailer.Uint64(), end)
+	start := trailer.Uint64()
+	if start > end || end-start > maxTableSize {
+		return nil, store.ErrCorrupt
+	}
 	table, err := readAt(file, start, end-start)
-	for err == nil && table.Remaining() > 0 {
+	for err == nil && table.Remaining() > 0 && table.Err() == nil {
 		leaves = append(leaves, history.ReadBooksLeaf(table))
+		start -= leaves[len(leaves)-1].Size
+	}
+	if err == nil && (table.Err() != nil || start != 0 || history.BooksTree(leaves).Root() != day.Root) {
+		return nil, store.ErrCorrupt
 	}
 	return leaves, err
 }

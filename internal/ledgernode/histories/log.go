@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
 
 // A segment is full at segmentBytes or segmentHeights. A restart loses the segment that was being drafted, and these keep
@@ -50,6 +51,9 @@ type Log struct {
 	heldUp map[uint64]uint64
 	// damaged are files to remove.
 	damaged []span
+	older   reliance
+	// subtrees are some that readers have looked up. Each page of a long feed needs much the same ones as the page before.
+	subtrees map[memberSubtree]merkle.Hash
 
 	// mending has, by a hole's start, the draft that is filling it. Only Upkeep uses it.
 	mending map[uint64]*draft
@@ -70,7 +74,7 @@ func Open(config Config) (*Log, error) {
 	// A draft that is lost can be made again only while the store has its first block.
 	kept := cmp.Or(config.Store.KeptHeights(), 2*segmentHeights)
 	config.SegmentHeights = cmp.Or(config.SegmentHeights, min(segmentHeights, kept/2+1))
-	l := &Log{config: config, shelf: shelf, oldest: config.Oldest(), heldUp: map[uint64]uint64{}, mending: map[uint64]*draft{}}
+	l := &Log{config: config, shelf: shelf, oldest: config.Oldest(), heldUp: map[uint64]uint64{}, mending: map[uint64]*draft{}, subtrees: map[memberSubtree]merkle.Hash{}}
 	for _, name := range names {
 		if s, valid := parseName(name); valid && s.after >= l.end() {
 			l.segments = append(l.segments, segment{span: s})
@@ -130,6 +134,9 @@ func (l *Log) findHoles() {
 	l.holes = nil
 	var reached uint64
 	note := func(next span) {
+		if reached+1 < l.oldest { // Its blocks are gone, but the bucket may have the heads from which to go on.
+			reached = max(reached, l.older.height)
+		}
 		if reached < next.after && reached+1 >= l.oldest {
 			l.holes = slices.Insert(l.holes, 0, span{reached, next.after})
 		}

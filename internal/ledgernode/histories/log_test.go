@@ -124,8 +124,7 @@ func (r *trial) read(member int, from history.Cursor, limit int) error {
 	head := r.heads[r.height()][member]
 	page := &history.Page{Member: head.Member, Mark: head.Mark, Size: head.Entries.Size(), State: history.State{Heads: head.Hash(history.Salt{})}}
 	var got []history.Entry
-	var err error
-	page.Before, page.After, err = r.Read(member, head, from, func(stored *Stored) (bool, error) {
+	proof, err := r.Read(member, head, from, history.Keys, func(stored *Stored) (bool, error) {
 		var hashes []merkle.Hash
 		for _, place := range stored.Places {
 			hashes = append(hashes, r.blocks[stored.To.Height].Leaf(place).Hash)
@@ -136,6 +135,7 @@ func (r *trial) read(member int, from history.Cursor, limit int) error {
 		got, page.Entries = append(got, stored.Entry), append(page.Entries, history.PageEntry{Entry: stored.Entry})
 		return len(got) < limit, nil
 	})
+	page.Before, page.After = proof.Before, proof.After
 	want := slices.DeleteFunc(slices.Clone(r.entries[member]), func(e history.Entry) bool { return from.HasPassed(e.To) })
 	if err == nil && (!slices.Equal(got, want[:min(limit, len(want))]) || !page.LeadsTo(page.State.Hash())) {
 		r.Fatalf("member %d's %d entries from %+v are wrong, or their proof is", member, len(got), from)

@@ -24,6 +24,8 @@ type section struct {
 	before        history.Range
 	count         uint64
 	rows, details io.ReaderAt
+	// held takes the place of those two in a Portion.
+	held []Stored
 }
 
 const rowSize = history.EntrySize + 2*4
@@ -34,6 +36,9 @@ type Stored struct {
 	UsedKeys []history.Key
 	// Places are the indexes of its outcomes among its block's.
 	Places []int
+	// IsOlder says that it came from Older. It then has its Outcomes, if those were asked for.
+	IsOlder  bool
+	Outcomes [][]byte
 
 	subtrees []merkle.Hash
 }
@@ -58,7 +63,11 @@ func (s *section) has(index uint64) bool { return s.before.Size() <= index && in
 
 // read returns the entries from an index that the section has, up to a limit. It takes two reads of the disk.
 func (s *section) read(index, limit uint64) ([]Stored, error) {
-	entries := make([]Stored, min(limit, s.end()-index))
+	count := min(limit, s.end()-index)
+	if s.held != nil {
+		return s.held[index-s.before.Size():][:count], nil
+	}
+	entries := make([]Stored, count)
 	rows, err := readAt(s.rows, (index-s.before.Size())*rowSize, uint64(len(entries))*rowSize)
 	if err != nil {
 		return nil, err

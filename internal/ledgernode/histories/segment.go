@@ -34,15 +34,16 @@ func parseName(name string) (s span, valid bool) {
 	return s, err == nil && s.after < s.last && s.name() == name
 }
 
-// A position says how far a member's history had come, in outcomes and in entries.
-type position struct {
+// A Position says how far a member's history had come, in outcomes and in entries.
+type Position struct {
 	history.Mark
-	entries uint64
+	Entries uint64
 }
 
-func positionIn(heads history.Heads, member int) position {
+// PositionIn returns the position of the member with an index among some heads.
+func PositionIn(heads history.Heads, member int) Position {
 	head := headIn(heads, member)
-	return position{head.Mark, head.Entries.Size()}
+	return Position{head.Mark, head.Entries.Size()}
 }
 
 // headIn returns an empty head for a member that was admitted later.
@@ -93,7 +94,7 @@ func (d *draft) section(member int) *section {
 	if member < len(d.sections) {
 		s = d.sections[member]
 	}
-	return &section{headIn(d.opening, member).Entries, uint64(len(s.rows) / rowSize), bytes.NewReader(s.rows), bytes.NewReader(s.details)}
+	return &section{before: headIn(d.opening, member).Entries, count: uint64(len(s.rows) / rowSize), rows: bytes.NewReader(s.rows), details: bytes.NewReader(s.details)}
 }
 
 func (d *draft) write(to io.Writer) error {
@@ -105,8 +106,8 @@ func (d *draft) write(to io.Writer) error {
 		if len(s.rows) > 0 {
 			before = headIn(d.opening, member).Entries.Append(nil)
 		}
-		closing := positionIn(d.closing, member)
-		places = appendNumbers(closing.Append(places), closing.entries, uint64(len(s.rows)/rowSize), offset, offset+uint64(len(before)))
+		closing := PositionIn(d.closing, member)
+		places = appendNumbers(closing.Append(places), closing.Entries, uint64(len(s.rows)/rowSize), offset, offset+uint64(len(before)))
 		pieces, offset = append(pieces, before, s.rows, s.details), offset+uint64(len(before)+len(s.rows)+len(s.details))
 	}
 	out := bufio.NewWriter(to) // It keeps its first error for Flush.
@@ -126,7 +127,7 @@ func appendNumbers(out []byte, numbers ...uint64) []byte {
 
 // A place is where a member's history stood at a segment's end, and where in the file its section is.
 type place struct {
-	position
+	Position
 	count, start, rows uint64
 }
 
@@ -138,7 +139,7 @@ func (f segmentFile) place(member int) (place, error) {
 		return place{}, err
 	}
 	r, err := readAt(f, fileHeaderSize+placeSize*uint64(member), placeSize)
-	return place{position{history.ReadMark(r), r.Uint64()}, r.Uint64(), r.Uint64(), r.Uint64()}, err
+	return place{Position{history.ReadMark(r), r.Uint64()}, r.Uint64(), r.Uint64(), r.Uint64()}, err
 }
 
 func (f segmentFile) section(member int) (*section, error) {
@@ -148,7 +149,7 @@ func (f segmentFile) section(member int) (*section, error) {
 	}
 	before, err := readAt(f, at.start, at.rows-at.start)
 	from := func(offset uint64) io.ReaderAt { return io.NewSectionReader(f, int64(offset), f.Size()) }
-	return &section{history.ReadRange(before), at.count, from(at.rows), from(at.rows + at.count*rowSize)}, err
+	return &section{before: history.ReadRange(before), count: at.count, rows: from(at.rows), details: from(at.rows + at.count*rowSize)}, err
 }
 
 func (f segmentFile) closingHeads() (history.Heads, error) {

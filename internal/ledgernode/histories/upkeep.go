@@ -110,8 +110,11 @@ func (l *Log) draftFor(hole span) (*draft, error) {
 		return newDraft(0, l.config.Founders), nil
 	}
 	l.mutex.Lock()
-	segments := l.segments
+	segments, older := l.segments, l.older
 	l.mutex.Unlock()
+	if hole.after == older.height {
+		return newDraft(hole.after, older.heads), nil
+	}
 	at := slices.IndexFunc(segments, func(s segment) bool { return s.last == hole.after })
 	if at < 0 {
 		return nil, store.ErrMissing // A reader has just found it damaged.
@@ -139,7 +142,7 @@ func (l *Log) check(file span, err error) error {
 	return fmt.Errorf("the histories of heights %d to %d: %w", file.after+1, file.last, store.ErrMissing)
 }
 
-// Prune removes the segments whose blocks the store has pruned. The newest stays, for its heads. It belongs with Upkeep.
+// Prune removes the segments whose blocks the store has pruned. The newest stays, for its heads.
 func (l *Log) Prune() error {
 	oldest := l.config.Oldest()
 	var pruned []span

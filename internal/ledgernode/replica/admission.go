@@ -96,7 +96,7 @@ func (r *Replica) CheckRef(in *instruction.Instruction) Verdict {
 		return verdict
 	}
 	terms := in.AppendTerms(nil) // No encoding of terms is the start of another.
-	for place, body := range r.newestLeaves(view, name) {
+	for place, body := range r.newestLeaves(view, name, true) {
 		if bytes.HasPrefix(body, terms) && r.mayRead(in, body) {
 			return Verdict{Answered: true, Place: place}
 		}

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
@@ -26,6 +29,8 @@ type archiveProgress struct {
 	// heldUpAt is what the final height was when an old block last could not be read. Indexing pauses until the final
 	// height moves on, and then tries that block again.
 	heldUpAt atomic.Uint64
+	// isPartial says that the index has skipped the heights from before a migration.
+	isPartial atomic.Bool
 }
 
 func (r *Replica) resumeArchiving() error {
@@ -33,11 +38,14 @@ func (r *Replica) resumeArchiving() error {
 	if index == nil {
 		return nil
 	}
-	r.archived.height.Store(r.network.Origin.Height)
-	if !index.Holds(0, index.Len()) { // Its first file is lost.
+	// An index that doesn't begin with the entry 0 lacks the oldest refs. It is made again, if the disk has their blocks.
+	// One that begins with the entry 1 lacks only those from before a migration.
+	if first := index.First(); index.Len() == 0 || r.store.Offloaded() == 0 && (first > 1 || first == 1 && r.oldestIndexable() == 1) {
 		index.Seek(0)
+		return nil
 	}
-	if index.Len() == 0 {
+	r.archived.isPartial.Store(index.First() > 0)
+	if index.Len() == index.First() {
 		return nil
 	}
 	last, err := index.Read(index.Len()-1, 1)
@@ -45,8 +53,18 @@ func (r *Replica) resumeArchiving() error {
 		return err
 	}
 	r.archived.last = placeOf(refOf(last[0]))
-	r.archived.height.Store(max(last[0].Height-1, r.network.Origin.Height))
+	r.archived.height.Store(last[0].Height - 1)
 	return nil
+}
+
+// oldestIndexable returns the lowest height whose outcomes the disk has, or is fetching.
+func (r *Replica) oldestIndexable() uint64 {
+	if offloaded := r.store.Offloaded(); offloaded > 0 {
+		return offloaded + 1
+	} else if r.network.Origin.Height > 0 && r.shelves.inherited.Outcomes.IsEmpty() {
+		return r.network.Origin.Height + 1
+	}
+	return 1
 }
 
 func (r *Replica) archivingDue() bool {
@@ -57,26 +75,18 @@ func (r *Replica) archivingDue() bool {
 // archiveSomeRefs adds the refs of the next few stored blocks to the archive's index. It is a job of the Upkeep lane.
 func (r *Replica) archiveSomeRefs() error {
 	view, progress := r.view.Load(), &r.archived
+	r.alignArchiving()
 	var entries []refindex.Entry
 	height := progress.height.Load()
 	for end := min(height+blocksPerStep, view.final.Height); height < end && len(entries) < entriesPerStep; height++ {
-		inDoubt := r.store.MayReplace(height + 1) // Asked first, since a false block may be replaced just after it is read.
-		outcomes, err := r.recent(height + 1)
-		if outcomes == nil {
-			outcomes, err = r.readOutcomes(height + 1)
-		}
-		if isAbsent(err) || inDoubt {
-			progress.heldUpAt.Store(view.final.Height) // The block is being repaired, and no ref can be taken back.
+		refs, err := r.refsAt(height + 1)
+		if isAbsent(err) {
+			progress.heldUpAt.Store(view.final.Height) // The block is being repaired.
 			break
 		} else if err != nil {
 			return err
 		}
-		entries = slices.Grow(entries, outcomes.Len())
-		for _, ref := range refsIn(outcomes) {
-			if placeOf(ref).compare(progress.last) > 0 {
-				entries = append(entries, refindex.Entry{Key: ref.Key, Height: ref.Height, Leaf: ref.Leaf})
-			}
-		}
+		entries = appendEntries(entries, refs, progress.last)
 	}
 	if err := r.store.ArchivedRefs().Append(entries); err != nil {
 		return err
@@ -85,13 +95,75 @@ func (r *Replica) archiveSomeRefs() error {
 	return nil
 }
 
+// alignArchiving skips the heights that the disk won't have, and starts again once it has got the oldest after all.
+func (r *Replica) alignArchiving() {
+	index, progress := r.store.ArchivedRefs(), &r.archived
+	switch oldest := r.oldestIndexable(); {
+	case oldest == 1 && progress.isPartial.Load():
+		progress.height.Store(0)
+		progress.last = Place{}
+		progress.isPartial.Store(false)
+		index.Seek(0)
+	case progress.height.Load()+1 >= oldest:
+	default:
+		if r.store.Offloaded() > 0 {
+			index.Seek(index.Len() + 2)
+		} else if index.Len() == 0 { // Otherwise it has those refs already, though their files have been lost since.
+			progress.isPartial.Store(true)
+			index.Seek(1)
+		}
+		progress.height.Store(oldest - 1)
+	}
+}
+
+// refsAt returns a final block's refs. A repaired block that could yet prove false counts as missing, since no ref can
+// be taken back.
+func (r *Replica) refsAt(height uint64) ([]ledger.Ref, error) {
+	if height <= r.network.Origin.Height {
+		block, err := r.shelves.inherited.Outcomes.Block(height)
+		return inheritedRefs(block), err
+	}
+	inDoubt := r.store.MayReplace(height) // Asked first, since a false block may be replaced just after it is read.
+	outcomes, err := r.recent(height)
+	if outcomes == nil {
+		outcomes, err = r.readOutcomes(height)
+	}
+	if err != nil || inDoubt {
+		return nil, cmp.Or(err, store.ErrMissing)
+	}
+	return refsIn(outcomes), nil
+}
+
+// appendEntries appends the refs that come after a place.
+func appendEntries(entries []refindex.Entry, refs []ledger.Ref, after Place) []refindex.Entry {
+	entries = slices.Grow(entries, len(refs))
+	for _, ref := range refs {
+		if placeOf(ref).compare(after) > 0 {
+			entries = append(entries, refindex.Entry{Key: ref.Key, Height: ref.Height, Leaf: ref.Leaf})
+		}
+	}
+	return entries
+}
+
+// forgetOffloadedRefs gives back the room of the refs whose blocks have been left to the bucket.
+func (r *Replica) forgetOffloadedRefs() error {
+	index, offloaded := r.store.ArchivedRefs(), r.store.Offloaded()
+	first := index.First()
+	count := sort.Search(int(max(index.Len(), first)-first), func(i int) bool {
+		entries, err := index.Read(first+uint64(i), 1) // The store reports a failing disk.
+		return err != nil || entries[0].Height > offloaded
+	})
+	return index.Forget(first + uint64(count))
+}
+
 func refOf(entry refindex.Entry) ledger.Ref {
 	return ledger.Ref{Key: entry.Key, Height: entry.Height, Leaf: entry.Leaf}
 }
 
-// archivedHeight returns the height up to which the archive's index finds every ref, or 0.
+// archivedHeight returns the height up to which the archive's index finds every ref of this chain, or 0. A bucket
+// can't prove that it lacks a ref, so it doesn't count.
 func (r *Replica) archivedHeight() uint64 {
-	if index := r.store.ArchivedRefs(); index == nil || index.IsRebuilding() {
+	if index := r.store.ArchivedRefs(); index == nil || index.IsRebuilding() || r.store.Offloaded() > 0 {
 		return 0
 	}
 	return r.archived.height.Load()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 
@@ -121,6 +122,12 @@ func (q *booksQueue) next() (books *dayBooks) {
 	return books
 }
 
+func (q *booksQueue) has(height uint64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.waiting, func(books *dayBooks) bool { return books.Height == height })
+}
+
 // scheduleBooks has books saved, unless they are nil or were saved before a restart.
 func (r *Replica) scheduleBooks(books *dayBooks) {
 	if books == nil {
@@ -148,11 +155,11 @@ type BooksPage struct {
 func (r *Replica) Books(member, maxHeight, before, offset, limit uint64) (BooksPage, error) {
 	view := r.view.Load()
 	past, index := &view.commitment.past, view.headOf(member)
-	for i, day := range slices.Backward(past.days) {
-		if index < 0 || day.Height > maxHeight || day.Height > 0 && day.Time >= before || !r.shelves.books.Has(day.Height) {
-			continue
+	for i, day := range r.booksAmong(past.days, maxHeight, before) {
+		if index < 0 {
+			break
 		}
-		page, err := r.shelves.books.Read(day, index, offset, limit)
+		page, err := r.readBooks(day, index, offset, limit)
 		if errors.Is(err, store.ErrNotFound) {
 			continue
 		}
@@ -160,4 +167,48 @@ func (r *Replica) Books(member, maxHeight, before, offset, limit uint64) (BooksP
 		return BooksPage{view.final.Finality, proof, page.Contents}, err
 	}
 	return BooksPage{}, fmt.Errorf("books of member %d from so far back: %w", member, store.ErrNotFound)
+}
+
+// AreBooksInBucket reports whether Books would wait for the network.
+func (r *Replica) AreBooksInBucket(maxHeight, before uint64) bool {
+	for _, day := range r.booksAmong(r.view.Load().commitment.past.days, maxHeight, before) {
+		return !r.shelves.books.Has(day.Height)
+	}
+	return false
+}
+
+// booksAmong yields the days whose books Books may give, newest first.
+func (r *Replica) booksAmong(days history.Days, maxHeight, before uint64) iter.Seq2[int, history.Day] {
+	return func(yield func(int, history.Day) bool) {
+		for i, day := range slices.Backward(days) {
+			fits := day.Height <= maxHeight && (day.Height == 0 || day.Time < before)
+			if fits && (r.shelves.books.Has(day.Height) || r.IsFileInBucket(File{DaysBooks, day.Height})) && !yield(i, day) {
+				return
+			}
+		}
+	}
+}
+
+// maxOlderBooksBytes is for the members' books that have come from the bucket. Each is checked whole, and given in pages.
+const maxOlderBooksBytes = 32 << 20
+
+func (r *Replica) readBooks(day history.Day, member int, offset, limit uint64) (histories.BooksPage, error) {
+	if !r.IsFileInBucket(File{DaysBooks, day.Height}) {
+		return r.shelves.books.Read(day, member, offset, limit)
+	}
+	page, err := r.olderBooks.Get([2]uint64{day.Height, uint64(member)}, func() (page histories.BooksPage, size int, err error) {
+		older := r.older.Load()
+		file, err := older.OpenBooks(day.Height)
+		if err == nil {
+			page, err = histories.ReadCheckedBooks(file, day, member)
+		}
+		if errors.Is(err, store.ErrCorrupt) {
+			older.DoubtBooks(day.Height)
+			err = store.ErrNotFound
+		}
+		return page, len(page.Contents), err
+	})
+	page.Contents = page.Contents[min(offset, uint64(len(page.Contents))):]
+	page.Contents = page.Contents[:min(limit, uint64(len(page.Contents)))]
+	return page, err
 }

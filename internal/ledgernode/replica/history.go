@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -74,33 +75,33 @@ func (o *Outcomes) leafForCutter(into *histories.Leaf, index int, refs []ledger.
 
 // shelves are where the past is kept.
 type shelves struct {
-	entries    *histories.Log
-	books      *histories.BooksShelf
-	inherited  *histories.Inherited
-	oldBatches histories.OldBatches
+	entries   *histories.Log
+	books     *histories.BooksShelf
+	inherited *histories.Inheritance
 }
 
 // openShelves takes a function that reads a block of this chain from the store.
-func openShelves(in *store.Store, founders history.Heads, origin uint64, stored func(height uint64) (histories.Block, error)) (s shelves, err error) {
-	if s.inherited, err = histories.OpenInherited(in); err != nil {
-		return s, err
+func openShelves(in *store.Store, file *genesis.File, origin uint64, stored func(height uint64) (histories.Block, error)) (s shelves, err error) {
+	var inheritance chain.Hash
+	if file.Predecessor != nil {
+		inheritance = file.Predecessor.History
 	}
-	if s.oldBatches, err = histories.OpenOldBatches(in); err != nil {
+	if s.inherited, err = histories.OpenInheritance(in, inheritance); err != nil {
 		return s, err
 	}
 	if s.books, err = histories.OpenBooksShelf(in); err != nil {
 		return s, err
 	}
-	config := histories.Config{Store: in, Founders: founders}
+	config := histories.Config{Store: in, Founders: histories.Founders(file)}
 	config.Block = func(height uint64) (histories.Block, error) {
 		if height > origin {
 			return stored(height)
 		}
-		block, err := s.inherited.Block(height)
+		block, err := s.inherited.Outcomes.Block(height)
 		return block.ForCutter(), err
 	}
 	config.Oldest = func() uint64 {
-		if oldest := in.Oldest(); oldest > origin+1 || s.inherited.IsEmpty() {
+		if oldest := in.Oldest(); oldest > origin+1 || s.inherited.Outcomes.IsEmpty() {
 			return oldest
 		}
 		return 1
@@ -111,7 +112,7 @@ func openShelves(in *store.Store, founders history.Heads, origin uint64, stored 
 
 // prune drops what the store has pruned the blocks of.
 func (s shelves) prune(in *store.Store) error {
-	if in.KeptHeights() == 0 {
+	if in.KeptHeights() == 0 || in.IsArchive() {
 		return nil
 	}
 	return cmp.Or(s.entries.Prune(), s.books.Prune(in.Oldest()))

@@ -40,25 +40,29 @@ func CheckInheritedOpening(file *genesis.File, opening *io.SectionReader) error 
 	return err
 }
 
-// indexInherited adds the first and the last outcome of each of a block's instructions to an archive's index of refs.
-func indexInherited(index *refindex.Index, block histories.InheritedBlock) error {
-	var entries []refindex.Entry
+// inheritedRefs returns the first and the last outcome of each of a block's instructions.
+func inheritedRefs(block histories.InheritedBlock) (refs []ledger.Ref) {
 	for i, outcome := range block.Outcomes {
 		body := outcome.Leaf[1+len(instruction.Salt{}):]
 		if outcome.UsesRef || instruction.Outcome(outcome.Leaf[0]).Ended() && !instruction.Kind(body[0]).IsProceeds() {
-			entries = append(entries, refindex.Entry{Key: instruction.KeyOfRef(instruction.NameOf(body)), Height: block.Height, Leaf: uint32(i)})
+			refs = append(refs, ledger.Ref{Key: instruction.KeyOfRef(instruction.NameOf(body)), Height: block.Height, Leaf: uint32(i)})
 		}
 	}
-	err := index.Append(entries)
+	return refs
+}
+
+// indexInherited adds a block's refs to an archive's index.
+func indexInherited(index *refindex.Index, block histories.InheritedBlock) error {
+	err := index.Append(appendEntries(nil, inheritedRefs(block), Place{}))
 	for err == nil && index.CompactionDue() {
 		err = index.Compact()
 	}
 	return err
 }
 
-// LacksInherited reports whether the chain continues another, whose outcomes this node has not been given.
+// LacksInherited reports whether the chain continues another, whose history this node lacks some of.
 func (r *Replica) LacksInherited() bool {
-	return r.network.Origin.Height > 0 && r.shelves.inherited.IsEmpty()
+	return r.network.Origin.Height > 0 && !r.shelves.inherited.IsWhole()
 }
 
 // An InheritedUse is an instruction that was signed for the chain which this one continues.
@@ -71,15 +75,18 @@ type InheritedUse struct {
 	Height uint64
 }
 
-// FindInherited returns the last such use of a ref. Only an archive that was given the old history can find one.
+// FindInherited returns the last such use of a ref. Only an archive that has the old history can find one.
 func (r *Replica) FindInherited(name refs.Name) (use InheritedUse, err error) {
-	for _, place := range r.indexedPlaces(r.view.Load(), name.Key) {
+	for place := range r.allPlaces(r.view.Load(), name, true) {
 		if place.Height > r.network.Origin.Height {
 			continue
 		}
-		block, err := r.shelves.inherited.Block(place.Height)
+		block, err := r.shelves.inherited.Outcomes.Block(place.Height)
 		if err != nil || place.Index >= len(block.Outcomes) {
 			return use, cmp.Or(err, store.ErrUnusable)
+		}
+		if sender, ref := instruction.NameOf(block.Outcomes[place.Index].Leaf[1+len(instruction.Salt{}):]); sender != name.Sender || ref != name.Ref {
+			continue
 		}
 		if use.Leaf == nil {
 			use.Leaf, use.Height = block.Outcomes[place.Index].Leaf, place.Height
@@ -96,7 +103,7 @@ func (r *Replica) findOldSignatures(use *InheritedUse, height uint64) (err error
 	if use.Instruction, _, _, err = instruction.DecodeLeaf(use.Leaf); err != nil {
 		return err
 	}
-	batches, err := r.shelves.oldBatches.Block(height)
+	batches, err := r.shelves.inherited.BatchesOf(height)
 	for _, data := range batches {
 		if batch, err := format1.ParseBatch(data); err == nil && use.Signed == nil {
 			use.Signed = batch.FindSigned(use.AppendBody(nil))

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
+	"github.com/tidewater-clearing/tidewater/internal/storage/lru"
 )
 
 // maxOpeningIntervals is how many checkpoint intervals a node may be behind its own store in the usual course of things.
@@ -85,8 +86,8 @@ func Open(config Config) (*Replica, error) {
 }
 
 func (r *Replica) open(opening *io.SectionReader, replayAll bool) (err error) {
-	r.calendar = r.network.Genesis.Calendar()
-	if r.shelves, err = openShelves(r.store, histories.Founders(r.network.Genesis), r.network.Origin.Height, r.readForCutter); err != nil {
+	r.calendar, r.olderBooks = r.network.Genesis.Calendar(), lru.New[[2]uint64, histories.BooksPage](maxOlderBooksBytes)
+	if r.shelves, err = openShelves(r.store, r.network.Genesis, r.network.Origin.Height, r.readForCutter); err != nil {
 		return err
 	}
 	checkpoints := r.store.Checkpoints()

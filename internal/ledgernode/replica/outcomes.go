@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -120,7 +121,7 @@ func (o *Outcomes) Tally() (tally Tally) {
 // archive caches the outcomes of blocks that have been read back from the store. It has one lock for whole blocks and
 // one for excerpts, so those who read history can keep at most two cores busy.
 type archive struct {
-	// turns has a *sync.Mutex for each member that has read an old block: see AwaitTurn.
+	// turns has a *sync.Mutex for each turnKey that has read an old block: see AwaitTurn.
 	turns sync.Map
 
 	readers readerCache
@@ -135,7 +136,11 @@ func (r *Replica) Block(height uint64) (chain.FinalBlock, error) {
 	if final := r.Final(); height == final.Height {
 		return final, nil
 	}
-	return r.store.Block(height)
+	final, err := r.store.Block(height)
+	if isAbsent(err) && r.IsInBucket(height) {
+		return r.older.Load().Final(height)
+	}
+	return final, err
 }
 
 // Outcomes returns the outcomes of a final block. It fails with
@@ -143,6 +148,13 @@ func (r *Replica) Block(height uint64) (chain.FinalBlock, error) {
 func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
 	if recent, err := r.recent(height); recent != nil || err != nil {
 		return recent, err
+	}
+	if r.IsInBucket(height) {
+		block, err := r.wholeBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		return decodeOutcomes(block.Final, block.Batches, block.Outcomes)
 	}
 	r.archive.mutex.Lock()
 	defer r.archive.mutex.Unlock()
@@ -181,17 +193,21 @@ func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
 		}
 		return readRecord(final, record, parts)
 	})
-	if !store.IsGap(err) {
+	if !store.IsGap(err) && !(errors.Is(err, store.ErrPruned) && r.IsInBucket(height)) {
 		return excerpt, err
 	}
-	// Only a whole reading finds a repaired copy, or notes the damage for repair.
-	listing, batches, err := r.readBlock(height)
+	// Only a whole reading finds a repaired copy or the bucket's, or notes the damage for repair.
+	block, err := r.wholeBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	return r.archive.readers.excerpt(height, indexes, func() (*recordReader, error) {
-		return readRecord(listing.Final, listing.Outcomes, store.WholeBlock{Final: listing.Final, Batches: batches, Outcomes: listing.Outcomes})
-	})
+	return r.archive.readers.excerpt(height, indexes, func() (*recordReader, error) { return readRecord(block.Final, block.Outcomes, block) })
+}
+
+// A turnKey keeps a member's reads of the disk from waiting behind its reads of the bucket.
+type turnKey struct {
+	member   uint64
+	inBucket bool
 }
 
 // AwaitTurn lets each member have only one read of an old block under way, and returns the function that ends the turn.
@@ -201,7 +217,7 @@ func (r *Replica) AwaitTurn(member, height uint64) (release func()) {
 	if recent, err := r.recent(height); recent != nil || err != nil {
 		return func() {}
 	}
-	stored, _ := r.archive.turns.LoadOrStore(member, new(sync.Mutex))
+	stored, _ := r.archive.turns.LoadOrStore(turnKey{member, r.IsInBucket(height)}, new(sync.Mutex))
 	turn := stored.(*sync.Mutex)
 	turn.Lock()
 	return turn.Unlock

@@ -32,7 +32,7 @@ type PastBuilder struct {
 // NewPastBuilder starts before the first block of the chain that has these founders. The store must be a new archive's.
 func NewPastBuilder(into *store.Store, file *genesis.File) (*PastBuilder, error) {
 	heads := histories.Founders(file)
-	shelves, err := openShelves(into, heads, store.EndOfTime, nil)
+	shelves, err := openShelves(into, file, store.EndOfTime, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (b *PastBuilder) add(block histories.InheritedBlock, batches ...[]byte) err
 	heads, cuts := b.cutter.Extend(b.heads, block.ForCutter())
 	b.shelves.entries.Append(heads, cuts)
 	b.heads, b.height, b.time = heads, block.Height, block.Time
-	return errors.Join(b.shelves.inherited.Add(block), b.shelves.oldBatches.Add(block.Height, batches), indexInherited(b.index, block), b.shelves.entries.Upkeep())
+	return errors.Join(b.shelves.inherited.Outcomes.Add(block), b.shelves.inherited.AddBatches(block.Height, batches), indexInherited(b.index, block), b.shelves.entries.Upkeep())
 }
 
 // Books adds the members' books as the last block left them, or their opening books if there has been no block.
@@ -84,7 +84,8 @@ func (b *PastBuilder) Finish(height, time uint64) ([]byte, error) {
 		return nil, fmt.Errorf("the books of height %d are the new chain's to take", height)
 	}
 	b.shelves.entries.Resume(height, b.heads)
-	return b.days.Append(b.heads.Append(nil)), errors.Join(b.shelves.inherited.Flush(), b.shelves.oldBatches.Flush(), b.index.Sync(), b.shelves.entries.Upkeep())
+	past, err := b.shelves.inherited.Finish(b.heads, b.days)
+	return past, errors.Join(err, b.index.Sync(), b.shelves.entries.Upkeep())
 }
 
 // readOriginPast returns the past that a chain begins with, and the rest of its opening state.

@@ -58,7 +58,7 @@ func CheckOutcomes(final chain.FinalBlock, record []byte) error {
 
 // OutcomesPart returns one part of a final block's record, as Assembly.With takes it.
 func (r *Replica) OutcomesPart(height uint64, index int) ([]byte, error) {
-	record, err := r.store.Outcomes(height)
+	record, err := r.StoredOutcomes(height)
 	if err != nil {
 		return nil, err
 	}

@@ -152,10 +152,12 @@ func (d *recordReader) body(index uint64) ([]byte, error) {
 	return d.bodies[at][index-d.starts[at]], nil
 }
 
-// Listing returns a final block from the store, with its summary but without its contents.
+// Listing returns a final block with its summary but without its contents.
 func (r *Replica) Listing(height uint64) (PastBlock, error) {
 	listing, err := r.store.Listing(height)
-	return pastBlockOf(listing), err
+	return orFromBucket(r, height, pastBlockOf(listing), err, func(block store.WholeBlock) PastBlock {
+		return pastBlockOf(store.Listing{Final: block.Final, Outcomes: block.Outcomes})
+	})
 }
 
 func pastBlockOf(listing store.Listing) PastBlock {
@@ -163,7 +165,10 @@ func pastBlockOf(listing store.Listing) PastBlock {
 }
 
 // StoredOutcomes returns a final block's outcomes as CheckOutcomes takes them.
-func (r *Replica) StoredOutcomes(height uint64) ([]byte, error) { return r.store.Outcomes(height) }
+func (r *Replica) StoredOutcomes(height uint64) ([]byte, error) {
+	record, err := r.store.Outcomes(height)
+	return orFromBucket(r, height, record, err, func(block store.WholeBlock) []byte { return block.Outcomes })
+}
 
 func decodeOutcomes(final chain.FinalBlock, encodedBatches [][]byte, record []byte) (*Outcomes, error) {
 	reader, err := readRecord(final, record, store.WholeBlock{Final: final, Batches: encodedBatches, Outcomes: record})

@@ -39,10 +39,15 @@ type Use struct {
 }
 
 // FindUse looks a ref up. It covers every block up to what Final returned before the call.
-func (r *Replica) FindUse(name refs.Name) Use {
+func (r *Replica) FindUse(name refs.Name) Use { return r.findUse(name, true) }
+
+// FindRecentUse is FindUse without asking the bucket. It is for an instruction that is on its way into a block.
+func (r *Replica) FindRecentUse(name refs.Name) Use { return r.findUse(name, false) }
+
+func (r *Replica) findUse(name refs.Name, askBucket bool) Use {
 	view := r.view.Load()
 	archived := r.archivedHeight() // Read first, so that the search covers at least this much.
-	for place := range r.newestLeaves(view, name) {
+	for place := range r.newestLeaves(view, name, askBucket) {
 		return Use{Used: true, Place: place}
 	}
 	switch bar := view.refs.Bar(name); {
@@ -60,17 +65,21 @@ func (r *Replica) FinalRefs() ledger.FinalRefs { return r.view.Load().refs }
 
 // newestLeaves yields the place and the body of the newest leaf of each instruction that has used a ref, if it can be
 // found. There is more than one only if the sender has signed a false Checked, and then the latest comes first.
-func (r *Replica) newestLeaves(view *view, name refs.Name) iter.Seq2[Place, []byte] {
+func (r *Replica) newestLeaves(view *view, name refs.Name, askBucket bool) iter.Seq2[Place, []byte] {
 	return func(yield func(Place, []byte) bool) {
 		if view.refs.Check(name, 0) == nil { // Nearly every ref is new, and this spares it the search.
 			return
 		}
 		// A step from before a migration is in no block of this chain.
-		if body, step := view.refs.Open(name.Key); step.Height > r.network.Origin.Height && !yield(Place{step.Height, int(step.Leaf), true}, body) {
+		body, step := view.refs.Open(name.Key)
+		if step.Height > r.network.Origin.Height && !yield(Place{step.Height, int(step.Leaf), true}, body) {
 			return
 		}
-		for place, leaf := range r.indexedLeaves(view, name) {
-			if leaf.Outcome.Ended() && !yield(place, leaf.Body) {
+		for place, leaf := range r.indexedLeaves(view, name, askBucket && step.Height == 0) {
+			if !leaf.Outcome.Ended() {
+				continue
+			}
+			if !yield(place, leaf.Body) || r.store.Offloaded() > 0 { // A second use is too rare to ask the bucket for.
 				return
 			}
 		}
@@ -78,9 +87,9 @@ func (r *Replica) newestLeaves(view *view, name refs.Name) iter.Seq2[Place, []by
 }
 
 // indexedLeaves yields the first and last leaves under a ref that the shortcuts have and that can be read, newest first.
-func (r *Replica) indexedLeaves(view *view, name refs.Name) iter.Seq2[Place, *ledger.Leaf] {
+func (r *Replica) indexedLeaves(view *view, name refs.Name, askBucket bool) iter.Seq2[Place, *ledger.Leaf] {
 	return func(yield func(Place, *ledger.Leaf) bool) {
-		for _, place := range r.indexedPlaces(view, name.Key) {
+		for place := range r.allPlaces(view, name, askBucket) {
 			excerpt, err := r.ExcerptFor(name.Sender, place.Height, place.Index)
 			if err != nil {
 				continue
@@ -93,12 +102,31 @@ func (r *Replica) indexedLeaves(view *view, name refs.Name) iter.Seq2[Place, *le
 	}
 }
 
+// allPlaces yields the places that the disk has for a ref, newest first, and only then asks the bucket for older ones.
+func (r *Replica) allPlaces(view *view, name refs.Name, askBucket bool) iter.Seq[Place] {
+	return func(yield func(Place) bool) {
+		last := Place{Height: view.final.Height + 1}
+		for _, last = range r.indexedPlaces(view, name.Key) {
+			if !yield(last) {
+				return
+			}
+		}
+		if older := r.older.Load(); askBucket && older != nil && r.store.Offloaded() > 0 && view.refs.Check(name, 0) != nil {
+			for _, place := range older.Places(name.Sender, name.Key) {
+				if place.compare(last) < 0 && !yield(place) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (r *Replica) indexedPlaces(view *view, key ledger.RefKey) (found []Place) {
 	for _, ref := range view.places.Find(key) {
 		found = append(found, placeOf(ref))
 	}
 	if index := r.store.ArchivedRefs(); index != nil {
-		entries, _ := index.Lookup(key, 0, index.Len()) // The store reports a failing disk, and the node then stops.
+		entries, _ := index.Lookup(key, index.First(), index.Len()) // The store reports a failing disk, and the node then stops.
 		for _, entry := range entries {
 			found = append(found, placeOf(refOf(entry)))
 		}

@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
+	"github.com/tidewater-clearing/tidewater/internal/storage/lru"
 )
 
 // maxSpeculativeBlocks bounds the blocks that are executed but not final.
@@ -58,6 +59,8 @@ type Replica struct {
 	calendar       genesis.Calendar
 	shelves        shelves
 	dueBooks       booksQueue
+	older          atomic.Pointer[reliance]
+	olderBooks     *lru.Cache[[2]uint64, histories.BooksPage] // by height and member
 
 	// mutex is held by whatever changes the ledger.
 	mutex    sync.Mutex

@@ -19,10 +19,18 @@ var ErrUnsigned = errors.New("this validator doesn't have the block's signatures
 // SignedBatches returns a final block's batches with desks' signatures.
 func (r *Replica) SignedBatches(height uint64) ([][]byte, error) {
 	batches, err := r.store.Batches(height)
-	if err != nil || !slices.ContainsFunc(batches, isUnsigned) {
-		return batches, err
+	if err == nil {
+		batches, err = r.withSignatures(height, batches)
 	}
-	batches, err = r.store.RepairedBatches(height)
+	return orFromBucket(r, height, batches, err, func(block store.WholeBlock) [][]byte { return block.Batches })
+}
+
+// withSignatures returns a block's stored batches, or their repaired copies if they lack signatures.
+func (r *Replica) withSignatures(height uint64, batches [][]byte) ([][]byte, error) {
+	if !slices.ContainsFunc(batches, isUnsigned) {
+		return batches, nil
+	}
+	batches, err := r.store.RepairedBatches(height)
 	if errors.Is(err, store.ErrNotFound) || slices.ContainsFunc(batches, isUnsigned) {
 		return nil, fmt.Errorf("height %d: %w", height, ErrUnsigned)
 	}
@@ -32,7 +40,7 @@ func (r *Replica) SignedBatches(height uint64) ([][]byte, error) {
 // SomeSignedBatches is like SignedBatches, but starts at the batch with the index first. It returns at least one batch,
 // and stops once the batches add up to enough bytes.
 func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte, error) {
-	some, err := r.store.SomeBatches(height, first, enough)
+	some, err := r.ChosenBatches(height, first, enough, func(int) bool { return true })
 	if err != nil || !slices.ContainsFunc(some, isUnsigned) {
 		return some, err
 	}
@@ -51,7 +59,7 @@ func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte,
 func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 	// An instruction that stayed open has several outcomes. Its signatures are in the block of the first.
 	body := in.AppendBody(nil)
-	for place, leaf := range r.indexedLeaves(r.view.Load(), nameOf(in)) {
+	for place, leaf := range r.indexedLeaves(r.view.Load(), nameOf(in), true) {
 		if leaf.UsedRef() && bytes.Equal(leaf.Body, body) {
 			return r.signaturesIn(place.Height, body)
 		}

@@ -15,7 +15,7 @@ func (r *Replica) Membership() *ledger.Membership { return r.view.Load().members
 func (r *Replica) Approvals(in *instruction.Instruction) iter.Seq[Place] {
 	return func(yield func(Place) bool) {
 		view, since := r.view.Load(), uint64(0)
-		for place, leaf := range r.indexedLeaves(view, nameOf(in)) {
+		for place, leaf := range r.indexedLeaves(view, nameOf(in), true) {
 			if leaf.Outcome == instruction.AwaitingApproval {
 				since = max(since, place.Height)
 			}
@@ -26,7 +26,7 @@ func (r *Replica) Approvals(in *instruction.Instruction) iter.Seq[Place] {
 		terms := in.HashTerms()
 		for _, signer := range in.Signatures {
 			for _, version := range view.members.Approvers(signer.Member) {
-				for place, leaf := range r.indexedLeaves(view, refs.NameOf(signer.Member, instruction.ApprovalRef(terms, since, version))) {
+				for place, leaf := range r.indexedLeaves(view, refs.NameOf(signer.Member, instruction.ApprovalRef(terms, since, version)), true) {
 					if leaf.Outcome == instruction.Settled && !yield(place) {
 						return
 					}

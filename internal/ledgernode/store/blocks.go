@@ -179,17 +179,28 @@ func (s *Store) readBlock(height uint64, first, enough int, wanted func(int) boo
 	}
 	if IsGap(err) && height < s.Oldest() {
 		err = ErrPruned // while we were reading
-	} else if IsGap(err) {
+	}
+	if offloaded := s.options.Origin < height && height <= s.Offloaded(); IsGap(err) || offloaded && errors.Is(err, ErrPruned) {
 		var all [][]byte
-		block, all, err = s.readInstead(height, err)
+		if offloaded {
+			block, all, err = s.readOffloaded(height)
+		} else {
+			block, all, err = s.readInstead(height, err)
+		}
 		if err == nil {
-			batches, err = takeBatches(block, first, enough, wanted, func(i int) ([]byte, error) { return all[i], nil })
+			batches = WholeBlock{Final: block.FinalBlock, Batches: all}.ChosenBatches(first, enough, wanted)
 		}
 	}
 	if err != nil {
 		return storedBlock{}, nil, fmt.Errorf("height %d: %w", height, err)
 	}
 	return block, batches, nil
+}
+
+// ChosenBatches is like Store.ChosenBatches.
+func (b WholeBlock) ChosenBatches(first, enough int, wanted func(index int) bool) [][]byte {
+	batches, _ := takeBatches(storedBlock{FinalBlock: b.Final}, first, enough, wanted, b.Batch) // Batch can't fail.
+	return batches
 }
 
 func takeBatches(block storedBlock, first, enough int, wanted func(int) bool, read func(index int) ([]byte, error)) (batches [][]byte, err error) {

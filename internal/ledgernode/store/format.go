@@ -35,6 +35,8 @@ const (
 	kindPlace
 	// kindIdentity is the only record of the file by which an archive tells that it is a copy: see copies.go.
 	kindIdentity
+	// kindOffloaded is the only record of the file that says what has been left to a bucket: see offload.go.
+	kindOffloaded
 )
 
 // A location is where a record begins.

@@ -154,8 +154,10 @@ func (s *Store) loadGaps() error {
 
 func isLost(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
 
-func (s *Store) removeList(list *gapList) error {
-	if err := s.fs.Remove(filepath.Join(s.directory, list.name)); errors.Is(err, fs.ErrNotExist) {
+func (s *Store) removeList(list *gapList) error { return s.removeFile(list.name) }
+
+func (s *Store) removeFile(name string) error {
+	if err := s.fs.Remove(filepath.Join(s.directory, name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
@@ -214,7 +216,9 @@ func (s *Store) Unsigned() (unsigned []Gap) {
 // Gaps returns the gaps that are known, lowest first. A height stops being a gap when it is repaired, found sound by
 // Check, or pruned.
 func (s *Store) Gaps() []Gap {
-	s.gaps.remove(Gap{0, s.Oldest() - 1})
+	if !s.options.Archive { // An archive's gaps below its log are what its bucket has lost.
+		s.gaps.remove(Gap{0, s.Oldest() - 1})
+	}
 	s.gaps.mutex.Lock()
 	defer s.gaps.mutex.Unlock()
 	return slices.Clone(s.gaps.gaps)

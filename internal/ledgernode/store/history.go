@@ -183,26 +183,30 @@ func (s *Store) findOldest(oldest uint64) error {
 func (s *Store) prune(keepFrom uint64) error {
 	reader := s.newReader()
 	defer reader.close()
-	oldest, keep := reader.oldest.segment, reader.tailHeader.needs
-	if keepFrom < reader.tail.first {
-		above, err := reader.firstAbove(keepFrom)
-		if err != nil || above == oldest {
-			return err
-		}
-		_, holder, err := reader.nextHeader(above - 1)
-		if err != nil {
-			return err
-		}
-		keep = min(holder.needs, above-1)
+	oldest := reader.oldest.segment
+	keep, err := reader.firstNeededFrom(keepFrom)
+	if err != nil || keep == oldest {
+		return err
 	}
-	if keep <= oldest {
-		return nil
-	}
-	err := s.findOldest(keep)
+	err = s.findOldest(keep)
 	for segment := oldest; segment < keep && err == nil; segment++ {
 		err = s.remove(segmentFolder, segment)
 	}
 	return err
+}
+
+// firstNeededFrom returns the oldest segment that a block at some height or above may need.
+func (r *segmentReader) firstNeededFrom(height uint64) (uint64, error) {
+	oldest := r.oldest.segment
+	if height >= r.tail.first {
+		return max(oldest, r.tailHeader.needs), nil
+	}
+	above, err := r.firstAbove(height)
+	if err != nil || above == oldest {
+		return oldest, err
+	}
+	_, holder, err := r.nextHeader(above - 1)
+	return max(oldest, min(holder.needs, above-1)), err
 }
 
 // SkipTo moves the end of the log up, because a snapshot sync has taken the ledger to another relay's checkpoint. The

@@ -31,7 +31,7 @@ func (s *Store) recoverLog() error {
 	}
 	if len(segments) == 0 {
 		s.oldest.segment, s.oldest.height = 1, s.options.Origin+1
-		return s.beginSegment(1, s.firstHeader(), nil, nil)
+		return errors.Join(s.removeFile(offloadedFile), s.beginSegment(1, s.firstHeader(), nil, nil))
 	}
 	if err := s.recoverTail(segments); err != nil {
 		return err
@@ -40,8 +40,11 @@ func (s *Store) recoverLog() error {
 		return err
 	}
 	if s.options.Archive {
-		s.oldest.segment, s.oldest.height = 1, s.options.Origin+1
-	} else if err := s.findOldest(segments[0]); err != nil {
+		segments, err = s.recoverOffloaded(segments)
+	} else {
+		err = s.findOldest(segments[0])
+	}
+	if err != nil {
 		return err
 	}
 	return s.noteMissingSegments(segments)

@@ -11,11 +11,7 @@ import (
 // Repair stores a sound copy of a block that is in a gap, or a copy with the desks' signatures that the stored block
 // lacks. The log is never rewritten, so the copy goes into a bundle, which is read when reading from the log fails.
 func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
-	contents := wire.AppendBytes(final.Append(nil), outcomes)
-	for _, data := range batches {
-		contents = wire.AppendBytes(contents, data)
-	}
-	if err := s.bundleOf(final.Height).add(final.Height, contents); err != nil {
+	if err := s.bundleOf(final.Height).add(final.Height, WholeBlock{final, batches, outcomes}.Append(nil)); err != nil {
 		return err
 	}
 	if err := s.closeGap(storedBlock{FinalBlock: final, repaired: true}); err != nil && !errors.Is(err, ErrDisowned) {
@@ -46,13 +42,28 @@ func (s *Store) readInstead(height uint64, reason error) (storedBlock, [][]byte,
 	return block, batches, err
 }
 
-func decodeRepaired(data []byte) (block storedBlock, batches [][]byte, err error) {
-	r := wire.NewReader(data)
-	block = storedBlock{FinalBlock: chain.ReadFinalBlock(r), outcomes: r.Bytes(math.MaxInt), repaired: true}
-	for range block.Batches {
-		batches = append(batches, r.Bytes(math.MaxInt))
+// Append appends the block's encoding.
+func (b WholeBlock) Append(out []byte) []byte {
+	out = wire.AppendBytes(b.Final.Append(out), b.Outcomes)
+	for _, data := range b.Batches {
+		out = wire.AppendBytes(out, data)
 	}
-	return block, batches, finish(r)
+	return out
+}
+
+// DecodeWholeBlock reads what WholeBlock.Append wrote. The block shares data.
+func DecodeWholeBlock(data []byte) (WholeBlock, error) {
+	r := wire.NewReader(data)
+	block := WholeBlock{Final: chain.ReadFinalBlock(r), Outcomes: r.Bytes(math.MaxInt)}
+	for range block.Final.Batches {
+		block.Batches = append(block.Batches, r.Bytes(math.MaxInt))
+	}
+	return block, finish(r)
+}
+
+func decodeRepaired(data []byte) (storedBlock, [][]byte, error) {
+	block, err := DecodeWholeBlock(data)
+	return storedBlock{FinalBlock: block.Final, outcomes: block.Outcomes, repaired: true}, block.Batches, err
 }
 
 // pruneRepaired removes the bundles whose heights have all been pruned. Repairs are so rare that it is enough to do this
@@ -60,7 +71,7 @@ func decodeRepaired(data []byte) (block storedBlock, batches [][]byte, err error
 func (s *Store) pruneRepaired() error {
 	firsts, err := s.prepare(repairedFolder)
 	for _, first := range firsts {
-		if first+bundleHeights <= s.oldest.height {
+		if first+bundleHeights <= s.Oldest() {
 			err = errors.Join(err, s.bundleOf(first).remove())
 		}
 	}

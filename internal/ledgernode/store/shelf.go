@@ -52,9 +52,9 @@ func (s Shelf) change(work func() error) error {
 	return work()
 }
 
-// KeptHeights returns how many of the newest heights pruning leaves, or 0 if the store never prunes.
+// KeptHeights returns how many of the newest heights pruning or offloading leaves, or 0 if the store keeps all.
 func (s *Store) KeptHeights() uint64 {
-	if s.options.Archive {
+	if s.options.Archive && s.options.Bucket == (BucketID{}) {
 		return 0
 	}
 	return s.options.KeepHeights

@@ -57,8 +57,10 @@ func IsGap(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err,
 type Options struct {
 	// Origin is the height before the chain's first block.
 	Origin uint64
-	// Archive makes the store answer for every height above Origin, and never prune.
+	// Archive makes the store answer for every height above Origin, and drop only what Offload allows.
 	Archive bool
+	// Bucket is the id of the bucket that an archive's old blocks go to, if it has one.
+	Bucket BucketID
 	// KeepHeights is how many of the newest heights pruning leaves, at least. 0 keeps all.
 	KeepHeights uint64
 	// KeepCheckpoints is how many of the newest checkpoints are kept. Any number below two means two.
@@ -89,6 +91,8 @@ type Store struct {
 	isUnsigned func(batch []byte) bool
 	// spared is the height from which pruning is put off, or 0: see Spare.
 	spared atomic.Uint64
+	// offloaded is the height before the oldest, once an archive has left blocks to its bucket.
+	offloaded atomic.Uint64
 
 	failOnce sync.Once
 	failure  error

@@ -43,6 +43,7 @@ type Home struct {
 	Peers     Peers     `toml:"peers"`
 	TLS       TLS       `toml:"tls"`
 	History   History   `toml:"history"`
+	Bucket    Bucket    `toml:"bucket"`
 	Observers Observers `toml:"observers"`
 	Log       Log       `toml:"log"`
 }
@@ -165,7 +166,7 @@ func Load(dir string) (Home, error) {
 	paths := &home.Paths
 	for _, path := range []*string{
 		&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Data, &paths.Permit,
-		&home.Ledger.Data, &home.Ledger.LinkKey, &home.TLS.Certificate, &home.TLS.Key,
+		&home.Ledger.Data, &home.Ledger.LinkKey, &home.TLS.Certificate, &home.TLS.Key, &home.Bucket.Credentials, &home.Bucket.Key,
 	} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
@@ -182,6 +183,9 @@ func parse(text []byte) (Home, error) {
 	home := Default()
 	if err := DecodeTOML(text, &home); err != nil {
 		return Home{}, err
+	}
+	if home.Bucket.IsSet() && home.Bucket.Key == "" {
+		home.Bucket.Key = "bucket.key"
 	}
 	return home, home.validate()
 }
@@ -219,7 +223,8 @@ func (h Home) validate() error {
 		demand(h.Ledger.IsRemote() || h.Ledger.Standby == "", "ledger.standby: give ledger.link too"),
 		demand(h.Ledger.IsRemote() == (h.Ledger.LinkKey != ""), "ledger: give both link and link_key, or neither"),
 		demand((h.TLS.Certificate == "") == (h.TLS.Key == ""), "tls: give both certificate and key, or neither"),
-		demand(h.History.Archive || h.History.KeepBlocks >= MinKeepBlocks, "history.keep_blocks: must be at least %d", MinKeepBlocks),
+		h.Bucket.validate(),
+		demand(h.History.Archive && !h.Bucket.IsSet() || h.History.KeepBlocks >= MinKeepBlocks, "history.keep_blocks: must be at least %d", MinKeepBlocks),
 		demand(h.Log.Format == "text" || h.Log.Format == "json", `log.format: must be "text" or "json"`),
 	)
 }

@@ -19,6 +19,7 @@ type Cache[Key comparable, Value any] struct {
 type entry[Key comparable, Value any] struct {
 	key   Key
 	load  func() (Value, error)
+	value Value
 	size  int
 	place *list.Element
 }
@@ -36,7 +37,7 @@ func (c *Cache[Key, Value]) Get(key Key, load func() (_ Value, size int, _ error
 		e = &entry[Key, Value]{key: key}
 		e.load = sync.OnceValues(func() (Value, error) {
 			value, size, err := load()
-			c.settle(e, size, err)
+			c.settle(e, value, size, err)
 			return value, err
 		})
 		c.byKey[key] = e
@@ -47,6 +48,16 @@ func (c *Cache[Key, Value]) Get(key Key, load func() (_ Value, size int, _ error
 	return e.load()
 }
 
+// Peek returns a key's value if that is loaded. It never waits.
+func (c *Cache[Key, Value]) Peek(key Key) (value Value, loaded bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if e := c.byKey[key]; e != nil && e.place != nil {
+		return e.value, true
+	}
+	return value, false
+}
+
 // Has reports whether a key's value is loaded, or being loaded.
 func (c *Cache[Key, Value]) Has(key Key) bool {
 	c.mutex.Lock()
@@ -54,7 +65,7 @@ func (c *Cache[Key, Value]) Has(key Key) bool {
 	return c.byKey[key] != nil
 }
 
-func (c *Cache[Key, Value]) settle(e *entry[Key, Value], size int, err error) {
+func (c *Cache[Key, Value]) settle(e *entry[Key, Value], value Value, size int, err error) {
 	const entryBytes = 256
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -64,7 +75,7 @@ func (c *Cache[Key, Value]) settle(e *entry[Key, Value], size int, err error) {
 		delete(c.byKey, e.key)
 		return
 	}
-	e.size, e.place = size+entryBytes, c.order.PushFront(e)
+	e.value, e.size, e.place = value, size+entryBytes, c.order.PushFront(e)
 	for c.size += e.size; c.size > c.limit && c.order.Len() > 1; {
 		oldest := c.order.Remove(c.order.Back()).(*entry[Key, Value])
 		c.size -= oldest.size

@@ -269,6 +269,9 @@ func (x *Index) Len() uint64 {
 	return x.visible
 }
 
+// First returns the number of the first entry that is not forgotten.
+func (x *Index) First() uint64 { return x.log.first() }
+
 // Holds reports whether the log has the entries from first up to end, even if Seek has hidden them.
 func (x *Index) Holds(first, end uint64) bool {
 	return first == end || x.log.first() <= first && end <= x.log.end()

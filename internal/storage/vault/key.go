@@ -47,8 +47,8 @@ func (k Key) Derive(purpose string) []byte {
 	return derived
 }
 
-// escrowName is the object that has the key's file in the age format, so that the age tool can recover it too.
-const escrowName = "key.age"
+// EscrowName is the object that has the key's file in the age format, so that the age tool can recover it too.
+const EscrowName = "key.age"
 
 // Escrow puts a key in the store, encrypted so that any one of the recipients can recover it.
 func Escrow(ctx context.Context, store objects.Store, prefix string, key Key, recipients ...age.Recipient) error {
@@ -60,15 +60,15 @@ func Escrow(ctx context.Context, store objects.Store, prefix string, key Key, re
 	if err != nil {
 		return err
 	}
-	return store.Put(ctx, prefix+escrowName, encrypted)
+	return store.Put(ctx, prefix+EscrowName, encrypted)
 }
 
 // Recover undoes Escrow.
 func Recover(ctx context.Context, store objects.Store, prefix string, identities ...age.Identity) (Key, error) {
 	const most = 1 << 20
-	encrypted, err := store.Get(ctx, prefix+escrowName, 0, most)
+	encrypted, err := store.Get(ctx, prefix+EscrowName, 0, most)
 	if err != nil {
-		return Key{}, fmt.Errorf("%s: %w", prefix+escrowName, err)
+		return Key{}, fmt.Errorf("%s: %w", prefix+EscrowName, err)
 	}
 	decrypting, err := age.Decrypt(bytes.NewReader(encrypted), identities...)
 	if _, other := errors.AsType[*age.NoIdentityMatchError](err); other {
@@ -79,7 +79,7 @@ func Recover(ctx context.Context, store objects.Store, prefix string, identities
 		text, err = io.ReadAll(decrypting)
 	}
 	if err != nil {
-		return Key{}, fmt.Errorf("%s is %w: %w", escrowName, ErrDamaged, err)
+		return Key{}, fmt.Errorf("%s is %w: %w", EscrowName, ErrDamaged, err)
 	}
 	return ParseKey(text)
 }

@@ -146,8 +146,10 @@ func (v *Vault) Fetch(name string) (*Object, error) {
 		return o, err
 	}
 	l := o.layout.Load()
-	if l.held, err = v.get(name, 0, int64(l.size())); err == nil && len(l.held) != l.size() {
-		err = o.damaged()
+	whole, err := v.get(name, 0, int64(l.size()))
+	// If it has been cut short or put again, each frame is read by itself.
+	if len(whole) == l.size() && objectID(whole) == l.id {
+		l.held = whole
 	}
 	return o, err
 }

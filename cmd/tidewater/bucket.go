@@ -1,0 +1,257 @@
+//go:build cgo && unix
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/bucket"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A bucketHome is a node's home that names a bucket.
+type bucketHome struct {
+	dir, recoveryKey string
+	config.Bucket
+	store   objects.Store
+	network *chain.Network
+}
+
+func newBucketCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bucket",
+		Short: "Prepare and check the bucket that has an archive's history, and recover its key",
+		Long:  "These commands use the section [bucket] of a node's config.toml. The node may be running. docs/bucket.md has the steps.",
+	}
+	h := new(bucketHome)
+	var recipients []string
+	var from uint64
+	create := h.command("init", "Make a new bucket's key, and a recovery key to keep offline", func(command *cobra.Command) error { return h.create(command, recipients) })
+	create.Flags().StringArrayVar(&recipients, "also", nil, "a further age `RECIPIENT`, whose identity can recover the key too")
+	check := h.command("check", "Read the whole bucket, and check it against the chain's proofs", func(command *cobra.Command) error { return h.check(command, from) })
+	check.Flags().Uint64Var(&from, "from", 0, "the first `VOLUME`, to go on with a check that was cut short")
+	restore := h.command("recover", "Get the bucket's key back from the bucket, with the recovery key", h.restore)
+	rehearse := h.command("rehearse", "Recover the key in memory and read history with it, changing nothing", h.rehearse)
+	for _, each := range []*cobra.Command{create, restore, rehearse} {
+		each.Use += " --recovery-key FILE"
+		each.Flags().StringVar(&h.recoveryKey, "recovery-key", "", "the `FILE` of the recovery key, which is an age identity")
+		cli.Require(each, "recovery-key")
+	}
+	command.AddCommand(create, rehearse, restore, check)
+	return command
+}
+
+func (h *bucketHome) command(name, short string, run func(*cobra.Command) error) *cobra.Command {
+	command := &cobra.Command{Use: name + " --home DIR", Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		if err := h.load(); err != nil {
+			return err
+		}
+		return run(command)
+	}}
+	command.Flags().StringVar(&h.dir, "home", ".", "the node's home `DIR`")
+	return command
+}
+
+func (h *bucketHome) load() error {
+	home, err := config.Load(h.dir)
+	if err != nil {
+		return err
+	} else if h.Bucket = home.Bucket; !h.IsSet() {
+		return fmt.Errorf("%s names no bucket: set endpoint and name in [bucket]", filepath.Join(h.dir, config.FileName))
+	}
+	verifier, err := receipt.LoadVerifier(home.Paths.Genesis)
+	if err != nil {
+		return err
+	}
+	if _, err := roster.ReadHandovers(disk.OS{}, home.Paths.Data, verifier.History(), slog.New(slog.DiscardHandler)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	h.network = verifier.History().First()
+	if _, err := objects.ReadCredentials(h.Credentials); err != nil {
+		return err
+	}
+	h.store, err = objects.NewS3(h.Settings)
+	return err
+}
+
+// create saves both keys before it writes to the bucket, so it can be run again if it is cut short.
+func (h *bucketHome) create(command *cobra.Command, others []string) error {
+	var recipients []age.Recipient
+	for _, text := range others {
+		recipient, err := age.ParseRecipients(strings.NewReader(text))
+		if err != nil {
+			return fmt.Errorf("--also: %w", err)
+		}
+		recipients = append(recipients, recipient...)
+	}
+	if err := bucket.CheckUnused(command.Context(), h.store, h.network); errors.Is(err, bucket.ErrExists) {
+		return fmt.Errorf("%w: to share it, copy its key, or run `tidewater bucket recover`", err)
+	} else if err != nil {
+		return err
+	}
+	recovery, err := h.makeRecoveryKey()
+	if err != nil {
+		return fmt.Errorf("--recovery-key: %w", err)
+	}
+	if err := h.saveKey(vault.NewKey()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	key, err := h.ReadKey()
+	if err != nil {
+		return err
+	}
+	if err := bucket.Create(command.Context(), h.store, h.network, key, bucket.StandardLimits, append(recipients, recovery)...); err != nil {
+		return err
+	}
+	if err := h.rehearse(command); err != nil {
+		return err
+	}
+	command.Printf("Move %s offline, and restart the node. If both that and %s are lost, nobody can read the bucket.\n", h.recoveryKey, h.Key)
+	return nil
+}
+
+func (h *bucketHome) makeRecoveryKey() (age.Recipient, error) {
+	made, err := age.GenerateX25519Identity()
+	if err != nil {
+		return nil, err
+	}
+	text := fmt.Appendf(nil, "# The recovery key of a Tidewater bucket.\n# public key: %v\n%v\n", made.Recipient(), made)
+	if err := durable.CreateSecret(h.recoveryKey, text, nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	identities, err := h.readRecoveryKey()
+	if err != nil {
+		return nil, err
+	}
+	switch identity := identities[0].(type) {
+	case *age.X25519Identity:
+		return identity.Recipient(), nil
+	case *age.HybridIdentity:
+		return identity.Recipient(), nil
+	}
+	return nil, errors.New("it is no plain age identity")
+}
+
+func (h *bucketHome) readRecoveryKey() ([]age.Identity, error) {
+	text, err := keyfile.Read(h.recoveryKey)
+	if err != nil {
+		return nil, err
+	}
+	return age.ParseIdentities(bytes.NewReader(text))
+}
+
+func (h *bucketHome) saveKey(key vault.Key) error {
+	owner, err := os.Stat(filepath.Join(h.dir, config.FileName))
+	if err != nil {
+		return err
+	}
+	return durable.CreateSecret(h.Key, key.Text(), owner)
+}
+
+// recoverKey uses nothing of the home but its settings and the genesis, and shows that the key opens the bucket.
+func (h *bucketHome) recoverKey(ctx context.Context) (vault.Key, error) {
+	identities, err := h.readRecoveryKey()
+	if err != nil {
+		return vault.Key{}, fmt.Errorf("--recovery-key: %w", err)
+	}
+	key, err := bucket.Recover(ctx, h.store, h.network, identities...)
+	if err != nil {
+		return key, err
+	}
+	if _, err := bucket.Open(ctx, h.store, h.network, key).Limits(); err != nil {
+		return key, err
+	}
+	if own, err := h.ReadKey(); err == nil && own != key {
+		return key, fmt.Errorf("%s is not the key that the bucket gives. If that file is another bucket's, move it aside", h.Key)
+	}
+	return key, nil
+}
+
+func (h *bucketHome) restore(command *cobra.Command) error {
+	key, err := h.recoverKey(command.Context())
+	if err != nil {
+		return err
+	}
+	if own, _ := h.ReadKey(); own != key {
+		if err := h.saveKey(key); err != nil {
+			return fmt.Errorf("%s can't be written, or must be moved aside: %w", h.Key, err)
+		}
+	}
+	command.Printf("%s has the key of bucket %x.\n", h.Key, bucket.IDOf(key))
+	return nil
+}
+
+func (h *bucketHome) rehearse(command *cobra.Command) error {
+	key, err := h.recoverKey(command.Context())
+	if err != nil {
+		return err
+	}
+	command.Printf("The recovery key gives the key of bucket %x.\n", bucket.IDOf(key))
+	inspector, err := bucket.Open(command.Context(), h.store, h.network, key).Inspect()
+	if err != nil || inspector.Volumes() == 0 {
+		return err
+	}
+	last := inspector.Volumes() - 1
+	return h.checkVolumes(command, inspector, slices.Values(slices.Compact([]uint64{0, rand.Uint64N(last + 1), last})))
+}
+
+func (h *bucketHome) check(command *cobra.Command, from uint64) error {
+	key, err := h.ReadKey()
+	if err != nil {
+		return err
+	}
+	inspector, err := bucket.Open(command.Context(), h.store, h.network, key).Inspect()
+	if err != nil {
+		return err
+	}
+	return h.checkVolumes(command, inspector, func(yield func(uint64) bool) {
+		for number := from; number < inspector.Volumes() && yield(number); number++ {
+		}
+	})
+}
+
+func (h *bucketHome) checkVolumes(command *cobra.Command, inspector *bucket.Inspector, numbers iter.Seq[uint64]) error {
+	var checked, damaged int
+	for number := range numbers {
+		switch heights, err := inspector.Check(number); {
+		case errors.Is(err, vault.ErrDamaged):
+			command.Printf("volume %d: %v\n", number, err)
+			damaged++
+		case errors.Is(err, chain.ErrUnknownElectorate):
+			return fmt.Errorf("volume %d: %w: start the node once, or run `tidewater handovers`", number, err)
+		case err != nil:
+			return fmt.Errorf("volume %d: %w", number, err)
+		default:
+			command.Printf("volume %d: heights %d to %d are sound\n", number, heights.First, heights.Last)
+		}
+		checked++
+	}
+	if damaged > 0 {
+		return fmt.Errorf("%d of the %d volumes that were read are damaged, or their indexes are. An archive mends each when it meets it", damaged, checked)
+	}
+	command.Printf("Checked %d of %d volumes.\n", checked, inspector.Volumes())
+	return nil
+}

@@ -1,0 +1,129 @@
+// Package bucket keeps an archive's old history in an object store, and reads it from there.
+//
+// The history is cut into volumes by a rule that depends only on the chain. So archives that share a bucket write the same
+// contents under the same names, and need no lock, no leader and no list of what is there. Under a prefix for the chain:
+//
+//	settings       the rule's limits
+//	key.age        the bucket's key, for those who hold a recovery key
+//	volumes/N      a span of blocks, each member's outcomes in them, and their refs: see volume.go
+//	refs-L/N       the refs of 16^L volumes, merged: see refs.go
+//	books/HEIGHT   a day's books. The history from before a migration is in folders like it: see files.go
+//	checkpoints/   what a new observer starts from: see checkpoints.go
+//
+// Package vault encrypts them, and notices any change that was made without the key. A holder of the key is not trusted
+// either: all that is read is checked against the chain.
+//
+// This package waits for the network, so unlike the ledger node it is plain goroutines, and not a state machine.
+package bucket
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"filippo.io/age"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+)
+
+// Limits end a volume. They are fixed when a bucket is made.
+type Limits struct {
+	// Heights bounds how long a quiet chain waits for its next volume, and Bytes the memory that it takes to make one.
+	// Bytes counts the blocks and the members' copies of their outcomes, before they are compressed.
+	Heights uint64 `json:"heights"`
+	Bytes   int    `json:"bytes"`
+}
+
+// StandardLimits make a volume of 68 minutes, or of about 100,000 transfers.
+var StandardLimits = Limits{Heights: 4096, Bytes: 32 << 20}
+
+const settingsName, format = "settings", 1
+
+type settings struct {
+	Format int `json:"format"`
+	Limits
+}
+
+// A Bucket is one chain's part of an object store, with its key. It is safe for concurrent use.
+type Bucket struct {
+	ctx     context.Context
+	vault   *vault.Vault
+	network *chain.Network
+	id      store.BucketID
+	prints  printer
+}
+
+func prefixOf(network *chain.Network) string { return fmt.Sprintf("tidewater/%x/", network.ID[:]) }
+
+// Open makes no request. All requests end with ctx.
+func Open(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key) *Bucket {
+	return &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key)}
+}
+
+// IDOf returns the id of the bucket that has a key. It is no secret.
+func IDOf(key vault.Key) store.BucketID { return store.BucketID(key.Derive("id")) }
+
+// ID returns the bucket's id.
+func (b *Bucket) ID() store.BucketID { return b.id }
+
+// ErrExists means that a store already has a history of the chain, or the start of one.
+var ErrExists = errors.New("the bucket has been prepared for this chain already")
+
+// CheckUnused returns ErrExists unless Create may be called.
+func CheckUnused(ctx context.Context, in objects.Store, network *chain.Network) error {
+	prefix := prefixOf(network)
+	names, err := in.List(ctx, prefix, prefix, 2)
+	if len(names) > 1 || len(names) == 1 && names[0] != prefix+vault.EscrowName { // That alone is a Create that was cut short.
+		return ErrExists
+	}
+	return err
+}
+
+// Create prepares a store for a chain's history. Each of the recipients can recover the key from it.
+func Create(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key, limits Limits, recipients ...age.Recipient) error {
+	if err := CheckUnused(ctx, in, network); err != nil {
+		return err
+	}
+	if err := vault.Escrow(ctx, in, prefixOf(network), key, recipients...); err != nil {
+		return err
+	}
+	label, _ := json.Marshal(settings{format, limits}) // Can't fail: they are numbers.
+	v := Open(ctx, in, network, key).vault
+	return v.Put(v.Draft(settingsName).Finish(label))
+}
+
+// Recover returns the key of a chain's bucket.
+func Recover(ctx context.Context, in objects.Store, network *chain.Network, identities ...age.Identity) (vault.Key, error) {
+	return vault.Recover(ctx, in, prefixOf(network), identities...)
+}
+
+// Limits reads the settings. Nothing is written to a bucket until that has shown the key to be its own.
+func (b *Bucket) Limits() (Limits, error) {
+	const guess = 1 << 10
+	object, err := b.vault.Open(settingsName, guess)
+	switch {
+	case errors.Is(err, vault.ErrMissing):
+		return Limits{}, errors.New("the bucket has no settings for this chain: if it is new, run `tidewater bucket init`")
+	case errors.Is(err, vault.ErrDamaged):
+		return Limits{}, errors.New("the key is not this bucket's, or the bucket's settings are damaged")
+	case err != nil:
+		return Limits{}, err
+	}
+	var read settings
+	if err := json.Unmarshal(object.Label, &read); err != nil || read.Format != format || read.Heights == 0 || read.Bytes <= 0 {
+		return Limits{}, fmt.Errorf("the bucket is of format %d, and this build reads format %d", read.Format, format)
+	}
+	return read.Limits, nil
+}
+
+// Traffic counts the requests so far.
+func (b *Bucket) Traffic() vault.Traffic { return b.vault.Traffic() }
+
+// falseIn is the error for an object that a holder of the key wrote, and that is not what the chain has.
+func falseIn(name string, why error) error {
+	return fmt.Errorf("%s is %w: %v", name, vault.ErrDamaged, why)
+}

@@ -1,0 +1,250 @@
+package bucket
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+)
+
+// Config is what a Keeper works with.
+type Config struct {
+	Replica *replica.Replica
+	// Store must have been opened as an archive's, with the bucket's id.
+	Store *store.Store
+	Log   *slog.Logger
+	// Slowdown, if not nil, says how crowded the machine is. The keeper then rests for at least as long as it works.
+	Slowdown func() float64
+	// Skip, if not nil, moves a new observer's ledger to a checkpoint whose pieces are in the store.
+	Skip func(*replica.Manifest) error
+}
+
+// A Keeper is an archive's dealings with its bucket. It fills the bucket, lets the store drop what is safe there, gives the
+// replica what it has dropped, and has damage mended. Whatever fails is tried again later, and delays nothing else.
+type Keeper struct {
+	*reader
+	config Config
+	notes  notes
+	// limits are zero until the bucket's settings have been read.
+	limits Limits
+	duties []*duty
+	// packing is the next volume, until it is made. made is that volume, until the bucket has it.
+	packing *packing
+	made    *madeVolume
+	// lacks are the files that the disk lacks, and that the bucket has been found to lack too.
+	lacks map[replica.File]bool
+	// mendTurn and scrubAt are for mend and scrub.
+	mendTurn int
+	scrubAt  time.Time
+
+	mutex  sync.Mutex
+	status Status
+}
+
+// A duty is done a step at a time. Its step reports whether it has done anything.
+type duty struct {
+	name string
+	step func() (worked bool, _ error)
+	// pause is how long it rests after a step that did nothing.
+	pause time.Duration
+
+	dueAt   time.Time
+	failure error
+}
+
+const retryPause = 3 * time.Second
+
+// Keep lets the replica read from the bucket. It reads one small file and makes no request, so it blocks no start.
+func (b *Bucket) Keep(config Config) (*Keeper, error) {
+	k := &Keeper{reader: b.newReader(), config: config, lacks: map[replica.File]bool{}}
+	k.duties = []*duty{
+		{name: "reading its settings", step: k.connect, pause: time.Minute},
+		{name: "adding blocks", step: k.advance, pause: time.Second},
+		{name: "keeping books", step: k.keepFiles, pause: 2 * time.Second},
+		{name: "dropping blocks", step: k.offload, pause: 2 * time.Second},
+		{name: "merging refs", step: k.mergeRefs, pause: time.Second},
+		{name: "mending", step: k.mend, pause: 2 * time.Second},
+		{name: "scrubbing", step: k.scrub, pause: time.Second},
+	}
+	k.scrubAt = time.Now().Add(scrubPause)
+	if err := k.loadNotes(); err != nil {
+		return nil, err
+	}
+	k.expectGaps(true)
+	k.publish()
+	return k, nil
+}
+
+// Run works until the bucket's context ends.
+func (k *Keeper) Run() {
+	for k.ctx.Err() == nil {
+		wakeAt := time.Now().Add(time.Second)
+		for _, d := range k.duties {
+			if !time.Now().Before(d.dueAt) {
+				k.do(d)
+			}
+			if d.dueAt.Before(wakeAt) {
+				wakeAt = d.dueAt
+			}
+		}
+		k.sleep(time.Until(wakeAt))
+	}
+}
+
+// Settle is for use in place of Run. It works without a pause until nothing is left that it can do, and returns what fails.
+func (k *Keeper) Settle() (failures error) {
+	for worked := true; worked; {
+		worked, failures = false, nil
+		for _, d := range k.duties {
+			worked = k.do(d) || worked
+			failures = errors.Join(failures, d.failure)
+		}
+	}
+	return failures
+}
+
+func (k *Keeper) do(d *duty) (worked bool) {
+	var err error
+	if d == k.duties[0] || k.limits != (Limits{}) {
+		worked, err = d.step()
+		err = cmp.Or(err, k.saveNotes())
+	}
+	switch d.dueAt = time.Now(); {
+	case k.ctx.Err() != nil:
+		return false
+	case err != nil:
+		if d.dueAt, err = d.dueAt.Add(retryPause), fmt.Errorf("%s: %w", d.name, err); d.failure == nil {
+			k.config.Log.Warn("the bucket fails, and nothing more leaves the disk until it works", "error", err)
+		}
+	case !worked:
+		d.dueAt = d.dueAt.Add(d.pause)
+	}
+	if d.failure != nil && err == nil {
+		k.config.Log.Info("the bucket works again", "at", d.name)
+	}
+	d.failure = err
+	k.publish()
+	return worked && err == nil
+}
+
+func (k *Keeper) sleep(length time.Duration) {
+	select {
+	case <-time.After(length):
+	case <-k.ctx.Done():
+	}
+}
+
+// rest follows some work for the processor. The keeper takes half a core at most, and an eighth on a crowded machine.
+func (k *Keeper) rest(worked time.Duration) {
+	const maxSlowdown = 4
+	if k.config.Slowdown != nil {
+		k.sleep(time.Duration(float64(worked) * (2*min(k.config.Slowdown(), maxSlowdown) - 1)))
+	}
+}
+
+// connect is repeated, so that a bucket which has been emptied or replaced stops all else, and the status shows an outage.
+func (k *Keeper) connect() (worked bool, err error) {
+	if k.limits, err = k.Limits(); err == nil {
+		err = k.listFiles()
+	}
+	if err != nil {
+		k.limits = Limits{}
+		k.expectGaps(false)
+	}
+	return false, err
+}
+
+// extend says that the bucket has more.
+func (k *Keeper) extend(to extent) {
+	k.extent.Store(&to)
+	k.config.Replica.RelyOn(k.reader, to.height, to.heads)
+}
+
+func (k *Keeper) offload() (worked bool, _ error) {
+	before := k.config.Store.Offloaded()
+	if err := k.config.Replica.Offload(k.notes.Lacking); err != nil || k.config.Store.Offloaded() == before || k.damage.count() > 0 {
+		return false, err
+	}
+	return false, k.config.Store.DropRepaired()
+}
+
+// mergeRefs makes the next shard of the lowest level that has one due, unless another archive has.
+func (k *Keeper) mergeRefs() (worked bool, _ error) {
+	now := *k.extent.Load()
+	for level := 1; level < levels; level++ {
+		next := shard{level, now.counts[level]}
+		if next.Number >= now.counts.due(level) {
+			continue
+		}
+		count, err := k.vault.Count(folderOf(level), next.Number)
+		if err == nil && count == next.Number {
+			count, err = count+1, k.putShard(next)
+		}
+		if err == nil {
+			now.counts[level] = min(count, now.counts.due(level))
+			k.extend(now)
+		}
+		return true, err
+	}
+	return false, nil
+}
+
+func (k *Keeper) putShard(s shard) error {
+	made, err := k.merge(s)
+	if err != nil {
+		return err
+	}
+	// If it reads back otherwise, another archive may have put it just then.
+	if err = k.vault.Put(made); errors.Is(err, vault.ErrDamaged) {
+		err = k.checkShard(made)
+	}
+	return err
+}
+
+// Status is what a keeper knows of its bucket.
+type Status struct {
+	// Height is the last that the bucket has, in so many Volumes. Offloaded is the last that has left the disk.
+	Height, Volumes, Offloaded uint64
+	// Scrubbed is how many volumes the present scrub has checked, and Damaged how many objects are yet to be mended.
+	Scrubbed, Damaged uint64
+	// Failure is empty unless the last try at something failed.
+	Failure string
+}
+
+// Reason says in words what is wrong, or is empty.
+func (s Status) Reason() string {
+	if s.Failure != "" {
+		return fmt.Sprintf("its bucket, which has the history up to height %d, fails at %s", s.Height, s.Failure)
+	} else if s.Damaged > 0 {
+		return fmt.Sprintf("objects in its bucket are damaged or missing, and it is making them again: %d", s.Damaged)
+	}
+	return ""
+}
+
+// Status is safe for concurrent use.
+func (k *Keeper) Status() Status {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	status := k.status
+	status.Offloaded, status.Damaged = k.config.Store.Offloaded(), uint64(k.damage.count()+k.books.countDamaged())
+	return status
+}
+
+func (k *Keeper) publish() {
+	now := k.extent.Load()
+	status := Status{Height: now.height, Volumes: now.counts[0], Scrubbed: k.notes.Scrubbed}
+	for _, d := range k.duties {
+		if d.failure != nil && status.Failure == "" {
+			status.Failure = d.failure.Error()
+		}
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.status = status
+}

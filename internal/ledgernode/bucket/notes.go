@@ -1,0 +1,80 @@
+package bucket
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+)
+
+// notes are what a keeper remembers across a restart. If they are lost, it finds all of it out again from the bucket.
+type notes struct {
+	Bucket store.BucketID
+	Counts counts
+	Ending []byte
+	// Lacking is the last height that was taken on the bucket's word, because the disk lacked it.
+	Lacking  uint64
+	Scrubbed uint64
+	Damaged  []shard
+	// Confirmed are the files on disk that the bucket has been seen to have too.
+	Confirmed []replica.File
+	// IsNew says that the node began on an empty disk with this bucket, and has yet to start from its checkpoint.
+	IsNew bool
+
+	shelf store.Shelf
+	saved []byte
+}
+
+const notesName = "notes"
+
+func (k *Keeper) loadNotes() error {
+	shelf, _, err := k.config.Store.OpenShelf("bucket")
+	if err != nil {
+		return err
+	}
+	read, err := readNotes(shelf)
+	if err != nil && !store.IsGap(err) && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	now := extent{counts: read.Counts}
+	if now.ending, err = decodeEnding(read.Ending); err != nil || read.Bucket != k.id {
+		read, now = notes{Bucket: k.id, IsNew: k.config.Store.Height() == k.network.Origin.Height}, extent{ending: k.firstEnding()}
+	}
+	k.notes, k.notes.shelf = read, shelf
+	k.damage.add(read.Damaged...)
+	k.extend(now)
+	return k.saveNotes()
+}
+
+func readNotes(shelf store.Shelf) (read notes, _ error) {
+	file, err := shelf.Open(notesName)
+	if err != nil {
+		return read, err
+	}
+	defer file.Close()
+	if read.saved, err = io.ReadAll(io.NewSectionReader(file, 0, file.Size())); err != nil {
+		return notes{}, err
+	}
+	return read, json.Unmarshal(read.saved, &read)
+}
+
+// saveNotes writes nothing unless they have changed.
+func (k *Keeper) saveNotes() error {
+	n, now := &k.notes, k.extent.Load()
+	if n.Damaged = k.damage.list(); n.Counts[0] != now.counts[0] || n.Ending == nil {
+		n.Ending = now.ending.append(nil)
+	}
+	n.Counts = now.counts
+	text, err := json.Marshal(n)
+	if err != nil || bytes.Equal(text, n.saved) {
+		return err
+	}
+	n.saved = text
+	return n.shelf.Write(notesName, func(to io.Writer) error {
+		_, err := to.Write(text)
+		return err
+	})
+}

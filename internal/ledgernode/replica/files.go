@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/storage/record"
+)
+
+// A File is a part of the history that can't be made again from the blocks. An archive that lacks one takes it from its
+// bucket or from a peer, and checks it against the chain.
+type File struct {
+	Kind FileKind
+	// Height is that of a day's books, or the last in a file from before a migration. It is 0 for the list.
+	Height uint64
+}
+
+// A FileKind says what a File has.
+type FileKind uint8
+
+// The first three are those of a histories.Inheritance.
+const (
+	InheritedList FileKind = iota
+	InheritedOutcomes
+	InheritedBatches
+	DaysBooks
+	FileKinds
+)
+
+func (k FileKind) String() string {
+	return [...]string{"inherited-list", "inherited", "inherited-batches", "books", "unknown"}[min(k, FileKinds)]
+}
+
+func (f File) String() string { return fmt.Sprintf("%v %d", f.Kind, f.Height) }
+
+// FileTail is how much of a file's end CheckFileSize may read.
+const FileTail = 8 << 20
+
+func (r *Replica) inheritedOf(kind FileKind) *histories.Inherited {
+	if kind == InheritedBatches {
+		return r.shelves.inherited.Batches
+	}
+	return r.shelves.inherited.Outcomes
+}
+
+// Files returns the files that are on this disk, and those that should be on an archive's and are not, the most needed
+// first. Books that the bucket has are not needed. It never waits for the disk.
+func (r *Replica) Files() (held, wanted []File) {
+	note := func(file File, isHeld bool) {
+		if isHeld {
+			held = append(held, file)
+		} else {
+			wanted = append(wanted, file)
+		}
+	}
+	if r.network.Origin.Height > 0 {
+		note(File{Kind: InheritedList}, r.shelves.inherited.HasList())
+	}
+	for _, kind := range []FileKind{InheritedOutcomes, InheritedBatches} {
+		for last, isHeld := range r.inheritedOf(kind).Listed() {
+			note(File{kind, last}, isHeld)
+		}
+	}
+	older := r.older.Load()
+	for _, day := range slices.Backward(r.view.Load().commitment.past.days) {
+		if isHeld := r.shelves.books.Has(day.Height); isHeld || !r.dueBooks.has(day.Height) && (older == nil || !older.MayHaveBooks(day.Height)) {
+			note(File{DaysBooks, day.Height}, isHeld)
+		}
+	}
+	return held, wanted
+}
+
+// An OpenFile must be closed.
+type OpenFile interface {
+	record.Source
+	io.Closer
+}
+
+// IsFileInBucket reports whether OpenFile would wait for the network.
+func (r *Replica) IsFileInBucket(file File) bool {
+	older := r.older.Load()
+	return file.Kind == DaysBooks && older != nil && !r.shelves.books.Has(file.Height) && older.MayHaveBooks(file.Height)
+}
+
+// OpenFile opens a file on the disk or in the bucket. It doesn't check the contents against the chain.
+func (r *Replica) OpenFile(file File) (OpenFile, error) {
+	switch {
+	case r.IsFileInBucket(file):
+		source, err := r.older.Load().OpenBooks(file.Height)
+		return struct {
+			record.Source
+			io.Closer
+		}{source, io.NopCloser(nil)}, err
+	case file.Kind == DaysBooks:
+		return r.shelves.books.Open(file.Height)
+	case file.Kind == InheritedList:
+		return r.shelves.inherited.OpenList()
+	case file.Kind < FileKinds:
+		return r.inheritedOf(file.Kind).Open(file.Height)
+	}
+	return nil, store.ErrNotFound
+}
+
+func (r *Replica) dayAt(height uint64) history.Day {
+	days := r.view.Load().commitment.past.days
+	if at := slices.IndexFunc(days, func(day history.Day) bool { return day.Height == height }); at >= 0 {
+		return days[at]
+	}
+	return history.Day{}
+}
+
+// CheckFileSize returns store.ErrCorrupt if a file can't have its source's size. So a liar can't fill the disk with one.
+func (r *Replica) CheckFileSize(file File, from record.Source) error {
+	switch file.Kind {
+	case DaysBooks:
+		_, err := histories.ReadBooksTable(from, r.dayAt(file.Height))
+		return err
+	case InheritedList:
+		return histories.CheckListSize(from.Size())
+	}
+	return r.inheritedOf(file.Kind).CheckSize(file.Height, from.Size())
+}
+
+// CheckFile returns store.ErrCorrupt unless a source has what the chain commits to.
+func (r *Replica) CheckFile(file File, from record.Source) (err error) {
+	switch file.Kind {
+	case DaysBooks:
+		return histories.CheckBooks(from, r.dayAt(file.Height))
+	case InheritedList:
+		_, err = r.shelves.inherited.CheckList(from)
+		return err
+	}
+	return r.inheritedOf(file.Kind).Check(file.Height, from)
+}
+
+// TakeFile keeps a file that is wanted, if it passes CheckFile.
+func (r *Replica) TakeFile(file File, from record.Source) error {
+	switch file.Kind {
+	case DaysBooks:
+		return r.shelves.books.Take(r.dayAt(file.Height), from)
+	case InheritedList:
+		return r.shelves.inherited.TakeList(from)
+	}
+	if err := r.inheritedOf(file.Kind).Take(file.Height, from); err != nil {
+		return err
+	}
+	return r.shelves.entries.Prune() // The log can now make its oldest segments, and must look for holes again.
+}
+
+// ScrubFile reads a file on the disk. If it is damaged, it is wanted from then on.
+func (r *Replica) ScrubFile(file File) error {
+	opened, err := r.OpenFile(file)
+	if err == nil {
+		defer opened.Close()
+		err = r.CheckFile(file, opened)
+	}
+	switch {
+	case !isAbsent(err):
+	case file.Kind == DaysBooks:
+		r.shelves.books.Forget(file.Height)
+	case file.Kind == InheritedList:
+		r.shelves.inherited.ForgetList()
+	default:
+		r.inheritedOf(file.Kind).Forget(file.Height)
+	}
+	return err
+}
+
+// DropBooks removes a day's books from the disk, once the bucket has them.
+func (r *Replica) DropBooks(height uint64) error { return r.shelves.books.Remove(height) }
