@@ -218,7 +218,7 @@ var mutants = []mutant{
 	{"a bundle's index is made again from what could be read", store + "/bundle.go",
 		`found.unreadable = source.Failed`, ``, []string{store}},
 	{"an archive indexes blocks that may be false", replica + "/archived_refs.go",
-		`r.store.MayReplace(height + 1)`, `false`, []string{replica}},
+		`r.store.MayReplace(height)`, `false`, []string{replica}},
 	{"a block's contents are not synced before Check", store + "/batches.go",
 		`return s.Sync()`, `return nil`, []string{sim}},
 	{"a leaf's final height falls at a restart", consensus + "/finality.go",
