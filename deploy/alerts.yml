@@ -69,6 +69,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} finds that no more than a third of stake keeps the whole history, so old blocks may be lost for good."}
 
+      - alert: TidewaterBucketFails
+        expr: tidewater_bucket_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The bucket of {{ $labels.instance }} fails, so its disk fills and it may give no old history. Its /health says why."}
+
+      - alert: TidewaterBucketDamaged
+        expr: tidewater_bucket_damaged_objects > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The bucket of {{ $labels.instance }} has lost history, and no peer has given it back yet."}
+
       - alert: TidewaterEmergencies
         expr: >
           sum without (by) (rate(tidewater_final_blocks_total{by=~"emergency.*"}[10m]))

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -49,6 +51,16 @@ func (n *Node) appliedProven(now time.Time, final finalization) {
 	}
 	n.applied(now, final.Final)
 	final.proven.Done()
+}
+
+// SkipTo moves an observer that has been given no block to a checkpoint, whose pieces are in its store. It then calls done.
+func (n *Node) SkipTo(checkpoint *replica.Manifest, done func()) {
+	jobs{n}.Start(job.Job{Lane: job.Ledger, Work: func() error {
+		return errors.Join(n.replica.Import(checkpoint), n.store.WantPieces(nil))
+	}, Done: func(now time.Time) {
+		n.applied(now, Final{FinalBlock: checkpoint.Final(), Fetched: true})
+		done()
+	}})
 }
 
 // FoundFalse raises the alarm for a fault that was found in a block before it got here.

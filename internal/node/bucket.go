@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/bucket"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 )
@@ -44,11 +43,11 @@ func (b bucketLink) id() store.BucketID {
 	return b.bucket.ID()
 }
 
-// openBucket follows the opening of the ledger node. skip is as in bucket.Config.
-func (l *ledgerProcess) openBucket(skip func(*replica.Manifest) error) (err error) {
+// openBucket follows the opening of the ledger node.
+func (l *ledgerProcess) openBucket() (err error) {
 	if l.older.bucket != nil {
 		l.older.keeper, err = l.older.bucket.Keep(bucket.Config{
-			Replica: l.node.Replica(), Store: l.node.Store(), Log: l.log, Skip: skip, Slowdown: func() float64 { return l.pressure.Reading().Slowdown() },
+			Replica: l.node.Replica(), Store: l.node.Store(), Log: l.log, Slowdown: func() float64 { return l.pressure.Reading().Slowdown() },
 		})
 	}
 	return err

@@ -165,7 +165,7 @@ func (l *ledgerNode) open() (err error) {
 	if l.node, err = ledgernode.Open(settings, l.clock.Now); err != nil {
 		return err
 	}
-	return l.openBucket(nil)
+	return l.openBucket()
 }
 
 func (l *ledgerNode) backend() api.Backend {

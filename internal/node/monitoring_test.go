@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -18,6 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -26,6 +29,14 @@ import (
 func TestTheAlertsAndTheDashboardUseMetricsThatExist(t *testing.T) {
 	n := startNetwork(t, 1)
 	n.transfer("so that a block is counted")
+	refusing := httptest.NewServer(http.NotFoundHandler())
+	defer refusing.Close()
+	archive := n.validators[0]
+	archive.stop()
+	archive.home.Bucket = config.Bucket{Settings: objects.Settings{Endpoint: refusing.URL, Name: "history"}, Key: filepath.Join(t.TempDir(), "bucket.key")}
+	n.check(os.WriteFile(archive.home.Bucket.Key, vault.NewKey().Text(), 0o600))
+	archive.start()
+	n.transfer("and is counted again")
 	observer, _ := n.startObserver()
 	relay := n.validators[0].home
 	metrics := n.scrape(relay.Listen.Admin) + n.scrape(relay.Ledger.Admin) + n.scrape(observer.home.Listen.Admin)

@@ -35,7 +35,16 @@ func runObserver(ctx context.Context, options Options) error {
 	})
 	n.log.Info("started", "version", release.Version(), "observer_of", n.permit.Member, "key", n.permit.Observer, "permit_expires", n.permit.Expiry,
 		"chain", n.network.ID, "final", n.status().Final.Height, "api", n.apiListener.Addr().String())
-	return n.follow(ctx, n.observer.Run, n.serveAPI)
+	return n.follow(ctx, n.followRelays, n.serveAPI)
+}
+
+func (n *observerNode) followRelays(ctx context.Context) error {
+	if b := n.older.bucket; b != nil {
+		if err := n.observer.SkipIfNew(ctx, b.FetchCheckpoint); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return n.observer.Run(ctx)
 }
 
 func (n *observerNode) identify() error {
@@ -60,7 +69,7 @@ func (n *observerNode) open() error {
 		return err
 	}
 	n.node = n.observer.LedgerNode()
-	return n.openBucket(nil)
+	return n.openBucket()
 }
 
 // Finalized implements ledgernode.Listener. It also shows the console the attestation in the block's proof, since an

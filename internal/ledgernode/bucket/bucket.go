@@ -8,7 +8,7 @@
 //	volumes/N      a span of blocks, each member's outcomes in them, and their refs: see volume.go
 //	refs-L/N       the refs of 16^L volumes, merged: see refs.go
 //	books/HEIGHT   a day's books. The history from before a migration is in folders like it: see files.go
-//	checkpoints/   what a new observer starts from: see checkpoints.go
+//	checkpoints/   with pieces/, what a new observer starts from: see checkpoints.go
 //
 // Package vault encrypts them, and notices any change that was made without the key. A holder of the key is not trusted
 // either: all that is read is checked against the chain.
@@ -50,18 +50,19 @@ type settings struct {
 
 // A Bucket is one chain's part of an object store, with its key. It is safe for concurrent use.
 type Bucket struct {
-	ctx     context.Context
-	vault   *vault.Vault
-	network *chain.Network
-	id      store.BucketID
-	prints  printer
+	ctx      context.Context
+	vault    *vault.Vault
+	network  *chain.Network
+	id       store.BucketID
+	prints   printer
+	namesKey []byte
 }
 
 func prefixOf(network *chain.Network) string { return fmt.Sprintf("tidewater/%x/", network.ID[:]) }
 
 // Open makes no request. All requests end with ctx.
 func Open(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key) *Bucket {
-	return &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key)}
+	return &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key), key.Derive("names")}
 }
 
 // IDOf returns the id of the bucket that has a key. It is no secret.

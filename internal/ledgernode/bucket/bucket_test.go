@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
@@ -512,4 +513,44 @@ func (a *archive) skipToCheckpointOf(peer *archive) {
 		must.Do(a.store.PutPiece(hash, must.Get(peer.store.Piece(hash))))
 	}
 	must.Do(errors.Join(a.Import(manifest), a.store.WantPieces(nil)))
+}
+
+func TestTheBucketKeepsAFewCheckpointsAndOutlivesADamagedPiece(t *testing.T) {
+	t.Parallel()
+	first := filled(t, new(objects.Memory), 8)
+	for range 12 {
+		first.grow(4, first)
+		first.settle()
+	}
+	b := first.keeper.Bucket
+	heights, listed := must.Get(b.manifests()), map[chain.Hash]bool{}
+	var newest *replica.Manifest
+	for _, height := range slices.Backward(heights) {
+		newest, _, _ = b.readManifest(height)
+		for _, hash := range newest.Pieces {
+			listed[hash] = true
+		}
+	}
+	if pieces := must.Get(b.vault.Names(pieceFolder)); len(heights) != keptManifests || len(pieces) > 2*len(listed) {
+		t.Errorf("it has the checkpoints %v, which list %d of its %d pieces", heights, len(listed), len(pieces))
+	}
+	for _, hash := range newest.Pieces {
+		harms["truncated"](first.world, pieceFolder+"/"+b.pieceName(hash), "")
+	}
+	a := first.newArchive(first.bucket)
+	for tries := 0; ; tries++ {
+		manifest, err := b.FetchCheckpoint(a.store)
+		if err == nil && tries > 0 {
+			must.Do(a.Import(manifest))
+			break
+		} else if !errors.Is(err, vault.ErrDamaged) || tries == 5 {
+			t.Fatalf("try %d gives %v", tries, err)
+		}
+		first.grow(4, first)
+		first.settle()
+	}
+	first.grow(0, a)
+	a.settle()
+	a.askPeers()
+	a.expectAllAnswers()
 }

@@ -21,8 +21,6 @@ type Config struct {
 	Log   *slog.Logger
 	// Slowdown, if not nil, says how crowded the machine is. The keeper then rests for at least as long as it works.
 	Slowdown func() float64
-	// Skip, if not nil, moves a new observer's ledger to a checkpoint whose pieces are in the store.
-	Skip func(*replica.Manifest) error
 }
 
 // A Keeper is an archive's dealings with its bucket. It fills the bucket, lets the store drop what is safe there, gives the
@@ -39,6 +37,9 @@ type Keeper struct {
 	made    *madeVolume
 	// lacks are the files that the disk lacks, and that the bucket has been found to lack too.
 	lacks map[replica.File]bool
+	// checkpointDue is the height from which the next checkpoint is wanted. unlisted are the pieces that the last one left over.
+	checkpointDue uint64
+	unlisted      map[string]bool
 	// mendTurn and scrubAt are for mend and scrub.
 	mendTurn int
 	scrubAt  time.Time
@@ -69,6 +70,7 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 		{name: "keeping books", step: k.keepFiles, pause: 2 * time.Second},
 		{name: "dropping blocks", step: k.offload, pause: 2 * time.Second},
 		{name: "merging refs", step: k.mergeRefs, pause: time.Second},
+		{name: "adding a checkpoint", step: k.giveCheckpoint, pause: time.Second},
 		{name: "mending", step: k.mend, pause: 2 * time.Second},
 		{name: "scrubbing", step: k.scrub, pause: time.Second},
 	}

@@ -21,8 +21,6 @@ type notes struct {
 	Damaged  []shard
 	// Confirmed are the files on disk that the bucket has been seen to have too.
 	Confirmed []replica.File
-	// IsNew says that the node began on an empty disk with this bucket, and has yet to start from its checkpoint.
-	IsNew bool
 
 	shelf store.Shelf
 	saved []byte
@@ -41,7 +39,7 @@ func (k *Keeper) loadNotes() error {
 	}
 	now := extent{counts: read.Counts}
 	if now.ending, err = decodeEnding(read.Ending); err != nil || read.Bucket != k.id {
-		read, now = notes{Bucket: k.id, IsNew: k.config.Store.Height() == k.network.Origin.Height}, extent{ending: k.firstEnding()}
+		read, now = notes{Bucket: k.id}, extent{ending: k.firstEnding()}
 	}
 	k.notes, k.notes.shelf = read, shelf
 	k.damage.add(read.Damaged...)

@@ -3,7 +3,7 @@
 // The ledger node is package ledgernode's, the same as a relay's. This package takes the place of its validator and its
 // peers. It gets final blocks from a few relays' APIs, checks their certificates and every desk's signature, and hands
 // them over one by one. The ledger node checks the rest, and never uses snapshot sync, since that would be to take a
-// quorum's word for the state.
+// quorum's word for the state. Only a new observer that is given a bucket does that.
 //
 //	sources    which relays to follow, and when to give up on one
 //	stream     turning one relay's messages into whole, proven blocks
@@ -14,6 +14,7 @@
 //	fork       halting when the chain has forked, and passing the proof on
 //	standing   telling the ledger node whether it may answer desks
 //	forward    passing desks' submissions on to relays
+//	skip       starting from a bucket's checkpoint
 //	repair     fetching damaged blocks again
 //
 // It mostly waits for relays, so unlike the ledger node it is plain goroutines, and not a state machine.

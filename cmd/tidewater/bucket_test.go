@@ -1,0 +1,60 @@
+//go:build cgo && unix
+
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"filippo.io/age"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/seaweed"
+)
+
+func TestABucketsKeyIsRecoveredWithTheRecoveryKeyAlone(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	server := seaweed.Start(t)
+	dir, self := t.TempDir(), clitest.Self
+	file := chaintest.New(t, []uint64{1}).Genesis
+	must.Do(file.Save(filepath.Join(dir, "genesis.json")))
+	home := config.Default()
+	must.Do(home.Write(dir))
+	self.Fail(t, dir, "bucket init --recovery-key offline.txt", "set endpoint and name")
+	home.Bucket.Settings = server.Bucket("history")
+	must.Do(home.Write(dir))
+	self.Fail(t, dir, "bucket check", "tidewater bucket init")
+
+	auditor := must.Get(age.GenerateX25519Identity())
+	must.Do(os.WriteFile(filepath.Join(dir, "auditor.txt"), []byte(auditor.String()+"\r\n"), 0o600))
+	must.Do(os.WriteFile(filepath.Join(dir, "stranger.txt"), []byte(must.Get(age.GenerateX25519Identity()).String()), 0o600))
+	self.Succeed(t, dir, "bucket init --recovery-key offline.txt --also "+auditor.Recipient().String())
+	self.Fail(t, dir, "bucket init --recovery-key other.txt", "prepared for this chain already")
+	path := filepath.Join(dir, "bucket.key")
+	key := must.Get(os.ReadFile(path))
+
+	for _, recovery := range []string{"offline.txt", "auditor.txt"} {
+		must.Do(os.Remove(path))
+		if said := self.Succeed(t, dir, "bucket rehearse --recovery-key "+recovery); !strings.Contains(said, "gives the key") {
+			t.Errorf("a rehearsal says %q", said)
+		}
+		self.Fail(t, dir, "bucket check", "tidewater bucket recover") // So the rehearsal has written nothing.
+		self.Fail(t, dir, "bucket recover --recovery-key stranger.txt", "not this bucket's")
+		if self.Succeed(t, dir, "bucket recover --recovery-key "+recovery); !bytes.Equal(must.Get(os.ReadFile(path)), key) {
+			t.Errorf("%s gives another key", recovery)
+		}
+		self.Succeed(t, dir, "bucket check")
+	}
+	must.Do(os.WriteFile(path, vault.NewKey().Text(), 0o600))
+	self.Fail(t, dir, "bucket check", "not this bucket's")
+	self.Fail(t, dir, "bucket recover --recovery-key offline.txt", "move it aside")
+}

@@ -1,0 +1,215 @@
+package bucket
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+)
+
+// The bucket has the newest few checkpoints, for a new observer. Each is a manifest, and pieces that it shares with its
+// neighbours, so it costs what has changed. These are the only objects that are ever removed. A new relay has no use for
+// them, since its peers have a newer checkpoint.
+const (
+	manifestFolder, pieceFolder = "checkpoints", "pieces"
+	// A checkpoint goes to the bucket this many times in Limits.Heights, which is about every four minutes.
+	checkpointsPerVolume = 16
+	keptManifests        = 3
+	piecesAtOnce         = 8
+)
+
+// pieceName hides a piece's hash, by which the store could test guesses at a small one.
+func (b *Bucket) pieceName(hash chain.Hash) string {
+	sum := hmac.New(sha256.New, b.namesKey)
+	sum.Write(hash[:])
+	return fmt.Sprintf("%x", sum.Sum(nil)[:16])
+}
+
+// manifests returns the heights of the bucket's checkpoints, newest first.
+func (b *Bucket) manifests() (heights []uint64, _ error) {
+	names, err := b.vault.Names(manifestFolder)
+	for _, name := range slices.Backward(names) {
+		if height, err := strconv.ParseUint(name, 10, 64); err == nil {
+			heights = append(heights, height)
+		}
+	}
+	return heights, err
+}
+
+func (b *Bucket) readManifest(height uint64) (*replica.Manifest, []*chain.Finality, error) {
+	object, err := b.vault.Fetch(vault.Numbered(manifestFolder, height))
+	if err != nil {
+		return nil, nil, err
+	}
+	manifest, err := replica.CheckManifest(b.network, object.Label)
+	if errors.Is(err, chain.ErrUnknownElectorate) {
+		return nil, nil, err
+	} else if err != nil {
+		return nil, nil, falseIn(object.Name(), err)
+	}
+	return manifest, replica.ManifestProofs(object.Label), nil
+}
+
+// giveCheckpoint adds the node's newest checkpoint, unless some archive has lately added one.
+func (k *Keeper) giveCheckpoint() (worked bool, _ error) {
+	offered, period := k.config.Replica.Offered(), max(k.limits.Heights/checkpointsPerVolume, 1)
+	if offered == 0 || offered < k.checkpointDue {
+		return false, nil
+	}
+	heights, err := k.manifests()
+	if err != nil {
+		return false, err
+	}
+	// One from far ahead is passed over, or a stray name could stop all others.
+	if at := slices.IndexFunc(heights, func(height uint64) bool { return height < offered+period }); at >= 0 && heights[at]+period > offered {
+		k.checkpointDue = heights[at] + period
+		return false, nil
+	} else if at != 0 && len(heights) > 0 && k.isSound(heights[0]) { // This node is behind.
+		k.checkpointDue = offered + period
+		return false, nil
+	}
+	offer, _ := k.config.Replica.Offer()
+	manifest, err := replica.CheckManifest(k.network, offer)
+	if err != nil { // It has just been replaced, or is being mended.
+		return false, nil
+	}
+	pieces, err := k.vault.Names(pieceFolder)
+	if err == nil {
+		err = k.givePieces(manifest, pieces)
+	}
+	if err == nil {
+		err = ignoreRewritten(k.vault.Put(k.vault.Draft(vault.Numbered(manifestFolder, manifest.Height)).Finish(offer)))
+	}
+	if err != nil {
+		return false, err
+	}
+	k.checkpointDue = manifest.Height + period
+	return true, k.tidyCheckpoints(manifest, heights, pieces)
+}
+
+func (b *Bucket) isSound(manifest uint64) bool {
+	_, _, err := b.readManifest(manifest)
+	return !errors.Is(err, vault.ErrDamaged)
+}
+
+// ignoreRewritten passes over an object that reads back otherwise, since another archive may have put it just then. Nothing
+// is dropped on a checkpoint's account.
+func ignoreRewritten(err error) error {
+	if errors.Is(err, vault.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+func (k *Keeper) givePieces(of *replica.Manifest, there []string) error {
+	var giving errgroup.Group
+	giving.SetLimit(piecesAtOnce)
+	for _, hash := range of.Pieces {
+		if _, found := slices.BinarySearch(there, k.pieceName(hash)); found {
+			continue
+		}
+		giving.Go(func() error {
+			piece, err := k.config.Store.Piece(hash)
+			if err != nil {
+				return err
+			}
+			return ignoreRewritten(k.vault.Put(k.vault.Draft(pieceFolder + "/" + k.pieceName(hash)).Finish(piece)))
+		})
+	}
+	return giving.Wait()
+}
+
+// tidyCheckpoints removes the old manifests, and the pieces that no other lists. It does that only the second time that it
+// finds a piece unlisted, since another archive may be about to list it.
+func (k *Keeper) tidyCheckpoints(newest *replica.Manifest, others []uint64, pieces []string) error {
+	kept := []*replica.Manifest{newest}
+	for _, height := range others {
+		manifest, _, err := k.readManifest(height)
+		if errors.Is(err, vault.ErrDamaged) || err == nil && len(kept) == keptManifests {
+			err = k.vault.Delete(vault.Numbered(manifestFolder, height))
+		} else if err == nil {
+			kept = append(kept, manifest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	listed, unlisted := map[string]bool{}, map[string]bool{}
+	for _, manifest := range kept {
+		for _, hash := range manifest.Pieces {
+			listed[k.pieceName(hash)] = true
+		}
+	}
+	var removing errgroup.Group
+	removing.SetLimit(piecesAtOnce)
+	for _, name := range pieces {
+		if unlisted[name] = !listed[name]; unlisted[name] && k.unlisted[name] {
+			removing.Go(func() error { return k.vault.Delete(pieceFolder + "/" + name) })
+		}
+	}
+	k.unlisted = unlisted
+	return removing.Wait()
+}
+
+// FetchCheckpoint puts the pieces of the bucket's newest sound checkpoint in a store, as wanted ones, and returns its
+// manifest. That is nil if the bucket has none.
+func (b *Bucket) FetchCheckpoint(into *store.Store) (_ *replica.Manifest, failures error) {
+	heights, err := b.manifests()
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range heights[:min(len(heights), 2*keptManifests)] {
+		manifest, proofs, err := b.readManifest(height)
+		if err == nil && slices.ContainsFunc(proofs, func(proof *chain.Finality) bool { return b.network.HasRetired(proof.Seal.Electorate) }) {
+			err = fmt.Errorf("checkpoint %d is sealed by keys that have retired", height)
+		}
+		if err == nil {
+			err = b.fetchPieces(manifest, into)
+		}
+		if err == nil {
+			return manifest, nil
+		} else if failures = cmp.Or(failures, err); !errors.Is(err, vault.ErrDamaged) {
+			break
+		}
+	}
+	return nil, failures
+}
+
+func (b *Bucket) fetchPieces(of *replica.Manifest, into *store.Store) error {
+	if err := into.WantPieces(of.Pieces); err != nil {
+		return err
+	}
+	fetching, ctx := errgroup.WithContext(b.ctx)
+	fetching.SetLimit(piecesAtOnce)
+	for i, hash := range of.Pieces {
+		fetching.Go(func() error {
+			if into.HasPiece(hash) || ctx.Err() != nil {
+				return ctx.Err()
+			}
+			const overhead = 1 << 10
+			name := pieceFolder + "/" + b.pieceName(hash)
+			object, err := b.vault.Open(name, of.Sizes[i]+overhead)
+			if err == nil && sha256.Sum256(object.Label) != hash {
+				err = falseIn(name, errors.New("it has another hash"))
+			}
+			if errors.Is(err, vault.ErrDamaged) {
+				_ = b.vault.Delete(name) // An archive then puts it again, with its next checkpoint.
+			}
+			if err != nil {
+				return err
+			}
+			return into.PutPiece(hash, object.Label)
+		})
+	}
+	return fetching.Wait()
+}
