@@ -18,6 +18,7 @@ func newPlayCommand() *cobra.Command {
 	play := sim.Play{Deployment: sim.StandardDeployment(), Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
 	var directory, parameters string
 	var seed uint64
+	var weight float64
 	var changedCosts []string
 	var trace, pairs bool
 	command := &cobra.Command{
@@ -36,6 +37,7 @@ func newPlayCommand() *cobra.Command {
 					return err
 				}
 			}
+			play.Costs.Weigh(weight)
 			if err := cli.ChangeParameters(&play.Parameters, parameters); err != nil {
 				return fmt.Errorf("--parameters: %w", err)
 			}
@@ -61,6 +63,7 @@ func newPlayCommand() *cobra.Command {
 	flags.UintVar(&play.Clients, "clients", 0, "deal the members out among so many clients (default: each has its own)")
 	flags.DurationVar(&play.Until, "until", 0, "stop at this time on the workload's clock (default: when it ends)")
 	flags.StringArrayVar(&changedCosts, "cost", nil, "change an entry in the table of costs, as `NAME=DURATION`; repeatable")
+	flags.Float64Var(&weight, "row-weight", 1, "charge each row as so many, to play a heavy day quickly from a light workload")
 	flags.StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)
 	flags.BoolVar(&trace, "trace", false, "print the validators' logs, and all else that happens")
 	flags.BoolVar(&pairs, "blocks", false, "also print when each block had each round of votes, and how long its rows waited")

@@ -74,8 +74,10 @@ func ambush(liars int) trial {
 
 const smallBench = "--block-interval 400ms --seed 1 --parameter checkpoint_interval=8"
 
-// smallLaboratory runs trials without their time limits. With 10 equal validators, 8 are
-// relays and 3 can be spared.
+const withLeaves = "--parameter minimum_relays=8"
+
+// smallLaboratory runs trials without their time limits. Of its 10 equal validators 3 can be spared.
+// By default all are relays, and withLeaves leaves two out.
 func smallLaboratory(t *testing.T, program string) laboratory {
 	return laboratory{
 		program: program, out: t.TempDir(), untimed: true,
@@ -84,7 +86,7 @@ func smallLaboratory(t *testing.T, program string) laboratory {
 }
 
 func runSmall(t *testing.T, program string, trial trial) *result {
-	trial.bench = smallBench + " --parameter minimum_relays=8"
+	trial.bench = smallBench + " " + trial.bench
 	return smallLaboratory(t, program).run(t.Context(), trial)
 }
 
@@ -102,6 +104,7 @@ func TestSmallTrials(t *testing.T) {
 	liars := []int{0, 1, 2}
 	trials := []trial{
 		{name: "third", flags: "--scenario third --stake zipf", demands: []demand{stalls}},
+		{name: "power-cut-with-leaves", flags: "--scenario power-cut --fault-for 1s", bench: withLeaves, demands: []demand{stalls}},
 		{name: "split", flags: "--scenario split", demands: []demand{stalls}},
 		{name: "power-cut", flags: "--scenario power-cut --fault-for 1s", demands: []demand{stalls}},
 		{name: "equivocate", flags: "--scenario equivocate", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
@@ -110,6 +113,7 @@ func TestSmallTrials(t *testing.T) {
 		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("left transfers out", "dropped a submission")}},
 		{name: "silent", flags: "--scenario silent --duration 16s", demands: []demand{plays("withheld a proposal")}},
 		{name: "drop-votes", flags: "--scenario drop-votes", demands: []demand{plays("dropped votes")}},
+		{name: "drop-leaves-votes", flags: "--scenario drop-votes", bench: withLeaves, demands: []demand{plays("dropped votes")}},
 		{name: "false-roll", flags: "--scenario false-roll --victims largest", demands: []demand{plays("called a false roll")}},
 		{name: "clocks", flags: "--scenario clocks --share 1"},
 		{name: "clocks-at-start", flags: "--scenario clocks-at-start --share 1"},

@@ -270,6 +270,8 @@ var doctorings = []struct {
 	}},
 	{"evidence against one that only censored", "evidence", func(s *soundRun) { s.workload.Faults[5].Behaviour = workload.Censor }},
 	{"a table that nobody asked for", "tables", func(s *soundRun) { s.workload.Faults[6].Stakes = []uint64{1, 1, 1, 1} }},
+	{"a conviction of one that equivocated", "", func(s *soundRun) { convict(s, 0) }},
+	{"a conviction of an honest validator", "tables", func(s *soundRun) { convict(s, 3) }},
 	{"a table from before the run", "", func(s *soundRun) {
 		s.Statements, s.workload.Faults[6].At = []record.AccountStatement{{Member: 1, Before: true, Height: 99}}, 110_000
 	}},
@@ -329,6 +331,14 @@ func (s *soundRun) missEnding() record.Answer {
 // split cuts the network from 70 s to 80 s, which the story takes no notice of.
 func (s *soundRun) split(oneWay bool, sides ...[]int) {
 	s.outside = []workload.Fault{{At: 70_000, Action: workload.Partition, Sides: sides, OneWay: oneWay}, {At: 80_000, Action: workload.Heal}}
+}
+
+// convict has the sound run's change of the table also take a validator's stake away.
+func convict(s *soundRun, validator int) {
+	for index := range s.Tables {
+		s.Tables[index].Stakes = slices.Clone(s.Tables[index].Stakes)
+		s.Tables[index].Stakes[validator] = 0
+	}
 }
 
 func TestDoctoredRecordsBreakExactlyTheirPromises(t *testing.T) {

@@ -85,13 +85,24 @@ func (r *run) askedFor() []handover {
 	return asked
 }
 
+// isAsAsked reports whether a table has the stakes that were asked for. A validator that misbehaved may have none, since
+// anyone can have it convicted.
+func (r *run) isAsAsked(table, asked []uint64) bool {
+	for validator, stake := range table {
+		if stake != asked[validator] && (stake != 0 || !r.timeline.misbehaved[validator]) {
+			return false
+		}
+	}
+	return true
+}
+
 // checkTables checks that each table is one that the operators had asked for by then, and that it came by a joint vote.
 // One change may carry out several requests at once.
 func (r *run) checkTables(t *Tally) {
 	asked := r.askedFor()
 	previous := record.Table{Stakes: asked[0].Stakes}
 	for _, h := range r.handovers() {
-		place := slices.IndexFunc(asked, func(a handover) bool { return a.at <= h.at && slices.Equal(a.Stakes, h.Stakes) })
+		place := slices.IndexFunc(asked, func(a handover) bool { return a.at <= h.at && r.isAsAsked(h.Stakes, a.Stakes) })
 		switch {
 		case h.Height <= r.past: // The table was asked for before this workload.
 		case t.fails(place < 0):
@@ -151,7 +162,7 @@ func (r *run) checkChangeMoves(t *Tally, asked []handover, place int, happened [
 		until = min(until, asked[place+1].at)
 	}
 	for _, h := range happened {
-		if !h.Joint && h.at >= request.at && slices.Equal(h.Stakes, request.Stakes) {
+		if !h.Joint && h.at >= request.at && r.isAsAsked(h.Stakes, request.Stakes) {
 			until = min(until, h.at)
 		}
 	}
@@ -213,7 +224,7 @@ func (r *run) checkLastChangeEnds(t *Tally, asked, happened []handover) {
 	}
 	allowed := r.timeFor(asked, happened)
 	begun := firstRoom(r.ableFor(last), last.at, allowed)
-	owed, done := begun != never && begun+allowed <= r.workload.LastRow(), slices.Equal(inForce, last.Stakes)
+	owed, done := begun != never && begun+allowed <= r.workload.LastRow(), r.isAsAsked(inForce, last.Stakes)
 	if len(asked) > 1 && (owed || done) && t.fails(!done) {
 		t.example("the stakes asked for at %s never took effect, though 70%% of both tables was connected from %s", seconds(last.at), seconds(begun))
 	}

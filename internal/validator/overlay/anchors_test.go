@@ -201,7 +201,7 @@ func TestAFaultyProposerCostsCrowdedValidatorsNoMoreTime(t *testing.T) {
 	for _, crowded := range []bool{false, true} {
 		c := newCluster(t)
 		c.mustPlay("start", "await all attested 4.* within=20s")
-		if crowded {
+		if c.shareCores(); crowded {
 			c.crowd()
 		}
 		c.mustPlay("both proposers waste their turns", "drop propose 5.0\ndrop propose 5.1\nawait all attested 6.* within=60s")

@@ -4,7 +4,8 @@ import "time"
 
 // Leaves often share their machines with relays, and no receipt waits for a leaf to learn that a block is attested or
 // sealed. But fifteen leaves that verify such a certificate and save a final block take a small machine for a tenth of a
-// second, just when the last round of votes or the receipts need it. So a relay tells its leaves only once those are over.
+// second, just when the last round of votes or the receipts need it. So a relay that shares its cores tells its leaves
+// only once those are over.
 
 // mostHeldBack is how many attestations a pair of heights can have. If there are more, the chain has no quiet moments.
 const mostHeldBack = 3
@@ -19,7 +20,7 @@ type heldBack struct {
 // first news that its block is ratified.
 func (r *Router) tellLeaves(news Message) {
 	held := &r.relay.heldBack
-	if certified, is := news.(*Certified); is && certified.Certificate.Kind.Attests() && certified.Certificate != r.core.Tip() {
+	if certified, is := news.(*Certified); is && r.waits.SharesCores() && certified.Certificate.Kind.Attests() && certified.Certificate != r.core.Tip() {
 		held.news, held.until = append(held.news, news), r.clock.After(r.waits.Quiet())
 	} else {
 		r.send(news, r.relay.subscribers.list...)

@@ -25,6 +25,15 @@ func TestLeavesAttestationsOfAProposedBlockAreCheckedOnlyIfItsCertificateIsLate(
 	}
 }
 
-func TestLeavesHearOfAPairsSealsTogetherAndAfterTheReceipts(t *testing.T) {
-	newCluster(t).mustPlay("a pair", "await all attested 4.* within=20s\nawait abcd final 5.0\nrun 300ms\nrefute ef attested 5.0\nawait ef final 5.0 within=50ms")
+// shareCores has every validator wait for its cores, though too little for its machine to be crowded.
+func (c *cluster) shareCores() {
+	for _, v := range c.validators {
+		v.router.SlowDown(3)
+	}
+}
+
+func TestLeavesOnSharedCoresHearOfAPairsSealsTogetherAndAfterTheReceipts(t *testing.T) {
+	c := newCluster(t)
+	c.shareCores()
+	c.mustPlay("a pair", "await all attested 4.* within=20s\nawait abcd final 5.0\nrun 300ms\nrefute ef attested 5.0\nawait ef final 5.0 within=50ms")
 }

@@ -33,8 +33,11 @@ func (t *Table) Standby() time.Duration { return t.Answer() }
 // Answer (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
 func (t *Table) Answer() time.Duration { return t.patience * 2 / 3 }
 
-// Quiet (333 ms) is how long a relay keeps attestations from its leaves, after the last: a round of votes, or the giving of receipts.
+// Quiet (333 ms) is how long a relay may keep attestations from its leaves, after the last: a round of votes, or the giving of receipts.
 func (t *Table) Quiet() time.Duration { return min(t.Answer(), t.Interval()/6) }
+
+// SharesCores reports whether this validator waits for a core about as long as it works.
+func (t *Table) SharesCores() bool { return t.slowdown >= 2 }
 
 // Collectors (400 ms) is how long the collectors have, before votes go to the anchors too.
 func (t *Table) Collectors() time.Duration { return t.collectors }

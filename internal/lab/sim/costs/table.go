@@ -69,6 +69,15 @@ func Measured() Table {
 	}
 }
 
+// Weigh charges each row as if it were so many. A light workload then loads ledger nodes as a heavy one would, and takes
+// the simulator far less time. The limits on batches and blocks are not scaled.
+func (t *Table) Weigh(rows float64) {
+	for _, cost := range []*time.Duration{&t.Instruction, &t.Unpacking, &t.BatchKilobyte, &t.Receipt, &t.Signature} {
+		*cost = time.Duration(float64(*cost) * rows)
+	}
+	t.Jobs[job.Ledger] *= rows
+}
+
 // ForBytes scales the cost of a kilobyte.
 func ForBytes(kilobyte time.Duration, bytes int) time.Duration {
 	return kilobyte * time.Duration(bytes) / 1000
