@@ -14,6 +14,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [signing-rules](signing-rules.md) | Why all stake votes, and the three rules that make it safe |
 | [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere |
 | [anchors](anchors.md) | One way for votes, with a bound on time and on work, against sending every vote to hubs |
+| [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |

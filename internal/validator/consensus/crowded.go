@@ -22,6 +22,22 @@ func (c *Core) awaitsCheck() bool {
 	return slices.ContainsFunc(h.candidates, c.isBacked) && !c.clock.Due(h.firstBackedAt.Add(c.waits.Crowded()))
 }
 
+// enoughRivals is how many tickets' candidates a relay finds fit before it gives up its own turn in the wave.
+const enoughRivals = 4
+
+// hasEnoughRivals reports whether so many candidates are fit that the height must be waiting for a slow ledger node. One
+// more would wait for it too, and take a round of votes from its machine. Faulty relays that hold so many of the lowest
+// tickets could use up the wave anyway.
+func (h *height) hasEnoughRivals() bool {
+	fit := 0
+	for _, candidate := range h.candidates {
+		if candidate.Ticket != nil && candidate.fit {
+			fit++
+		}
+	}
+	return fit >= enoughRivals
+}
+
 // A pause is a time in which nobody proposes. It ends when its wait runs out, or sooner if a candidate is refused.
 type pause struct {
 	lasts bool

@@ -90,3 +90,21 @@ func TestAfterTheCrowdedWaitTicketsAreBackedAFewAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestAWinnerYieldsToAHigherTicketThatItHasBackedAndToFourThatAreFit(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
+	turn := c.winTicket()
+	isDue := func() bool { _, _, due := c.nextTurn(); return due }
+	c.show(1000)
+	c.runFor(300 * ms)
+	if took := 300*ms + c.runUntil(isDue); took < turn+600*ms || took > turn+601*ms {
+		t.Errorf("its turn is at %v, and it proposes at %v", turn, took)
+	}
+	c.show(1001, 1002, 1003)
+	for count, candidate := range c.height.candidates {
+		if candidate.fit = true; isDue() != (count < 3) {
+			t.Errorf("%d are fit, and it proposes: %t", count+1, isDue())
+		}
+	}
+}

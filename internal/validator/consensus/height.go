@@ -30,8 +30,8 @@ type height struct {
 	untimely uint32
 	// ratifying spaces out the turns that validated blocks get.
 	ratifying turns
-	// firstBackedAt is when a candidate was first backed, or zero.
-	firstBackedAt time.Time
+	// firstBackedAt is when a candidate was first backed, and judgedAt when the ledger node first judged one, or zero.
+	firstBackedAt, judgedAt time.Time
 	// pause is the last time for which a crowded machine held the winners of tickets back.
 	pause pause
 	// vouched are the Check and Execute statements that were signed at this height for blocks without a proposer. The
@@ -158,11 +158,22 @@ func (c *Core) keepPace() {
 	if p.open == 0 && c.awaitsSeal() {
 		request = c.isSealSpoilt()
 	} else {
-		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.waits.Timeout()), isHopeless: c.isHopeless}) || c.isCutShort()
+		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.waits.Timeout()), isChecking: c.isChecking(), isHopeless: c.isHopeless}) || c.isCutShort()
 	}
 	if h.givenUp = h.givenUp || request; request && !h.requested {
 		h.requested = c.vote(chain.RequestFor(h.electorate, h.number, p.emergencyIteration()))
 	}
+}
+
+// isChecking reports whether this relay has backed a candidate, and its ledger node has yet to judge any, or did so only
+// lately. If the candidates are waiting for that node, so would an emergency block, which settles nothing and costs
+// a pair of heights. A relay that Check can't do without can't be spared from a Request either, so it holds that back.
+func (c *Core) isChecking() bool {
+	h := c.height
+	if h.judgedAt.IsZero() {
+		return c.ledger.linked && slices.ContainsFunc(h.candidates, c.isBacked)
+	}
+	return !c.clock.Due(h.judgedAt.Add(c.waits.Timeout()))
 }
 
 // awaitsSeal reports whether the tip has no seal, and may never get one. That can happen above iteration 0: if a

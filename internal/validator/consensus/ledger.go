@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
@@ -50,6 +51,7 @@ func (c *Core) Hear(report link.Report) {
 	case link.Verdict:
 		if candidate := c.height.candidates.find(report.Candidate); candidate != nil {
 			candidate.fit, candidate.refused = report.Fit, candidate.refused || !report.Fit
+			c.height.judgedAt = timer.FirstDeadline(c.height.judgedAt, c.clock.Now)
 		}
 	case link.Selection:
 		if report.Parent == l.asked {
@@ -119,6 +121,9 @@ func (l *ledgerNode) change(hash chain.Hash) *epoch.Change {
 	}
 	return nil
 }
+
+// Executed returns the highest height that the ledger node has executed.
+func (c *Core) Executed() uint64 { return c.ledger.executed }
 
 // HasCurrentLedger reports whether the ledger node has executed the chain to within a pair of heights of the tip.
 func (c *Core) HasCurrentLedger() bool {

@@ -74,7 +74,10 @@ func (c *Core) mayBack(candidate *offer) bool {
 			first = timer.Earlier(first, other.arrivedAt)
 		}
 	}
-	return c.clock.Due(first.Add(c.waits.LowestTicket()))
+	// A candidate from nearby comes as its turn begins, and a lower one from far away may still need its whole trip.
+	turn := h.pacemaker.openedAt.Add(c.waits.Ticket(c.network.TicketRank(candidate.Iteration)))
+	nearness := min(max(turn.Add(c.waits.NearTicket()).Sub(first), 0), c.waits.NearTicket())
+	return c.clock.Due(first.Add(nearness + c.waits.LowestTicket()))
 }
 
 // hasFavouriteTicket reports whether a candidate of emergency mode is backed, and not known to be unfit.

@@ -69,9 +69,9 @@ func TestTheLowestTicketHasTheStartOfEmergencyModeToItself(t *testing.T) {
 	c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
 	c.playCandidates(t,
 		turn{arrive: iterations{50}},
-		turn{after: 99 * ms, arrive: iterations{30, 70}},
+		turn{after: 149 * ms, arrive: iterations{30, 70}},
 		turn{after: ms, want: iterations{30}},
-		turn{after: 699 * ms, arrive: iterations{0, 10}},
+		turn{after: 649 * ms, arrive: iterations{0, 10}},
 		turn{after: ms, want: iterations{0, 10}},
 		turn{after: 599 * ms},
 		turn{after: ms, want: iterations{50, 70}},
@@ -81,7 +81,7 @@ func TestTheLowestTicketHasTheStartOfEmergencyModeToItself(t *testing.T) {
 func TestAnUnfitTicketGivesUpItsTurnAtOnce(t *testing.T) {
 	c := newTestCore(t, aRelay)
 	c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
-	c.playCandidates(t, turn{arrive: iterations{30, 50}}, turn{after: 100 * ms, want: iterations{30}})
+	c.playCandidates(t, turn{arrive: iterations{30, 50}}, turn{after: 165 * ms, want: iterations{30}})
 	c.height.candidates[0].refused = true
 	c.playCandidates(t, turn{want: iterations{50}})
 }
@@ -124,11 +124,11 @@ func TestATicketIsExcusedOnlyByAWaveThatRanOutHere(t *testing.T) {
 }
 
 func TestOnACrowdedMachineTheLowestTicketHasLongerToItselfUnlessItIsUnfit(t *testing.T) {
-	for slowdown, wait := range map[float64]time.Duration{8: 700 * ms, 10: 1200 * ms, 1000: 2400 * ms} {
+	for slowdown, wait := range map[float64]time.Duration{8: 635 * ms, 10: 1200 * ms, 1000: 2400 * ms} {
 		c := newTestCore(t, aRelay)
 		c.waits.SlowDown(slowdown)
 		c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
-		c.playCandidates(t, turn{arrive: iterations{30, 50, 70}}, turn{after: 100 * ms, want: iterations{30}})
+		c.playCandidates(t, turn{after: 65 * ms, arrive: iterations{30, 50, 70}}, turn{after: 100 * ms, want: iterations{30}})
 		c.height.candidates[0].refused = true
 		c.playCandidates(t, turn{want: iterations{50}}, turn{after: wait - ms}, turn{after: ms, want: iterations{70}})
 	}

@@ -30,7 +30,8 @@ func (e *Engine) openConsensus(now time.Time) error {
 		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach, MachineTime: c.MachineTime,
 	}
 	e.final = newestFinal(e.network.Origin, records)
-	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), DrawWith: e.drawWith, Cores: c.Cores}, now)
+	regionOf := func(validator stake.Index) string { return e.roster.Region(validator) }
+	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), RegionOf: regionOf, DrawWith: e.drawWith, Cores: c.Cores}, now)
 	e.noteStatus(now, e.router.Status())
 	e.roster = e.nextRoster()
 	e.applyRoster(now)

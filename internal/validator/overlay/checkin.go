@@ -8,8 +8,8 @@ import (
 
 // Waiting out a timeout for an absent proposer would delay two heights in five during an outage. So a sequential
 // proposer checks in with every relay, if it may sign and its ledger node keeps up. A proposer that doesn't check in
-// is skipped. It checks in twice: when the block of transfers before its own is validated, and again just before its
-// height opens, if there is time. So an outage costs a timeout only if it strikes in those last moments.
+// is skipped. It checks in twice: when its ledger node has executed the block of transfers before its own, and
+// again just before its height opens, if there is time. So an outage costs a timeout only if it strikes in those last moments.
 //
 // To skip a proposer, a relay only opens the next iteration early. It never refuses a block for a missing check-in,
 // and never requests an empty block sooner.
@@ -25,7 +25,7 @@ func (h hints) Preselected() bool { return h.relay == nil }
 func (h hints) SkipProposer(height uint64, iteration uint32) bool {
 	proposer, attempt := h.network().Proposer(height, iteration), h.core.Attempt()
 	if proposer == h.self {
-		return !h.core.MayPropose()
+		return !h.core.MayPropose() || h.core.Executed()+2 < height
 	}
 	if attempt.Opening.Sub(attempt.EnteredAt) <= 2*h.waits.CheckInLead() {
 		height--
@@ -39,7 +39,7 @@ func (r *Router) checkIn() {
 	if attempt.Validated && !chain.IsClosing(reached) {
 		reached++
 	}
-	if r.relay.checkIns[r.self] >= reached || !r.isProposer(reached|1) || !r.core.MayPropose() {
+	if r.relay.checkIns[r.self] >= reached || !r.isProposer(reached|1) || !r.core.MayPropose() || r.core.Executed()+2 < reached|1 {
 		return
 	}
 	if chain.IsClosing(reached) || r.clock.Due(attempt.Opening.Add(-r.waits.CheckInLead())) {

@@ -35,6 +35,34 @@ func (r *Router) collectors(statement chain.Statement, header *chain.Header) []s
 	return collectors
 }
 
+// At most mostLocal relays collect for their regions, and they are among the first localSearch of a round's substitutes.
+const mostLocal, localSearch = 3, 24
+
+// withLocal adds to a statement's collectors a relay of each region that has no fit one. A certificate then reaches
+// every relay in one trip between regions, that of the votes. Without a collector nearby it takes two, and in an outage
+// the next round waits for every region.
+func (r *Router) withLocal(collectors []stake.Index, statement chain.Statement) []stake.Index {
+	regionOf := r.config.RegionOf
+	if regionOf == nil || !r.holdsUpDesks(statement) {
+		return collectors
+	}
+	served, most, searched := []string{""}, len(collectors)+mostLocal, 0
+	for _, collector := range collectors {
+		if r.isFit(collector) {
+			served = append(served, regionOf(collector))
+		}
+	}
+	for relay := range r.electorateOf(statement).SubstitutesOf(statement) {
+		if searched++; searched > localSearch || len(collectors) == most {
+			break
+		}
+		if region := regionOf(relay); !slices.Contains(served, region) && r.isFit(relay) {
+			collectors, served = append(collectors, relay), append(served, region)
+		}
+	}
+	return collectors
+}
+
 // withSubstitutes adds fit relays to some that have a duty, until so many are fit. If that succeeds it leaves out those
 // that are spared. Those that only seem absent stay, since a faulty collector can leave anyone out of its roll.
 func (r *Router) withSubstitutes(usual []stake.Index, wanted int, substitutes iter.Seq[stake.Index]) []stake.Index {

@@ -76,3 +76,43 @@ func TestTheProposerIsSentALaterRoundsVotesOnlyIfTheCollectorsAreSlow(t *testing
 		t.Errorf("[%s] sent it their votes at once, and [%s] by the last bundle", namesOf(early), namesOf(senders()))
 	}
 }
+
+func TestEachRegionHasAFitCollectorOfARoundThatDesksWaitFor(t *testing.T) {
+	relay, ratify := amongRelays(t)
+	relay.config.RegionOf = func(validator stake.Index) string { return string('a' + rune(validator%3)) }
+	drawn := relay.network().CollectorsOf(ratify)
+	relay.Disconnected(relay.clock.Now, drawn[0])
+	usual := relay.collectors(ratify, nil)
+	got, regions := relay.withLocal(slices.Clone(usual), ratify), map[string]bool{}
+	for _, collector := range got {
+		if collector != drawn[0] {
+			regions[relay.config.RegionOf(collector)] = true
+		}
+	}
+	if len(regions) != 3 || len(got) > len(usual)+2 || !slices.Equal(got[:len(usual)], usual) {
+		t.Errorf("votes go to %v, of which %v are the usual collectors", got, usual)
+	}
+	if got := relay.withLocal(nil, ratify.As(chain.Seal)); len(got) > 0 {
+		t.Errorf("%v collect a seal that no receipt needs", got)
+	}
+	relay.config.RegionOf = func(validator stake.Index) string { return string('a' + rune(validator)) }
+	if got := relay.withLocal(nil, ratify); len(got) != mostLocal {
+		t.Errorf("every relay claims a region of its own, and %v collect", got)
+	}
+}
+
+func TestTheVotesOfNearbyLeavesLeaveAtOnceIfTheQuorumNeedsLeaves(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		c := newCluster(t)
+		c.mustPlay("start", "await all attested 4.* within=20s\nrun 1s\ndrop ratify 5.0\nawait all signs ratify 5.0")
+		relay, ratify := c.validators[relayA].router, c.blockNamed("5.0").Statement(chain.Ratify)
+		if relay.config.Near = stake.SetOf(relayA, leafE); needed {
+			relay.relay.present = stake.SetOf(relayA, relayB, relayC, leafE)
+		}
+		relay.Receive(c.now, leafE, &Votes{Statement: ratify, Ballots: []Ballot{{Signer: leafE, Signature: c.Vote(ratify, leafE).Signature}}})
+		relay.Tick(c.now)
+		if sent := len(relay.relay.tallies.byStatement[ratify].checked) == 2; sent != needed {
+			t.Errorf("leaves are needed: %t, and the vote has left: %t", needed, sent)
+		}
+	}
+}

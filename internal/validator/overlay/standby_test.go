@@ -32,6 +32,13 @@ func (c *cluster) shareCores() {
 	}
 }
 
+func TestLeavesOnSharedCoresAttestAProposedBlockOnlyIfItsClosingBlockIsLate(t *testing.T) {
+	c := newCluster(t)
+	c.shareCores()
+	c.mustPlay("a quick pair", "await all final 5.0 within=20s\nrefute ef signs seal 5.0")
+	c.mustPlay("a slow one", "drop execute 8.0\nawait abcd signs seal 7.0\nrun 1100ms\nrefute ef signs seal 7.0\nawait ef signs seal 7.0 within=150ms")
+}
+
 func TestLeavesOnSharedCoresHearOfAPairsSealsTogetherAndAfterTheReceipts(t *testing.T) {
 	c := newCluster(t)
 	c.shareCores()

@@ -33,6 +33,9 @@ func (t *Table) Ticket(rank float64) time.Duration {
 // LowestTicket is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.
 func (t *Table) LowestTicket() time.Duration { return t.timeout / 6 }
 
+// NearTicket (50 ms) is the most that is added to LowestTicket, for a candidate that came sooner than that after its turn.
+func (t *Table) NearTicket() time.Duration { return t.timeout / 12 }
+
 // Favourite is how long, from the opening of emergency mode, only the lowest candidate is backed. If it counted
 // from that candidate's arrival, a faulty candidate that came just before an honest one would cost a whole timeout
 // more. It is a third of a timeout longer than the candidate's proposer had to wait.
@@ -73,6 +76,10 @@ func (t *Table) Request() time.Duration {
 	longest := max(t.parameters.EmergencyWait.Duration(), 2*t.parameters.MaxIterationTimeout.Duration())
 	return max(t.timeout, t.crowded) + min(t.emergency<<t.doublings, longest)
 }
+
+// Checking (6.3 s) is added to Request on a relay whose ledger node is still at work on the candidates. It has an end, since
+// that node may hang, or wait for batches that nobody will send.
+func (t *Table) Checking() time.Duration { return 3 * t.Request() }
 
 // ShortestRequest (2.1 s) is Request without any doubling.
 func (t *Table) ShortestRequest() time.Duration { return t.timeout + t.emergency }
