@@ -374,7 +374,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | mended |
 | [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | fixed |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
-| [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | **open** |
+| [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | mended |
 | [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | **open** |
 | [275](bugs/bug-275-after-a-migration.md) | after a migration, an archive without the old history was healthy, and a lost disk could get a fresh signing record | mended |
 | [276](bugs/bug-276-a-hold-behind-a-release.md) | a hold waits behind its trade's release, which needs an archive | **open** |

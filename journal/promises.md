@@ -128,10 +128,10 @@ The gateway's tests, and those of withdrawn rules for stamps and backlogs, were 
 
 | Change | Verdict |
 |---|---|
-| Four tests of a bare quorum use desks that sign with no time | **Weaker.** With real desks three fail: [bug 273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md). |
+| Four tests of a bare quorum use desks that sign with no time | **Weaker.** With real desks three failed: [bug 273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md). Since mended, and restored. |
 | Bug 37's test gives its signature a time | **Weaker.** The old case still fails, and is now a test of bug 112. |
-| The story `anchors` allows 700 ms for a seal, where it allowed 30 | **Weaker.** |
-| Five stories hold only relays to their limits, and no longer leaves | **Weaker,** by design. One new test bounds the leaves' delay. |
+| The story `anchors` allows 700 ms for a seal, where it allowed 30 | **Weaker.** Since restored: a relay that has appealed passes the certificate on to two anchors. |
+| Five stories hold only relays to their limits, and no longer leaves | **Weaker,** by design. Since restored: only a relay that shares its cores delays its leaves. One scene of `roll-call` allows a trip of 10 ms more than at 0.1, since the proposer collects late. |
 | The backlog's tests | Stricter on endings, at five budgets. **Weaker** on a stranger's delay, which only a benchmark measures. |
 | The test of relays that are cut off in turn uses the real client | More realistic, but its seeds were chosen for the old desk. |
 | The test of terms whose hashes begin alike | Gone, with no successor. |

@@ -1,7 +1,5 @@
 # Bug 273: a bare quorum with far-apart clocks takes up to 18 s to answer a real desk
 
-**Known issue.** No answer is wrong.
-
 **Found by.** A review of the fault tests that changed with [the signing time](../signing-time.md). Four tests of how soon a bare quorum resumes had been given desks that put no time in their signatures. Both clients do put it there.
 
 **How it showed.** With desks that sign with their time, three of the four exceed their limit of 5 s:
@@ -12,6 +10,10 @@
 | `TestABareQuorumThatNeedsALeafsClockResumesWithinFiveSeconds` | 3 of 10 | 5.5 s |
 | `TestAFalseRefusalDoesNotSilenceATrueOne`, on seven validators | 3 of 6 | 17.7 s |
 
-**Likely cause,** which was not traced: that of bug 272. Blocks resume in time, but are dated before the stall, and so skip what was signed since.
+**Cause.** Every odd ticket kept to one interval after its parent, so that slow clocks could accept it. Half the time such a ticket was the lowest, and won, though its block was dated before the stall and skipped all that had been signed since. That went on until an even one happened to win.
 
-**Test.** `TestABareQuorumWithFastClocksAnswersARealDeskWithinFiveSeconds`.
+**Fix.** An odd ticket keeps to the timetable only once a lower ticket has had its try. The first is dated as late as its contents need.
+
+**Cost.** If the chain's time lags and every quorum needs a slow clock, as in bug 272, a height takes a timeout more.
+
+**Test.** All four tests have desks that sign with their time again.

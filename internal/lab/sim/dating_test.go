@@ -75,12 +75,6 @@ func TestADeskWithAFastClockDelaysOnlyItself(t *testing.T) {
 	}
 }
 
-// warmUpWithoutDesksClocks is for tests of how soon a block is made, whatever its date.
-func (w *world) warmUpWithoutDesksClocks() *world {
-	w.desks.clockless = true
-	return w.warmUp()
-}
-
 // needSlowClocks has three relays start two minutes slow just as 25% of stake goes, so that no poll can correct them.
 func needSlowClocks(w *world) (endOutage func()) {
 	resetClocks(w, w.machines[:3], -2*time.Minute)

@@ -126,7 +126,7 @@ func TestOneSlowClockInABareQuorumDoesNotStopTransfersAfterAStall(t *testing.T) 
 func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSeconds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUpWithoutDesksClocks()
+		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
 		w.drop(stake.SetOf(0), true)
 		for _, m := range w.machines[1:3] {
 			m.setClock(5 * time.Minute)
@@ -143,7 +143,7 @@ func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSeconds(t *testing.T)
 func TestABareQuorumThatNeedsALeafsClockResumesWithinFiveSeconds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		w := must.Get(Study{Stakes: []uint64{3300, 2000, 2000, 2000, 300, 300, 100}, Parameters: withRelays(4)}.world(seed)).warmUpWithoutDesksClocks()
+		w := must.Get(Study{Stakes: []uint64{3300, 2000, 2000, 2000, 300, 300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
 		w.drop(stake.SetOf(0), true)
 		for _, m := range w.machines[1:6] {
 			m.setClock(5 * time.Minute)
@@ -163,7 +163,7 @@ func TestAFalseRefusalDoesNotSilenceATrueOne(t *testing.T) {
 	t.Parallel()
 	for _, stakes := range [][]uint64{{3300, 3300, 3300, 100}, {3300, 2000, 2000, 2000, 300, 300, 100}} {
 		for seed := range uint64(6) {
-			w, last := must.Get(Study{Stakes: stakes, Parameters: withRelays(4)}.world(seed)).warmUpWithoutDesksClocks(), len(stakes)-1
+			w, last := must.Get(Study{Stakes: stakes, Parameters: withRelays(4)}.world(seed)).warmUp(), len(stakes)-1
 			w.drop(stake.SetOf(0), true)
 			keepSendingRefusals(w, 0, w.machines[last].process)
 			for _, m := range w.machines[1:last] {
@@ -187,7 +187,7 @@ func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSecondsOfAPartition(t
 		return
 	}
 	for seed := range uint64(24) {
-		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUpWithoutDesksClocks()
+		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
 		w.drop(stake.SetOf(0), true)
 		resetClocks(w, w.machines[1:3], 5*time.Minute)
 		w.run(4 * time.Second)

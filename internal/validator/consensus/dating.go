@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
@@ -83,8 +84,8 @@ func (c *Core) startOfDay(at time.Time) int64 {
 //
 // There are four exceptions. After a stall the time jumps to one interval before the clock. A full block
 // is dated an interval back, so that the next opens at once and a backlog drains. No block is dated yesterday.
-// And a block is dated as late as its instructions need, as far as the clock allows. The odd iterations that yield to
-// slow clocks keep to the timetable even then, so that some block can win.
+// And a block is dated as late as its instructions need, as far as the clock allows. Slow clocks may refuse that too, so
+// once a lower ticket has had its try, the odd iterations keep to the timetable even then, and some block can win.
 func (c *Core) blockTime(iteration uint32, selection *link.Selection) uint64 {
 	now := c.clocks.Time().Earliest
 	latest := now.UnixMilli()
@@ -97,7 +98,7 @@ func (c *Core) blockTime(iteration uint32, selection *link.Selection) uint64 {
 	switch {
 	case !c.yieldsToSlowClocks(iteration):
 		dated = max(dated, overdue)
-	case c.isOddTicket(iteration):
+	case c.isOddTicket(iteration) && slices.ContainsFunc(c.height.candidates, isTicketBelow(iteration)):
 		reach = int64(c.nextOnGrid())
 	}
 	return uint64(max(dated, min(int64(selection.NeededTime), reach)))

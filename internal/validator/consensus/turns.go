@@ -53,6 +53,10 @@ func (c *Core) chooseCandidates() {
 	}
 }
 
+func isTicketBelow(iteration uint32) func(*offer) bool {
+	return func(o *offer) bool { return o.Ticket != nil && o.Iteration < iteration }
+}
+
 func isChosen(o *offer) bool { return o.chosen }
 
 func (o *offer) candidate() *Candidate { return &Candidate{o.Block, o.proposal.Signature} }
@@ -63,7 +67,7 @@ func (c *Core) mayBack(candidate *offer) bool {
 	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
 		return false
 	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
-		behind := c.timeoutsBehind(func(o *offer) bool { return o.Ticket != nil && o.Iteration < candidate.Iteration })
+		behind := c.timeoutsBehind(isTicketBelow(candidate.Iteration))
 		return c.clock.Due(h.ticketsBeginAt().Add(c.waits.Favourite(behind))) && !c.awaitsCheck()
 	case candidate.Ticket == nil:
 		return true
