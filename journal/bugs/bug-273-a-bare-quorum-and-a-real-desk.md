@@ -12,7 +12,8 @@
 
 **Cause.** Every odd ticket kept to one interval after its parent, so that slow clocks could accept it. Half the time such a ticket was the lowest, and won, though its block was dated before the stall and skipped all that had been signed since. That went on until an even one happened to win.
 
-**Fix.** An odd ticket keeps to the timetable only once a lower ticket has had its try. The first is dated as late as its contents need.
+**Fix.** A ticket's block is dated as late as its contents need, and no longer jumps to its proposer's clock unless the chain has stalled. An odd one keeps to the timetable only once a lower ticket has had its try.
+Of 120 seeds, two more had two tickets for one iteration, which split the relays. The lower index now wins such a tie.
 
 **Cost.** If the chain's time lags and every quorum needs a slow clock, as in bug 272, a height takes a timeout more.
 

@@ -98,7 +98,7 @@ func (c *Core) blockTime(iteration uint32, selection *link.Selection) uint64 {
 	switch {
 	case !c.yieldsToSlowClocks(iteration):
 		dated = max(dated, overdue)
-	case c.isOddTicket(iteration) && slices.ContainsFunc(c.height.candidates, isTicketBelow(iteration)):
+	case iteration%2 == 1 && slices.ContainsFunc(c.height.candidates, isTicketBelow(iteration)):
 		reach = int64(c.nextOnGrid())
 	}
 	return uint64(max(dated, min(int64(selection.NeededTime), reach)))
@@ -110,9 +110,9 @@ func (c *Core) nextOnGrid() uint64 {
 	return c.forest.TipBlock().Time + uint64(c.network.Parameters.BlockInterval)
 }
 
-// yieldsToSlowClocks reports whether a candidate that is late should keep its time within one interval of its
-// parent's, and not jump towards the clock. Validators with slow clocks refuse a jump, so while the quorum needs such
-// a validator, only empty blocks could win. So there is no jump in the odd iterations of emergency mode, nor just
+// yieldsToSlowClocks reports whether a candidate that is late should go no further than its contents need,
+// and not jump towards the clock. Validators with slow clocks refuse a jump, so while the quorum needs such
+// a validator, only empty blocks could win. So there is no jump in emergency mode, nor just
 // after an emergency block.
 //
 // A stall also leads to emergency mode and emergency blocks, whatever the clocks say. Without a jump, instructions
@@ -122,11 +122,7 @@ func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
 	if c.mustJump() {
 		return false
 	}
-	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || c.isOddTicket(iteration)
-}
-
-func (c *Core) isOddTicket(iteration uint32) bool {
-	return !c.network.IsSequential(iteration) && iteration%2 == 1
+	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || !c.network.IsSequential(iteration)
 }
 
 // mayHaveStalled reports whether a height has lasted longer than it can with a quorum. It is also true if this

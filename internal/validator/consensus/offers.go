@@ -43,10 +43,18 @@ type offers []*offer
 
 func (o *offers) insert(added *offer) {
 	place := len(*o)
-	for place > 0 && (*o)[place-1].Iteration > added.Iteration {
+	for place > 0 && added.precedes((*o)[place-1]) {
 		place--
 	}
 	*o = slices.Insert(*o, place, added)
+}
+
+// precedes breaks a tie between two tickets, so that all relays back the same one.
+func (o *offer) precedes(other *offer) bool {
+	if o.Iteration == other.Iteration && o.Ticket != nil && other.Ticket != nil {
+		return o.Ticket.Proposer < other.Ticket.Proposer
+	}
+	return o.Iteration < other.Iteration
 }
 
 func (o offers) find(hash chain.Hash) *offer {
