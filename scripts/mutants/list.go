@@ -366,7 +366,7 @@ var mutants = []mutant{
 	{"a collector keeps another's certificate to itself", overlay + "/router.go",
 		` || r.collects(certificate.Statement, nil)`, ``, []string{overlay}},
 	{"a collector keeps another's validated block to itself", overlay + "/router.go",
-		`r.broadcast(&Validated{kept.Outline()})`, ``, []string{overlay}},
+		`r.spread(&Validated{kept.Outline()})`, ``, []string{overlay}},
 	{"a premature vote is carried", overlay + "/forward.go",
 		` && r.core.StandsBehind(statement)`, ``, []string{overlay}},
 	{"an emergency block has only the public collectors", overlay + "/collectors.go",
