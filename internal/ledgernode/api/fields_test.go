@@ -30,7 +30,7 @@ func TestAnswersHaveTheFieldsBesideTheBytes(t *testing.T) {
 	ended := d.status(1, "ends")
 	proven := map[string]string{}
 	for _, field := range d.verify(ended.Receipt).Fields() {
-		if !slices.Contains([]string{"height", "iteration", "block_hash", "block_time", "chain_id"}, field.Name) {
+		if !slices.Contains([]string{"height", "iteration", "block_hash", "block_time", "business_date", "chain_id"}, field.Name) {
 			proven[field.Name] = field.Value
 		}
 	}
