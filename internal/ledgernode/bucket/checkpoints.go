@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -114,11 +116,17 @@ func ignoreRewritten(err error) error {
 func (k *Keeper) givePieces(of *replica.Manifest, there []string) error {
 	var giving errgroup.Group
 	giving.SetLimit(piecesAtOnce)
-	for _, hash := range of.Pieces {
-		if _, found := slices.BinarySearch(there, k.pieceName(hash)); found {
+	for i, hash := range of.Pieces {
+		_, found := slices.BinarySearch(there, k.pieceName(hash))
+		if found && rand.IntN(len(of.Pieces)) >= piecesAtOnce {
 			continue
 		}
 		giving.Go(func() error {
+			if found { // A few of those are read each time, so that damage doesn't last.
+				if _, err := k.readPiece(hash, of.Sizes[i]); !errors.Is(err, vault.ErrDamaged) {
+					return err
+				}
+			}
 			piece, err := k.config.Store.Piece(hash)
 			if err != nil {
 				return err
@@ -189,6 +197,7 @@ func (b *Bucket) fetchPieces(of *replica.Manifest, into *store.Store) error {
 	if err := into.WantPieces(of.Pieces); err != nil {
 		return err
 	}
+	var damage atomic.Pointer[error]
 	fetching, ctx := errgroup.WithContext(b.ctx)
 	fetching.SetLimit(piecesAtOnce)
 	for i, hash := range of.Pieces {
@@ -196,20 +205,29 @@ func (b *Bucket) fetchPieces(of *replica.Manifest, into *store.Store) error {
 			if into.HasPiece(hash) || ctx.Err() != nil {
 				return ctx.Err()
 			}
-			const overhead = 1 << 10
-			name := pieceFolder + "/" + b.pieceName(hash)
-			object, err := b.vault.Open(name, of.Sizes[i]+overhead)
-			if err == nil && sha256.Sum256(object.Label) != hash {
-				err = falseIn(name, errors.New("it has another hash"))
-			}
-			if errors.Is(err, vault.ErrDamaged) {
-				_ = b.vault.Delete(name) // An archive then puts it again, with its next checkpoint.
-			}
-			if err != nil {
+			piece, err := b.readPiece(hash, of.Sizes[i])
+			if errors.Is(err, vault.ErrDamaged) { // An archive then puts it again, with its next checkpoint.
+				damage.Store(&err)
+				return b.vault.Delete(pieceFolder + "/" + b.pieceName(hash))
+			} else if err != nil {
 				return err
 			}
-			return into.PutPiece(hash, object.Label)
+			return into.PutPiece(hash, piece)
 		})
 	}
-	return fetching.Wait()
+	if err := fetching.Wait(); err != nil || damage.Load() == nil {
+		return err
+	}
+	return *damage.Load()
+}
+
+func (b *Bucket) readPiece(hash chain.Hash, size int) ([]byte, error) {
+	const overhead = 1 << 10
+	object, err := b.vault.Open(pieceFolder+"/"+b.pieceName(hash), size+overhead)
+	if err != nil {
+		return nil, err
+	} else if sha256.Sum256(object.Label) != hash {
+		return nil, falseIn(object.Name(), errors.New("it has another hash"))
+	}
+	return object.Label, nil
 }
