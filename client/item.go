@@ -38,9 +38,11 @@ type item struct {
 	awaitingSettlement, releasedSlot bool
 	// steppedAt is the height of the newest step of the instruction that the client has verified, or 0.
 	steppedAt uint64
-	// tailedIn is its submission, while a tail looks for its receipts. sameRef is the next such item with its ref.
+	// tailedIn is its submission, while a tail looks for its receipts. sameRef is the next such item with its ref,
+	// and isBehind says that it is another's sameRef.
 	tailedIn *submission
 	sameRef  *item
+	isBehind bool
 }
 
 // unwanted stands in a submission for an instruction that is in its envelope, and that another submission follows.

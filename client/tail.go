@@ -20,7 +20,7 @@ import (
 // shown that block first. The pages are proven to leave nothing out, so one relay is enough. An envelope then needs no
 // spare, and once the ledger has it, it is never sent again, however long its trades stay open.
 //
-// A tail counts only once it has had a page, since a key may be limited to some accounts. Until then, and if it breaks
+// A user's tail counts only once it has had a page, since it may be limited to some accounts. Until then, and if a tail breaks
 // off, relays are asked to send the receipts themselves, as they are for a caller that has no key: see awaiting.go.
 
 // A tail finds the receipts of one member's instructions. The client's mutex guards it.
@@ -32,7 +32,7 @@ type tail struct {
 	// from is where to go on reading. All outcomes up to the height complete have been read, and none beyond reach.
 	from            receipt.Cursor
 	complete, reach uint64
-	// epoch is that of the table which proved the last page. works says that there has been one.
+	// epoch is that of the table which proved the last page. works says that submissions may rely on it.
 	epoch uint32
 	works bool
 	// barredUntil is when a tail that has broken off may start afresh.
@@ -85,12 +85,15 @@ func (c *Client) attachTail(s *submission, now time.Time) {
 	if floor := c.floor(); len(t.waiting) == 0 && (floor > t.reach || !t.works) {
 		t.from, t.complete, t.reach, t.epoch = receipt.Cursor{Height: floor + 1}, floor, floor, c.table.Number
 	}
-	t.signer, s.tail, s.tailsAfter = signer, t, t.reach
+	t.signer, t.works = signer, t.works || signer.KeyVersion < instruction.FirstUser
+	s.tail, s.tailsAfter = t, t.reach
 	for _, it := range s.items {
 		if it != unwanted {
 			_, ref := instruction.NameOf(it.body)
 			it.tailedIn, it.sameRef = s, t.waiting[ref]
-			t.waiting[ref] = it
+			if t.waiting[ref] = it; it.sameRef != nil {
+				it.sameRef.isBehind = true
+			}
 		}
 	}
 	c.readOn(t, now)
@@ -121,14 +124,15 @@ func (it *item) leaveTail() {
 	}
 	_, ref := instruction.NameOf(it.body)
 	t := it.tailedIn.tail
-	switch first := t.waiting[ref]; {
-	case first != it:
-		for first.sameRef != it {
-			first = first.sameRef
+	switch {
+	case it.isBehind:
+		before := t.waiting[ref]
+		for before.sameRef != it {
+			before = before.sameRef
 		}
-		first.sameRef = it.sameRef
+		before.sameRef = it.sameRef
 	case it.sameRef != nil:
-		t.waiting[ref] = it.sameRef
+		t.waiting[ref], it.sameRef.isBehind = it.sameRef, false
 	default:
 		delete(t.waiting, ref)
 	}

@@ -50,6 +50,11 @@ func (v *Verifier) OpenSent(finality, page []byte, proofs []SentProof) (*SentPag
 		return nil, errors.New("page: it needs one proof for each entry")
 	}
 	opened := &SentPage{Member: proven.Member, Head: head, Next: proven.Start().Outcomes, start: proven.Start()}
+	sent := 0
+	for _, proof := range proofs {
+		sent += len(proof.Places)
+	}
+	opened.Sent = make([]FeedOutcome, 0, sent)
 	for i, proof := range proofs {
 		entry, block := &proven.Entries[i], head
 		if len(proof.Finality) > 0 {

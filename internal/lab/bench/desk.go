@@ -60,6 +60,7 @@ func (d *desk) play(ctx context.Context) {
 }
 
 func (d *desk) sendAll(ctx context.Context) {
+	defer spendMemory()()
 	defer d.disconnectSenders()
 	ctx, stop := context.WithDeadline(ctx, d.timeOf(d.lastEnding+report.Grace))
 	defer stop()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -137,20 +138,24 @@ func (e *PageEntry) readItems(r *wire.Reader) {
 	}
 	hashes := make([]merkle.Hash, e.Count())
 	e.Items = make([]Item, e.Count())
+	q := hashqueue.New()
 	for i := range e.Items {
 		item := &e.Items[i]
 		switch item.Leaf = r.Bytes(math.MaxInt32); {
 		case len(item.Leaf) == 0:
-			item.Hash = readHash(r)
+			hashes[i] = readHash(r)
 		case len(item.Leaf) <= len(Salt{}): // Otherwise two bytes of a message could claim a hundred of memory.
 			r.Fail("a leaf is too short")
 		default:
-			item.Hash = merkle.Leaf(item.Leaf)
+			copy(merkle.QueueLeaf(q, &hashes[i], len(item.Leaf)), item.Leaf)
 			if e.Detail == Receipts {
 				item.Path = merkle.ReadPath(r)
 			}
 		}
-		hashes[i] = item.Hash
+	}
+	q.Close()
+	for i := range e.Items {
+		e.Items[i].Hash = hashes[i]
 	}
 	if HashLeaves(hashes) != e.Leaves {
 		r.Fail("the outcomes are not their entry's")

@@ -51,13 +51,17 @@ func QueueLeaf(q *hashqueue.Queue, leaf *Hash, size int) []byte {
 	return room[1:]
 }
 
+func queueNode(q *hashqueue.Queue, parent, left, right *Hash) {
+	room := q.Add((*hashqueue.Digest)(parent), nodeSize)
+	room[0], *(*Hash)(room[1:]), *(*Hash)(room[1+sha256.Size:]) = nodePrefix, *left, *right
+}
+
 // queueParents returns the level above, in the memory of parents, which may be the level's own. It is whole once the
 // queue has been flushed.
 func queueParents(q *hashqueue.Queue, parents, level []Hash) []Hash {
 	parents = parents[:(len(level)+1)/2]
 	for i := range len(level) / 2 {
-		room := q.Add((*hashqueue.Digest)(&parents[i]), nodeSize)
-		room[0], *(*Hash)(room[1:]), *(*Hash)(room[1+sha256.Size:]) = nodePrefix, level[2*i], level[2*i+1]
+		queueNode(q, &parents[i], &level[2*i], &level[2*i+1])
 	}
 	if len(level)%2 == 1 {
 		parents[len(parents)-1] = level[len(level)-1]

@@ -3,6 +3,8 @@ package merkle
 import (
 	"errors"
 	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 )
 
 // The paths of leaves that lie together are mostly the same, and mostly follow from those leaves. So one proof for many
@@ -61,6 +63,8 @@ func NewPartial(count int, indexes []int, leaves, proof []Hash) (*Partial, error
 		}
 		level[i] = known{index, p.add(leaves[i])}
 	}
+	q := hashqueue.New()
+	defer q.Close()
 	for ; count > 1; count = (count + 1) / 2 {
 		above := level[:0]
 		for i := 0; i < len(level); i++ {
@@ -68,18 +72,19 @@ func NewPartial(count int, indexes []int, leaves, proof []Hash) (*Partial, error
 			switch sibling := own.index ^ 1; {
 			case i+1 < len(level) && level[i+1].index == sibling:
 				i++
-				own.place = p.join(own.place, level[i].place)
+				own.place = p.join(q, own.place, level[i].place)
 			case sibling >= count:
 			case len(proof) == 0:
 				return nil, ErrBadProof
 			case sibling < own.index:
-				own.place, proof = p.join(p.add(proof[0]), own.place), proof[1:]
+				own.place, proof = p.join(q, p.add(proof[0]), own.place), proof[1:]
 			default:
-				own.place, proof = p.join(own.place, p.add(proof[0])), proof[1:]
+				own.place, proof = p.join(q, own.place, p.add(proof[0])), proof[1:]
 			}
 			above = append(above, known{own.index / 2, own.place})
 		}
 		level = above
+		q.Flush()
 	}
 	if len(proof) > 0 {
 		return nil, ErrBadProof
@@ -92,9 +97,11 @@ func (p *Partial) add(hash Hash) (place int) {
 	return len(p.nodes) - 1
 }
 
-func (p *Partial) join(left, right int) (parent int) {
-	parent = p.add(Node(&p.nodes[left].hash, &p.nodes[right].hash))
+// join adds a parent, whose hash is there once the queue has been flushed. The nodes never outgrow their first array.
+func (p *Partial) join(q *hashqueue.Queue, left, right int) (parent int) {
+	parent = p.add(Hash{})
 	l, r := &p.nodes[left], &p.nodes[right]
+	queueNode(q, &p.nodes[parent].hash, &l.hash, &r.hash)
 	l.parent, l.sibling = int32(parent), int32(right)
 	r.parent, r.sibling, r.isOnRight = int32(parent), int32(left), true
 	return parent

@@ -150,7 +150,7 @@ func (s *Stream[Entry]) Add(entry Entry) {
 func (s *Stream[Entry]) flush(path string) (err error) {
 	s.mutex.Lock()
 	entries := s.waiting
-	s.waiting = nil
+	s.waiting = make([]Entry, 0, len(entries)+len(entries)/4)
 	s.mutex.Unlock()
 	if len(entries) == 0 {
 		return nil
@@ -159,7 +159,7 @@ func (s *Stream[Entry]) flush(path string) (err error) {
 		if s.file, err = os.Create(path); err != nil {
 			return err
 		}
-		s.compressor = gzip.NewWriter(s.file)
+		s.compressor, _ = gzip.NewWriterLevel(s.file, gzip.BestSpeed) // The level is valid.
 	}
 	lines := json.NewEncoder(s.compressor)
 	for index := range entries {
