@@ -67,7 +67,8 @@ func (l *Ledger) Advance(since *Snapshot, plan Plan, from Source) (Saved, error)
 		l.store.Revert(&top.undo, &l.tip().Version)
 		return Saved{}, err
 	}
-	top.snapshots, l.queues, l.layers, l.final = 1, next.queues, append(l.layers, top), l.final+1
+	top.register.Follow(since.at.register, l.tip().register, l.queues)
+	top.snapshots, l.layers, l.final = 1, append(l.layers, top), l.final+1
 	l.store.Resume(&top.Version)
 	l.publishMembership(top)
 	l.trim()
@@ -85,7 +86,8 @@ type loading struct {
 	// record gets the changes to the books, unless those start empty.
 	record     *state.UndoLog
 	remembered *refs.Loader
-	queues     *trades.Queues
+	// queues are made only for a ledger that starts empty.
+	queues *trades.Queues
 }
 
 func newLoading(file *genesis.File, height uint64) *loading {

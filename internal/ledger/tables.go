@@ -51,7 +51,9 @@ var tables = [...]table{{
 	from:    func(s *Snapshot, key uint64) rowlog.Rows { return s.at.register.From(key) },
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.register.Changed(since.at.register) },
 	load: func(l *loading, read func(rowlog.Put) error) (err error) {
-		l.queues, err = l.register.Load(read, l.Members, l.books, l.calendar)
+		if err = l.register.Load(read, l.Members, l.books, l.calendar); err == nil && l.record == nil {
+			l.queues = l.register.Index()
+		}
 		return err
 	},
 }}

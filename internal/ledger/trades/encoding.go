@@ -81,30 +81,22 @@ type registerDecoder struct {
 }
 
 // Decode reads what Encode has written. The register has an earlier version's trades, and can't be used until Load has
-// brought those up to date.
+// brought those up to date, and Index or Follow has been called.
 func Decode(d *codec.Decoder, earlier *Register, books []*state.Book) *Register {
 	r := (&registerDecoder{Decoder: d, books: books}).register()
 	r.byNumber = earlier.byNumber.Fork()
 	return r
 }
 
-// Load takes the rows that read puts, once the books have their accounts. It returns the register's queues.
-func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*state.Book, calendar genesis.Calendar) (*Queues, error) {
+// Load takes the rows that read puts, once the books have their accounts.
+func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*state.Book, calendar genesis.Calendar) error {
 	rows := registerDecoder{members: m, books: books, calendar: calendar}
-	err := read(rowlog.PutInTree(&r.byNumber, func(d *codec.Decoder, number uint64) *trade {
+	return read(rowlog.PutInTree(&r.byNumber, func(d *codec.Decoder, number uint64) *trade {
 		if rows.Decoder = d; number == 0 || number > r.numbered {
 			d.Fail("an open trade has a number that was never given")
 		}
 		return rows.trade(number)
 	}))
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range r.byNumber.All() {
-		r.count(t, 1)
-	}
-	r.indexAfresh()
-	return QueuesOf(r), nil
 }
 
 func (d *registerDecoder) register() *Register {

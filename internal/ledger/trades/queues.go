@@ -36,15 +36,6 @@ type Queues struct {
 	unagreed hashtable.Map[int]
 }
 
-// QueuesOf returns the queues of a register that has been restored.
-func QueuesOf(r *Register) *Queues {
-	q := &Queues{alarms: alarms{newest: r.numbered}}
-	for _, t := range r.byNumber.All() {
-		q.replace(filing{}, r.filingOf(t))
-	}
-	return q
-}
-
 // pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
 // counted apart.
 func (t *trade) pair() uint64 {
@@ -140,11 +131,16 @@ func (f filing) keys() (keys queueKeys) {
 
 func (q *Queues) replace(old, next filing) {
 	was, is := old.keys(), next.keys()
-	q.alarms.rekey(was.alarm, is.alarm)
 	rekey(&q.otherLegs, was.otherLeg, is.otherLeg)
 	if rekey(&q.short, was.short, is.short) {
 		q.noteLacked(is.short)
 	}
+	q.replaceInRest(old, next, &was, &is)
+}
+
+// replaceInRest is replace for all but the queues by position.
+func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
+	q.alarms.rekey(was.alarm, is.alarm)
 	if vacate(&q.fresh, was.fresh, is.fresh) {
 		q.fresh.Put(is.fresh, next.trade)
 	}

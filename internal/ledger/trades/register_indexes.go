@@ -92,7 +92,7 @@ func (r *Register) index(old, next *trade) {
 			atomic.StoreUint64(r.byRef.claim(open.Newest.Key, next.number))
 		}
 		r.indexMembers(next)
-	case old.request == nil && next.request != nil:
+	case next.request != nil && old.named(next.request.Newest.Key) == nil:
 		atomic.StoreUint64(r.byRef.claim(next.request.Newest.Key, next.number))
 	}
 }
