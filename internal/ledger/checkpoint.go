@@ -47,6 +47,7 @@ func (s *Snapshot) Save(previous Saved, keep rowlog.Keep) Saved {
 	for i, t := range tables {
 		c.logs[i] = previous.logs[i].Next(c.Height, t.changed(s, previous.Snapshot), func(key uint64) rowlog.Rows { return t.from(s, key) }, keep)
 	}
+	s.room = entryRoom{}
 	return Saved{s, c, books}
 }
 

@@ -236,7 +236,7 @@ func (r *trial) advance() {
 		r.steps = r.steps[1:]
 		r.ledger.layers[r.ledger.final].snapshots++
 		previous := r.saved
-		r.saved = (&Snapshot{r.ledger, r.ledger.layers[r.ledger.final]}).Save(previous, r.pieces.Keep)
+		r.saved = (&Snapshot{ledger: r.ledger, at: r.ledger.layers[r.ledger.final]}).Save(previous, r.pieces.Keep)
 		previous.Release()
 	}
 }

@@ -72,7 +72,7 @@ func (l *Ledger) Advance(since *Snapshot, plan Plan, from Source) (Saved, error)
 	l.store.Resume(&top.Version)
 	l.publishMembership(top)
 	l.trim()
-	return Saved{&Snapshot{l, top}, plan.Checkpoint, books}, nil
+	return Saved{&Snapshot{ledger: l, at: top}, plan.Checkpoint, books}, nil
 }
 
 // A loading is a layer that is being made from a head, and from rows that have changed since a checkpoint.

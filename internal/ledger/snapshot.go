@@ -18,10 +18,11 @@ import (
 // The state is saved as a head and some tables. The head is all that is small, and is saved whole. What can be large is
 // in a table: see tables.go. Equal states have equal bytes, since validators agree on their hash.
 
-// Snapshot is the state after one block, held still while later blocks run.
+// Snapshot is the state after one block, held still while later blocks run. Only one goroutine may read it at a time.
 type Snapshot struct {
 	ledger *Ledger
 	at     *layer
+	room   entryRoom
 }
 
 // Snapshot holds the state after the newest block. Until Release is called, the ledger keeps the undo log of every
@@ -113,10 +114,10 @@ func (s *Snapshot) positions(member uint32, first state.Position) iter.Seq[[]sta
 	const atOnce = 1 << 15 // Execution waits a millisecond for so many.
 	end := state.Position{Account: math.MaxUint64}
 	return func(yield func([]state.Entry) bool) {
-		var room []state.Entry
 		for read := (state.Span{End: first}); read.End != end; {
-			room, read = s.ledger.entriesAt(room, s.at, s.at.Members.List[member].ID, state.Span{From: read.End, End: end}, atOnce)
-			if !yield(room) {
+			var entries []state.Entry
+			entries, read = s.ledger.entriesAt(&s.room, s.at, s.at.Members.List[member].ID, state.Span{From: read.End, End: end}, atOnce)
+			if !yield(entries) {
 				return
 			}
 		}

@@ -249,7 +249,7 @@ func (n *Node) start(now time.Time) {
 	}, now)
 	n.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: n.self, Seed: n.seedFor("catch-up"), Health: &n.health,
-		Jobs: inBackground{jobs{n}}, Peers: channel{n, peer.CatchUp}, Store: n.store, Backup: n.backup, Replica: n.replica, Logger: c.Log,
+		Jobs: inBackground{n}, Peers: channel{n, peer.CatchUp}, Store: n.store, Backup: n.backup, Replica: n.replica, Logger: c.Log,
 		Archive: c.Store.Archive, Arrived: n.pool.Arrived, Applied: n.fetched, Lacking: n.turnToRetired, ExtraPieces: c.ExtraPieces,
 		MayRead: func(other stake.Index) bool { return n.roster.IsRelay(other) },
 	})
@@ -423,12 +423,13 @@ func (j jobs) Start(slow job.Job) {
 	}})
 }
 
-// inBackground is the Runner of a part that no block in flight waits for.
-type inBackground struct{ job.Runner }
+// inBackground is catch-up's Runner. No block in flight waits for its jobs. But on a full machine they get too little time
+// to gain on the chain, so a return that drags on goes at the usual priority.
+type inBackground struct{ *Node }
 
 func (b inBackground) Start(slow job.Job) {
-	slow.Background = true
-	b.Runner.Start(slow)
+	slow.Background = slow.Lane != job.Ledger || !b.catchUp.IsOverdue()
+	jobs(b).Start(slow)
 }
 
 // channel is the transport as one part sees it.

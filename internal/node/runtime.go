@@ -17,6 +17,9 @@ const (
 	ledgerSlack = 24 << 20
 	// busySlack is the most that a ledger node gets beyond that, for the blocks and envelopes that it has in hand.
 	busySlack = 256 << 20
+	// Garbage may take the heap up to roomyHeap. Beyond that, memory is scarcer than time, and garbage may be only one part in
+	// tightParts of what is live.
+	roomyHeap, tightParts = 2100 << 20, 6
 	// leastSlackPercent is the least garbage that is allowed, as a percentage of the live memory. It keeps collections
 	// rare however large the positions grow.
 	leastSlackPercent = 10
@@ -51,6 +54,7 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	for percent := 0; ; {
 		runtimemetrics.Read(heap)
 		live, slack := heap[0].Value.Uint64(), f.slack(heap[1].Value.Uint64())
+		slack = min(slack, max(roomyHeap-min(live, roomyHeap), live/tightParts))
 		if wanted := int(max(100*slack/max(live, slack), leastSlackPercent)); wanted != percent {
 			percent = wanted
 			debug.SetGCPercent(percent)

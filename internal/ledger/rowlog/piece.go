@@ -88,7 +88,7 @@ func Join(pieces []Piece, fetch Fetch) (data []byte, _ error) {
 }
 
 // Pack yields rows in the form that pieces have: for each, how far its key is above the one before, its value's length,
-// and its value. It yields each piece's keys with its bytes, which are valid only until the next.
+// and its value. It yields each piece's keys with its bytes, which are the caller's to keep.
 func Pack(rows Rows) iter.Seq2[Span, []byte] {
 	return func(yield func(Span, []byte) bool) {
 		var data []byte
@@ -96,24 +96,26 @@ func Pack(rows Rows) iter.Seq2[Span, []byte] {
 		for key, value := range rows {
 			if len(data) == 0 {
 				keys = Span{First: key}
+			} else if len(data) > PieceSize/32 && cap(data) < PieceSize {
+				data = append(make([]byte, 0, 1<<20), data...) // By itself it would grow in 14 more steps.
 			}
 			data = append(binary.AppendUvarint(binary.AppendUvarint(data, key-keys.Last), uint64(len(value))), value...)
 			if keys.Last = key; len(data) >= PieceSize {
 				if !yield(keys, data) {
 					return
 				}
-				data = data[:0]
+				data = nil
 			}
 		}
 		if len(data) > 0 {
-			yield(keys, data)
+			yield(keys, slices.Clone(data))
 		}
 	}
 }
 
 func piecesOf(rows Rows, keep Keep) (pieces []Piece) {
 	for keys, data := range Pack(rows) {
-		pieces = append(pieces, newPiece(slices.Clone(data), keys, keep))
+		pieces = append(pieces, newPiece(data, keys, keep))
 	}
 	return pieces
 }

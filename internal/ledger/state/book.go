@@ -3,8 +3,10 @@ package state
 import (
 	"cmp"
 	"iter"
-	"math/bits"
+	"math"
 	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // Position names a quantity within a book.
@@ -149,52 +151,38 @@ func (b *Book) Extend(entries []Entry) {
 // All yields the positions in order, some at a time.
 func (b *Book) All() iter.Seq[[]Entry] { return b.From(Position{}) }
 
-// From yields the positions in order, some at a time, starting at first or the next position after it.
+// From yields the positions in order, more and more at a time, starting at first or the next position after it.
 func (b *Book) From(first Position) iter.Seq[[]Entry] {
-	const mostSorted = 128
 	return func(yield func([]Entry) bool) {
-		some := make([]Entry, 0, 2*mostSorted)
-		pass := func(least int) bool {
-			if full := some; len(full) >= least {
-				some = some[:0]
-				return yield(full)
-			}
-			return true
-		}
-		var marked []uint64
-		for at := first; at.Account < uint64(len(b.extents)); at = (Position{Account: at.Account + 1}) {
-			t := b.table(at.Account)
-			if marked = marked[:0]; b.extents[at.Account].count <= mostSorted {
-				some = t.appendSorted(some, at)
-			} else {
-				marked = t.mark(marked, at.Asset)
-			}
-			for i, word := range marked {
-				for ; word != 0; word &= word - 1 {
-					at.Asset = uint32(64*i + bits.TrailingZeros64(word))
-					some = append(some, Entry{at, t.get(at.Asset)})
-				}
-				if !pass(mostSorted) {
-					return
-				}
-			}
-			if !pass(mostSorted) {
+		var some []Entry
+		for rest, count := (Span{first, Position{Account: math.MaxUint64}}), 128; ; count = min(2*count, 1<<15) {
+			if some = b.Read(some[:0], rest, count); len(some) == 0 || !yield(some[:min(len(some), count)]) || len(some) <= count {
 				return
 			}
+			rest.From = some[count].Position
 		}
-		pass(1)
 	}
 }
 
 // Read appends a span's entries in order. It stops once it has more than limit.
 func (b *Book) Read(entries []Entry, within Span, limit int) []Entry {
-	for some := range b.From(within.From) {
-		if len(entries) > limit {
-			break
-		} else if !within.Contains(some[len(some)-1].Position) {
-			return append(entries, some[:slices.IndexFunc(some, func(e Entry) bool { return !within.Contains(e.Position) })]...)
+	const mostSorted, ahead = 128, 8
+	var marked []uint64
+	entries = slices.Grow(entries, min(limit, b.Size, 1<<15)+mostSorted)
+	end := min(uint64(len(b.extents)), max(within.End.Account, within.End.Account+1))
+	for at := within.From; at.Account < end && len(entries) <= limit; at = (Position{Account: at.Account + 1}) {
+		if later := b.table(at.Account + ahead); len(later) > 0 { // A table that has grown has moved out of order.
+			prefetch.Start(&later[0])
 		}
-		entries = append(entries, some...)
+		if t := b.table(at.Account); b.extents[at.Account].count <= mostSorted {
+			entries = t.appendSorted(entries, at)
+		} else {
+			marked = t.mark(marked[:0], at.Asset)
+			entries = t.appendMarked(entries, at.Account, marked, limit)
+		}
+	}
+	for len(entries) > 0 && !within.Contains(entries[len(entries)-1].Position) {
+		entries = entries[:len(entries)-1]
 	}
 	return entries
 }

@@ -90,9 +90,11 @@ func sortedStably(all []figured) []figured {
 	return all
 }
 
-// Undone returns a span of a member's entries as they were before some blocks, given the present ones and those blocks'
-// logs, oldest first.
-func Undone(present []Entry, member uint32, within Span, logs []UndoLog) []Entry {
+// EarlierPositions is what some positions of a member's held before some blocks.
+type EarlierPositions []figured
+
+// Overwritten returns those in a span, given the blocks' logs, oldest first.
+func Overwritten(member uint32, within Span, logs []UndoLog) EarlierPositions {
 	var earlier []figured
 	for i := range slices.Backward(logs) {
 		for p, before := range logs[i].Overwritten(member) {
@@ -101,11 +103,12 @@ func Undone(present []Entry, member uint32, within Span, logs []UndoLog) []Entry
 			}
 		}
 	}
-	if len(earlier) == 0 {
-		return present
-	}
-	entries := make([]Entry, 0, len(present)+len(earlier))
-	earlier = sortedStably(earlier)
+	return sortedStably(earlier)
+}
+
+// Overlay appends the entries as they were earlier, given the present ones.
+func Overlay(entries, present []Entry, earlier EarlierPositions) []Entry {
+	entries = slices.Grow(entries, len(present)+len(earlier))
 	for i, was := range earlier {
 		if i+1 < len(earlier) && earlier[i+1].at == was.at {
 			continue

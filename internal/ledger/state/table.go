@@ -109,3 +109,14 @@ func (t table) mark(words []uint64, first uint32) []uint64 {
 	}
 	return words
 }
+
+// appendMarked appends the marked positions in order. It stops once there are more than limit entries.
+func (t table) appendMarked(entries []Entry, account uint64, marked []uint64, limit int) []Entry {
+	for i := 0; i < len(marked) && len(entries) <= limit; i++ {
+		for word := marked[i]; word != 0; word &= word - 1 {
+			asset := uint32(64*i + bits.TrailingZeros64(word))
+			entries = append(entries, Entry{Position{account, asset}, t.get(asset)})
+		}
+	}
+	return entries
+}

@@ -179,6 +179,11 @@ func (s *Service) SlowDown(factor float64) { s.repairs.slowdown = min(factor, ma
 // Active reports whether the replica has yet to reach a height that is known to be final.
 func (s *Service) Active() bool { return s.session != nil }
 
+// IsOverdue reports whether catching up has taken longer than it should.
+func (s *Service) IsOverdue() bool {
+	return s.session != nil && s.session.progressAt.Sub(s.session.began) >= usualReturn
+}
+
 // Progressing reports whether catching up is active, and blocks or pieces are arriving. It is false if no peer has what
 // comes next, as when all relays are equally far behind.
 func (s *Service) Progressing(now time.Time) bool {
