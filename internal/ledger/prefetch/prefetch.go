@@ -5,10 +5,8 @@ package prefetch
 
 import "unsafe"
 
-const lineSize = 64
-
 // Start fetches the line of the cache in which a value starts.
-func Start[T any](value *T) { line(unsafe.Pointer(value)) }
+func Start[T any](value *T) { lines(unsafe.Pointer(value), 1) }
 
 // Whole fetches all of a value.
 func Whole[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
@@ -17,11 +15,5 @@ func Whole[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)
 func Slice[T any](values []T) {
 	if len(values) > 0 {
 		lines(unsafe.Pointer(&values[0]), uintptr(len(values))*unsafe.Sizeof(values[0]))
-	}
-}
-
-func lines(start unsafe.Pointer, size uintptr) {
-	for at := uintptr(0); at < size; at += lineSize - (uintptr(start)+at)%lineSize {
-		line(unsafe.Add(start, at))
 	}
 }

@@ -1,0 +1,10 @@
+//go:build (amd64 || arm64) && !purego
+
+package prefetch
+
+import "unsafe"
+
+// lines fetches each line of 64 bytes that has any of so many bytes, which must be at least one.
+//
+//go:noescape
+func lines(start unsafe.Pointer, size uintptr)
