@@ -1,7 +1,7 @@
 package instruction
 
 import (
-	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/binary"
 	"sync"
 )
@@ -10,12 +10,20 @@ import (
 // worth of signatures, if no desk signs in groups.
 const checkedPlaces = 1 << 16
 
-// A claim is the hash of a key, a signature and a message: all that decides whether the signature is right.
-type claim [sha256.Size]byte
+// A challenge is the hash of a signature's R, a key and a message, as RFC 8032 defines it.
+type challenge = [sha512.Size]byte
 
-func claimOf(key *verifyingKey, signature, message []byte) claim {
-	buffer := append(append(make([]byte, 0, 288), key.encoded[:]...), signature...)
-	return sha256.Sum256(append(buffer, message...))
+func challengeOf(key *verifyingKey, signature, message []byte) challenge {
+	return sha512.Sum512(append(append(append(make([]byte, 0, 288), signature[:32]...), key.encoded[:]...), message...))
+}
+
+// A claim is half of a signature's challenge, and its s: all that decides whether the signature is right.
+type claim [64]byte
+
+func claimOf(of *challenge, signature []byte) (c claim) {
+	copy(c[:32], of[:])
+	copy(c[32:], signature[32:])
+	return c
 }
 
 func (c *claim) place() uint32 { return binary.LittleEndian.Uint32(c[:]) % checkedPlaces }
@@ -23,7 +31,7 @@ func (c *claim) place() uint32 { return binary.LittleEndian.Uint32(c[:]) % check
 // checkedSignatures is a cache of the signatures that were lately found right, as claims. It spares a second check when
 // an envelope comes twice, as from a desk and in another relay's batch.
 //
-// A claim's hash picks its one slot in the cache. The claim is forgotten when a later claim takes that slot.
+// A claim's first bytes pick its one slot in the cache. The claim is forgotten when a later claim takes that slot.
 type checkedSignatures struct {
 	mutex  sync.RWMutex
 	places *[checkedPlaces]claim // nil until the first claim is added

@@ -2,7 +2,6 @@ package instruction
 
 import (
 	cryptorand "crypto/rand"
-	"crypto/sha512"
 	"math/rand/v2"
 	"sync"
 
@@ -29,7 +28,6 @@ type equation struct {
 	base    scalar.Scalar
 
 	random *rand.ChaCha8
-	hashed []byte
 }
 
 var equations = sync.Pool{New: func() any {
@@ -43,18 +41,17 @@ func newEquation() *equation { return equations.Get().(*equation) }
 
 func (e *equation) release() {
 	clear(e.places)
-	*e = equation{nonces: e.nonces[:0], weights: e.weights[:0], keys: e.keys[:0], factors: e.factors[:0], places: e.places, random: e.random, hashed: e.hashed}
+	*e = equation{nonces: e.nonces[:0], weights: e.weights[:0], keys: e.keys[:0], factors: e.factors[:0], places: e.places, random: e.random}
 	equations.Put(e)
 }
 
 // add reports false, and adds nothing, if the signature's s is out of range.
-func (e *equation) add(key *verifyingKey, message, signature []byte) bool {
+func (e *equation) add(key *verifyingKey, challenge *challenge, signature []byte) bool {
 	var s, k, z scalar.Scalar
 	if _, err := s.SetCanonicalBytes(signature[32:]); err != nil {
 		return false
 	}
-	e.hashed = append(append(append(e.hashed[:0], signature[:32]...), key.encoded[:]...), message...)
-	challenge, random := sha512.Sum512(e.hashed), [scalar.ScalarSize]byte{}
+	var random [scalar.ScalarSize]byte
 	e.random.Read(random[:16])
 	random[0] |= 1
 	_, _ = k.SetBytesModOrderWide(challenge[:]) // Neither can fail: the sizes are right.

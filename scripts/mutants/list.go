@@ -574,7 +574,7 @@ var mutants = []mutant{
 	{"votes in a verification batch all have the same weight", bls + "/bls.go",
 		`rand.Read(weights)`, `rand.Read(weights[:1]); weights = slices.Repeat(weights[:1], len(weights))`, []string{bls}},
 	{"a signature that was right once is right for any message", instruction + "/checked.go",
-		`append(buffer, message...)`, `append(buffer, message[:0]...)`, []string{instruction}},
+		`copy(c[:32], of[:])`, `copy(c[:32], signature)`, []string{instruction}},
 	{"signatures are remembered though their batch failed", instruction + "/verify.go",
 		`c.claims[claim] = struct{}{}`, `c.claims[claim] = struct{}{}; c.verifier.checked.add(claim)`, []string{instruction}},
 	{"an envelope's instruction passes in any signer's name", "instruction/consent.go",

@@ -27,10 +27,7 @@ func isRanked(name Name) bool {
 func stemOf(ref string) string {
 	var runs uint64 // Bit i says that a run of digits begins at byte i. Each pass below asks for one digit more.
 	for i := len(ref) - 1; i >= 0; i-- {
-		runs <<= 1
-		if ref[i]-'0' < 10 {
-			runs |= 1
-		}
+		runs = runs<<1 | (uint64(ref[i]-'0')-10)>>63 // A branch would be guessed wrongly all through a UUID.
 	}
 	if runs == 0 {
 		return ""

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 )
 
 // Directory numbers one member's accounts in the order in which they were opened. A position names its account by that
@@ -65,14 +66,21 @@ type name struct {
 }
 
 func nameOf(id string) name {
-	hash, length := maphash.String(directorySeed, id), uint64(min(len(id), 255))<<slotNumberBits
-	if len(id) > inSlot {
-		return name{slot{hash, length}, hash}
+	var s slot
+	// Loads that overlap take in every character, without a loop whose length the processor would have to guess.
+	switch size := len(id); {
+	case size > inSlot:
+		s.head = maphash.String(directorySeed, id)
+	case size >= 4:
+		s = slot{fourOf(id) | fourOf(id[size/2-2:])<<32, fourOf(id[size-4:]) << 32}
+	case size > 0:
+		s.head = uint64(id[0]) | uint64(id[size/2])<<8 | uint64(id[size-1])<<16
 	}
-	var text [inSlot]byte
-	copy(text[:], id)
-	return name{slot{binary.LittleEndian.Uint64(text[:]), uint64(binary.LittleEndian.Uint32(text[8:]))<<32 | length}, hash}
+	s.tail |= uint64(min(len(id), 255)) << slotNumberBits
+	return name{s, hashtable.Scramble(hashtable.Scramble(s.head) ^ s.tail)}
 }
+
+func fourOf(text string) uint64 { return uint64(binary.LittleEndian.Uint32([]byte(text[:4]))) }
 
 func (n *name) slotFor(account uint64) slot { return slot{n.head, n.tail | (account + 1)} }
 

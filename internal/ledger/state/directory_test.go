@@ -89,3 +89,20 @@ type listed struct {
 	instruction.Account
 	Unsolicited bool
 }
+
+func TestEveryCharacterOfAnIdentifierIsInItsName(t *testing.T) {
+	named := map[slot]string{}
+	for size := 1; size <= inSlot+2; size++ {
+		for changed := -1; changed < size; changed++ {
+			id := slices.Repeat([]byte{'a'}, size)
+			if changed >= 0 {
+				id[changed] = 'b'
+			}
+			name := nameOf(string(id)).slot
+			if other, taken := named[name]; taken {
+				t.Fatalf("%s has the name of %s", id, other)
+			}
+			named[name] = string(id)
+		}
+	}
+}
