@@ -34,6 +34,8 @@ import (
 // Lookups get all the time that they need, so that no answer depends on the machine's speed.
 func init() { lookUpBurst, lookUpPatience = time.Hour, time.Hour }
 
+var usualLookUpBurst, usualLookUpPatience = lookUpBurst, lookUpPatience
+
 // filled returns an archive that has left most of a new chain to its bucket, and has restarted since.
 func filled(t testing.TB, in objects.Store, heights int) *archive {
 	w := newWorld(t, in, 4)

@@ -55,14 +55,14 @@ type block struct {
 	batches []*mempool.Batch
 }
 
-const day = 24 * time.Hour
+const day, smallMarket = 24 * time.Hour, 60
 
-func foundWorld(t testing.TB, accounts int, in objects.Store, limits Limits, adjust func(*genesis.File)) *world {
-	w := &world{TB: t, market: ledgertest.NewMarket(accounts), bucket: in, key: vault.NewKey()}
+func foundWorld(t testing.TB, opens func(hold func(instruction.Account, string, uint64)), in objects.Store, limits Limits, adjust func(*genesis.File)) *world {
+	w := &world{TB: t, market: ledgertest.NewMarket(smallMarket), bucket: in, key: vault.NewKey()}
 	var holdings []ledger.Holding
 	var open []ledger.Account
 	seen := map[ledger.Holding]bool{}
-	w.market.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+	opens(func(account instruction.Account, asset string, quantity uint64) {
 		if holding := (ledger.Holding{Account: account, Asset: asset, Quantity: quantity}); !seen[holding] {
 			holdings, open, seen[holding] = append(holdings, holding), append(open, ledger.Account{Account: account, Unsolicited: true}), true
 		}
@@ -76,7 +76,7 @@ func foundWorld(t testing.TB, accounts int, in objects.Store, limits Limits, adj
 
 // newWorld has a volume for every few heights, and a day for every 24.
 func newWorld(t testing.TB, in objects.Store, heights uint64) *world {
-	w := foundWorld(t, 60, in, Limits{Heights: heights, Bytes: 12 << 10}, func(file *genesis.File) { file.Parameters.CheckpointInterval = 4 })
+	w := foundWorld(t, ledgertest.NewMarket(smallMarket).Holdings, in, Limits{Heights: heights, Bytes: 12 << 10}, func(file *genesis.File) { file.Parameters.CheckpointInterval = 4 })
 	w.plain = w.newArchive(nil)
 	return w
 }
@@ -308,8 +308,8 @@ func (a *archive) expectAllAnswers() {
 type link struct {
 	objects.Store
 	// before, if set, is called before each request, and may fail it.
-	before atomic.Pointer[func(ctx context.Context, method, name string) error]
-	puts   atomic.Int64
+	before        atomic.Pointer[func(ctx context.Context, method, name string) error]
+	puts, written atomic.Int64
 }
 
 var errDown = errors.New("the store is down")
@@ -330,6 +330,7 @@ func (l *link) Put(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	l.puts.Add(1)
+	l.written.Add(int64(len(data)))
 	return l.Store.Put(ctx, name, data)
 }
 

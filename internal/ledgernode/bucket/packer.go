@@ -3,6 +3,7 @@ package bucket
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -60,7 +61,8 @@ func (p *packer) addBlock(block store.WholeBlock) error {
 func (p *packer) add(final, rest []byte, contents replica.Contents) {
 	p.draft.Add(final)
 	p.draft.Add(rest)
-	p.height, p.size = p.height+1, p.size+p.members.Add(contents.Block, contents.AppendLeaf)
+	p.height, p.size = p.height+1, p.size+p.members.Add(contents.Block, contents.Seed, contents.AppendLeaf)
+	p.refs = slices.Grow(p.refs, len(contents.Refs))
 	for _, ref := range contents.Refs {
 		p.refs = append(p.refs, p.prints.entryOf(ref))
 	}

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
@@ -39,11 +41,14 @@ func (l *Log) RelyOn(older Older, height uint64, heads history.Heads) {
 // A Packer gathers the members' entries for a span of heights. Unlike a segment it puts the outcomes beside them, so
 // that a member's day can be read without the day's blocks, which are a hundred times as large.
 type Packer struct {
-	cutter *Cutter
-	draft  *draft
-	leaves [][]byte // by member
-	leaf   []byte
+	cutter        *Cutter
+	draft         *draft
+	leaves        [][][]byte // by member and entry
+	leaf, encoded []byte
 }
+
+// saltSize is that of the salt, which follows a leaf's first byte.
+const saltSize = len(instruction.Salt{})
 
 // NewPacker starts after a height, at which the heads are these.
 func NewPacker(height uint64, heads history.Heads) *Packer {
@@ -54,10 +59,11 @@ func NewPacker(height uint64, heads history.Heads) *Packer {
 func (p *Packer) Heads() history.Heads { return p.draft.closing }
 
 // Add takes the next block, and returns how many bytes its outcomes take. appendLeaf appends one of them as it was hashed.
-func (p *Packer) Add(block Block, appendLeaf func(out []byte, index int) []byte) (size int) {
+// If their salts are made from a seed, each entry has that in their place, since salts can't be compressed.
+func (p *Packer) Add(block Block, seed []byte, appendLeaf func(out []byte, index int) []byte) (size int) {
 	before := p.draft.closing
 	p.draft.add(p.cutter.Extend(before, block))
-	p.leaves = append(p.leaves, make([][]byte, len(p.draft.closing)-len(p.leaves))...)
+	p.leaves = append(p.leaves, make([][][]byte, len(p.draft.closing)-len(p.leaves))...)
 	for member, head := range p.draft.closing {
 		first := headIn(before, member).Entries.Size()
 		if first == head.Entries.Size() {
@@ -65,10 +71,17 @@ func (p *Packer) Add(block Block, appendLeaf func(out []byte, index int) []byte)
 		}
 		entries, _ := p.draft.section(member).read(first, math.MaxInt32) // Can't fail: they have just been written.
 		for _, entry := range entries {
+			p.encoded = wire.AppendBytes(p.encoded[:0], seed)
 			for _, place := range entry.Places {
 				p.leaf = appendLeaf(p.leaf[:0], place)
-				p.leaves[member], size = wire.AppendBytes(p.leaves[member], p.leaf), size+len(p.leaf)
+				if size += len(p.leaf); len(seed) > 0 {
+					p.leaf[saltSize] = p.leaf[0]
+					p.encoded = wire.AppendBytes(p.encoded, p.leaf[saltSize:])
+				} else {
+					p.encoded = wire.AppendBytes(p.encoded, p.leaf)
+				}
 			}
+			p.leaves[member] = append(p.leaves[member], slices.Clone(p.encoded))
 		}
 	}
 	return size
@@ -80,7 +93,7 @@ func (p *Packer) Take(member int) (entries, leaves []byte) {
 	if len(s.rows) == 0 {
 		return nil, nil
 	}
-	leaves, p.leaves[member] = p.leaves[member], nil
+	leaves, p.leaves[member] = slices.Concat(p.leaves[member]...), nil
 	return append(wire.AppendBytes(headIn(p.draft.opening, member).Entries.Append(nil), s.rows), s.details...), leaves
 }
 
@@ -104,19 +117,39 @@ func ReadPortion(entries, leaves []byte) (*Portion, error) {
 	if err != nil {
 		return nil, err
 	}
-	const entryBytes, outcomeBytes = 256, 32
+	const entryBytes, outcomeBytes = 256, 48
 	p.section, p.Size = section{before: before, count: p.count, held: held}, len(entries)+len(leaves)
-	r = wire.NewReader(leaves)
+	var salted []byte
+	if r = wire.NewReader(leaves); leaves != nil {
+		outcomes := min(held[len(held)-1].To.Outcomes-held[0].From.Outcomes, uint64(len(leaves)))
+		salted = make([]byte, 0, len(leaves)+saltSize*int(outcomes))
+	}
 	for i := range held {
 		held[i].IsOlder, p.Size = true, p.Size+entryBytes+outcomeBytes*len(held[i].Places)
 		if leaves != nil {
-			held[i].Outcomes = make([][]byte, len(held[i].Places))
-			for j := range held[i].Outcomes {
-				held[i].Outcomes[j] = r.Bytes(len(leaves))
-			}
+			salted = held[i].readOutcomes(r, salted)
 		}
 	}
 	return p, finish(r)
+}
+
+// readOutcomes appends an entry's leaves to a buffer, with their salts.
+func (s *Stored) readOutcomes(r *wire.Reader, buffer []byte) []byte {
+	var salts *instruction.Salts
+	if seed := r.Bytes(saltSize); len(seed) == saltSize {
+		salts = instruction.NewSalts([saltSize]byte(seed))
+	}
+	s.Outcomes = make([][]byte, len(s.Places))
+	for i, place := range s.Places {
+		leaf, start := r.Bytes(r.Remaining()), len(buffer)
+		if salts != nil && len(leaf) > 0 {
+			salt := salts.Of(place)
+			buffer, leaf = append(append(buffer, leaf[0]), salt[:]...), leaf[1:]
+		}
+		buffer = append(buffer, leaf...)
+		s.Outcomes[i] = buffer[start:]
+	}
+	return buffer
 }
 
 // isWithin reports whether some rows say that their details start at 0, and end at a size.

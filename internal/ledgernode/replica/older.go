@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
@@ -127,7 +128,8 @@ func (r *Replica) SignedOnDisk(height uint64) (store.WholeBlock, error) {
 // Contents are what the indexes take from a block.
 type Contents struct {
 	histories.Block
-	// AppendLeaf appends an outcome as it was hashed.
+	// Seed is what the salts are made from, if they are. AppendLeaf appends an outcome as it was hashed.
+	Seed       []byte
 	AppendLeaf func(out []byte, index int) []byte
 	Refs       []ledger.Ref
 }
@@ -140,14 +142,14 @@ func ContentsOf(block store.WholeBlock) (Contents, error) {
 	}
 	summary, _ := splitRecord(block.Outcomes)
 	refs := refsIn(outcomes)
-	return Contents{outcomes.forCutter(&block.Final.Header, summary.roots.clockBefore, refs), outcomes.AppendLeaf, refs}, nil
+	return Contents{outcomes.forCutter(&block.Final.Header, summary.roots.clockBefore, refs), outcomes.seed[:len(instruction.Salt{})], outcomes.AppendLeaf, refs}, nil
 }
 
 // InheritedContents is ContentsOf for a height from before a migration.
 func (r *Replica) InheritedContents(height uint64) (Contents, error) {
 	block, err := r.shelves.inherited.Outcomes.Block(height)
 	appendLeaf := func(out []byte, index int) []byte { return append(out, block.Outcomes[index].Leaf...) }
-	return Contents{block.ForCutter(), appendLeaf, inheritedRefs(block)}, err
+	return Contents{block.ForCutter(), nil, appendLeaf, inheritedRefs(block)}, err
 }
 
 // HeadsSecret returns what salts the members' heads after a block that has outcomes.
