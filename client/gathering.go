@@ -103,6 +103,12 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 	return untilDeparture(c.table.network.Parameters.BlockInterval.Duration(), age)
 }
 
+// isLastCall reports whether the next block is so close that the way to a far relay may decide whether an envelope makes it.
+func (c *Client) isLastCall(now time.Time) bool {
+	interval, age := c.table.network.Parameters.BlockInterval.Duration(), now.Sub(time.UnixMilli(int64(c.frontier.blockTime)))
+	return c.frontier.blocks > 0 && age > 0 && interval-age%interval < interval/6
+}
+
 func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, func() { c.depart(g) }) }
 
 // depart seals and sends a gathering. But if it could only wait behind a backlog, it is left to grow, for up to

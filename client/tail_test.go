@@ -159,7 +159,7 @@ func TestARelayThatFreezesWithAnEnvelopeInHandIsLeftAtOnce(t *testing.T) {
 		chain.Nodes[favourite].Fail(apitest.Paused)
 		before := chain.Nodes[1-favourite].Submitted.Load()
 		d.send(chain.Transfer("second", 1))
-		time.Sleep(350 * time.Millisecond)
+		time.Sleep(300 * time.Millisecond)
 		if chain.Nodes[1-favourite].Submitted.Load() == before {
 			t.Error("it is still with the frozen relay")
 		}

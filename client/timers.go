@@ -39,7 +39,7 @@ const (
 	lagMemory = 5 * time.Second
 	// silenceTime is the longest that a relay may owe an acknowledgement and send nothing, beyond a round trip. One that
 	// is only busy says so ten times a second.
-	silenceTime = 300 * time.Millisecond
+	silenceTime = 250 * time.Millisecond
 	// A relay that is asked for a tail has between these times, beyond a round trip, before another is asked too.
 	minTailPatience, maxTailPatience = 150 * time.Millisecond, time.Second
 	// tailTimeout is how long a tail may get no page of a block that has been shown, before it breaks off.
@@ -63,8 +63,8 @@ const (
 
 	// pingInterval is the longest that a link goes untested. Pings are needed because a machine that has lost power
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
-	// acknowledgement, or while an envelope is being gathered that will probably go to this link.
-	pingInterval, minPingInterval = time.Second, 200 * time.Millisecond
+	// acknowledgement, and inUsePingInterval for a link that has an envelope to replicate, or will probably get the next.
+	pingInterval, minPingInterval, inUsePingInterval = time.Second, 200 * time.Millisecond, 100 * time.Millisecond
 	// answerTimeout is how long a node has to connect, or to acknowledge a message while it sends nothing else.
 	answerTimeout = 5 * time.Second
 	// greetingTimeout is how long the client goes on with a handshake, although another relay stands in after answerTimeout.
