@@ -29,6 +29,8 @@ A ticket's block is backed 100 to 180 ms later than the first proposer's. But 2 
 We infer that the relays had split. One near a higher ticket's winner has that candidate at once, and waited only 100 ms, which a lower candidate from far away can miss. With 30% away, 3.3% on each side stop both.
 Such a relay now waits up to 50 ms more, and the far ones, which decide the round, wait as before. A winner whose ledger node was late no longer undercuts a candidate that it has backed. And a proposer checks in only once it has executed the last block, so nobody waits 300 ms for one that is behind.
 
+That was not enough on 60 real validators that shared five cores: one height took 2.9 s, since a split lasted for the whole crowded wait. So a relay that has found its favourite fit, and has a lower ticket's candidate, now backs that one a round later.
+
 | Not built | Why |
 |---|---|
 | Several sequential proposers, of which the first that checks in has the turn | It would save the 100 to 180 ms. But faulty ones get up to three validated rivals without a ticket, and one already [breaks the sum](bugs/bug-91-tricks-past-the-sum.md) |

@@ -66,6 +66,8 @@ func (c *Core) mayBack(candidate *offer) bool {
 	switch {
 	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
 		return false
+	case c.mendsSplit(candidate):
+		return true
 	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
 		behind := c.timeoutsBehind(isTicketBelow(candidate.Iteration))
 		return c.clock.Due(h.ticketsBeginAt().Add(c.waits.Favourite(behind))) && !c.awaitsCheck()
@@ -82,6 +84,18 @@ func (c *Core) mayBack(candidate *offer) bool {
 	turn := h.pacemaker.openedAt.Add(c.waits.Ticket(c.network.TicketRank(candidate.Iteration)))
 	nearness := min(max(turn.Add(c.waits.NearTicket()).Sub(first), 0), c.waits.NearTicket())
 	return c.clock.Due(first.Add(nearness + c.waits.LowestTicket()))
+}
+
+// mendsSplit reports whether a ticket's candidate is lower than those that this relay backs, which have had a round since
+// its ledger node judged them. Other relays have then probably backed the lower one, and in an outage neither can win
+// until one side gives way. Giving way any sooner could have both validated.
+func (c *Core) mendsSplit(candidate *offer) bool {
+	h := c.height
+	lowest := slices.IndexFunc(h.candidates, func(o *offer) bool { return o.Ticket != nil && c.isBacked(o) })
+	if lowest < 0 || candidate.Ticket == nil || h.candidates[lowest].Iteration < candidate.Iteration || !h.candidates[lowest].fit {
+		return false
+	}
+	return c.clock.Due(timer.Later(h.candidates[lowest].backedAt, h.judgedAt).Add(c.waits.Round()))
 }
 
 // hasFavouriteTicket reports whether a candidate of emergency mode is backed, and not known to be unfit.

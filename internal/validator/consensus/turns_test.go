@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -76,6 +77,17 @@ func TestTheLowestTicketHasTheStartOfEmergencyModeToItself(t *testing.T) {
 		turn{after: 599 * ms},
 		turn{after: ms, want: iterations{50, 70}},
 	)
+}
+
+func TestALowerTicketThatCameLateIsBackedARoundAfterTheFavouriteWasFoundFit(t *testing.T) {
+	for _, slowdown := range []float64{1, 1000} {
+		c := newTestCore(t, aRelay)
+		c.waits.SlowDown(slowdown)
+		c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
+		c.playCandidates(t, turn{arrive: iterations{50}}, turn{after: 150 * ms, want: iterations{50}}, turn{after: 100 * ms, arrive: iterations{30, 70}})
+		c.Hear(link.Verdict{Candidate: c.block(50).Hash(), Fit: true})
+		c.playCandidates(t, turn{after: 359 * ms}, turn{after: ms, want: iterations{30}})
+	}
 }
 
 func TestAnUnfitTicketGivesUpItsTurnAtOnce(t *testing.T) {

@@ -49,15 +49,18 @@ func (t *Table) Favourite(timeoutsBehind int) time.Duration {
 // Canvass is how long a proposer needs to ask every relay what it lacks, and to fetch that: three round trips and some slack.
 func (t *Table) Canvass() time.Duration { return t.timeout * 5 / 6 }
 
+// Round (360 ms) is the longest that a round of votes takes with an honest collector.
+func (t *Table) Round() time.Duration { return t.timeout * 3 / 5 }
+
 // Seal is how long after a closing block's attestation its seal may still come. That is
 // short, since the two are gathered together, and each Seal vote travels just ahead of its Attest.
 func (t *Table) Seal() time.Duration { return t.timeout / 6 }
 
-// SealRound is the least time from a closing block's ratification until its seal is given up: the 360 ms of a round with
-// an honest collector, and Seal. An attacker can add its own votes to the first few, and so have the attestation
+// SealRound is the least time from a closing block's ratification until its seal is given up: a Round,
+// and Seal. An attacker can add its own votes to the first few, and so have the attestation
 // long before the others make the seal. Validators would then request the emergency block for nothing, and the attacker
 // could keep that certificate, and use it to replace an honest candidate.
-func (t *Table) SealRound() time.Duration { return t.timeout*3/5 + t.Seal() }
+func (t *Table) SealRound() time.Duration { return t.Round() + t.Seal() }
 
 // Attestation is how long a closing block may go without an attestation before its seal is given up.
 func (t *Table) Attestation() time.Duration { return t.Stall() }
