@@ -91,3 +91,38 @@ Four validators and the desks shared four cores, with 500,000 dated trades. Ever
 At full size the four cores were full before the fault, and execution got a fifth of one. So that run shows only that the endings are right.
 
 On the ledger alone (`BenchmarkNight`), two million trades all end as their workload says, in 106 s of blocks and 41 s of a core.
+
+## A budget that follows the network
+
+On the standard deployment a whole budget took 0.6 to 1 s of a core, and the slowest machines gave a ledger node under half of one. Pairs of blocks took 3 to 12 s, though batches that were sent again had their part in that.
+
+| Option | |
+|---|---|
+| A smaller fixed budget (argued) | Every hostile delay above grows by as much, on any machine |
+| Go by the iteration that won (argued) | With 30% away, three heights in ten miss their first proposer anyway |
+| **Go by the gap between blocks' times** | Kept. Once the chain is an interval late, that gap is how long a pair took |
+
+A pair of over 3 s cuts the budget, by at most half and to no less than a quarter, and a punctual one gives an eighth back. We tolerate that much since the dated trades have a deadline too: a window can't be paused, and at one window a pair the night takes over 60 s.
+A faulty proposer can make pairs slow, and so can make a backlog last up to four times as long. The first slow pair comes at the whole budget.
+
+A due trade of the night takes 13 µs, or 12 with huge pages. Half of that is about 25 operations on five B-trees, and a quarter is the windows' searches.
+
+## Two targets that we still miss
+
+**The tenth of a point.** We tried again, on three seeds of 100,000 trades in chains. Nearly any change moves the value by ±0.2, in no steady direction.
+
+| | Seeds 1, 2 and 3 | µs a trade |
+|---|---|---|
+| As it is | 91.18, 91.60, 91.28 | 15 |
+| Three times the steps | 91.24, 91.66, 91.32 | 22 |
+| Ten times | 91.24, 91.74, 91.18 | 34 |
+| The improving gets the steps that repairing has left | 91.17, 91.57, 91.28 | 19 |
+| Half of a window fresh, in place of three quarters | 90.50, 91.12, 90.72 | |
+| Windows of 40,960 | 90.78, 91.18, 90.96 | 16 |
+| Windows of 65,536, with twice the steps | 91.77, 92.16, 92.00 | 15 |
+| One window for all | 92.38, 92.76, 92.60 | 13 |
+
+So the loss comes from settling one window before the next is seen, and only much larger windows win it back. Twice the size would pass the prototype at no cost in time. But the least that a closing block can do would then be 0.7 s of a core, which is what made transfers late. We kept the size.
+
+**A hostile member at the start of a day.** No quota can mend this: the busiest honest members need the same room, and two members can sign for each other. Nor can speed, which would have to be 40 times as great.
+A stranger's trade would have to overtake the moment in hand. It could do so without changing any ending if its positions covered all the open trades that debit them. That takes a sum for each such position, a queue of due trades for each member, and a new step in the rules. It would help no trade that needs netting. We have not built it.
