@@ -98,13 +98,13 @@ func (c *Client) findPassedOver(now time.Time) {
 	if c.frontier.backlog <= passMargin {
 		c.frontier.backlog = 0
 	}
-	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier))
+	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier), c.slack)
 	isRead := c.tailsAreCurrent()
 	for _, l := range c.links {
 		if l.height >= c.final && isRead {
 			l.passedOver = c.frontier.passed(l.clearedTo)
 		}
-		if l.passedOver || l.stuck(c.replicationTime(), now) {
+		if l.passedOver || l.stuck(c.replicationTime(), c.judging(now)) {
 			l.node.suspect(now)
 		}
 	}

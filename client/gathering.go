@@ -100,7 +100,8 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 	if c.frontier.blocks == 0 {
 		age = -1
 	}
-	return untilDeparture(c.table.network.Parameters.BlockInterval.Duration(), age)
+	// A machine that is short of cores saves most by signing less often.
+	return max(untilDeparture(c.table.network.Parameters.BlockInterval.Duration(), age), min(c.slack/2, longestGathering/2))
 }
 
 // isLastCall reports whether the next block is so close that the way to a far relay may decide whether an envelope makes it.

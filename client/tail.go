@@ -160,10 +160,10 @@ func (c *Client) readOn(t *tail, now time.Time) {
 	if t.behindSince.IsZero() {
 		t.behindSince = now
 	}
-	if t.opening > 0 || now.Before(t.askMoreAt) && t.readAt(t.lastAsked) >= 0 && !t.lastAsked.dropped {
+	if t.opening > 0 || c.judging(now).Before(t.askMoreAt) && t.readAt(t.lastAsked) >= 0 && !t.lastAsked.dropped {
 		return
 	}
-	if now.Sub(t.behindSince) > tailTimeout || 2*t.declined.Len() > count(c.links, func(l *link) bool { return l.serving }) {
+	if c.judging(now).Sub(t.behindSince) > tailTimeout || 2*t.declined.Len() > count(c.links, func(l *link) bool { return l.serving }) {
 		c.breakOff(t, now)
 		return
 	}
@@ -195,7 +195,7 @@ func (c *Client) nextSource(t *tail, hasMore func(*link) bool, now time.Time) (b
 	}
 	for _, l := range c.links {
 		isFree := hasMore(l) && !t.declined.Has(l.validator) && t.readAt(l) < 0 && len(l.unacknowledged) < maxUnacknowledged
-		if isFree && l.silence(now) <= silenceTime && now.Sub(t.behindSince) >= min(handicap(l), maxTailPatience) && (best == nil || handicap(l) < handicap(best)) {
+		if isFree && l.silence(c.judging(now)) <= silenceTime && now.Sub(t.behindSince) >= min(handicap(l), maxTailPatience) && (best == nil || handicap(l) < handicap(best)) {
 			best = l
 		}
 	}
