@@ -25,6 +25,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [forwarders](forwarders.md) | Two hops for batches, so that what a batcher sends doesn't grow with the table |
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
+| [tails](tails.md) | Why a busy desk reads its receipts from the feed, and how soon it leaves a relay |
 | [door](door.md) | Envelopes and shared proofs between a desk and a relay, and what they cost |
 | [sending-again](sending-again.md) | How a client gets the first answer for a ref, and the 10,000 sequences that checked it |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |

@@ -5,7 +5,9 @@
 All figures below are single runs of real processes on five cores of a Xeon VM whose other cores were full. Like runs differed by up to 40%. Unless a row says otherwise there were four validators, and half of DvP was matched, so a row is 1.25 instructions and 1.5 receipts.
 *The door* is all samples in the API and net/http, over all ledger nodes.
 
-## Where it stands
+Receipts now come from [tails](tails.md), which has the newer figures, and outdates the timetable and the copies of open trades below.
+
+## Where it stood
 
 | µs a row, at 20,000 a second | `6bec8f30` | Now | Target |
 |---|---|---|---|

@@ -3,6 +3,6 @@
 **Known issue.** When 500,000 trades fell due just as the largest 30% of stake was killed, immediate transfers waited up to 45 s on the standard deployment. No outcome was wrong. See [full-size.md](../full-size.md).
 
 **Cause.** Not traced there. Heights took up to 8 s while the clock was behind, and the returning ledger nodes had to execute the night too. The clock's budget counts work and not time, so it doesn't shrink on slow machines.
-On four full cores, clients that sent their open trades again after the kill took 39% of each node.
+On four full cores, clients that sent their open trades again after the kill took 39% of each node. That part is gone, since they now read [tails](../tails.md).
 
-**Test.** None yet. `tidelab workload --scenario night --validators 4` shows it on four cores.
+**Test.** `TestOpenTradesAreNeverSentAgainWhateverBecomesOfTheirRelays` for the clients' part. `tidelab workload --scenario night --validators 4` shows the rest on four cores.
