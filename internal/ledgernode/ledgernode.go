@@ -367,8 +367,11 @@ func (n *Node) Tick(now time.Time) {
 	n.settle(now)
 }
 
-// SlowDown is catchup.Service.SlowDown.
-func (n *Node) SlowDown(factor float64) { n.catchUp.SlowDown(factor) }
+// SlowDown says how many times longer this node's work takes than it would with cores to itself.
+func (n *Node) SlowDown(factor float64) {
+	n.catchUp.SlowDown(factor)
+	n.replica.SlowDown(factor)
+}
 
 // Deadline returns when the node next needs a Tick, or zero if it never will. Any call or job may change it.
 func (n *Node) Deadline() time.Time {

@@ -26,7 +26,9 @@ type pings struct {
 type jobCount struct{ chores, others int }
 
 // isChore reports whether a lane's jobs are background work, which no block and no peer waits for.
-func isChore(lane job.Lane) bool { return lane == job.Upkeep || lane == job.Repair }
+func isChore(lane job.Lane) bool {
+	return lane == job.Upkeep || lane == job.Repair || lane == job.Index
+}
 
 func (c *jobCount) add(lane job.Lane, jobs int) {
 	if isChore(lane) {

@@ -53,12 +53,16 @@ func (l *ledgerProcess) openBucket() (err error) {
 	return err
 }
 
-func (b bucketLink) run(ctx context.Context) error {
-	if b.keeper != nil {
-		defer context.AfterFunc(ctx, b.stop)()
-		b.keeper.Run()
+func (l *ledgerProcess) keepBucket(ctx context.Context) error {
+	if l.older.keeper == nil {
+		return nil
 	}
-	return nil
+	defer context.AfterFunc(ctx, l.older.stop)()
+	keep := func() error { l.older.keeper.Run(); return nil }
+	if low := l.loop.lanes.background; low != nil {
+		return low.run(keep)
+	}
+	return keep()
 }
 
 // qualify adds what is wrong with the bucket to the reason in a status.

@@ -72,7 +72,7 @@ func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context)
 		}()
 		return source(sound)
 	}
-	return l.serve(ctx, append(parts, untilAlarm, l.watch, l.serveAdmin, l.older.run)...)
+	return l.serve(ctx, append(parts, untilAlarm, l.watch, l.serveAdmin, l.keepBucket)...)
 }
 
 func (l *ledgerProcess) watch(ctx context.Context) error {

@@ -14,7 +14,7 @@ const slownessCheck = 100 * time.Millisecond
 
 var laneActivities = [job.Lanes]costs.Activity{
 	job.Record: costs.Disk, job.Contents: costs.Disk, job.Ledger: costs.Executing, job.Check: costs.Mempool,
-	job.Serve: costs.Serving, job.Upkeep: costs.Upkeep, job.Repair: costs.Upkeep, job.Table: costs.Engine,
+	job.Serve: costs.Serving, job.Upkeep: costs.Upkeep, job.Repair: costs.Upkeep, job.Index: costs.Upkeep, job.Table: costs.Engine,
 }
 
 type lane struct {

@@ -65,7 +65,7 @@ func (b *Bucket) readManifest(height uint64) (*replica.Manifest, []*chain.Finali
 // giveCheckpoint adds the node's newest checkpoint, unless some archive has lately added one.
 func (k *Keeper) giveCheckpoint() (worked bool, _ error) {
 	offered, period := k.config.Replica.Offered(), max(k.limits.Heights/checkpointsPerVolume, 1)
-	if offered == 0 || offered < k.checkpointDue {
+	if offered == 0 || offered < k.checkpointDue || k.isOnOtherChain() {
 		return false, nil
 	}
 	heights, err := k.manifests()

@@ -113,7 +113,8 @@ func (k *Keeper) keepFiles() (worked bool, _ error) {
 		}
 	}
 	for _, file := range held {
-		if !slices.Contains(k.notes.Confirmed, file) {
+		// Books wait for their height's volume, which shows that this node is on the bucket's side of any fork.
+		if !slices.Contains(k.notes.Confirmed, file) && file.Height <= max(k.extent.Load().height, k.network.Origin.Height) {
 			return true, k.giveFile(file)
 		}
 	}

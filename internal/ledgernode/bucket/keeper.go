@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,6 +161,10 @@ func (k *Keeper) connect() (worked bool, err error) {
 		k.expectGaps(false)
 	}
 	return false, err
+}
+
+func (k *Keeper) isOnOtherChain() bool {
+	return slices.ContainsFunc(k.duties, func(d *duty) bool { return errors.Is(d.failure, errOtherChain) })
 }
 
 // extend says that the bucket has more.

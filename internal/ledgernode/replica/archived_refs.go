@@ -5,17 +5,22 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
 // An archive finds an outcome of any age by its ref, in an index of all since the chain began. No block depends on this
-// index, so nothing waits for it: the archive builds it from its own blocks, whenever it has nothing else to do.
+// index, so nothing waits for it: it has a job queue of its own, and the newest refs are found in memory meanwhile.
 
-// archivingLag is how many blocks wait to be indexed together. They are few enough to be still in memory.
-const archivingLag = recentBlocks - 2
+// archivingLag is how many blocks wait to be indexed together.
+const archivingLag = 4
+
+// On a machine that is so many times slower for being crowded, old blocks are read for the index only once in so many heights.
+const crowded, crowdedPause = 1.5, 16
 
 // One step of indexing reads this many blocks, or stops once it has this many entries.
 const blocksPerStep, entriesPerStep = 256, 8192
@@ -31,6 +36,12 @@ type archiveProgress struct {
 	heldUpAt atomic.Uint64
 	// isPartial says that the index has skipped the heights from before a migration.
 	isPartial atomic.Bool
+	queue     refsQueue
+	// readAt is what the final height was when old blocks were last read.
+	readAt    atomic.Uint64
+	isCrowded atomic.Bool
+	// working says that a job is running. Only the node's loop may use it.
+	working bool
 }
 
 func (r *Replica) resumeArchiving() error {
@@ -67,12 +78,38 @@ func (r *Replica) oldestIndexable() uint64 {
 	return 1
 }
 
-func (r *Replica) archivingDue() bool {
-	view := r.view.Load()
-	return r.store.ArchivedRefs() != nil && r.archived.height.Load()+archivingLag <= view.final.Height && r.archived.heldUpAt.Load() != view.final.Height
+// SlowDown says how many times longer the node's work takes than it would with cores to itself.
+func (r *Replica) SlowDown(factor float64) { r.archived.isCrowded.Store(factor >= crowded) }
+
+// startArchiving starts the index's next job if one is due, and goes on until none is.
+func (r *Replica) startArchiving(jobs job.Runner) {
+	index, progress := r.store.ArchivedRefs(), &r.archived
+	if index == nil || progress.working {
+		return
+	}
+	work := index.Compact
+	if !index.CompactionDue() {
+		if work = r.archiveSomeRefs; !r.archivingDue() {
+			return
+		}
+	}
+	progress.working = true
+	jobs.Start(job.Job{Lane: job.Index, Cost: compactionCost, Work: work, Done: func(time.Time) {
+		progress.working = false
+		r.startArchiving(jobs)
+	}})
 }
 
-// archiveSomeRefs adds the refs of the next few stored blocks to the archive's index. It is a job of the Upkeep lane.
+func (r *Replica) archivingDue() bool {
+	final, progress := r.view.Load().final.Height, &r.archived
+	next := progress.height.Load() + 1
+	if _, queued := progress.queue.from(next); !queued && progress.isCrowded.Load() && final < progress.readAt.Load()+crowdedPause {
+		return false
+	}
+	return next+archivingLag <= final+1 && progress.heldUpAt.Load() != final
+}
+
+// archiveSomeRefs adds the refs of the next few final blocks to the archive's index.
 func (r *Replica) archiveSomeRefs() error {
 	view, progress := r.view.Load(), &r.archived
 	r.alignArchiving()
@@ -88,8 +125,10 @@ func (r *Replica) archiveSomeRefs() error {
 		}
 		entries = appendEntries(entries, refs, progress.last)
 	}
-	if err := r.store.ArchivedRefs().Append(entries); err != nil {
-		return err
+	for some := range slices.Chunk(entries, entriesPerStep) { // A lookup waits for one of these.
+		if err := r.store.ArchivedRefs().Append(some); err != nil {
+			return err
+		}
 	}
 	progress.height.Store(height)
 	return nil
@@ -119,15 +158,16 @@ func (r *Replica) alignArchiving() {
 // refsAt returns a final block's refs. A repaired block that could yet prove false counts as missing, since no ref can
 // be taken back.
 func (r *Replica) refsAt(height uint64) ([]ledger.Ref, error) {
+	if refs, queued := r.archived.queue.from(height); queued {
+		return refs, nil
+	}
+	r.archived.readAt.Store(r.Final().Height)
 	if height <= r.network.Origin.Height {
 		block, err := r.shelves.inherited.Outcomes.Block(height)
 		return inheritedRefs(block), err
 	}
 	inDoubt := r.store.MayReplace(height) // Asked first, since a false block may be replaced just after it is read.
-	outcomes, err := r.recent(height)
-	if outcomes == nil {
-		outcomes, err = r.readOutcomes(height)
-	}
+	outcomes, err := r.readOutcomes(height)
 	if err != nil || inDoubt {
 		return nil, cmp.Or(err, store.ErrMissing)
 	}

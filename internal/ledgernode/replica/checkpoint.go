@@ -102,6 +102,7 @@ func (r *Replica) isTurnToSave(c *checkpoint, final, interval uint64) bool {
 // StartUpkeep starts the next background job that is due, and goes on until none is. A job saves a checkpoint, or
 // compacts or extends a ref index. Call it on the loop after each change to the replica.
 func (r *Replica) StartUpkeep(jobs job.Runner) {
+	r.startArchiving(jobs)
 	if r.upkeeping {
 		return
 	}
@@ -127,11 +128,10 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 
 // indexTurnsPerCheckpoint is how many jobs for the ref indexes may run between the saving of two checkpoints. On a
 // machine that is slow to save checkpoints, another is always due, so without these turns the indexes would never be
-// compacted or extended. 16 steps of archiving index about 130,000 refs, which keeps up with what one checkpoint
-// interval brings.
+// extended.
 const indexTurnsPerCheckpoint = 16
 
-// nextIndexWork returns the next piece of work for the histories, the recent places or the archive's index, or nil.
+// nextIndexWork returns the next piece of work for the histories or the recent places, or nil.
 // They take turns, since on a slow disk one of them may always have work.
 func (r *Replica) nextIndexWork() func() error {
 	var due []func() error
@@ -140,11 +140,6 @@ func (r *Replica) nextIndexWork() func() error {
 	}
 	if r.recallingDue() {
 		due = append(due, r.recallSomeRefs)
-	}
-	if archived := r.store.ArchivedRefs(); archived != nil && archived.CompactionDue() {
-		due = append(due, archived.Compact)
-	} else if r.archivingDue() {
-		due = append(due, r.archiveSomeRefs)
 	}
 	if len(due) == 0 {
 		return nil

@@ -53,7 +53,7 @@ func (r *Replica) findUse(name refs.Name, askBucket bool) Use {
 	switch bar := view.refs.Bar(name); {
 	case view.refs.IsUsed(name):
 		return Use{Used: true}
-	case bar <= archived && len(r.indexedPlaces(view, name.Key)) == 0 && r.store.Err() == nil:
+	case bar <= archived && len(slices.Collect(r.allPlaces(view, name, false))) == 0 && r.store.Err() == nil:
 		return Use{Forgotten: min(bar, r.network.Origin.Height)} // The index begins with this chain.
 	default:
 		return Use{Forgotten: bar}
@@ -102,39 +102,46 @@ func (r *Replica) indexedLeaves(view *view, name refs.Name, askBucket bool) iter
 	}
 }
 
-// allPlaces yields the places that the disk has for a ref, newest first, and only then asks the bucket for older ones.
+// allPlaces yields a ref's places, newest first: those in memory, then those in an archive's index, and then those in its
+// bucket. Each is asked only if the caller wants more, so a retry of a recent instruction waits for no disk.
 func (r *Replica) allPlaces(view *view, name refs.Name, askBucket bool) iter.Seq[Place] {
 	return func(yield func(Place) bool) {
-		last := Place{Height: view.final.Height + 1}
-		for _, last = range r.indexedPlaces(view, name.Key) {
-			if !yield(last) {
-				return
-			}
-		}
-		if older := r.older.Load(); askBucket && older != nil && r.store.Offloaded() > 0 && view.refs.Check(name, 0) != nil {
-			for _, place := range older.Places(name.Sender, name.Key) {
-				if place.compare(last) < 0 && !yield(place) {
-					return
+		var seen []Place
+		yieldOlder := func(places []Place) bool {
+			slices.SortFunc(places, func(a, b Place) int { return b.compare(a) })
+			for _, place := range places {
+				if place.Height <= view.final.Height && !slices.Contains(seen, place) { // An index can be ahead of the view.
+					if seen = append(seen, place); !yield(place) {
+						return false
+					}
 				}
 			}
+			return true
+		}
+		if !yieldOlder(placesOf(view.places.Find(name.Key))) || !yieldOlder(r.archivedPlaces(name.Key)) {
+			return
+		}
+		if older := r.older.Load(); askBucket && older != nil && r.store.Offloaded() > 0 && view.refs.Check(name, 0) != nil {
+			yieldOlder(slices.Clone(older.Places(name.Sender, name.Key)))
 		}
 	}
 }
 
-func (r *Replica) indexedPlaces(view *view, key ledger.RefKey) (found []Place) {
-	for _, ref := range view.places.Find(key) {
-		found = append(found, placeOf(ref))
+func placesOf(refs []ledger.Ref) (places []Place) {
+	for _, ref := range refs {
+		places = append(places, placeOf(ref))
 	}
+	return places
+}
+
+func (r *Replica) archivedPlaces(key ledger.RefKey) (found []Place) {
 	if index := r.store.ArchivedRefs(); index != nil {
 		entries, _ := index.Lookup(key, index.First(), index.Len()) // The store reports a failing disk, and the node then stops.
 		for _, entry := range entries {
 			found = append(found, placeOf(refOf(entry)))
 		}
 	}
-	// Either index can be ahead of the view.
-	found = slices.DeleteFunc(found, func(place Place) bool { return place.Height > view.final.Height })
-	slices.SortFunc(found, func(a, b Place) int { return b.compare(a) })
-	return slices.Compact(found)
+	return found
 }
 
 // refsIn returns what the ledger gave as Effects.Refs when it executed a block.

@@ -337,6 +337,9 @@ func (r *Replica) save(finals []chain.FinalBlock) error {
 
 func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) error {
 	r.places.Add(e.outcomes.refs)
+	if r.store.IsArchive() {
+		r.archived.queue.add(final.Height, e.outcomes.refs)
+	}
 	r.ledger.Commit()
 	e.outcomes.Final = final
 	r.shelves.entries.Append(e.commitment.past.heads, e.cuts)

@@ -33,6 +33,8 @@ const (
 	// Table checks changes, handovers and introductions. A false one can take seconds to refute. So they are kept out
 	// of Check, which votes wait for, and which on a small machine has only one thread.
 	Table
+	// Index builds an archive's index of refs. A checkpoint that is due must not queue behind that.
+	Index
 	// Bucket reads an archive's bucket for peers. Its jobs may wait for the network, so nothing may wait for them.
 	Bucket
 

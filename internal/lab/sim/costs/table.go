@@ -55,7 +55,7 @@ func Measured() Table {
 	return Table{
 		Event: 8 * microsecond, Height: 3500 * microsecond,
 		Jobs: [job.Lanes]float64{
-			job.Record: 0, job.Contents: 1, job.Ledger: 1.6, job.Check: 0, job.Serve: 1, job.Upkeep: 1.8, job.Repair: 1, job.Table: 1,
+			job.Record: 0, job.Contents: 1, job.Ledger: 1.6, job.Check: 0, job.Serve: 1, job.Upkeep: 1.8, job.Repair: 1, job.Index: 1.8, job.Table: 1,
 		},
 		Send: 35 * microsecond, Receive: 45 * microsecond, Kilobyte: 1000 * nanosecond,
 		Tunnel: 75 * microsecond, TunnelKilobyte: 3 * microsecond,

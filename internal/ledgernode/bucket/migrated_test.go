@@ -1,0 +1,94 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"filippo.io/age"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/format1/recording"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// Migrate is set in migrate_test.go.
+var Migrate func(ctx context.Context, devnet string) error
+
+// migratedWorld continues the recorded devnet of format 1. Its plain archive is a validator's, as the migration left that.
+func migratedWorld(t *testing.T) *world {
+	devnet := filepath.Join(recording.Unpack(t), "devnet")
+	must.Do(Migrate(t.Context(), devnet))
+	epochs := must.Get(epoch.NewHistory(must.Get(genesis.Load(devnet+"/genesis.json")), chain.BLS()))
+	w := &world{TB: t, Network: &chaintest.Network{Network: epochs.First(), History: epochs, Keyring: chain.Signers{}}, bucket: new(objects.Memory), key: vault.NewKey()}
+	w.opening = must.Get(os.ReadFile(devnet + "/opening.state"))
+	for _, path := range must.Get(filepath.Glob(devnet + "/validators/*/validator.key")) {
+		for _, key := range must.Get(config.ReadKeyring(path)) {
+			w.Keyring[bls.NewSecretKey(key.Vote).Public()] = bls.NewSecretKey(key.Vote)
+		}
+	}
+	must.Do(Create(t.Context(), w.bucket, w.Network.Network, w.key, Limits{Heights: 16, Bytes: 1 << 20}, must.Get(age.GenerateX25519Identity()).Recipient()))
+	w.plain = &archive{world: w, files: disk.OS{}, directory: devnet + "/validators/0/ledger", options: store.Options{Archive: true, Origin: w.Origin.Height}}
+	w.plain.start()
+	t.Cleanup(func() { w.plain.stop() })
+	return w
+}
+
+func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T) {
+	t.Parallel()
+	w := migratedWorld(t)
+	first := w.plain
+	for range 2 * w.Parameters.CheckpointInterval {
+		parent := first.Final()
+		next := w.Child(parent.Block, first.Results())
+		final := w.Finalize(next, w.Child(next, must.Get(first.Execute(next, nil))))
+		must.Do(first.Replica.Finalize(final))
+		first.upkeep()
+	}
+	name := refs.NameOf(2, "free")
+	answers := func(a *archive) string {
+		use := must.Get(a.FindInherited(name))
+		must.Get(a.Books(2, 0, 0, 0, 1<<20))
+		return fmt.Sprint(must.Get(a.wholeFeed(2, history.Cursor{}, history.Receipts)), must.Get(a.wholeFeed(3, history.Cursor{}, history.Keys)), use.Signed, use.Leaf)
+	}
+	want := answers(first)
+	first.stop()
+	first.link = &link{Store: w.bucket}
+	first.start()
+	first.settle()
+
+	a := &archive{world: w, files: disk.NewMemory(), directory: "data", options: store.Options{Archive: true, Origin: w.Origin.Height}, link: &link{Store: w.bucket}}
+	a.start()
+	defer func() { a.stop() }()
+	must.Do(a.Import(must.Get(a.keeper.FetchCheckpoint(a.store))))
+	if !a.LacksInherited() {
+		t.Fatal("it lacks nothing to begin with")
+	}
+	a.settle()
+	for _, gap := range a.store.Gaps() {
+		for height := gap.First; height <= gap.Last; height++ {
+			whole := must.Get(first.SignedOnDisk(height))
+			must.Do(a.store.Repair(whole.Final, whole.Batches, whole.Outcomes))
+		}
+	}
+	for range 2 {
+		if a.upkeep(); a.LacksInherited() || answers(a) != want {
+			t.Errorf("it has %+v, and says\n%s", a.keeper.Status(), answers(a))
+		}
+		a.losePower()
+	}
+	w.expectSoundBucket()
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// lanes runs the jobs of all lanes but one, which it holds back.
+type lanesBut struct {
+	held          job.Lane
+	others, later job.Manual
+}
+
+func (l *lanesBut) Start(next job.Job) {
+	if next.Lane == l.held {
+		l.later.Start(next)
+	} else {
+		l.others.Start(next)
+	}
+}
+
+func TestAnIndexThatIsHeldUpDelaysNoCheckpointAndThenReadsNoBlock(t *testing.T) {
+	w := newWorld(t)
+	links, v := w.validator().lead(5*testInterval), w.validatorWith(store.Options{Archive: true, SegmentSize: 4 << 10})
+	jobs := &lanesBut{held: job.Index}
+	for _, l := range links {
+		must.Get(v.Execute(l.Block, l.batches))
+		must.Do(v.Finalize(w.proof(l)))
+		v.StartUpkeep(jobs)
+		must.Do(jobs.others.Drain(time.Time{}))
+	}
+	if saved := v.store.Checkpoints(); v.archivedHeight() != 0 || !slices.Contains(saved, 4*testInterval) {
+		t.Fatalf("with the index at height %d, it has saved the checkpoints %v", v.archivedHeight(), saved)
+	}
+	for _, name := range must.Get(v.disk.List("data/chain")) {
+		must.Do(v.disk.Remove("data/chain/" + name))
+	}
+	if must.Do(jobs.later.Drain(time.Time{})); v.archivedHeight()+archivingLag <= v.Final().Height {
+		t.Errorf("without the blocks, the index gets to height %d of %d", v.archivedHeight(), v.Final().Height)
+	}
+}
+
+func TestACrowdedArchiveReadsOldBlocksForItsIndexOnlyNowAndThen(t *testing.T) {
+	v := newWorld(t).validatorWith(store.Options{Archive: true})
+	v.lead(5 * testInterval)
+	v.stop()
+	for _, name := range must.Get(v.disk.List("data/archived-refs")) {
+		must.Do(v.disk.Remove("data/archived-refs/" + name))
+	}
+	v.start()
+	v.SlowDown(crowded)
+	v.archived.readAt.Store(v.Final().Height)
+	if v.lead(crowdedPause - 1); v.archivedHeight() > 0 {
+		t.Errorf("it has read %d blocks without a pause", v.archivedHeight())
+	}
+	if v.lead(1); v.archivedHeight() == 0 {
+		t.Error("it never reads any")
+	}
+}
