@@ -68,8 +68,7 @@ type Parameters struct {
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
 	// CheckpointInterval is the number of heights between checkpoints. A relay that returns replays about that many
-	// blocks from its own disk, and as many from its peers. Each relay hashes its whole ledger within half of this
-	// interval.
+	// blocks from its own disk, and as many from its peers. Each relay hashes what has changed within half of this interval.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
 	// RefsKept is how many of the network's newest refs the ledger remembers. It also remembers each member's newest, up
 	// to an equal share of this number. Each takes 16 bytes of a checkpoint. To forget a ref never lets it be used again,

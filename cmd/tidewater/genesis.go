@@ -48,7 +48,7 @@ relays that this command names.`,
 			if err != nil {
 				return err
 			}
-			return found(command.OutOrStdout(), charter, out, asJSON)
+			return found(command.OutOrStdout(), command.ErrOrStderr(), charter, out, asJSON)
 		},
 	}
 	flags := command.Flags()
@@ -75,13 +75,13 @@ func addCharterFlags(flags *pflag.FlagSet, charter *founding.Charter) {
 	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339; no validator can be set up before then (default: now)")
 }
 
-func found(output io.Writer, charter founding.Charter, directory string, asJSON bool) error {
+func found(output, progress io.Writer, charter founding.Charter, directory string, asJSON bool) error {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return err
 	}
 	names := config.Default().Paths
 	genesisPath, openingPath := filepath.Join(directory, names.Genesis), filepath.Join(directory, names.Opening)
-	file, opening, err := charter.Found(genesisPath, openingPath)
+	file, opening, err := charter.Found(genesisPath, openingPath, progress)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -121,8 +122,8 @@ type Charter struct {
 }
 
 // Found checks the charter's CSV files, and writes the network's genesis file and opening state. It returns what
-// it wrote to each.
-func (c Charter) Found(genesisPath, openingPath string) (*genesis.File, Opening, error) {
+// it wrote to each. It reports its progress if the files are long.
+func (c Charter) Found(genesisPath, openingPath string, progress io.Writer) (*genesis.File, Opening, error) {
 	if _, err := os.Stat(genesisPath); err == nil {
 		return nil, Opening{}, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
 	}
@@ -130,9 +131,12 @@ func (c Charter) Found(genesisPath, openingPath string) (*genesis.File, Opening,
 	if err != nil {
 		return nil, Opening{}, err
 	}
-	opening, err := readOpening(c.Accounts, c.Holdings)
+	opening, err := readOpening(c.Accounts, c.Holdings, progress)
 	if err != nil {
 		return nil, Opening{}, err
+	}
+	if len(opening.Accounts)+len(opening.Holdings) >= progressEvery {
+		fmt.Fprintf(progress, "Sorting %d holdings, and writing %s\n", len(opening.Holdings), openingPath)
 	}
 	return file, opening, Write(file, opening, genesisPath, openingPath)
 }

@@ -53,8 +53,10 @@ func (o Opening) needs() (needed ledger.Limits) {
 	for _, account := range o.Accounts {
 		open(account.Account)
 	}
-	for _, holding := range o.Holdings {
-		open(holding.Account)
+	for i, holding := range o.Holdings {
+		if i == 0 || holding.Account != o.Holdings[i-1].Account {
+			open(holding.Account)
+		}
 		positions[holding.Account.Member]++
 		needed.Positions = max(needed.Positions, 4*positions[holding.Account.Member])
 	}
