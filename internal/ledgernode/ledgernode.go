@@ -178,6 +178,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	}
 	options := n.config.Store
 	options.Seed, options.Origin = n.seedFor("store"), n.network.Origin.Height
+	options.MirrorPieces = config.Observer
 	if n.store, err = store.Open(config.Files, config.Data, options); err != nil {
 		return nil, err
 	}

@@ -818,7 +818,7 @@ var mutants = []mutant{
 	{"a manifest's witness is not verified", replica + "/exchange.go",
 		`final.Verify(network), witness.Verify(network)`, `final.Verify(network)`, []string{replica, catchup}},
 	{"a staged piece is not checked again", ledgerNode + "/store/pieces.go",
-		`err == nil && sha256.Sum256(data) != hash`, `false && sha256.Sum256(data) != hash`, []string{replica, catchup}},
+		`fault == nil && sha256.Sum256(data) != hash`, `false && sha256.Sum256(data) != hash`, []string{replica, catchup}},
 	{"a leaf may fetch the ledger", ledgerNode + "/ledgernode.go",
 		`return n.roster.IsRelay(other) }`, `return n.roster.Admits(other) }`, []string{node}},
 	{"a server queues requests without bound", catchup + "/server.go",

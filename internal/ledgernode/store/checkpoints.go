@@ -33,7 +33,7 @@ func (c *Checkpoint) pieces() []chain.Hash { return slices.Concat(c.Needs, c.Spa
 
 // openCheckpoints finds out which pieces are listed. A checkpoint that can't be read lists none.
 func (s *Store) openCheckpoints() (err error) {
-	s.pieces = pieceShelf{fs: s.fs, directory: s.folderPath(pieceFolder), states: map[chain.Hash]pieceState{}, listed: map[chain.Hash]int{}}
+	s.pieces = pieceShelf{fs: s.fs, directory: s.folderPath(pieceFolder), mirrored: s.options.MirrorPieces, states: map[chain.Hash]pieceState{}, listed: map[chain.Hash]int{}}
 	s.lists = map[uint64]*Checkpoint{}
 	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {
 		return err

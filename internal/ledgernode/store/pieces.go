@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -19,6 +20,8 @@ import (
 type pieceShelf struct {
 	fs        disk.FS
 	directory string
+	// mirrored says that each piece is in a second file too.
+	mirrored bool
 	// changing is held while a file is written or removed, so that mutex needn't be. It is taken before mutex.
 	changing sync.Mutex
 
@@ -43,6 +46,16 @@ func (p *pieceShelf) path(hash chain.Hash) string {
 	return filepath.Join(p.directory, hex.EncodeToString(hash[:]))
 }
 
+const mirrorSuffix = ".copy"
+
+// paths returns the names of all of a piece's files.
+func (p *pieceShelf) paths(hash chain.Hash) []string {
+	if p.mirrored {
+		return []string{p.path(hash), p.path(hash) + mirrorSuffix}
+	}
+	return []string{p.path(hash)}
+}
+
 // open lists the files, once the checkpoints have said which they list.
 func (p *pieceShelf) open() error {
 	if err := p.fs.MakeDirectory(p.directory); err != nil {
@@ -50,7 +63,7 @@ func (p *pieceShelf) open() error {
 	}
 	names, err := p.fs.List(p.directory)
 	for _, name := range names {
-		if hash, err := hex.DecodeString(name); err == nil && len(hash) == sha256.Size {
+		if hash, err := hex.DecodeString(strings.TrimSuffix(name, mirrorSuffix)); err == nil && len(hash) == sha256.Size {
 			p.states[chain.Hash(hash)] = leftover
 			if p.listed[chain.Hash(hash)] > 0 {
 				p.states[chain.Hash(hash)] = synced
@@ -92,26 +105,50 @@ func (p *pieceShelf) put(hash chain.Hash, data []byte) error {
 	if p.has(hash) {
 		return nil
 	}
-	file, err := p.fs.Create(p.path(hash))
-	if err != nil {
-		return err
+	for _, path := range p.paths(hash) {
+		file, err := p.fs.Create(path)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(data)
+		file.StartSync()
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
 	}
-	_, err = file.Write(data)
-	file.StartSync()
-	if err = errors.Join(err, file.Close()); err == nil {
-		p.set(hash, unsynced)
-	}
-	return err
+	p.set(hash, unsynced)
+	return nil
 }
 
-func (p *pieceShelf) read(hash chain.Hash) ([]byte, error) {
-	data, err := disk.ReadFile(p.fs, p.path(hash))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotFound
-	} else if err == nil && sha256.Sum256(data) != hash {
-		return nil, ErrCorrupt
+// read returns a piece from any of its files that is sound. spoilt are the files that are not.
+func (p *pieceShelf) read(hash chain.Hash) (sound []byte, spoilt []string, err error) {
+	for _, path := range p.paths(hash) {
+		data, fault := disk.ReadFile(p.fs, path)
+		if errors.Is(fault, fs.ErrNotExist) {
+			fault = ErrNotFound
+		} else if fault == nil && sha256.Sum256(data) != hash {
+			fault = ErrCorrupt
+		}
+		if fault != nil {
+			spoilt, err = append(spoilt, path), fault
+		} else {
+			sound = data
+		}
 	}
-	return data, err
+	if sound != nil {
+		err = nil
+	}
+	return sound, spoilt, err
+}
+
+// mend writes one of a piece's files again.
+func (p *pieceShelf) mend(hash chain.Hash, path string, data []byte) error {
+	p.changing.Lock()
+	defer p.changing.Unlock()
+	if !p.has(hash) {
+		return nil
+	}
+	return disk.WriteFile(p.fs, path, data)
 }
 
 // sync makes those of some pieces durable that the shelf has.
@@ -120,15 +157,17 @@ func (p *pieceShelf) sync(hashes []chain.Hash) error {
 		if p.state(hash) != unsynced {
 			continue
 		}
-		if file, err := p.fs.Open(p.path(hash)); errors.Is(err, fs.ErrNotExist) {
-			p.set(hash, absent)
-		} else if err != nil {
-			return err
-		} else if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		} else {
-			p.set(hash, synced)
+		state := synced
+		for _, path := range p.paths(hash) {
+			if file, err := p.fs.Open(path); errors.Is(err, fs.ErrNotExist) {
+				state = absent
+			} else if err != nil {
+				return err
+			} else if err := errors.Join(file.Sync(), file.Close()); err != nil {
+				return err
+			}
 		}
+		p.set(hash, state)
 	}
 	return p.fs.SyncDirectory(p.directory)
 }
@@ -148,8 +187,10 @@ func (p *pieceShelf) tidy() error {
 	p.mutex.Unlock()
 	slices.SortFunc(needless, func(a, b chain.Hash) int { return slices.Compare(a[:], b[:]) }) // The simulator must repeat itself.
 	for _, hash := range needless {
-		if err := p.fs.Remove(p.path(hash)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		for _, path := range p.paths(hash) {
+			if err := p.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 	}
 	return nil
@@ -164,7 +205,10 @@ func (s *Store) Piece(hash chain.Hash) ([]byte, error) {
 	if !s.pieces.has(hash) {
 		return nil, fmt.Errorf("piece %x: %w", hash, ErrNotFound)
 	}
-	data, err := s.pieces.read(hash)
+	data, spoilt, err := s.pieces.read(hash)
+	if err == nil && len(spoilt) > 0 && s.Err() == nil {
+		err = s.fail(s.pieces.mend(hash, spoilt[0], data))
+	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {
 		s.pieces.set(hash, absent)
 	}
@@ -193,7 +237,7 @@ func (s *Store) WantPieces(hashes []chain.Hash) error {
 			continue
 		}
 		// It is written again, since a sync of it may have failed: see disk.DropCache.
-		if data, err := s.pieces.read(hash); err == nil {
+		if data, _, err := s.pieces.read(hash); err == nil {
 			_ = s.PutPiece(hash, data) // A failure is the store's, and is returned below.
 		}
 	}

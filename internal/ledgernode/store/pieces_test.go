@@ -90,3 +90,23 @@ func TestPiecesThatAnEarlierProcessFetchedAreUsedIfTheyAreSound(t *testing.T) {
 	must.Succeed(t, s.WantPieces(nil))
 	expectLetters(t, s, "d", 2, 3)
 }
+
+func TestAMirroredPieceIsMendedFromItsOtherFile(t *testing.T) {
+	files, options := disk.NewMemory(), small
+	options.MirrorPieces = true
+	s := open(t, files, options)
+	writeLetters(s, 1, "ab", "ab")
+	for range 2 {
+		for _, path := range s.pieces.paths(hashesOf("a")[0]) {
+			files.Damage(path, 0)
+			files.CutPower()
+			s = open(t, files, options)
+			expectLetters(t, s, "ab", 1)
+		}
+	}
+	writeLetters(s, 2, "c", "c")
+	writeLetters(s, 3, "c", "")
+	if names := must.Get(files.List("data/pieces")); len(names) != 2 {
+		t.Errorf("%d files are left", len(names))
+	}
+}

@@ -65,6 +65,8 @@ type Options struct {
 	KeepHeights uint64
 	// KeepCheckpoints is how many of the newest checkpoints are kept. Any number below two means two.
 	KeepCheckpoints int
+	// MirrorPieces keeps each piece of a checkpoint twice. It is for a node that can't fetch one that is damaged.
+	MirrorPieces bool
 	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB.
 	SegmentSize int64
 	// RefTableEntries, if not 0, is how many refs the index gathers in memory before it writes them to a sorted file.
