@@ -61,7 +61,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [record-digest](record-digest.md) | Why a block's results cover every byte of its stored outcomes |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
 | [expiry](expiry.md) | Why an expired instruction leaves its ref unused |
-| [checkpoints](checkpoints.md) | Committing to the state cheaply |
+| [checkpoint-log](checkpoint-log.md), [checkpoints](checkpoints.md) | Checkpoints and returns that cost what has changed; the first design, which wrote the whole state |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
 | [histories](histories.md) | Proving that a member has missed nothing |
