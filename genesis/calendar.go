@@ -121,13 +121,22 @@ func (c Calendar) IsBusinessDay(date instruction.Date) bool {
 // With a count of 0 it returns the date itself if that is a business day, and otherwise the next.
 func (c Calendar) AddBusinessDays(date instruction.Date, count int) instruction.Date {
 	date, count = c.skipWeeks(date, count)
-	for count > 0 || !c.IsBusinessDay(date) {
-		date++
-		if c.IsBusinessDay(date) {
+	first, _ := slices.BinarySearch(c.holidays, date)
+	holidays := c.holidays[first:]
+	for start := date; ; date++ {
+		for len(holidays) > 0 && holidays[0] < date {
+			holidays = holidays[1:]
+		}
+		if len(holidays) > 0 && holidays[0] == date || c.isClosedWeekend(date) {
+			continue
+		}
+		if date > start {
 			count--
 		}
+		if count <= 0 {
+			return date
+		}
 	}
-	return date
 }
 
 // skipWeeks goes on by the whole weeks that have fewer than count business days, and returns how many are left.

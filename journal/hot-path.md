@@ -21,9 +21,10 @@ They are from one core of a Xeon VM that others kept busy. The same build varied
 | | A due trade of the night | 13.4 | 11.9 |
 | No second validation; young trades' alarms unfiled; validation without `cmp.Or` | Executing | 4.29 | 4.03 |
 | Prefetching the index of recent places | Finalizing | 0.19 | 0.13 |
-| **All of them** | Opening, signatures, executing, finalizing, storing | **9.4** | **6.3** |
+| **All of those** | Opening, signatures, executing, finalizing, storing | **9.4** | **6.3** |
+| Later, on another recording: prefetching what is about to be written, with smaller things and less garbage from checkpoints | Executing | 3.95 | 3.49 |
 
-That is 7.9 µs a row, before checkpoints, peers and the API. **So we missed 6.** The signature for an envelope's sending came later, and is not counted.
+That is 7.9 µs a row, and then about 7.3, before checkpoints, peers and the API. **So we missed 6.** The signature for an envelope's sending came later, and is not counted.
 
 ### Lanes
 
@@ -41,6 +42,9 @@ Not built: SHA-512 in lanes, a squaring of its own, and scalars that are reduced
 
 We expected prefetching that doesn't wait to hide 0.4 µs. It gained nothing, since the time moved into the prefetch instruction: in a VM it waits for a walk of two sets of page tables. Huge pages had gained 4% in two earlier trials, and were dropped. Together the two gain a tenth.
 Go has no setting for huge pages, so a ledger node takes some addresses at its start, marks them and frees them. A busy node's memory was 767 MB against 707 before, in one pair of runs that differed in more than this.
+
+One line that copied a struct took 5% of a matched pair. Its fields had just been written one by one, so the copy had to wait for all earlier writes to reach the cache, and some of those were misses: to the ends of the leaves, the undo log and the books.
+Asking for those ends ahead took a cosigned DvP from 2.25 to 1.9 µs in `BenchmarkTransfers`, and a matched pair from 7.9 to 7.5. In the ledger alone a pair is thus four times a cosigned DvP. With the cosigner's signature and the hashing it computes to 1.5 times.
 
 Fetching a whole node of a B-tree on the way down made the night slower, 13.8 µs a trade against 13.2, and was dropped.
 

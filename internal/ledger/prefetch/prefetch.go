@@ -17,3 +17,17 @@ func Slice[T any](values []T) {
 		lines(unsafe.Pointer(&values[0]), uintptr(len(values))*unsafe.Sizeof(values[0]))
 	}
 }
+
+// Beyond fetches some of a list's spare room, which appending will soon come to.
+func Beyond[T any](list []T) {
+	const near, far = 12, 16
+	if cap(list) >= len(list)+far {
+		Slice(list[len(list)+near : len(list)+far])
+	}
+}
+
+// Next fetches the memory after a value that has just been allocated, where the next of its size will most likely be.
+func Next[T any](value *T) *T {
+	lines(unsafe.Pointer(value), 2*unsafe.Sizeof(*value))
+	return value
+}

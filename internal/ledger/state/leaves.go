@@ -46,10 +46,8 @@ type Ref struct {
 }
 
 // Emit adds a leaf of the instruction that has used a ref to the block.
-func (u *Update) Emit(leaf Leaf, key instruction.RefKey) { u.emit(leaf, key, leaf.IsFirstOrLast()) }
-
-func (u *Update) emit(leaf Leaf, key instruction.RefKey, isFirstOrLast bool) {
-	if isFirstOrLast {
+func (u *Update) Emit(leaf Leaf, key instruction.RefKey) {
+	if leaf.IsFirstOrLast() {
 		u.Places = append(u.Places, Ref{key, u.Height, uint32(len(u.Leaves))})
 	}
 	u.Leaves = append(u.Leaves, leaf)
@@ -77,12 +75,19 @@ func NameOf(in *instruction.Instruction) Ref { return Ref{Key: in.RefKey()} }
 // is being executed, so u.source is its index in the block.
 func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, progress *instruction.Progress) {
 	u.Charge(LeafWork)
-	leaf := Leaf{Body: open.Body, Source: Earlier, Outcome: outcome, Progress: progress}
+	source := int32(Earlier)
 	if open.Newest.Height == 0 {
-		leaf.Source = u.Source
+		source = u.Source
+	}
+	if source != Earlier || outcome.Ended() { // This is IsFirstOrLast, without a look at the body: it can't be proceeds.
+		u.Places = append(u.Places, Ref{})
+		place := &u.Places[len(u.Places)-1]
+		place.Key, place.Height, place.Leaf = open.Newest.Key, u.Height, uint32(len(u.Leaves))
 	}
 	open.Newest.Height, open.Newest.Leaf = u.Height, uint32(len(u.Leaves))
-	u.emit(leaf, open.Newest.Key, leaf.UsedRef() || outcome.Ended()) // Its kind can't be that of proceeds.
+	u.Leaves = append(u.Leaves, Leaf{})
+	leaf := &u.Leaves[len(u.Leaves)-1]
+	leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress = open.Body, source, outcome, progress
 }
 
 // Said returns a progress as a leaf takes it, with the clock's time if the clock is at work.

@@ -21,6 +21,9 @@ type guess struct {
 
 // Aim is the first step.
 func (u *Update) Aim(p *Prepared) {
+	prefetch.Beyond(u.Leaves)
+	prefetch.Beyond(u.Places)
+	prefetch.Beyond(u.undo.changes)
 	u.Assets.indexes.Prefetch(p.Bond)
 	u.aim(&p.From, &p.FromGuess)
 	u.aim(&p.To, &p.ToGuess)
@@ -61,6 +64,9 @@ func (g *guess) resolve() {
 // Reach is the last step. Unless the instruction may settle, it leaves the positions alone.
 func (u *Update) Reach(p *Prepared, maySettle bool) {
 	bond, cash := u.indexesOf(p.Bond, p.Cash)
+	if maySettle && p.ToGuess.found {
+		prefetch.Beyond(p.ToGuess.book.cells)
+	}
 	for _, g := range [...]*guess{&p.FromGuess, &p.ToGuess} {
 		if g.found && maySettle {
 			g.book.table(g.Account).prefetch(bond, cash)

@@ -16,7 +16,9 @@ type Prepared struct {
 	OwnKey             instruction.RefKey
 	Bond, Cash         uint64 // asset codes
 	FromGuess, ToGuess guess
-	refDigest          hashqueue.Digest
+	// OtherSide is a guess at the hash under which its other side waits, if it has one.
+	OtherSide uint64
+	refDigest hashqueue.Digest
 }
 
 // Prepare fills a window from as many bodies. valid says that each has been validated, unless it is empty.

@@ -3,6 +3,7 @@ package trades
 import (
 	"iter"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -11,10 +12,12 @@ import (
 // in use, whether it has another side, and whether any trade lacks the buyer's bonds or the seller's cash.
 func (x *Run) Resolve(p *state.Prepared) {
 	x.Update.Resolve(p)
-	at, _ := x.register.byRef.home(p.OwnKey)
-	prefetch.Start(&x.register.byRef.slots[at])
-	if p.Kind.OneSided() {
-		x.queues.unmatched.byTerms.Prefetch(guessedTerms(p))
+	x.register.byRef.prefetch(p.OwnKey)
+	if side, oneSided := p.Kind.OtherSide(); oneSided {
+		p.OtherSide = guessedTerms(p, side)
+		x.queues.unmatched.byTerms.Prefetch(p.OtherSide)
+		x.queues.unagreed.Prefetch(pairOf(p.FromGuess.Member, p.ToGuess.Member, true))
+		x.queues.unagreed.Prefetch(pairOf(p.ToGuess.Member, p.FromGuess.Member, true))
 	}
 	if x.queues.short.Len() > 0 {
 		x.queues.lacked.prefetch(wordsOf(state.PositionKey{Party: p.ToGuess.Party, Asset: p.Bond}).hash())
@@ -26,18 +29,18 @@ func (x *Run) Resolve(p *state.Prepared) {
 func (x *Run) Reach(p *state.Prepared) {
 	maySettle := p.Schedule.Due <= x.Now
 	if p.Kind.OneSided() {
-		if other := x.queues.unmatched.byTerms.Get(guessedTerms(p)).first; other != nil {
+		if other := x.queues.unmatched.byTerms.Get(p.OtherSide).first; other != nil {
 			prefetch.Whole(other)
 		} else {
+			x.queues.unmatched.byTerms.Prefetch(guessedTerms(p, p.Kind))
 			maySettle = false
 		}
 	}
 	x.Update.Reach(p, maySettle)
 }
 
-// guessedTerms returns the hash of the mandatory terms of an instruction's other side.
-func guessedTerms(p *state.Prepared) uint64 {
-	side, _ := p.Kind.OtherSide()
+// guessedTerms returns the hash of the mandatory terms of one side of an instruction's trade.
+func guessedTerms(p *state.Prepared, side instruction.Kind) uint64 {
 	return new(mandatoryTerms{side, p.FromGuess.Party, p.ToGuess.Party, p.Bond, p.Cash, p.Quantity, uint32(p.Schedule.Traded), p.Schedule.Due}.key()).hash()
 }
 

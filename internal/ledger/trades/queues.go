@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -40,7 +41,11 @@ type Queues struct {
 // counted apart.
 func (t *trade) pair() uint64 {
 	sender := t.sides[0].Sender
-	return uint64(sender)<<32 | uint64(t.members[0]^t.members[1]^sender)<<1 | codec.PackFlags(t.borrowed)
+	return pairOf(sender, t.members[0]^t.members[1]^sender, t.borrowed)
+}
+
+func pairOf(sender, other uint32, borrowed bool) uint64 {
+	return uint64(sender)<<32 | uint64(other)<<1 | codec.PackFlags(borrowed)
 }
 
 // isUnagreed reports whether a trade names a member that has not signed for it.
@@ -82,6 +87,7 @@ func (x *Run) refile(old, next filing) {
 	if logged := x.log.replacements; len(logged) == cap(logged) {
 		x.log.replacements = slices.Grow(logged, len(logged)) // By itself a long list grows by only a quarter.
 	}
+	prefetch.Beyond(x.log.replacements)
 	x.log.replacements = append(x.log.replacements, replacement{old, next})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -46,6 +47,11 @@ func (x *refIndex) home(key instruction.RefKey) (at int, tag uint64) {
 	hash := hashtable.Scramble(binary.LittleEndian.Uint64(key[:]))
 	home, _ := bits.Mul64(hash, uint64(len(x.slots)))
 	return int(home), hash >> 8 << numberBits
+}
+
+func (x *refIndex) prefetch(key instruction.RefKey) {
+	at, _ := x.home(key)
+	prefetch.Start(&x.slots[at])
 }
 
 func (x *refIndex) next(at int) int {
@@ -99,7 +105,15 @@ func (r *Register) index(old, next *trade) {
 
 func (r *Register) indexAfresh() {
 	r.byRef, r.byMember = newRefIndex(r.refs), make([][]uint64, len(r.byMember))
+	all := make([]*trade, 0, r.Len())
 	for _, t := range r.byNumber.All() {
+		all = append(all, t)
+	}
+	for i, t := range all {
+		if i+2*stepsApart < len(all) {
+			prefetch.Whole(all[i+2*stepsApart])
+			r.byRef.prefetch(all[i+stepsApart].sides[0].Newest.Key)
+		}
 		for open := range t.withRequest {
 			slot, contents := r.byRef.claim(open.Newest.Key, t.number)
 			*slot = contents // Nobody else has this index yet.

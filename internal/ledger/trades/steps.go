@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -119,7 +120,7 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 		x.EmitFor(open, outcome, shared)
 	}
 	if !outcome.Ended() {
-		x.replace(old, new(*t))
+		x.replace(old, prefetch.Next(new(*t)))
 		return
 	}
 	if old != nil {

@@ -21,11 +21,10 @@ type alike struct {
 	others int
 }
 
-func (k *matchKey) hash() (hash uint64) {
-	for _, word := range k.mandatory() {
-		hash = hashtable.Scramble(hash ^ word)
-	}
-	return hash
+// hash has two chains, which the processor works out side by side.
+func (k *matchKey) hash() uint64 {
+	scramble := hashtable.Scramble
+	return scramble(scramble(scramble(k[0])^k[1])^k[2]) + scramble(scramble(k[3])^k[4])
 }
 
 func (u *unmatched) like(key matchKey) alike { return u.byTerms.Get(key.hash()) }
