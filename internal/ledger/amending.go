@@ -78,6 +78,8 @@ func (x *execution) followHeader() {
 
 // ClockTolerance returns the one that is in force after the last block that was applied.
 func (l *Ledger) ClockTolerance() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	return l.tip().amendments.Epoch.Parameters.ClockTolerance.Duration()
 }
 
