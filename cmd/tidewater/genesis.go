@@ -17,7 +17,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
-	"github.com/tidewater-clearing/tidewater/internal/totals"
 )
 
 func newGenesisCommand() *cobra.Command {
@@ -89,20 +88,17 @@ func found(output, progress io.Writer, charter founding.Charter, directory strin
 	if err != nil {
 		return err
 	}
-	held := totals.Totals{}
-	for _, holding := range opening.Holdings {
-		held.Add(holding.Asset, holding.Quantity)
-	}
+	held := opening.Totals
 	if asJSON {
 		return cli.PrintJSON(output, map[string]any{
-			"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath, "holdings": len(opening.Holdings), "totals": held,
+			"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath, "holdings": opening.Holdings, "totals": held,
 			"relays": relays, "archives": archives,
 		})
 	}
 	fmt.Fprintf(output, "Wrote %s and %s: %d validators and %d members.\nChain id %v\n",
 		genesisPath, openingPath, len(file.Validators), len(file.Members), file.ChainID())
 	if len(held) > 0 {
-		fmt.Fprintf(output, "The totals of %d holdings:\n%v", len(opening.Holdings), held)
+		fmt.Fprintf(output, "The totals of %d holdings:\n%v", opening.Holdings, held)
 	}
 	fmt.Fprintf(output, "Send %s only to the relays: %s.\nThese will keep the whole history: %s.\n", openingPath, strings.Join(relays, ", "), strings.Join(archives, ", "))
 	return nil

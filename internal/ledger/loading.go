@@ -20,7 +20,7 @@ import (
 func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, error) {
 	d := codec.NewDecoder(snapshot, size)
 	l := newLoading(file, height)
-	err := l.load(head{d.Sized(), d.Sized(), d.Sized()}, nil, func(_ int, put rowlog.Put) error {
+	err := l.load(head{d.Sized(), d.Sized(), d.Sized()}, func(_ int, put rowlog.Put) error {
 		for piece := d.Sized(); len(piece) > 0; piece = d.Sized() {
 			if err := rowlog.Unpack(piece, rowlog.Everything, put); err != nil {
 				return err
@@ -83,6 +83,8 @@ type loading struct {
 	base, tip *layer
 	books     []*state.Book
 	calendar  genesis.Calendar
+	// beside is as in Source.
+	beside func(work func())
 	// record gets the changes to the books, unless those start empty.
 	record     *state.UndoLog
 	remembered *refs.Loader
@@ -102,7 +104,8 @@ func (l *loading) follow(plan Plan, from Source) (_ []BookSummary, err error) {
 			return nil, err
 		}
 	}
-	err = l.load(sections, from.Beside, func(table int, put rowlog.Put) error { return rowlog.Take(plan.steps[table], from.Fetch, put) })
+	l.beside = from.Beside
+	err = l.load(sections, func(table int, put rowlog.Put) error { return rowlog.Take(plan.steps[table], from.Fetch, put) })
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +113,7 @@ func (l *loading) follow(plan Plan, from Source) (_ []BookSummary, err error) {
 }
 
 // load reads what Snapshot.head has written, and the tables.
-func (l *loading) load(sections head, beside func(func()), read func(table int, put rowlog.Put) error) (err error) {
+func (l *loading) load(sections head, read func(table int, put rowlog.Put) error) (err error) {
 	times, remembered, rest := new(codec.DecoderOf(sections[0])), new(codec.DecoderOf(sections[1])), new(codec.DecoderOf(sections[2]))
 	l.amendments, l.Members = decodeAmendments(rest), state.DecodeMembers(rest)
 	for len(l.books) < len(l.Members.List) {
@@ -122,7 +125,7 @@ func (l *loading) load(sections head, beside func(func()), read func(table int, 
 	if err := cmp.Or(rest.Err, times.Finish(), err, remembered.Finish()); err != nil {
 		return err
 	}
-	if err := l.loadTables(beside, read); err != nil {
+	if err := l.loadTables(read); err != nil {
 		return err
 	}
 	l.payouts = payouts.Decode(rest, &l.Version, books)
@@ -132,19 +135,19 @@ func (l *loading) load(sections head, beside func(func()), read func(table int, 
 	return rest.Finish()
 }
 
-func (l *loading) loadTables(beside func(func()), read func(table int, put rowlog.Put) error) error {
+func (l *loading) loadTables(read func(table int, put rowlog.Put) error) error {
 	load := func(first, end int) (err error) {
 		for i := first; i < end && err == nil; i++ {
 			err = tables[i].load(l, func(put rowlog.Put) error { return read(i, put) })
 		}
 		return err
 	}
-	if beside == nil {
+	if l.beside == nil {
 		return load(0, len(tables))
 	} else if err := load(0, positionsTable); err != nil {
 		return err
 	}
 	last := make(chan error, 1)
-	beside(func() { last <- load(len(tables)-1, len(tables)) })
+	l.beside(func() { last <- load(len(tables)-1, len(tables)) })
 	return cmp.Or(load(positionsTable, len(tables)-1), <-last)
 }

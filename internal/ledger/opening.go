@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -62,18 +63,26 @@ func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byt
 }
 
 func assetsOf(holdings []Holding) (*state.Assets, error) {
-	codes := map[uint64]bool{}
-	for i, holding := range holdings {
-		if err := instruction.CheckAsset(holding.Asset); err != nil {
+	const ahead = 16
+	var met hashtable.Table
+	var codes []uint64
+	for i := range holdings {
+		if i+ahead < len(holdings) {
+			met.Prefetch(state.AssetCode(holdings[i+ahead].Asset))
+		}
+		if err := instruction.CheckAsset(holdings[i].Asset); err != nil {
 			return nil, fmt.Errorf("holding %d: %w", i, err)
 		}
-		codes[state.AssetCode(holding.Asset)] = true
+		if code := state.AssetCode(holdings[i].Asset); met.Get(code) == 0 {
+			met.Set(code, 1)
+			codes = append(codes, code)
+		}
 	}
 	if len(codes) > state.StandardLimits.Assets {
 		return nil, fmt.Errorf("holdings: more than %d assets", state.StandardLimits.Assets)
 	}
 	known := new(state.Assets)
-	for _, code := range slices.Sorted(maps.Keys(codes)) {
+	for _, code := range slices.Sorted(slices.Values(codes)) {
 		known.Add(code)
 	}
 	return known, nil

@@ -8,7 +8,7 @@ import (
 )
 
 // A table is a part of the state that can be too large to save whole at each checkpoint. To make one of a tree, use
-// rowlog's TreeFrom, TreeChanges and PutInTree, as the open trades do.
+// rowlog's TreeFrom, TreeChanges and PutInTree.
 type table struct {
 	// from yields its rows from a key on, and changed those that the blocks since an earlier snapshot have changed.
 	from    func(s *Snapshot, key uint64) rowlog.Rows
@@ -51,8 +51,8 @@ var tables = [...]table{{
 	from:    func(s *Snapshot, key uint64) rowlog.Rows { return s.at.register.From(key) },
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.register.Changed(since.at.register) },
 	load: func(l *loading, read func(rowlog.Put) error) (err error) {
-		if err = l.register.Load(read, l.Members, l.books, l.calendar); err == nil && l.record == nil {
-			l.queues = l.register.Index()
+		if err = l.register.Load(read, l.Members, l.books, l.calendar, l.beside); err == nil && l.record == nil {
+			l.queues = l.register.Index(l.beside)
 		}
 		return err
 	},

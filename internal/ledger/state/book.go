@@ -125,7 +125,7 @@ func (b *Book) reserve(more int) {
 
 // compact copies the tables to a new array, without the gaps.
 func (b *Book) compact(needed int) {
-	cells := make([]cell, 0, needed+(needed+len(b.extents))/4)
+	cells := make([]cell, 0, needed+(needed+len(b.extents))/6)
 	for account := range b.extents {
 		t := b.table(uint64(account))
 		b.extents[account].start, cells = uint32(len(cells)), append(cells, t...)

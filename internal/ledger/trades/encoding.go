@@ -88,17 +88,6 @@ func Decode(d *codec.Decoder, earlier *Register, books []*state.Book) *Register 
 	return r
 }
 
-// Load takes the rows that read puts, once the books have their accounts.
-func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*state.Book, calendar genesis.Calendar) error {
-	rows := registerDecoder{members: m, books: books, calendar: calendar}
-	return read(rowlog.PutInTree(&r.byNumber, func(d *codec.Decoder, number uint64) *trade {
-		if rows.Decoder = d; number == 0 || number > r.numbered {
-			d.Fail("an open trade has a number that was never given")
-		}
-		return rows.trade(number)
-	}))
-}
-
 func (d *registerDecoder) register() *Register {
 	r := NewRegister()
 	r.numbered, r.revocationTurn = d.Number(), uint32(d.Number())

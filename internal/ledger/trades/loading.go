@@ -1,20 +1,86 @@
 package trades
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // A checkpoint has none of the indexes. They are made afresh for a new ledger, and brought on for one that skips ahead.
 
+// Load takes the rows that read puts, once the books have their accounts. Decoding them is most of a large ledger's start, so
+// it shares that with another core, unless beside is nil.
+func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*state.Book, calendar genesis.Calendar, beside func(func())) error {
+	const atOnce = 4096
+	var data []byte
+	rows := make([]loadingRow, 0, atOnce)
+	decode := func(some []loadingRow) error {
+		return (&registerDecoder{members: m, books: books, calendar: calendar}).rows(some, data, r.numbered)
+	}
+	flush := func() (err error) {
+		if half, done := len(rows)/2, make(chan error, 1); beside == nil {
+			err = decode(rows)
+		} else {
+			beside(func() { done <- decode(rows[half:]) })
+			err = cmp.Or(decode(rows[:half]), <-done)
+		}
+		for _, row := range rows {
+			if row.trade == nil {
+				r.byNumber.Remove([1]uint64{row.number})
+			} else {
+				r.byNumber.Put([1]uint64{row.number}, row.trade)
+			}
+		}
+		rows, data = rows[:0], data[:0]
+		return err
+	}
+	err := read(func(number uint64, value []byte) error {
+		if rows, data = append(rows, loadingRow{number: number, start: len(data), size: len(value)}), append(data, value...); len(rows) < atOnce {
+			return nil
+		}
+		return flush()
+	})
+	return cmp.Or(err, flush())
+}
+
+// A loadingRow says where a trade's bytes are. Once those are decoded it has the trade, unless that has ended.
+type loadingRow struct {
+	number      uint64
+	start, size int
+	trade       *trade
+}
+
+func (d *registerDecoder) rows(rows []loadingRow, data []byte, numbered uint64) (err error) {
+	d.Decoder = new(codec.Decoder)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if row := &rows[i]; row.size > 0 {
+			if *d.Decoder = codec.DecoderOf(data[row.start:][:row.size]); row.number == 0 || row.number > numbered {
+				d.Fail("an open trade has a number that was never given")
+			}
+			row.trade, err = d.trade(row.number), d.Finish()
+		}
+	}
+	return err
+}
+
 // Index makes the totals and indexes of a register that has been loaded whole, and returns its queues.
-func (r *Register) Index() *Queues {
+func (r *Register) Index(beside func(func())) *Queues {
+	queues := make(chan *Queues, 1)
+	if frozen := *r; beside == nil {
+		queues <- QueuesOf(&frozen)
+	} else {
+		beside(func() { queues <- QueuesOf(&frozen) })
+	}
 	for _, t := range r.byNumber.All() {
 		r.count(t, 1)
 	}
 	r.indexAfresh()
-	return QueuesOf(r)
+	return <-queues
 }
 
 // QueuesOf makes a register's queues. The keys of those by position are scattered, so it gathers them first.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/internal/totals"
 )
 
 // PublicKey joins a validator's vote key, proof of possession and network key
@@ -121,24 +123,38 @@ type Charter struct {
 	Weights map[uint64]uint32
 }
 
+// Held sums up the opening positions.
+type Held struct {
+	Holdings int
+	Totals   totals.Totals
+}
+
 // Found checks the charter's CSV files, and writes the network's genesis file and opening state. It returns what
 // it wrote to each. It reports its progress if the files are long.
-func (c Charter) Found(genesisPath, openingPath string, progress io.Writer) (*genesis.File, Opening, error) {
+func (c Charter) Found(genesisPath, openingPath string, progress io.Writer) (*genesis.File, Held, error) {
 	if _, err := os.Stat(genesisPath); err == nil {
-		return nil, Opening{}, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
+		return nil, Held{}, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
 	}
 	file, err := c.readGenesis()
 	if err != nil {
-		return nil, Opening{}, err
+		return nil, Held{}, err
 	}
 	opening, err := readOpening(c.Accounts, c.Holdings, progress)
 	if err != nil {
-		return nil, Opening{}, err
+		return nil, Held{}, err
 	}
 	if len(opening.Accounts)+len(opening.Holdings) >= progressEvery {
 		fmt.Fprintf(progress, "Sorting %d holdings, and writing %s\n", len(opening.Holdings), openingPath)
 	}
-	return file, opening, Write(file, opening, genesisPath, openingPath)
+	held := Held{len(opening.Holdings), totals.Totals{}}
+	var adding sync.WaitGroup
+	defer adding.Wait()
+	adding.Go(func() {
+		for _, holding := range opening.Holdings {
+			held.Totals.Add(holding.Asset, holding.Quantity)
+		}
+	})
+	return file, held, Write(file, opening, genesisPath, openingPath)
 }
 
 // readGenesis returns the genesis file, but for what depends on the opening state.

@@ -32,11 +32,13 @@ func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error)
 			return genesis.Hash{}, fmt.Errorf("holdings: member: %d is not among the members", holding.Account.Member)
 		}
 	}
+	needs := make(chan ledger.Limits, 1)
+	go func() { needs <- o.needs() }()
 	hash, err := ledger.WriteOpening(out, o.Holdings, o.Accounts...)
 	if err != nil {
 		return hash, fmt.Errorf("holdings: %w", err)
 	}
-	ledger.FitQuotas(file, o.needs())
+	ledger.FitQuotas(file, <-needs)
 	return hash, nil
 }
 

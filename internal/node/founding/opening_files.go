@@ -1,12 +1,12 @@
 package founding
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"io"
-	"os"
-	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
@@ -19,13 +19,16 @@ const progressEvery = 1_000_000
 
 // readOpening reads the files of accounts and of holdings. Either path may be empty.
 func readOpening(accounts, holdings string, progress io.Writer) (o Opening, err error) {
+	var accountsErr error
+	var reading sync.WaitGroup
 	if accounts != "" {
-		o.Accounts, err = readAccounts(accounts, progress)
+		reading.Go(func() { o.Accounts, accountsErr = readAccounts(accounts, io.Discard) })
 	}
-	if holdings != "" && err == nil {
+	if holdings != "" {
 		o.Holdings, err = readHoldings(holdings, progress)
 	}
-	return o, err
+	reading.Wait()
+	return o, cmp.Or(accountsErr, err)
 }
 
 func readAccounts(path string, progress io.Writer) ([]ledger.Account, error) {
@@ -45,38 +48,53 @@ func readHoldings(path string, progress io.Writer) ([]ledger.Holding, error) {
 	})
 }
 
-// readDistinct refuses a line, at some column, if an earlier one has the same name. A Go map of the names themselves would
-// take more time and memory than all the rest of founding.
+// readDistinct refuses a line, at some column, if an earlier one has the same name.
 func readDistinct[Value any, Name comparable](path string, columns []string, column string, progress io.Writer, nameOf func(Value) Name, convert func(*csvfile.Row) Value) ([]Value, error) {
-	var values []Value
-	var lines []int32
-	var counts hashtable.Table // by a name's hash, or the next that is free: how many values there were with it
-	seed := maphash.MakeSeed()
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	err = csvfile.Read(file, columns, func(row *csvfile.Row) {
-		value := convert(row)
-		hash := maphash.Comparable(seed, nameOf(value))
-		for ; counts.Get(hash) != 0; hash++ {
-			if at := counts.Get(hash) - 1; nameOf(values[at]) == nameOf(value) {
-				row.Fail(column, fmt.Sprintf("is repeated: line %d has it too, for the same member and account", lines[at]))
-			}
+	count := 0
+	values, err := csvfile.CollectFile(path, columns, func(row *csvfile.Row) Value {
+		if count++; count%progressEvery == 0 {
+			fmt.Fprintf(progress, "Read %d million lines of %s\n", count/progressEvery, path)
 		}
-		if len(values) == cap(values) {
-			values = slices.Grow(values, len(values))
-		}
-		values, lines = append(values, value), append(lines, int32(row.Line))
-		if counts.Set(hash, uint64(len(values))); len(values)%progressEvery == 0 {
-			fmt.Fprintf(progress, "Read %d million lines of %s\n", len(values)/progressEvery, path)
-		}
+		return convert(row)
 	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	first, second, repeated := findRepeat(values, nameOf)
+	if !repeated {
+		return values, err
 	}
-	return values, nil
+	index, firstLine := 0, 0
+	_, err = csvfile.CollectFile(path, columns, func(row *csvfile.Row) (nothing struct{}) {
+		if index == first {
+			firstLine = row.Line
+		} else if index == second {
+			row.Fail(column, fmt.Sprintf("is repeated: line %d has it too, for the same member and account", firstLine))
+		}
+		index++
+		return nothing
+	})
+	return nil, cmp.Or(err, fmt.Errorf("%s has a line that is repeated", path))
+}
+
+// findRepeat returns the index of the first value that has an earlier one's name, after that one's. A Go map of the names
+// would take as long as all the rest of founding.
+func findRepeat[Value any, Name comparable](values []Value, nameOf func(Value) Name) (first, second int, found bool) {
+	seed, counts := maphash.MakeSeed(), hashtable.New(len(values)) // by a name's hash, or the next that is free: its index plus one
+	var hashes [64]uint64
+	for start := 0; start < len(values); start += len(hashes) {
+		some := values[start:min(start+len(hashes), len(values))]
+		for i := range some {
+			hashes[i] = maphash.Comparable(seed, nameOf(some[i]))
+			counts.Prefetch(hashes[i])
+		}
+		for i, hash := range hashes[:len(some)] {
+			for ; counts.Get(hash) != 0; hash++ {
+				if first = int(counts.Get(hash) - 1); nameOf(values[first]) == nameOf(some[i]) {
+					return first, start + i, true
+				}
+			}
+			counts.Set(hash, uint64(start+i+1))
+		}
+	}
+	return 0, 0, false
 }
 
 func readAccount(row *csvfile.Row) instruction.Account {
