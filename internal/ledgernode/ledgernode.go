@@ -428,11 +428,11 @@ func (j jobs) Start(slow job.Job) {
 }
 
 // inBackground is catch-up's Runner. No block in flight waits for its jobs. But on a full machine they get too little time
-// to gain on the chain, so a return that drags on goes at the usual priority.
+// to gain on the chain, so the most pressing go at the usual priority.
 type inBackground struct{ *Node }
 
 func (b inBackground) Start(slow job.Job) {
-	slow.Background = slow.Lane != job.Ledger || !b.catchUp.IsOverdue()
+	slow.Background = slow.Lane != job.Ledger && slow.Lane != job.Check || !b.catchUp.IsPressing()
 	jobs(b).Start(slow)
 }
 

@@ -179,9 +179,11 @@ func (s *Service) SlowDown(factor float64) { s.repairs.slowdown = min(factor, ma
 // Active reports whether the replica has yet to reach a height that is known to be final.
 func (s *Service) Active() bool { return s.session != nil }
 
-// IsOverdue reports whether catching up has taken longer than it should.
-func (s *Service) IsOverdue() bool {
-	return s.session != nil && s.session.progressAt.Sub(s.session.began) >= usualReturn
+// IsPressing reports whether catching up should go at the usual priority. A snapshot sync should, since it is little work,
+// and each second that it takes leaves another to replay. So should a return that has taken longer than usual.
+func (s *Service) IsPressing() bool {
+	session := s.session
+	return session != nil && (session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
 }
 
 // Progressing reports whether catching up is active, and blocks or pieces are arriving. It is false if no peer has what
