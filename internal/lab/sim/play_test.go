@@ -277,3 +277,19 @@ func TestTheGreyDayIsAnsweredInTime(t *testing.T) {
 		t.Errorf("of %d rows, %d are late and %d unanswered", got.Rows, got.Late, got.Unanswered)
 	}
 }
+
+// Every certificate needs all that is left after the outage, and so waits for the slowest computer, though the others
+// have cores to spare.
+func TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	if openbug.Fails(t, 244, "rows are late") {
+		return
+	}
+	play := smallPlay(30*time.Second, workload.Fault{At: 2_000, Action: workload.Kill, Validators: []int{0, 1, 2}})
+	play.Cores, play.Spread = 1, 8
+	play.Costs.Weigh(100)
+	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
+		t.Errorf("%d rows are late and %d unanswered", got.Late, got.Unanswered)
+	}
+}

@@ -32,6 +32,8 @@ type height struct {
 	ratifying turns
 	// firstBackedAt is when a candidate was first backed, and judgedAt when the ledger node first judged one, or zero.
 	firstBackedAt, judgedAt time.Time
+	// checkedAt is when Check was last signed for a candidate.
+	checkedAt time.Time
 	// pause is the last time for which a crowded machine held the winners of tickets back.
 	pause pause
 	// vouched are the Check and Execute statements that were signed at this height for blocks without a proposer. The

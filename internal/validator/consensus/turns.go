@@ -107,6 +107,12 @@ func (c *Core) isBacked(o *offer) bool {
 	return o.chosen && !o.refused && o.Parent == c.forest.TipHash()
 }
 
+// mayCheck reports whether to sign Check for a fit candidate now. A ledger node that is late judges several rivals at
+// once, and if they all wait for it, its votes would validate them all. So its late verdicts take turns.
+func (c *Core) mayCheck(candidate *offer) bool {
+	return c.clock.Now.Sub(candidate.backedAt) < c.waits.Timeout() || c.clock.Due(c.height.checkedAt.Add(c.waits.Timeout()))
+}
+
 // isRatifying reports whether a validated block was chosen less than a timeout ago. That block will probably win.
 func (c *Core) isRatifying() bool {
 	return !c.clock.Due(c.height.ratifying.lastAt.Add(c.waits.Timeout()))

@@ -90,6 +90,20 @@ func TestALowerTicketThatCameLateIsBackedARoundAfterTheFavouriteWasFoundFit(t *t
 	}
 }
 
+func TestOnlyALateVerdictWaitsATimeoutAfterTheLastCheck(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	late := &offer{backedAt: c.clock.Now}
+	c.wait(time.Second)
+	c.height.checkedAt = c.clock.Now
+	prompt := &offer{backedAt: c.clock.Now}
+	if c.wait(599 * ms); c.mayCheck(late) || !c.mayCheck(prompt) {
+		t.Errorf("it may check the late one: %t, and the prompt one: %t", c.mayCheck(late), c.mayCheck(prompt))
+	}
+	if c.wait(ms); !c.mayCheck(late) {
+		t.Error("the late one never has its turn")
+	}
+}
+
 func TestAnUnfitTicketGivesUpItsTurnAtOnce(t *testing.T) {
 	c := newTestCore(t, aRelay)
 	c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
