@@ -44,3 +44,37 @@ With 100 µs, CPU is within 20% of a good day's and the designs still come in th
 - When the ledger moved to its own process, the charge for each final height went with it. Simulated leaves then looked a quarter cheaper, and we noticed only because an activity had vanished from the report. A test now looks for it.
 - We wanted small seeds to stay as quick as they were. They have not quite. On one core, 150 seeds took 20.5 s at `62eb38a` (`tidelab sim whole --changes=false`) and 22.8 s at `04b8957` (`tidelab sim --liars=false`).
   With changes of the table they took 42.6 and 62.0 s. A seed now has two processes for each relay, and schedules their threads. A profile of seeds without changes showed nothing that stands out.
+
+## Ranking designs
+
+The real figures are from 2,000 validators on 122 two-core VMs, at 3,000 transfers a second. Each is one run. *Three outages* is 110 s in which three different groups with 30% of stake drop out in turn, each 15 s after the last has come back.
+All the simulated figures use the table of costs of that time. The exceptions are the costs of starting and of desks' signatures, whose code has changed since the commit `62eb38a`.
+
+**It ranks designs as real machines did.** The first row is `62eb38a` at a slowness of 1.5, with three outages. Each other row is that version with one change:
+
+| p99 and worst wait | Simulated | Real, on a bad day |
+|---|---|---|
+| As it was | 17.1 and 18.6 s; with another seed 11.5 and 13.4 s. Both had late rows | 12.1 and 13.4 s; 14.8 and 19.5 s; on another day 22.2 and 23.8 s |
+| Desks' signatures cost nothing | 4.8 and 6.2 s | 6.8 and 7.7 s |
+| Relays vote without waiting for their ledgers | 3.7 and 4.3 s | 7.4 and 8.2 s |
+| Every vote goes to 32 relays that add votes up | 20.6 and 27.1 s | 22.8 and 26.6 s |
+
+With a stake table that has 443 relays, that version collapsed on real machines before any fault. It does in the simulator too: after 20 s, 13,000 of 61,000 rows have an answer.
+
+**It gets CPU about right, once it is told the day's speed.** The table gives the cores that one validator used: simulated at a slowness of 1, and real on a good day. The healthy runs were simulated for their first 32 s. *Two processes* is the later design, in which a relay's ledger node is a process of its own.
+
+| | A relay: simulated | Real | A leaf: simulated | Real |
+|---|---|---|---|---|
+| `62eb38a`, healthy | 0.187 | 0.223 | 0.014 | 0.015 |
+| Two processes, healthy | 0.132 | 0.155 | 0.014 | 0.012 |
+| Two processes, three outages | 0.155 | 0.188 | | |
+
+The last two rows are `57e7f02` on the real machines, and `5bb0e0a` in the simulator. When healthy, the simulated p99 and worst wait were 2.9 and 3.1 s, against a real 3.3 and 3.6 s. With three outages they were 3.1 and 3.4 s, against a real 3.9 and 4.6 s.
+So at a slowness of 1 the waits are too short. At 1.5, `57e7f02` gave 3.9 and 5.2 s with three outages.
+
+- **No one slowness that we tried gives both the waits and the CPU.** At 1.5, a healthy relay of `62eb38a` takes 0.319 core and a leaf 0.021, which is about 40% more than on the good day. Through three outages a relay takes 0.379, against 0.29 on the bad day.
+  At 1.3 the CPU is closer, but no row is late, though rows were late on real machines. So something that the simulator doesn't charge for slows real machines.
+- **Near the limit, small things decide the result.** With a slowness of 1.3, the worst wait of `62eb38a` is 9.8 s if a packet takes 100 µs in the tunnel, and at 150 µs the first outage stops most receipts. Try several seeds.
+- **It flatters a design that passes.** Two changes in the table of waits cured the late rows: free signatures, and voting without waiting for the ledger. Both did better in the simulator than on real machines, and the second had half the real wait.
+- **It has not reproduced a failure under equivocation.** Real machines kept desks waiting for 26 s in a workload with partitions and two spells of equivocation. We simulated its first 100 s, at `5bb0e0a` and a slowness of 1.5,
+  and the worst wait in the first spell was 9.2 s. We did not simulate the second.

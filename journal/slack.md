@@ -22,4 +22,6 @@ No threshold helps where one relay holds 8.9%. Such a relay logs a warning, and 
 | A standby that follows as an observer, and is promoted | It would be current when it is needed. But a process can't change its role, and it needs a permit. Not built |
 | **A standby that waits, and catches up when it is called** | Chosen: ten lines, and no change to the protocol |
 
+An operator can instead split the stake among validators that are each under the slack. That needs no code, and covers a slow ledger node too, so the guide now puts it first.
+
 So the standby covers a machine that is lost, at the price of up to 10 s to notice and the time to catch up. **It doesn't cover a ledger node that is slow or hangs,** since the link then stays up.

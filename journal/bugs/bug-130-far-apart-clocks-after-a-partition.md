@@ -32,4 +32,6 @@ In some of those the stalled height had ended within 0.4 s, so no probe can be e
 So the trial would have to go too. But it is what keeps a false Refusal from [backdating what was sent in the stall](../backdating.md), and the refuser may hold 1% of stake, so no weight of refusals can stand in for it.
 What is left to try is a cheap probe every second, together with a proof that the quorum needs the refuser, which would let the trial end early. That changes how blocks are dated, so it needs the model first.
 
+We also weighed dropping the trial and the Refusal altogether, now that every envelope says when it was sent. That would end the bug and remove a mechanism. But a desk can lie about that time, and after a stall an honest proposer would then backdate its instruction. So the trial stays.
+
 **Test.** `TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSecondsOfAPartition` is expected to fail.
