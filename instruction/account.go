@@ -63,7 +63,12 @@ func (in *Instruction) validateAccounts() error {
 		}
 	}
 	if in.Kind.HasTo() {
-		return checkAccountID("to_account", in.To.ID)
+		if err := checkAccountID("to_account", in.To.ID); err != nil {
+			return err
+		}
+	}
+	if in.Kind.IsPledging() || IsKeptForPledges(in.From.ID) || IsKeptForPledges(in.To.ID) {
+		return in.validatePledging()
 	}
 	return nil
 }

@@ -109,6 +109,8 @@ type Instruction struct {
 	BondTerms *BondTerms
 	// Date is an AddHoliday's.
 	Date Date
+	// Change is a Modify's.
+	Change Change
 
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	// That saves the member a signature for each delivery, which we have not measured. It is off by default, because
@@ -143,7 +145,7 @@ func (in *Instruction) Deadline() int64 {
 // Sender is the member to whom the ref belongs.
 func (in *Instruction) Sender() uint64 {
 	switch in.Kind {
-	case FOP, DVP, Deliver, DeliverFree, Pay, Coupon, Repay:
+	case FOP, DVP, Deliver, DeliverFree, Pay, Coupon, Repay, Pledge:
 		return in.From.Member
 	case Receive, ReceiveFree, Open:
 		return in.To.Member
@@ -188,7 +190,8 @@ func (in *Instruction) IsSignedWith(member, keyVersion uint64) bool {
 // Concerns reports whether member is a party to the instruction.
 func (in *Instruction) Concerns(member uint64) bool {
 	if in.Kind.IsProceeds() {
-		return in.To.Member == member
+		taker, pledged := in.Taker()
+		return in.To.Member == member || pledged && taker == member
 	}
 	return in.Sender() == member ||
 		in.Kind.HasFrom() && in.From.Member == member ||
@@ -228,6 +231,7 @@ const (
 	hasUntil
 	hasBondTerms
 	hasDate
+	hasChange
 )
 
 var kinds = [...]struct {
@@ -273,6 +277,9 @@ var kinds = [...]struct {
 
 	Register:   {"REGISTER", hasBy | hasAsset | hasBondTerms},
 	AddHoliday: {"ADD_HOLIDAY", hasBy | hasDate | byOperators},
+	Modify:     {"MODIFY", hasBy | hasTarget | hasChange},
+	Pledge:     {"PLEDGE", hasFrom | hasTo | hasSecurities | hasSubject},
+	EndPledge:  {"END_PLEDGE", hasBy | hasFrom | hasTo | hasSecurities | hasCash},
 
 	Open:      {"OPEN", hasTo | hasUnsolicited},
 	Pay:       {"PAY", hasFrom | hasTo | hasCash},

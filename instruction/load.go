@@ -17,7 +17,7 @@ func ExecutionCost(body []byte) int {
 	switch Kind(body[0]) { // A schedule sets the top bit, and so matches none of these.
 	case FOP, DVP, Pay:
 		return plainCost
-	case Cancel, Hold, Release, Void, Open:
+	case Cancel, Hold, Release, Modify, Void, Open:
 		return tradingCost
 	}
 	if kindIn(body[0]).IsTrade() {

@@ -122,6 +122,12 @@ var outcomeNames = [...]string{
 	FailingForCash:       "failing for lack of cash",
 	Failing:              "failing",
 
+	LinkNotOpen:     "the linked instruction is not open",
+	LinkFailed:      "a linked instruction failed",
+	LinksContradict: "the links contradict each other",
+	AwaitingLink:    "awaiting a linked trade",
+	RepoOpened:      "repo opened",
+
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",
 	OnHold:                "on hold",
@@ -194,7 +200,7 @@ func DecodeLeaf(leaf []byte) (Instruction, Outcome, Progress, error) {
 	r.Take(1 + len(Salt{}))
 	in.readBody(r)
 	progress := ReadProgress(r)
-	if progress.SaysMoreThanClock() && !in.Kind.OneSided() && !in.Scheduled() && !in.Kind.IsPayout() {
+	if progress.SaysMoreThanClock() && !in.Kind.IsTrade() && !in.Kind.IsPayout() && !in.Kind.IsProceeds() {
 		r.Fail("this instruction can have no progress")
 	}
 	if err := in.finish(r); err != nil {

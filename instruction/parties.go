@@ -17,6 +17,9 @@ func (in *Instruction) ParseParties(body []byte) {
 // AppendParties appends the members that the instruction Concerns, each once. There are at most four.
 func (in *Instruction) AppendParties(parties []uint64) []uint64 {
 	if in.Kind.IsProceeds() {
+		if taker, pledged := in.Taker(); pledged {
+			return append(parties, in.To.Member, taker)
+		}
 		return append(parties, in.To.Member)
 	}
 	start, uses := len(parties), in.Kind.fields()

@@ -74,8 +74,10 @@ type Rights struct {
 // HasAllAccounts reports whether the user is not limited to some accounts.
 func (r *Rights) HasAllAccounts() bool { return len(r.Accounts) == 0 }
 
-// HasAccount reports whether the user may use its member's account with an identifier.
+// HasAccount reports whether the user may use its member's account with an identifier. A pledge account goes with
+// the one that it is pledged from.
 func (r *Rights) HasAccount(id string) bool {
+	id, _, _ = strings.Cut(id, pledgeSign)
 	for _, pattern := range r.Accounts {
 		if start, isOpen := strings.CutSuffix(pattern, "*"); id == pattern || isOpen && strings.HasPrefix(id, start) {
 			return true

@@ -1,6 +1,7 @@
 package instruction
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -37,6 +38,8 @@ type Schedule struct {
 	Priority Priority
 	// Matching is only for one side of a trade: see Kind.OneSided.
 	Matching Matching
+	Links
+	Repo Repo
 }
 
 // Dated reports whether the schedule has a trade date or a time to settle.
@@ -118,7 +121,13 @@ const (
 	partialBit
 	priorityShift = iota
 	matchingBit   = 1 << (priorityShift + 2)
+	linksBit      = matchingBit << 1
+	// moreBit says that a second byte of flags follows.
+	moreBit = linksBit << 1
 )
+
+// repoBit is in a schedule's second byte.
+const repoBit = 2
 
 func bitIf(set bool, bit byte) byte {
 	if set {
@@ -136,17 +145,36 @@ func (in *Instruction) kindByte() byte {
 
 func (s *Schedule) append(b []byte) []byte {
 	flags := bitIf(s.Wait, waitBit) | bitIf(s.Hold, holdBit) | bitIf(s.Partial, partialBit) | bitIf(s.Matching != Matching{}, matchingBit)
-	b = append(b, flags|byte(s.Priority)<<priorityShift)
+	more := bitIf(s.Repo != Repo{}, repoBit)
+	if b = append(b, flags|byte(s.Priority)<<priorityShift|bitIf(s.Links != Links{}, linksBit)|bitIf(more != 0, moreBit)); more != 0 {
+		b = append(b, more)
+	}
 	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Traded)), uint64(s.Due)), uint64(s.GiveUp))
-	return s.Matching.append(b)
+	if b = s.Links.append(s.Matching.append(b)); more&repoBit != 0 {
+		b = wire.AppendUvarints(b, uint64(s.Repo.Due), s.Repo.Amount)
+	}
+	return b
 }
 
 func readSchedule(r *wire.Reader) Schedule {
-	bits := r.Byte()
-	s := Schedule{Wait: bits&waitBit != 0, Hold: bits&holdBit != 0, Partial: bits&partialBit != 0, Priority: Priority(bits &^ matchingBit >> priorityShift)}
+	bits, more := r.Byte(), byte(0)
+	if bits&moreBit != 0 {
+		if more = r.Byte(); more == 0 || more&^repoBit != 0 {
+			r.Fail("bad flags")
+		}
+	}
+	s := Schedule{Wait: bits&waitBit != 0, Hold: bits&holdBit != 0, Partial: bits&partialBit != 0, Priority: Priority(bits % matchingBit >> priorityShift)}
 	s.Traded, s.Due, s.GiveUp = Date(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
 	if bits&matchingBit != 0 {
 		s.Matching = readMatching(r)
+	}
+	if bits&linksBit != 0 {
+		s.Links = readLinks(r)
+	}
+	if more&repoBit != 0 {
+		if s.Repo = (Repo{int64(r.Uvarint()), r.Uvarint()}); s.Repo == (Repo{}) {
+			r.Fail("an empty repo")
+		}
 	}
 	if s == (Schedule{}) {
 		r.Fail("an empty schedule")
@@ -171,7 +199,7 @@ func (in *Instruction) validateSchedule() error {
 	case s.Partial && (!s.Wait || in.Quantity == 0):
 		return invalid("partial", "is only for securities, in a trade that may wait for the rest")
 	}
-	return in.Schedule.Matching.validate(in.Kind)
+	return cmp.Or(in.Schedule.Matching.validate(in.Kind), in.validateLinks(), in.validateRepo())
 }
 
 // IsTrade reports whether the kind moves assets between two accounts, and so may have a schedule.

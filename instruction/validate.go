@@ -68,6 +68,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"name", hasBIC, in.SubjectName != ""},
 		{"minimum", hasBondTerms, in.BondTerms != nil},
 		{"date", hasDate, in.Date != 0},
+		{"priority", hasChange, in.Change != Change{}},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
 		{"until", hasUntil, in.Until != 0},
@@ -113,6 +114,9 @@ func (in *Instruction) validateUsedFields() error {
 	if uses&hasUntil != 0 && (in.Until <= 0 || in.Until > MaxTime) {
 		return invalid("until", "must be a time from 1970 to 9999, in milliseconds")
 	}
+	if uses&hasChange != 0 {
+		return cmp.Or(in.validateTarget(), in.Change.validate())
+	}
 	if uses&hasTarget != 0 {
 		return in.validateTarget()
 	}
@@ -133,6 +137,11 @@ func (in *Instruction) validateUsedFields() error {
 
 func (in *Instruction) validateAssets() error {
 	uses := in.Kind.fields()
+	if in.Kind == EndPledge {
+		if uses = in.soleLeg(); uses == hasSecurities|hasCash {
+			return invalid("currency", "an %v moves bonds or cash, and not both", in.Kind)
+		}
+	}
 	if uses&hasSecurities != 0 {
 		if err := CheckISIN(in.ISIN); err != nil {
 			return err

@@ -87,7 +87,7 @@ func newForge(t *testing.T, name string) *forge {
 
 func (f *forge) everyKind() (leaves [][]byte) {
 	progress := instruction.Progress{Moved: instruction.Movement{Quantity: 2, Amount: 3}, Total: instruction.Movement{Quantity: 4, Amount: 5},
-		Held: instruction.ToSide, Cancelling: instruction.FromSide, Netted: true, Clock: 1_799_107_200_001}
+		Held: instruction.ToSide, Cancelling: instruction.FromSide, Netted: true, Closing: true, ToCash: "CASH", Clock: 1_799_107_200_001}
 	outcomes := slices.Insert(instruction.Outcomes()[:instruction.AlreadyRequested-1], 1, instruction.Unmatched)
 	for i, in := range oneOfEachKind() {
 		in.Expiry = 1_900_000_000_000
@@ -387,6 +387,12 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.Register, Ref: "CASH", By: 2, Governance: instruction.Governance{Asset: "CHF"}},
 		{Kind: instruction.Admit, Ref: "NAMED", By: 1, Subject: 10, Key: ledgertest.Key(10, 0), SubjectName: "Société Générale"},
 		{Kind: instruction.AddHoliday, Ref: "HOL", By: 1, Date: 21_000},
+		{Kind: instruction.Modify, Ref: "MOD", By: 3, Target: "T-1", Change: instruction.Change{Priority: new(instruction.Normal), Partial: new(false)}},
+		{Kind: instruction.Deliver, Ref: "REPO", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2,
+			Schedule: instruction.Schedule{Links: instruction.Links{With: "T-1", After: "é"}, Repo: instruction.Repo{Due: 1_799_107_200_000, Amount: 3}}},
+		{Kind: instruction.Pledge, Ref: "PLG", From: b, To: b.PledgedTo(most), ISIN: bond, Quantity: 1, Subject: most},
+		{Kind: instruction.EndPledge, Ref: "REL", By: 2, From: b.PledgedTo(2), To: b, ISIN: bond, Quantity: 1},
+		{Kind: instruction.EndPledge, Ref: "TAKE", By: most, From: b.PledgedTo(most), To: a, Currency: "EUR", Amount: 1},
 		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	}
 }

@@ -65,6 +65,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Asset != "", Field{"asset", in.Asset})
 	add(true, DescribeBondTerms(in.BondTerms)...)
 	add(in.Date != 0, Field{"date", in.Date.String()})
+	add(true, describeChange(in.Change)...)
 	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
 	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})
 	add(in.Record != 0, Field{"record", formatTime(in.Record)})

@@ -1,6 +1,10 @@
 package receipt
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
 
 // A Step is the receipt of an instruction that stays open. Its Outcome is never an ending.
 type Step struct{ *Receipt }
@@ -64,12 +68,19 @@ func describeSchedule(s instruction.Schedule) (fields fieldList) {
 	fields.add(s.Matching.CommonRef != "", "common_ref", s.Matching.CommonRef)
 	fields.add(s.Matching.FromClient != "", "from_client", s.Matching.FromClient)
 	fields.add(s.Matching.ToClient != "", "to_client", s.Matching.ToClient)
+	fields.add(s.With != "", "with", s.With)
+	fields.add(s.After != "", "after", s.After)
+	fields.add(s.Repo.Due != 0, "closing_due", formatTime(s.Repo.Due))
+	fields.add(s.Repo.Amount != 0, "closing_amount", decimal(s.Repo.Amount))
 	return fields
 }
 
 // DescribeProgress lists what there is to say of a trade beyond its outcome or step.
 func DescribeProgress(p instruction.Progress) []Field {
 	var fields fieldList
+	fields.add(p.Closing, "leg", "closing")
+	fields.add(p.FromCash != "", "from_cash_account", p.FromCash)
+	fields.add(p.ToCash != "", "to_cash_account", p.ToCash)
 	fields.add(p.Moved.Quantity != 0, "moved_quantity", decimal(p.Moved.Quantity))
 	fields.add(p.Moved.Amount != 0, "moved_amount", decimal(p.Moved.Amount))
 	fields.add(p.Total.Quantity != p.Moved.Quantity, "total_quantity", decimal(p.Total.Quantity))
@@ -78,5 +89,15 @@ func DescribeProgress(p instruction.Progress) []Field {
 	fields.add(p.Cancelling != 0, "cancellation_requested_by", p.Cancelling.String())
 	fields.add(p.Netted, "netted", "true")
 	fields.add(p.Clock != 0, "as_of", formatTime(p.Clock))
+	return fields
+}
+
+func describeChange(c instruction.Change) (fields []Field) {
+	if c.Priority != nil {
+		fields = append(fields, Field{"priority", c.Priority.String()})
+	}
+	if c.Partial != nil {
+		fields = append(fields, Field{"partial", strconv.FormatBool(*c.Partial)})
+	}
 	return fields
 }

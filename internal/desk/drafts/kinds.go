@@ -9,6 +9,14 @@ func (r *reader) ownFields(in *instruction.Instruction) {
 		in.SubjectName = r.fields["name"]
 	case instruction.AddHoliday:
 		in.Date = r.date("date")
+	case instruction.Modify:
+		if r.fields["priority"] != "" {
+			in.Change.Priority = new(in.Schedule.Priority)
+		}
+		if r.fields["partial"] != "" {
+			in.Change.Partial = new(in.Schedule.Partial)
+		}
+		in.Schedule.Priority, in.Schedule.Partial = instruction.Normal, false
 	case instruction.Register:
 		if !instruction.IsCurrency(in.Asset) {
 			in.BondTerms = &instruction.BondTerms{Currency: in.Currency, Maturity: r.date("maturity"), Minimum: r.number("minimum"), Multiple: r.number("multiple")}

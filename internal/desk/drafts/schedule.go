@@ -11,7 +11,8 @@ import (
 )
 
 // scheduleNames lists the fields of a schedule. The last three are only for one side of a trade.
-var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority", "common_ref", "from_client", "to_client"}
+var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority", "with", "after", "closing_due", "closing_amount",
+	"common_ref", "from_client", "to_client"}
 
 // RecordDate names a field in which people give a payout's record date. ResolveDates replaces it with the field record,
 // which is the time at which that date has ended.
@@ -20,6 +21,10 @@ const RecordDate = "record_date"
 // SettlementDate names a field in which people give a trade's settlement date. ResolveDates replaces it with the field
 // due, which is the time at which that date begins.
 const SettlementDate = "settlement_date"
+
+// ClosingDate names a field in which people give the date of a repo's closing leg. ResolveDates replaces it with the field
+// closing_due.
+const ClosingDate = "closing_date"
 
 // ParseTimes reads only the fields of a schedule, and a payout's record time.
 func ParseTimes(fields map[string]string) (schedule instruction.Schedule, record int64, err error) {
@@ -33,6 +38,7 @@ func (r *reader) schedule() instruction.Schedule {
 	r.err = cmp.Or(r.err, err)
 	return instruction.Schedule{Traded: r.date("trade_date"), Due: r.time("due"), GiveUp: r.time("give_up"),
 		Wait: r.flag("wait"), Hold: r.flag("hold"), Partial: r.flag("partial"), Priority: priority,
+		Links: instruction.Links{With: r.fields["with"], After: r.fields["after"]}, Repo: instruction.Repo{Due: r.time("closing_due"), Amount: r.number("closing_amount")},
 		Matching: instruction.Matching{CommonRef: r.fields["common_ref"], FromClient: r.fields["from_client"], ToClient: r.fields["to_client"]}}
 }
 
@@ -63,21 +69,20 @@ func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
 		fields["record"] = formatTime(calendar.Start(r.date(RecordDate) + 1))
 		delete(fields, RecordDate)
 	}
-	if fields["wait"] == "" && (fields[SettlementDate] != "" || fields["give_up"] != "" || fields["partial"] == "true") {
+	if fields["wait"] == "" && (fields[SettlementDate] != "" || fields["give_up"] != "" || fields["partial"] == "true") && fields["kind"] != instruction.Modify.String() {
 		fields["wait"] = "true"
 	}
 	if date, err := instruction.ParseDate(fields["give_up"]); err == nil {
 		fields["give_up"] = formatTime(calendar.Start(date+1) - 1)
 	}
+	r.resolveClosingDate(calendar)
 	if fields[SettlementDate] == "" {
 		return r.err
 	}
-	date := r.settlementDate(calendar)
+	date := r.businessDate(SettlementDate, calendar)
 	switch {
 	case fields["due"] != "":
 		r.fail("due", "has no place beside a settlement date")
-	case !calendar.IsBusinessDay(date):
-		r.fail(SettlementDate, "%v is not a business day; the next is %v", date, calendar.AddBusinessDays(date, 0))
 	case date < r.date("trade_date"):
 		r.fail(SettlementDate, "is before the trade date")
 	}
@@ -86,14 +91,30 @@ func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
 	return r.err
 }
 
-func (r *reader) settlementDate(calendar genesis.Calendar) instruction.Date {
-	count, relative := strings.CutPrefix(r.fields[SettlementDate], "T+")
+func (r *reader) resolveClosingDate(calendar genesis.Calendar) {
+	if r.fields[ClosingDate] == "" {
+		return
+	}
+	if r.fields["closing_due"] != "" {
+		r.fail("closing_due", "has no place beside a closing date")
+	}
+	r.fields["closing_due"] = formatTime(calendar.Start(r.businessDate(ClosingDate, calendar)))
+	delete(r.fields, ClosingDate)
+}
+
+// businessDate reads a date that must be a business day, or T+1 and the like.
+func (r *reader) businessDate(name string, calendar genesis.Calendar) instruction.Date {
+	count, relative := strings.CutPrefix(r.fields[name], "T+")
 	if !relative {
-		return r.date(SettlementDate)
+		date := r.date(name)
+		if !calendar.IsBusinessDay(date) {
+			r.fail(name, "%v is not a business day; the next is %v", date, calendar.AddBusinessDays(date, 0))
+		}
+		return date
 	}
 	days, err := strconv.ParseUint(count, 10, 8)
 	if err != nil || r.fields["trade_date"] == "" {
-		r.fail(SettlementDate, "T+N needs a trade date, and a number of business days up to 255")
+		r.fail(name, "T+N needs a trade date, and a number of business days up to 255")
 	}
 	return calendar.AddBusinessDays(r.date("trade_date"), int(days))
 }
