@@ -22,7 +22,7 @@ type OpenTrades struct {
 type OpenTrade struct {
 	// Instruction is the member's own instruction, if it has sent one for this trade, and otherwise the counterparty's.
 	Instruction instruction.Instruction
-	// Step is why the trade is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
+	// Step is why the trade is open, such as Unmatched or AwaitingCash.
 	Step     instruction.Outcome
 	Progress instruction.Progress
 	// Lapse is the last time at which the trade is open, in Unix milliseconds. A match may make that time later.
@@ -72,6 +72,6 @@ func readOpenTrade(t *v1.OpenTrade, member uint64) (OpenTrade, error) {
 		return OpenTrade{}, errors.Join(ErrForged, err)
 	}
 	progress := instruction.Progress{Total: instruction.Movement{Quantity: t.SettledQuantity, Amount: t.SettledAmount},
-		Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy)}
+		Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy), Closing: t.Closing}
 	return OpenTrade{in, allSteps[step], progress, t.LapseMs}, nil
 }

@@ -296,7 +296,7 @@ func (f *forge) inclusions() {
 	leaves := f.leaves
 	defer f.fill(leaves...)
 	moved := instruction.Progress{Moved: instruction.Movement{Amount: 1_000_000}}
-	f.fill(append([]byte{200}, leaves[0][1:]...), append(slices.Clone(leaves[0]), 0), bytes.Replace(leaves[0], []byte("0017"), []byte("0018"), 1), moved.Append(slices.Clone(leaves[0])))
+	f.fill(append([]byte{200}, leaves[0][1:]...), append(slices.Clone(leaves[0]), 0), bytes.Replace(leaves[0], []byte("0017"), []byte("0018"), 1), moved.Append(slices.Clone(leaves[5])))
 	for i, name := range []string{"an unknown outcome", "a leaf with a byte left over", "an instruction that is not valid", "progress on a kind that has none"} {
 		f.add(name, forged, f.compact(i))
 	}

@@ -47,6 +47,7 @@ Running the command again is always safe. The exit status is 0 only if the trade
 	addCash(command, &in)
 	command.Flags().Bool("free", false, "no cash is paid for the bonds")
 	s.addSchedule(command)
+	s.addRepo(command)
 	s.addText(command, "common-ref", "common_ref", "the `REF` for the trade that both firms have agreed on")
 	s.addText(command, "from-client", "from_client", "the seller's `CLIENT`, such as its BIC")
 	s.addText(command, "to-client", "to_client", "the buyer's `CLIENT`, such as its BIC")
@@ -91,10 +92,35 @@ func newReleaseCommand() *cobra.Command {
 	})
 }
 
+func newModifyCommand() *cobra.Command {
+	in := instruction.Instruction{Kind: instruction.Modify}
+	command := requestCommand(&in, cobra.Command{
+		Use:   "modify --key FILE --target REF [--priority RANK] [--partial=true|false]",
+		Short: "Change your side's priority, or whether it allows parts",
+		Long: `Change your side of an open trade, which keeps its match. The trade has the higher of its two sides'
+priorities, and settles in parts only if both allow that.`,
+		Example: "  tidewater modify --key desk.key --target T-7 --priority top --partial",
+	})
+	command.Flags().Func("priority", "its new `RANK`: normal, high or top", func(text string) error {
+		priority, err := instruction.ParsePriority(text)
+		in.Change.Priority = &priority
+		return err
+	})
+	command.Flags().BoolFunc("partial", "whether it may settle in parts", func(text string) error {
+		allowed, err := strconv.ParseBool(text)
+		in.Change.Partial = &allowed
+		return err
+	})
+	return command
+}
+
 func newRequestCommand(kind instruction.Kind, help cobra.Command) *cobra.Command {
+	return requestCommand(&instruction.Instruction{Kind: kind}, help)
+}
+
+func requestCommand(in *instruction.Instruction, help cobra.Command) *cobra.Command {
 	s := submission{makesUpRef: true}
-	in := instruction.Instruction{Kind: kind}
-	command := s.command(&in, help)
+	command := s.command(in, help)
 	command.Flags().StringVar(&in.Target, "target", "", "the `REF` of the instruction")
 	command.Flags().Func("target-sender", "the `MEMBER` whose ref that is, if you signed another's transfer", func(text string) error {
 		member, err := strconv.ParseUint(text, 10, 64)

@@ -17,7 +17,7 @@ import (
 func newPositionsCommand() *cobra.Command {
 	var d memberDesk
 	var account, proof string
-	var latest bool
+	var latest, pledged bool
 	command := &cobra.Command{
 		Use:   "positions --key FILE",
 		Short: "List a member's final positions",
@@ -30,6 +30,9 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+				if pledged {
+					return d.listPledged(ctx, command.OutOrStdout(), c, signer)
+				}
 				if proof != "" {
 					return d.prove(command, c, signer, proof, latest)
 				}
@@ -49,12 +52,13 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 		},
 	}
 	command.Flags().StringVar(&account, "account", "", "list only this account")
+	command.Flags().BoolVar(&pledged, "pledged", false, "list what other members have pledged to you instead")
 	command.Flags().StringVar(&proof, "proof", "", "save a statement with its proof in this `FILE`")
 	// --latest saves the wait for the next checkpoint, which is up to 96 s. It is off by default, because the statement
 	// may then lack what the desk has just settled. Give it if any recent height will do. See journal/statements.md.
 	command.Flags().BoolVar(&latest, "latest", false, "with --proof, don't wait for the statement to cover the newest block")
 	d.addFlags(command)
-	command.MarkFlagsMutuallyExclusive("account", "proof")
+	command.MarkFlagsMutuallyExclusive("account", "proof", "pledged")
 	return command
 }
 

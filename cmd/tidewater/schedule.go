@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -31,6 +32,16 @@ func (s *submission) addSchedule(command *cobra.Command) {
 	s.addSwitch(command, "hold", "hold", "keep it from settling until you release it")
 	s.addSwitch(command, "partial", "partial", "let it settle in parts while securities are lacking, if the other side does too")
 	s.addText(command, "priority", "priority", "its `RANK` among trades that wait for the same position: normal, high or top")
+	s.addText(command, "with", "with", "the `REF` of another trade of yours: both settle together, or neither does")
+	s.addText(command, "after", "after", "the `REF` of another trade of yours, which must settle first; if it fails, so does this")
+}
+
+// addRepo declares the flags of a repo's closing leg.
+func (s *submission) addRepo(command *cobra.Command) {
+	command.Long += "\n\nWith a closing amount and date it is a repo. Once it has opened, the bonds go back on that date, for that amount."
+	s.addText(command, "closing-date", drafts.ClosingDate, "for a repo, the `DATE` on which it closes, or T+1 and the like")
+	s.addText(command, "closing-due", "closing_due", "in place of a closing date, the `TIME` at which it closes")
+	s.addText(command, "closing-amount", "closing_amount", "for a repo, the `AMOUNT` that is paid back")
 }
 
 func (s *submission) addText(command *cobra.Command, flag, field, usage string) {
@@ -54,7 +65,7 @@ func (s *submission) readTimes(command *cobra.Command, in *instruction.Instructi
 	if slices.ContainsFunc(slices.Collect(maps.Values(s.schedule)), isRelativeDate) {
 		calendar = s.currentCalendar(command, file)
 	}
-	if err := drafts.ResolveDates(s.schedule, calendar); err != nil {
+	if err := cmp.Or(drafts.ToMinorUnits(s.schedule, in.Currency), drafts.ResolveDates(s.schedule, calendar)); err != nil {
 		return err
 	}
 	in.Schedule, in.Record, err = drafts.ParseTimes(s.schedule)

@@ -27,6 +27,8 @@ type submission struct {
 	makesUpRef bool
 	// schedule has the flags of addSchedule, by the names of their fields.
 	schedule map[string]string
+	// complete, unless it is nil, fills in the terms that follow from others.
+	complete func(*instruction.Instruction)
 }
 
 // command returns a command that submits the given instruction, once its flags have filled it in.
@@ -66,6 +68,9 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	in.Expiry, in.Checked = in.Deadline(), client.MadeUpAt(in.Ref)
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
+	}
+	if s.complete != nil {
+		s.complete(&in)
 	}
 	if err := s.check(in, signers); err != nil {
 		return err

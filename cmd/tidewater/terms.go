@@ -23,9 +23,13 @@ func requireTo(command *cobra.Command, in *instruction.Instruction, usage string
 	cli.Require(command, "to")
 }
 
-func requireSecurities(command *cobra.Command, in *instruction.Instruction) {
+func addSecurities(command *cobra.Command, in *instruction.Instruction) {
 	command.Flags().StringVar(&in.ISIN, "isin", "", "the bond's `ISIN`")
 	command.Flags().Uint64Var(&in.Quantity, "quantity", 0, "how much of it, in whole units of face amount")
+}
+
+func requireSecurities(command *cobra.Command, in *instruction.Instruction) {
+	addSecurities(command, in)
 	cli.Require(command, "isin", "quantity")
 }
 

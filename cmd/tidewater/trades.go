@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -102,6 +103,10 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		}
 		return fmt.Sprint("member ", named)
 	}
+	seller, buyer, due := instruction.FromSide, instruction.ToSide, max(in.Schedule.Due, in.Record)
+	if t.Progress.Closing {
+		seller, buyer, due = buyer, seller, in.Schedule.Repo.Due
+	}
 	switch {
 	case t.Step == instruction.AwaitingApproval:
 		text = fmt.Sprint("approval of this ", in.Kind)
@@ -113,19 +118,27 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 	case t.Step == instruction.Unmatched:
 		text = who(instruction.ToSide) + " to receive"
 	case t.Step == instruction.AwaitingDate:
-		text = formatTime(max(in.Schedule.Due, in.Record))
+		text = formatTime(due)
+		if due < time.Now().UnixMilli() {
+			text = "the next business day"
+		}
 	case t.Step == instruction.OnHold:
 		text = who(t.Progress.Held) + " to release"
 	case t.Step == instruction.AwaitingSecurities:
-		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(instruction.FromSide))
+		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(seller))
+	case t.Step == instruction.AwaitingLink:
+		text = "a linked trade"
 	case t.Step.IsFailing():
 		text = fmt.Sprintf("the next business day (%v)", t.Step)
 	case t.Step == instruction.Paying:
 		text = "the last holder to be paid"
-	case in.Kind == instruction.Pay || in.Kind.IsPayout():
+	case in.Quantity == 0 || in.Kind.IsPayout():
 		text = "cash from " + who(instruction.FromSide)
 	default:
-		text = "cash from " + who(instruction.ToSide)
+		text = "cash from " + who(buyer)
+	}
+	if t.Progress.Closing {
+		text += " (to close the repo)"
 	}
 	if t.Progress.Cancelling != 0 {
 		text += ", or " + who(instruction.BothSides&^t.Progress.Cancelling) + " to cancel too"

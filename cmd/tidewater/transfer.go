@@ -35,6 +35,7 @@ and moves nothing. The exit status is 0 only if the transfer settled.`,
 	requireSecurities(command, &in)
 	addCash(command, &in)
 	s.addSchedule(command)
+	s.addRepo(command)
 	s.addFlags(command)
 	command.MarkFlagsRequiredTogether("currency", "amount")
 	return command

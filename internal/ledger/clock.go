@@ -98,6 +98,9 @@ func (x *execution) reach(e state.Event) {
 	case state.TradeDeferred:
 		x.SetClock(e.Value)
 		x.trading.TryDeferred(e.Subject, e.Value)
+	case state.TradeFrozen:
+		x.SetClock(e.Value)
+		x.trading.ReviewOne(e.Subject)
 	case state.PayoutDeferred:
 		x.SetClock(e.Value)
 		x.paying.TryDeferred(e.Subject)

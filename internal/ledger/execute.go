@@ -31,7 +31,7 @@ func (l *Ledger) begin(block Block) *execution {
 	u := l.store.Begin(&parent.Version, &top.Version, &top.undo, &l.Limits, len(block.Bodies))
 	top.Agenda.Pace = parent.paceAt(block.Time)
 	u.Budget = state.BudgetOf(top.Agenda.Pace.Of(l.Limits.Budget), block.Hurried || len(block.Bodies) > 0)
-	x := &execution{Update: u, layer: top, ledger: l, block: block, trading: trades.Begin(u, top.register, l.queues, &top.tradeLog)}
+	x := &execution{Update: u, layer: top, ledger: l, block: block, trading: trades.Begin(u, top.register, l.queues, &top.tradeLog, &top.registry)}
 	x.paying, top.payouts = payouts.Begin(u, parent.payouts)
 	x.vetting, top.users = users.Begin(u, parent.users, x)
 	u.BondWatcher, u.CreditWatcher = x.paying, x.trading
@@ -62,11 +62,11 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 	if p.Kind.IsPayout() {
 		return x.paying.Announce(p, body)
 	}
-	if p.Scheduled() || p.Kind.OneSided() {
+	if p.Scheduled() || p.Kind.OneSided() || x.trading.IsLinkedTo(p.OwnKey) && p.Kind.IsTrade() {
 		return x.trading.Enter(p, body)
 	}
 	switch p.Kind {
-	case instruction.FOP, instruction.DVP, instruction.Pay:
+	case instruction.FOP, instruction.DVP, instruction.Pay, instruction.Pledge, instruction.EndPledge:
 		return x.Transfer(p)
 	case instruction.Open:
 		return x.Open(p)
@@ -81,6 +81,8 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 			x.vetting.CancelReleases(p.By, x.register.Synonyms(&p.Instruction))
 		}
 		return outcome
+	case instruction.Modify:
+		return x.trading.Modify(p)
 	case instruction.Issue, instruction.Fund:
 		return x.Create(p)
 	case instruction.Redeem, instruction.Withdraw:

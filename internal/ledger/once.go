@@ -48,6 +48,7 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	}
 	if leaf.Outcome != state.Reported {
 		x.Emit(leaf, p.OwnKey)
+		x.trading.NoteEnding(p.OwnKey, false)
 	}
 }
 

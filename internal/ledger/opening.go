@@ -146,6 +146,9 @@ func (f *founder) openAccounts(into *state.Directory) error {
 		if err := instruction.CheckAccountID(id); err != nil {
 			return err
 		}
+		if instruction.IsKeptForPledges(id) {
+			return fmt.Errorf("account %q: only a pledge opens one of that name", id)
+		}
 		into.Add(id)
 	}
 	for _, account := range f.accounts {

@@ -43,6 +43,12 @@ func (r *registry) isUsed(name refs.Name) bool {
 	return r.refs.Has(name) || r.openUnder(name.Key) != nil
 }
 
+// IsTaken implements trades.Refs.
+func (r *registry) IsTaken(sender uint64, ref string) bool {
+	name := refs.NameOf(sender, ref)
+	return r.isUsed(name) && r.users.OpenUnder(name.Key) == nil
+}
+
 // FinalRefs is what the state knew of refs after a committed block. It never changes, and reading it takes no lock.
 type FinalRefs struct {
 	Height uint64

@@ -81,7 +81,7 @@ func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 	for _, word := range words[2:] {
 		if from, to, isRoute := strings.Cut(word, ">"); isRoute {
 			setRoute(&in, from, to)
-		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) && !setRegistration(&in, name, value) {
+		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) && !setRareField(&in, name, value) {
 			setField(&in, name, value)
 		}
 	}
@@ -117,6 +117,13 @@ func setSchedule(s *instruction.Schedule, name, value string) (known bool) {
 		s.Wait = true
 	case "partial":
 		s.Wait, s.Partial = true, true
+	case "with":
+		s.With = value
+	case "after":
+		s.After = value
+	case "repo":
+		due, amount, _ := strings.Cut(value, "@")
+		s.Repo = instruction.Repo{Due: parseTime(due), Amount: parseNumber(amount)}
 	case "hold":
 		s.Hold = true
 	case "high", "top":
@@ -144,7 +151,7 @@ func setField(in *instruction.Instruction, name, value string) {
 	}
 }
 
-func setRegistration(in *instruction.Instruction, name, value string) (known bool) {
+func setRareField(in *instruction.Instruction, name, value string) (known bool) {
 	switch name {
 	case "asset":
 		in.Asset, _ = parseAsset(value)
@@ -153,6 +160,10 @@ func setRegistration(in *instruction.Instruction, name, value string) (known boo
 		in.BondTerms = &instruction.BondTerms{Currency: parts[0], Minimum: parseNumber(parts[1]), Multiple: parseNumber(parts[2])}
 	case "date":
 		in.Date = instruction.Date(parseTime(value+"0:0") / (24 * 3_600_000))
+	case "priority":
+		in.Change.Priority = new(must.Get(instruction.ParsePriority(value)))
+	case "parts":
+		in.Change.Partial = new(value == "yes")
 	case "subject":
 		in.Subject = parseNumber(value)
 	default:

@@ -56,6 +56,8 @@ func (s *script) run(t *testing.T, command *datadriven.TestData) string {
 		}
 		s.blocks = append(s.blocks, block)
 		return s.play.describe(s.play.apply(block))
+	case "positions":
+		return s.play.describePositions(command)
 	case "catch-up":
 		return s.play.describe(s.play.catchUp())
 	}
@@ -165,9 +167,9 @@ func (p *play) upset(restores bool) {
 func describeLeaf(leaf Leaf) (name, text string) {
 	in := must.Get(instruction.DecodeBody(leaf.Body))
 	if in.Kind.IsProceeds() {
-		return fmt.Sprintf("%s to %d/%s", in.Ref, in.To.Member, in.To.ID), fmt.Sprintf("pays %d for %d", in.Amount, in.Quantity)
+		return fmt.Sprintf("%s to %d/%s", in.Ref, in.To.Member, in.To.ID), fmt.Sprintf("pays %d for %d", in.Amount, in.Quantity) + describeLeg(leaf.Said())
 	}
-	text = leaf.Outcome.String()
+	text = leaf.Outcome.String() + describeLeg(leaf.Said())
 	if moved := leaf.Said().Moved; moved != (instruction.Movement{}) && moved != (instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}) {
 		text += fmt.Sprintf(" %d for %d", moved.Quantity, moved.Amount)
 	}
@@ -175,6 +177,16 @@ func describeLeaf(leaf Leaf) (name, text string) {
 		return "approval of " + in.Target, text
 	}
 	return in.Ref, text
+}
+
+func describeLeg(said instruction.Progress) (text string) {
+	if said.Closing {
+		text = " (closing)"
+	}
+	if said.FromCash+said.ToCash != "" {
+		text += fmt.Sprintf(" (cash in %s>%s)", said.FromCash, said.ToCash)
+	}
+	return text
 }
 
 var repeatedRef = regexp.MustCompile(`#\d+`)
@@ -198,4 +210,20 @@ func (p *play) describe(lines []string) string {
 		distinct = append(distinct, fmt.Sprint("the clock is behind, at ", sinceStart(p.last.Clock)))
 	}
 	return strings.Join(distinct, "\n")
+}
+
+// describePositions lists what a member holds, or with "pledged" what is pledged to it.
+func (p *play) describePositions(command *datadriven.TestData) (text string) {
+	list, listing := p.ListPositions, Listing{Member: parseNumber(command.CmdArgs[0].Key), Limit: 1}
+	if command.HasArg("pledged") {
+		list = p.ListPledged
+	}
+	for more := true; more; {
+		page := must.Get(list(listing))
+		for _, held := range page.Items {
+			text += fmt.Sprintln(held.Account, strings.Replace(held.Asset, bond, "bond", 1), held.Quantity)
+		}
+		listing.Token, more = page.Next, page.Next != nil
+	}
+	return text
 }

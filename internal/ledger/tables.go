@@ -48,6 +48,10 @@ var tables = [...]table{{
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.Terms.Changed(&since.at.Terms) },
 	load:    func(l *loading, read func(rowlog.Put) error) error { return l.Terms.Load(read, &l.base.Terms) },
 }, {
+	from:    func(s *Snapshot, key uint64) rowlog.Rows { return s.at.Pledges.Rows(key) },
+	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.Pledges.Changed(&since.at.Pledges) },
+	load:    func(l *loading, read func(rowlog.Put) error) error { return l.Pledges.Load(read, &l.base.Pledges) },
+}, {
 	from:    func(s *Snapshot, key uint64) rowlog.Rows { return s.at.register.From(key) },
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.register.Changed(since.at.register) },
 	load: func(l *loading, read func(rowlog.Put) error) (err error) {

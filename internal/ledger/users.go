@@ -23,6 +23,7 @@ func (x *execution) CarryOut(body []byte) {
 	x.Source = Earlier
 	if outcome := x.decide(&approved[0], body); outcome != state.Reported {
 		x.Emit(Leaf{Body: body, Source: Earlier, Outcome: outcome}, approved[0].OwnKey)
+		x.trading.NoteEnding(approved[0].OwnKey, false)
 	}
 	x.Source = approval
 }

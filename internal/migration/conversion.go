@@ -115,6 +115,13 @@ func (c *conversion) writeArchive(ctx context.Context) (past []byte, err error) 
 	if err := c.state.Enter(&c.reached, c.old.Tables); err != nil {
 		return nil, err
 	}
+	for _, member := range c.state.Members {
+		for _, account := range member.Accounts {
+			if instruction.IsKeptForPledges(account.ID) {
+				return nil, fmt.Errorf("member %d has an account %q, which would now be taken for a pledge", member.ID, account.ID)
+			}
+		}
+	}
 	return c.past.Finish(originAfter(c.last), c.reached.Time)
 }
 

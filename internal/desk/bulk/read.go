@@ -11,7 +11,6 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -57,7 +56,7 @@ func Read(source io.Reader, signers []instruction.Signer, calendar genesis.Calen
 	return nil, errors.Join(append(faults, errors.New("the rest was not read"))...)
 }
 
-var columns = append(slices.Clip(drafts.Names), drafts.SettlementDate, drafts.RecordDate)
+var columns = append(slices.Clip(drafts.Names), drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate)
 
 func format() csvfile.Format {
 	f := csvfile.Format{NoOthers: true, NoShortLines: true, NoOpenEnd: true}
@@ -74,9 +73,9 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 		switch column {
 		case "quantity":
 			text = row.Number(column, 0)
-		case "amount":
+		case "amount", "closing_amount":
 			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("currency"))))
-		case "trade_date", drafts.SettlementDate, drafts.RecordDate:
+		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date":
 			text = row.Date(column)
 		case "wait", "hold", "partial", "unsolicited":
 			if !row.Bool(column) {
@@ -112,7 +111,7 @@ func (r *reading) add(number int, fields map[string]string) error {
 	if ref := fields["ref"]; rounded.MatchString(ref) {
 		return fmt.Errorf("ref: %q is a number that a spreadsheet has rounded; import the column as text", ref)
 	}
-	if err := cmp.Or(toMinorUnits(fields), drafts.ResolveDates(fields, r.calendar)); err != nil {
+	if err := cmp.Or(drafts.ToMinorUnits(fields, fields["currency"]), drafts.ResolveDates(fields, r.calendar)); err != nil {
 		return err
 	}
 	const anyExpiry = 1 // The real one is set on signing.
@@ -129,16 +128,6 @@ func (r *reading) add(number int, fields map[string]string) error {
 	r.refs[name{in.Sender(), in.Ref}] = number
 	signers, err := r.signersOf(&in)
 	r.lines = append(r.lines, Line{number, in, signers})
-	return err
-}
-
-// toMinorUnits rewrites a line's amount, which is in its currency's decimals.
-func toMinorUnits(fields map[string]string) error {
-	if fields["amount"] == "" || fields["currency"] == "" {
-		return nil
-	}
-	units, err := instruction.ParseAmount(fields["currency"], fields["amount"])
-	fields["amount"] = strconv.FormatUint(units, 10)
 	return err
 }
 

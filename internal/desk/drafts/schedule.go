@@ -2,6 +2,7 @@ package drafts
 
 import (
 	"cmp"
+	"errors"
 	"strconv"
 	"strings"
 	"time"
@@ -55,6 +56,22 @@ func (r *reader) targetSender() *uint64 {
 		return nil
 	}
 	return new(r.number("target_sender"))
+}
+
+// ToMinorUnits rewrites the amounts of a currency from the way that people give them. It does nothing without a currency.
+func ToMinorUnits(fields map[string]string, currency string) error {
+	for _, name := range []string{"amount", "closing_amount"} {
+		if fields[name] == "" || currency == "" {
+			continue
+		}
+		units, err := instruction.ParseAmount(currency, fields[name])
+		if fault, isFault := errors.AsType[*instruction.FieldError](err); isFault {
+			fault.Field = name
+			return fault
+		}
+		fields[name] = strconv.FormatUint(units, 10)
+	}
+	return nil
 }
 
 // ResolveDates rewrites a schedule from the way that people give it to the way that terms have it. A settlement date,

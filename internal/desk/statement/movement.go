@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -75,9 +76,9 @@ type legs struct {
 
 // add adds the changes to one side's account, if that is the member's.
 func (l *legs) add(side instruction.Sides, counterparty uint64, securities, cash int64) {
-	in, account := &l.Instruction, l.Instruction.From
+	in, account, cashAccount := &l.Instruction, l.Instruction.From, l.Progress.FromCash
 	if side == instruction.ToSide {
-		account = in.To
+		account, cashAccount = in.To, l.Progress.ToCash
 	}
 	if account.Member != l.member {
 		return
@@ -87,7 +88,7 @@ func (l *legs) add(side instruction.Sides, counterparty uint64, securities, cash
 	if m.Asset, m.Quantity = in.ISIN, securities; securities != 0 {
 		l.moved = append(l.moved, m)
 	}
-	if m.Asset, m.Quantity = in.Currency, cash; cash != 0 {
+	if m.Account, m.Asset, m.Quantity = cmp.Or(cashAccount, account.ID), in.Currency, cash; cash != 0 {
 		l.moved = append(l.moved, m)
 	}
 }
@@ -98,7 +99,13 @@ func MovementsOf(r *receipt.Receipt, member uint64) []Movement {
 	const from, to = instruction.FromSide, instruction.ToSide
 	in, l := &r.Instruction, legs{Receipt: r, member: member}
 	quantity, amount := int64(r.Moved().Quantity), int64(r.Moved().Amount)
+	if r.Progress.Closing {
+		quantity, amount = -quantity, -amount
+	}
 	switch in.Kind {
+	case instruction.Pledge, instruction.EndPledge:
+		l.add(from, otherInPledge(in, member), -quantity, -amount)
+		l.add(to, otherInPledge(in, member), quantity, amount)
 	case instruction.FOP, instruction.DVP:
 		l.add(from, in.To.Member, -quantity, amount)
 		l.add(to, in.From.Member, quantity, -amount)
@@ -124,6 +131,17 @@ func MovementsOf(r *receipt.Receipt, member uint64) []Movement {
 		l.add(from, in.By, -quantity, -amount)
 	}
 	return l.moved
+}
+
+// otherInPledge returns a pledge's taker for its owner, and its owner for its taker.
+func otherInPledge(in *instruction.Instruction, member uint64) uint64 {
+	switch {
+	case member != in.From.Member:
+		return in.From.Member
+	case in.Kind == instruction.Pledge:
+		return in.Subject
+	}
+	return in.By
 }
 
 // supplyOf returns the holder's movement as its issuer or cash agent sees it.

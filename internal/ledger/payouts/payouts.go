@@ -240,8 +240,11 @@ func (x *Run) TryDeferred(subject uint64) {
 	for _, key := range x.payouts.byBond[uint32(subject&state.UnknownAsset)] {
 		if x.payouts.byKey[key].number == subject>>state.AssetBits {
 			p := x.ownPayout(key)
-			p.deferred = false
-			x.advancePayout(p)
+			if p.deferred = false; x.Terms.Of(p.bond).Repaid {
+				x.reportPayout(p, instruction.Repaid, instruction.Progress{})
+			} else {
+				x.advancePayout(p)
+			}
 			return
 		}
 	}

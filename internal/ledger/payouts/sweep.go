@@ -170,10 +170,18 @@ func (x *Run) payHolder(due entitlement) {
 		x.Write(state.Place{Member: due.Member, Position: state.Position{Account: due.Account, Asset: p.bond}}, 0)
 		x.SetSupply(p.bond, x.Supplies[p.bond].Minus(due.quantity))
 	}
-	x.payFromReserve(p, due.Party, proceeds.Amount)
+	paidTo, said := due.Party, instruction.Progress{}
+	if source, _, isPledged := holder.Pledge(); isPledged && proceeds.Kind == instruction.Interest {
+		paidTo.Account, _ = x.Books[due.Member].Accounts.Find(source.ID)
+	}
+	if paidTo != due.Party && proceeds.Amount > 0 {
+		said.Moved, said.ToCash = instruction.Movement{Quantity: due.quantity, Amount: proceeds.Amount}, x.Books[due.Member].Accounts.ID(paidTo.Account)
+		said.Total = said.Moved
+	}
+	x.payFromReserve(p, paidTo, proceeds.Amount)
 	p.paid.Quantity, p.paid.Amount = p.paid.Quantity+due.quantity, p.paid.Amount+proceeds.Amount
 	body := proceeds.AppendBody(make([]byte, 0, len(p.Body)+len(holder.ID)+8))
-	x.Leaves = append(x.Leaves, state.Leaf{Body: body, Source: state.Earlier, Outcome: instruction.Settled, Progress: x.Said(instruction.Progress{})})
+	x.Leaves = append(x.Leaves, state.Leaf{Body: body, Source: state.Earlier, Outcome: instruction.Settled, Progress: x.Said(said)})
 	x.Charge(state.TryWork + state.LeafWork)
 }
 

@@ -11,16 +11,26 @@ func (u *Update) Open(p *Prepared) instruction.Outcome {
 	if refusal != Unrefused {
 		return refusal
 	}
-	accounts := &u.Books[member].Accounts
-	if _, open := accounts.Find(p.To.ID); !open && accounts.Size() >= u.Limits.Accounts {
-		return instruction.LimitReached
+	opened, refusal := u.ensureOpen(member, p.To.ID)
+	if refusal != Unrefused {
+		return refusal
 	}
-	account, added := accounts.Add(p.To.ID)
-	u.undo.recordAccount(member, accountChange{uint32(account), added, accounts.TakesUnsolicited(account)})
-	u.noteChange(AccountsFigure|Figure(member), int64(codec.PackFlags(added)))
+	accounts, account := &u.Books[member].Accounts, opened.Account
 	u.noteChange(unsolicitedFigure|Figure(Party{member, account}.Word()), int64(codec.PackFlags(p.Unsolicited)-codec.PackFlags(accounts.TakesUnsolicited(account))))
 	accounts.SetUnsolicited(account, p.Unsolicited)
 	return instruction.Settled
+}
+
+// ensureOpen opens an account unless it is open, or its member is at its quota.
+func (u *Update) ensureOpen(member uint32, id string) (Party, instruction.Outcome) {
+	accounts := &u.Books[member].Accounts
+	if _, open := accounts.Find(id); !open && accounts.Size() >= u.Limits.Accounts {
+		return Party{}, instruction.LimitReached
+	}
+	account, added := accounts.Add(id)
+	u.undo.recordAccount(member, accountChange{uint32(account), added, accounts.TakesUnsolicited(account)})
+	u.noteChange(AccountsFigure|Figure(member), int64(codec.PackFlags(added)))
+	return Party{member, account}, Unrefused
 }
 
 // Locate returns where an account is in the ledger, with no asset chosen yet. It returns a refusal unless the account
@@ -36,6 +46,9 @@ func (u *Update) Locate(account instruction.Account) (Place, instruction.Outcome
 // LocateBoth locates an instruction's From and To accounts. It checks both members before either account, which decides
 // the refusal if several things are wrong.
 func (u *Update) LocateBoth(p *Prepared) (from, to Place, refusal instruction.Outcome) {
+	if p.Kind.IsPledging() {
+		return u.locatePledge(p)
+	}
 	seller, buyer, refusal := u.parties(p.From.Member, p.To.Member)
 	if refusal == Unrefused {
 		from, refusal = u.find(seller, p.From.ID, &p.FromGuess)
@@ -58,13 +71,16 @@ func (u *Update) find(member uint32, id string, g *guess) (Place, instruction.Ou
 	return Party{member, account}.Place(), Unrefused
 }
 
+// IsGift reports whether a kind credits an account whose member need not have signed.
+func IsGift(kind instruction.Kind) bool { return kind == instruction.FOP || kind == instruction.Pay }
+
 // admitGift applies AdmitUnsolicited to a FOP or a Pay between two members. Only the giver signs those kinds.
 func (u *Update) admitGift(kind instruction.Kind, securities, cash *leg) instruction.Outcome {
 	gift := securities
 	if kind == instruction.Pay {
 		gift = cash
 	}
-	if kind != instruction.FOP && kind != instruction.Pay || gift.from.Member == gift.to.Member {
+	if !IsGift(kind) || gift.from.Member == gift.to.Member {
 		return Unrefused
 	}
 	return u.AdmitUnsolicited(gift.to, gift.target, kind == instruction.FOP)

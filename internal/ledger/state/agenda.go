@@ -21,6 +21,8 @@ const (
 	// block's time.
 	TradeDeferred
 	PayoutDeferred
+	// TradeFrozen says that a trade has entered while its bond was being repaid. The value is the block's time.
+	TradeFrozen
 	eventKinds
 )
 

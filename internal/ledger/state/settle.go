@@ -59,7 +59,7 @@ func (u *Update) Transfer(p *Prepared) instruction.Outcome {
 	if refusal != Unrefused {
 		return refusal
 	}
-	if p.Kind == instruction.Pay {
+	if p.Quantity == 0 {
 		seller, buyer = buyer, seller
 	}
 	return u.Settle(&Exchange{p.Kind, seller, buyer, p.Bond, p.Cash, instruction.Movement{Quantity: p.Quantity, Amount: p.Amount}})
@@ -70,7 +70,7 @@ func (u *Update) Transfer(p *Prepared) instruction.Outcome {
 func (u *Update) Settle(e *Exchange) instruction.Outcome {
 	var securities, cash leg
 	seller, buyer := e.Seller, e.Buyer
-	if e.Kind != instruction.Pay {
+	if e.Quantity > 0 {
 		securities = legOf(u.Assets.Index(e.Bond), seller, buyer)
 		u.plan(&securities, e.Quantity)
 	}

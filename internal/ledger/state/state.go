@@ -22,6 +22,7 @@ type Version struct {
 	Terms    TermsTable
 	// Holidays are those that the operators have added, in order.
 	Holidays []instruction.Date
+	Pledges  AccountTable
 	// Clock is the settlement clock's time.
 	Clock  int64
 	Agenda agenda
@@ -115,6 +116,7 @@ type Update struct {
 // Begin starts a block of so many instructions. The block changes next, which must start as a copy of parent with the
 // block's height and time, and fills undo.
 func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, count int) *Update {
+	next.Pledges = parent.Pledges.Fork()
 	*undo = UndoLog{newest: make([]uint32, len(s.Books))}
 	if spare := s.scratch.spare; count > 0 && len(spare) > 0 {
 		undo.changes = spare[len(spare)-1]

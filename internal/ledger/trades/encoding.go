@@ -40,6 +40,10 @@ func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
 	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff))
 	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:])...)
+	e.Number(r.notices.Len())
+	for key := range r.notices.All() {
+		e.Numbers(key[:]...)
+	}
 	e.Number(r.stirred.Len())
 	for key := range r.stirred.All() {
 		e.Numbers(key[:]...)
@@ -59,8 +63,8 @@ func encodeTrade(e codec.Encoder, t *trade) {
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
 		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
 	e.Sized([]byte(t.marks))
-	e.Numbers(uint64(t.due-t.askedDue), uint64(t.cutOff), uint64(t.shown))
-	encodeExtras(e, t.extras)
+	e.Numbers(uint64(t.due-t.askedDue), uint64(t.cutOff), uint64(t.shown), uint64(t.since))
+	encodeExtras(e, t)
 	if t.request != nil {
 		encodeOpenInstruction(e, t.request)
 	}
@@ -110,6 +114,9 @@ func (d *registerDecoder) clock(r *Register) {
 	d.Words(r.admitted[:])
 	d.Words(r.swept[:])
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		r.notices.Add(notice{d.Number(), d.Number(), d.Number(), d.Number()})
+	}
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		var key stirredKey
 		d.keyOfPosition(key[:])
 		r.stirred.Add(key)
@@ -148,8 +155,8 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	if t.marks = marks(d.Borrow(d.Count(maxMarksSize))); len(t.marks)%markEntrySize != 0 {
 		d.Fail("bad marks")
 	}
-	t.due, t.cutOff, t.shown = t.askedDue+int64(d.Number()), int64(d.Number()), instruction.Outcome(d.Number())
-	t.extras = decodeExtras(d.Decoder)
+	t.due, t.cutOff, t.shown, t.since = t.askedDue+int64(d.Number()), int64(d.Number()), instruction.Outcome(d.Number()), int64(d.Number())
+	decodeExtras(d.Decoder, &t)
 	if t.cancelling != 0 {
 		body := d.body()
 		sender, _ := d.members.Index(d.in.By)
@@ -175,6 +182,7 @@ func (d *registerDecoder) body() []byte {
 func (d *registerDecoder) side() trade {
 	body := d.body()
 	t := tradeOf(&d.in, body, state.NameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
+	t.addTaker(&d.in, d.members)
 	d.place(&t.sides[0])
 	return t
 }

@@ -1,6 +1,7 @@
 package trades
 
 import (
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -8,7 +9,11 @@ import (
 // extras are what few trades have. Like its trade, a value that is in the register never changes.
 type extras struct {
 	// lot is the bond's as the trade entered. It is kept only for a trade that allows parts.
-	lot state.Lot
+	lot   state.Lot
+	links []link
+	repo  instruction.Repo
+	// repoTimes is a repo's matchedTimes.
+	repoTimes int64
 }
 
 var noExtras extras
@@ -37,15 +42,40 @@ func (t *trade) keepTo(lot state.Lot) {
 	}
 }
 
-func encodeExtras(e codec.Encoder, x *extras) {
-	if e.Numbers(codec.PackFlags(x != nil)); x != nil {
+// encodeExtras writes what doesn't follow from the trade's first instruction.
+func encodeExtras(e codec.Encoder, t *trade) {
+	x := t.extra()
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial))
+	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4)
+	if x.lot != (state.Lot{}) {
 		e.Numbers(x.lot.Minimum, x.lot.Multiple)
+	}
+	if len(x.links) > 0 {
+		e.Number(len(x.links))
+	}
+	for _, l := range x.links {
+		e.Write(l.key[:])
+		e.Numbers(codec.PackFlags(l.after))
 	}
 }
 
-func decodeExtras(d *codec.Decoder) *extras {
-	if d.Number() == 0 {
-		return nil
+func decodeExtras(d *codec.Decoder, t *trade) {
+	var hasLot, hasLinks, closing bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial)
+	asked := d.Number()
+	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4)}
+	if t.priority = max(t.wishes.priorities[0], t.wishes.priorities[1]); t.priority > instruction.Top || closing && !t.isRepo() {
+		d.Fail("bad priority or closing leg")
+	} else if closing {
+		t.turnRound()
 	}
-	return &extras{lot: state.DecodeLot(d)}
+	if hasLot {
+		t.ownExtras().lot = state.DecodeLot(d)
+	}
+	if hasLinks {
+		own := t.ownExtras()
+		for range d.Count(codec.Unlimited) {
+			own.links = append(own.links, link{instruction.RefKey(d.Take(len(instruction.RefKey{}))), d.Number() != 0})
+		}
+	}
 }

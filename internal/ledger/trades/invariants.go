@@ -7,7 +7,7 @@ import (
 
 // Keys counts the keys in all the queues.
 func (q *Queues) Keys() int {
-	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len()
+	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.
@@ -20,7 +20,7 @@ func (x *Run) CheckInvariants() {
 	}
 	q, rebuilt := x.queues, QueuesOf(x.register)
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
-		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
+		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for _, t := range x.register.byNumber.All() {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
@@ -28,6 +28,7 @@ func (x *Run) CheckInvariants() {
 	if x.Overtaking {
 		return
 	}
+	invariant.Check(x.register.notices.Len() == 0, "the clock is done, but has notices to pass on")
 	for _, t := range x.register.byNumber.All() {
 		invariant.Check(!x.isOverdue(t) && t.deferredTo == 0 && !x.register.filingOf(t).admitted, "the clock is done, but owes trade %d an outcome", t.number)
 	}

@@ -29,7 +29,7 @@ func (m marks) after(request *instruction.Instruction, sides instruction.Sides) 
 	switch {
 	case count < instruction.MaxMarks:
 		return m + marks([]byte{byte(sides)}) + mark, instruction.Settled
-	case request.Kind == instruction.Release:
+	case request.Kind != instruction.Hold:
 		return m, instruction.LimitReached
 	}
 	return m, instruction.Settled

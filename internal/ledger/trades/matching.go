@@ -23,8 +23,12 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 		return refusal
 	}
 	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, state.Party{Member: from.Member, Account: from.Account}, state.Party{Member: to.Member, Account: to.Account}, x.Calendar)
+	t.addTaker(&p.Instruction, x.Members)
 	if max(t.due, x.Now) > t.giveUp {
 		return instruction.Lapsed
+	}
+	if refusal := x.takeLinks(&t, p); refusal != state.Unrefused {
+		return refusal
 	}
 	sender := t.sides[0].Sender
 	if p.Schedule.Hold {
@@ -40,8 +44,16 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 		t.step = instruction.Unmatched
 	}
 	t.number, t.partial = x.register.numbered+1, t.partial && !full
+	t.since = x.Now
 	t.keepTo(lot)
-	t.revocations = [2]uint32{x.register.shareOf(from.Member).revocations, x.register.shareOf(to.Member).revocations}
+	t.revocations = [2]uint32{x.register.shareOf(t.members[0]).revocations, x.register.shareOf(t.members[1]).revocations}
+	switch {
+	case t.hasLinks() && x.contradictsItself(new(t)):
+		return instruction.LinksContradict
+	case full && (t.hasLinks() || t.isRepo()):
+		return instruction.TooManyOpen
+	}
+	t.followed = t.followed || t.isGrouped()
 	t.setDay(x.Calendar.DateAt(max(t.due, x.Time)), x.Calendar)
 	outcome, moved := x.advance(&t)
 	if !outcome.Ended() {
@@ -49,8 +61,11 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 			return instruction.TooManyOpen
 		}
 		x.register.numbered++
+		x.reviewLater(&t)
 	}
-	x.report(other, &t, outcome, moved)
+	if x.report(other, &t, outcome, moved); t.hasLinks() && !outcome.Ended() {
+		x.linkBack(new(t))
+	}
 	return state.Reported
 }
 
@@ -61,9 +76,9 @@ func (x *Run) findRoom(t *trade) bool {
 	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair()) < most }
 	lent := 0
 	switch {
-	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due):
+	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due):
 		lent = limits.Borrowed
-	case t.immediate && t.kind.OneSided():
+	case t.immediate && t.kind.OneSided() && !t.isRepo() && !t.hasLinks():
 		lent = limits.Borrowed / state.ImmediateParts
 	}
 	t.borrowed = true // So isWelcome counts the trades in spare room.
@@ -90,6 +105,9 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 		}
 		group = next.group() // The groups that the seek skipped are empty.
 		best = nearer(best, x.matchUnder(own.wanted(first, group), in), in.Amount)
+	}
+	if best != nil && (best.extra().repo != own.extra().repo || best.askedDue != own.askedDue) {
+		return nil // Only the digests are the same.
 	}
 	return best
 }

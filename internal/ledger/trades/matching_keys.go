@@ -67,7 +67,7 @@ type matchKey [8]uint64
 
 // matchKey returns the first possible key of one side of this trade.
 func (t *trade) matchKey(side instruction.Kind) matchKey {
-	return mandatoryTerms{side, t.seller, t.buyer, t.bond, t.cash, t.whole.Quantity, t.traded, t.askedDue}.key()
+	return mandatoryTerms{side, t.seller, t.buyer, t.bond, t.cash, t.whole.Quantity, t.traded, t.matchedTimes()}.key()
 }
 
 // mandatoryTerms are those that two sides must share, with the kind of one of them.

@@ -96,6 +96,9 @@ func (x *Run) Step() bool {
 		x.reviewNext()
 		return true
 	}
+	if r.notices.Len() > 0 && x.passNotice() {
+		return true
+	}
 	switch r.phase {
 	case lapsing:
 		if x.ringNextAlarm() {
@@ -151,6 +154,8 @@ func (x *Run) ringNextAlarm() bool {
 	case x.stopUnlessLive(old):
 	case old.cutOff != 0 && old.cutOff <= x.Now:
 		x.fail(old)
+	case old.hasLinks() || old.step == instruction.AwaitingLink:
+		x.consider(old, false)
 	default:
 		t := new(*old)
 		t.wakes = 0
@@ -170,7 +175,11 @@ func (x *Run) admitNext() bool {
 	if x.queues.dated.Len()%state.Stride == 0 {
 		x.prefetchDue()
 	}
-	if t := dated.trade; !x.stopUnlessLive(t) && !x.postpone(t) {
+	switch t := dated.trade; {
+	case x.stopUnlessLive(t) || x.postpone(t):
+	case t.hasLinks():
+		x.consider(t, false)
+	default:
 		x.Charge(state.AdmitWork + t.surcharge())
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})

@@ -1,6 +1,7 @@
 package trades
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -92,18 +93,26 @@ func (x *Run) settleTogether(set *netSet, taken []bool) {
 		}
 	}
 	x.Leaves = slices.Grow(x.Leaves, len(taken))
-	var requests []state.OpenInstruction
-	for i, old := range x.warmed(&set.trades) {
-		if !taken[i] {
-			continue
+	x.bookTogether(func(yield func(*trade) bool) {
+		for i, t := range x.warmed(&set.trades) {
+			if taken[i] && !yield(t) {
+				return
+			}
 		}
+	}, overdrawn)
+}
+
+// bookTogether reports trades whose assets have all just moved.
+func (x *Run) bookTogether(settled iter.Seq[*trade], netted bool) {
+	var requests []state.OpenInstruction
+	for old := range settled {
 		t := new(*old)
 		// The waiting Cancel gets its leaf after the loop, since the leaves of a netted set must be consecutive.
 		if t.request != nil {
 			requests, t.request = append(requests, *t.request), nil
 		}
-		outcome, progress := t.book(t.remaining())
-		progress.Netted = overdrawn
+		outcome, progress := x.book(t, t.remaining())
+		progress.Netted = netted
 		x.report(old, t, outcome, progress)
 	}
 	for _, request := range requests {
@@ -113,8 +122,7 @@ func (x *Run) settleTogether(set *netSet, taken []bool) {
 
 func (x *Run) mayNet(t *trade) bool {
 	left := t.remaining()
-	return t.seller != t.buyer && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) &&
-		!x.Members.List[t.seller.Member].Suspended && !x.Members.List[t.buyer.Member].Suspended &&
+	return t.seller != t.buyer && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) && !t.hasLinks() && !x.isSuspended(t) &&
 		(left.Quantity == 0 || x.Exists(x.Assets.Index(t.bond)) && !x.BondWatcher.IsFrozen(x.Assets.Index(t.bond))) &&
 		(left.Amount == 0 || x.Exists(x.Assets.Index(t.cash)))
 }
@@ -132,7 +140,7 @@ func (x *Run) addTo(set *netSet, t *trade) {
 		if held += credited.ahead; credited.ahead > 0 && held > state.MaxPosition/4 {
 			return // Netting guards against an overflow only in what it sees.
 		}
-		unsolicited := t.isUnagreed()
+		unsolicited := t.isUnagreed() && state.IsGift(t.kind)
 		if unsolicited && x.AdmitUnsolicited(credited.Place, held, i == 0) != state.Unrefused {
 			return
 		}

@@ -35,6 +35,7 @@ type Queues struct {
 	urgent int
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
 	unagreed hashtable.Map[int]
+	links    linkIndex
 }
 
 // pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
@@ -182,6 +183,9 @@ func rekey[Key btree.Words](index *btree.Set[Key], old, next Key) bool {
 }
 
 func (q *Queues) count(t *trade, queued shortKey, change int) {
+	if t != nil {
+		q.links.count(t, change)
+	}
 	if queued != (shortKey{}) && t.priority > instruction.Normal {
 		q.urgent += change
 	}

@@ -31,6 +31,7 @@ type Register struct {
 
 	moment
 	ready
+	notices btree.Set[notice]
 	// admitted is the key of the last trade that the clock has admitted.
 	admitted datedKey
 	// lastCycle is the time of the last regular cycle. nextSweep is the earliest time for the next sweep, and swept is
@@ -107,7 +108,7 @@ func (r *Register) count(t *trade, change int) {
 // Fork returns a version that may be changed. The original must never change again.
 func (r Register) Fork() *Register {
 	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
-	r.revokedKeys = r.revokedKeys.Fork()
+	r.revokedKeys, r.notices = r.revokedKeys.Fork(), r.notices.Fork()
 	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
 	return &r
 }

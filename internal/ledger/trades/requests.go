@@ -25,15 +25,20 @@ func (x *Run) target(p *state.Prepared) (*trade, instruction.Sides) {
 	return t, t.sidesOf(sender)
 }
 
+// targetSide is target for a request that acts on one instruction's side, even if a custodian has instructed both.
+func (x *Run) targetSide(p *state.Prepared) (*trade, instruction.Sides) {
+	t, sides := x.target(p)
+	if sides == instruction.BothSides && t.matched {
+		sides = t.sideOf(instruction.KeyOfRef(p.TargetName()))
+	}
+	return t, sides
+}
+
 // SetHeld is Hold and Release. A trade that is released is tried at once, if it is due.
 func (x *Run) SetHeld(p *state.Prepared) instruction.Outcome {
-	old, sides := x.target(p)
+	old, sides := x.targetSide(p)
 	if sides == 0 {
 		return instruction.NotOpen
-	}
-	if old.matched && sides == instruction.BothSides {
-		// A custodian has instructed for two of its clients, and each instruction has its own hold.
-		sides = old.sideOf(instruction.KeyOfRef(p.TargetName()))
 	}
 	marked, answer := old.marks.after(&p.Instruction, sides)
 	if answer != instruction.Settled {

@@ -126,9 +126,13 @@ func (x *Run) retryNext(least instruction.Priority) bool {
 
 // retry tries a queued trade. One that has fallen due in this cycle is told nothing of a shortage yet.
 func (x *Run) retry(old *trade) {
+	if old.hasLinks() {
+		x.consider(old, true)
+		return
+	}
 	t := *old
 	outcome, progress := x.try(&t, x.deliverable(&t), true)
-	if !outcome.Ended() {
+	if !outcome.Ended() && outcome != instruction.RepoOpened {
 		x.countMiss(&t)
 	}
 	if outcome == t.lacking && old.step == instruction.AwaitingDate {

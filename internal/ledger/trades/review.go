@@ -22,7 +22,7 @@ func (x *Run) reviewNext() {
 	r.reviewing = 0
 	for _, t := range r.byNumber.From([1]uint64{first}) {
 		x.Charge(state.EventWork)
-		if x.Terms.Of(x.Assets.Index(t.bond)).Repaid {
+		if x.isRepaid(t) {
 			r.reviewing = t.number + 1
 			x.end(t, instruction.Repaid)
 			return
@@ -31,5 +31,24 @@ func (x *Run) reviewNext() {
 			r.reviewing = t.number + 1
 			return
 		}
+	}
+}
+
+// isRepaid is false for a trade that has entered after the clock's time, so that none ends before it began.
+func (x *Run) isRepaid(t *trade) bool {
+	return x.Terms.Of(x.Assets.Index(t.bond)).Repaid && t.since <= x.Now
+}
+
+// reviewLater has the clock look at a new trade when it gets that far, if the backlog may repay its bond.
+func (x *Run) reviewLater(t *trade) {
+	if x.Overtaking && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)) {
+		x.Note(state.Event{Kind: state.TradeFrozen, Subject: t.number, Value: x.Now})
+	}
+}
+
+// ReviewOne is that look.
+func (x *Run) ReviewOne(number uint64) {
+	if t := x.register.trade(number); t != nil && x.isRepaid(t) {
+		x.end(t, instruction.Repaid)
 	}
 }

@@ -22,6 +22,8 @@ func (x *Run) advance(t *trade) (instruction.Outcome, instruction.Progress) {
 		t.step = instruction.OnHold
 	case t.due > x.Now:
 		t.awaitDate()
+	case t.hasLinks():
+		t.step, t.wakes = instruction.AwaitingLink, x.Now
 	case x.Overtaking && !t.immediate:
 		return x.settleOrDefer(t)
 	default:
@@ -29,6 +31,12 @@ func (x *Run) advance(t *trade) (instruction.Outcome, instruction.Progress) {
 		return x.try(t, x.deliverable(t), t.wait)
 	}
 	return t.step, t.progress()
+}
+
+// advanceAgain advances a changed copy of an open trade, and writes its outcome if that is new.
+func (x *Run) advanceAgain(old, t *trade) {
+	outcome, progress := x.advance(t)
+	x.reportIfNew(old, t, outcome, progress)
 }
 
 // settleOrDefer leaves a trade to the clock unless it can settle whole. The backlog may bring what it lacks, or end the
@@ -51,12 +59,12 @@ func (x *Run) try(t *trade, part instruction.Movement, wait bool) (instruction.O
 		invariant.Check(t.cutOff == 0 || x.Now < t.cutOff, "trade %d is tried at %d, after its cut-off", t.number, x.Now)
 	}
 	x.Charge(state.TryWork)
-	if x.Members.List[t.seller.Member].Suspended || x.Members.List[t.buyer.Member].Suspended {
+	if x.isSuspended(t) {
 		return instruction.MemberSuspended, t.progress()
 	}
 	switch outcome := x.Settle(new(t.exchange(part))); {
 	case outcome == instruction.Settled:
-		return t.book(part)
+		return x.book(t, part)
 	case outcome == instruction.ShortOfSecurities && wait:
 		t.lack(instruction.AwaitingSecurities, t.leastPart())
 	case outcome == instruction.ShortOfCash && wait:
@@ -65,6 +73,11 @@ func (x *Run) try(t *trade, part instruction.Movement, wait bool) (instruction.O
 		return outcome, t.progress()
 	}
 	return t.step, t.progress()
+}
+
+// isSuspended reports whether a member that the trade needs is. A pledge's taker needs nothing of its owner.
+func (x *Run) isSuspended(t *trade) bool {
+	return x.Members.List[t.members[0]].Suspended || x.Members.List[t.members[1]].Suspended && t.kind != instruction.EndPledge
 }
 
 func (t *trade) exchange(part instruction.Movement) state.Exchange {
@@ -82,12 +95,17 @@ func (x *Run) deliverable(t *trade) instruction.Movement {
 	return left
 }
 
-// book adds a part that has just moved to the trade's total, and returns the trade's outcome: Settled or PartlySettled.
-func (t *trade) book(part instruction.Movement) (instruction.Outcome, instruction.Progress) {
+// book adds a part that has just moved to the trade's total, and returns the trade's outcome: Settled, PartlySettled
+// or RepoOpened.
+func (x *Run) book(t *trade, part instruction.Movement) (instruction.Outcome, instruction.Progress) {
 	t.total = instruction.Movement{Quantity: t.total.Quantity + part.Quantity, Amount: t.total.Amount + part.Amount}
 	progress := t.progress()
 	progress.Moved = part
-	if t.total == t.whole {
+	switch {
+	case t.total == t.whole && t.isRepo() && !t.closing:
+		x.open(t)
+		return instruction.RepoOpened, progress
+	case t.total == t.whole:
 		return instruction.Settled, progress
 	}
 	t.lack(instruction.AwaitingSecurities, t.leastPart())
@@ -119,15 +137,22 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 		}
 		x.EmitFor(open, outcome, shared)
 	}
-	if !outcome.Ended() {
+	request := t.request
+	switch {
+	case outcome == instruction.RepoOpened:
+		t.request = nil
+		x.replace(old, new(*t))
+	case !outcome.Ended():
 		x.replace(old, prefetch.Next(new(*t)))
 		return
-	}
-	if old != nil {
+	case old != nil:
 		x.replace(old, nil)
 	}
-	if t.request != nil {
-		x.answerRequest(*t.request, outcome)
+	if request != nil {
+		x.answerRequest(*request, outcome)
+	}
+	for i := 0; t.followed && i < len(t.instructions()); i++ {
+		x.NoteEnding(t.sides[i].Newest.Key, !outcome.Refused())
 	}
 }
 

@@ -35,6 +35,8 @@ type trade struct {
 	askedDue, due, giveUp int64
 	// cutOff is that of the day on which it is due, or 0 if it has none or is unmatched.
 	cutOff int64
+	// since is the time of the block in which it entered, or was matched.
+	since int64
 	// day is the date on which the trade was first due. lapse is the last time at which it is open.
 	day   instruction.Date
 	lapse int64
@@ -57,6 +59,9 @@ type trade struct {
 	immediate bool
 	// borrowed says that the trade takes spare room, and none of its members' shares.
 	borrowed bool
+	// closing says that it is a repo's closing leg, and followed that another trade's link may name it.
+	closing, followed bool
+	wishes            wishes
 
 	// sides has the trade's one instruction or, if it is matched, the deliverer's and the receiver's. The first
 	// instruction's terms are the ones that settle. This field comes late in the struct, since netting reads the fields
@@ -125,8 +130,22 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 	if !in.Scheduled() {
 		t.giveUp = in.Expiry
 	}
+	if t.wishes.set(instruction.BothSides, instruction.Change{Priority: &s.Priority, Partial: &s.Partial}); s.Repo != (instruction.Repo{}) {
+		t.setRepo(s.Repo)
+	}
 	t.sides[0] = state.OpenInstruction{Body: body, Newest: name, Sender: sender}
 	return t
+}
+
+// addTaker makes a pledge's taker the trade's other member. The sender always has the From side.
+func (t *trade) addTaker(in *instruction.Instruction, members *state.Members) {
+	switch owner := t.members[0]; in.Kind {
+	case instruction.Pledge:
+		t.members[1], _ = members.Index(in.Subject)
+	case instruction.EndPledge:
+		taker, _ := members.Index(in.By)
+		t.members, t.sides[0].Sender = [2]uint32{taker, owner}, taker
+	}
 }
 
 func (t *trade) instructions() []state.OpenInstruction {
@@ -160,8 +179,13 @@ func joined(a, b *trade) trade {
 	t := *a
 	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
 	t.sides[1], t.matched, t.marks = b.sides[0], true, a.marks+b.marks
-	t.agreed, t.held, t.priority = instruction.BothSides, a.held|b.held, max(a.priority, b.priority)
-	t.giveUp, t.wait, t.partial = min(a.giveUp, b.giveUp), a.wait && b.wait, a.partial && b.partial
+	t.agreed, t.held, t.followed = instruction.BothSides, a.held|b.held, a.followed || b.followed
+	t.giveUp, t.wait = min(a.giveUp, b.giveUp), a.wait && b.wait
+	for _, l := range b.extra().links {
+		t.addLink(l)
+	}
+	t.wishes.priorities[1], t.wishes.parts = b.wishes.priorities[1], a.wishes.parts&instruction.FromSide|b.wishes.parts&instruction.ToSide
+	t.grantWishes()
 	return t
 }
 
@@ -256,7 +280,7 @@ func (t *trade) lacks() state.PositionKey {
 }
 
 func (t *trade) progress() instruction.Progress {
-	return instruction.Progress{Total: t.total, Held: t.held, Cancelling: t.cancelling}
+	return instruction.Progress{Total: t.total, Held: t.held, Cancelling: t.cancelling, Closing: t.closing}
 }
 
 // A precedence orders trades that compete: by class, then the largest, then the oldest.

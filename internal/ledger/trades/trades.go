@@ -7,12 +7,19 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
+// Refs is what open trades need to know of the ledger's refs.
+type Refs interface {
+	// IsTaken reports whether a ref is known to be used, by anything but an instruction that awaits approval.
+	IsTaken(sender uint64, ref string) bool
+}
+
 // A Run is one block's work for open trades.
 type Run struct {
 	*state.Update
 	register *Register
 	queues   *Queues
 	log      *UndoLog
+	refs     Refs
 	// signed is memory for reading who has signed an open instruction.
 	signed instruction.Instruction
 }
@@ -26,6 +33,6 @@ type UndoLog struct {
 }
 
 // Begin starts a block, which changes its own fork of the register, and the queues.
-func Begin(u *state.Update, r *Register, q *Queues, log *UndoLog) *Run {
-	return &Run{Update: u, register: r, queues: q, log: log}
+func Begin(u *state.Update, r *Register, q *Queues, log *UndoLog, refs Refs) *Run {
+	return &Run{Update: u, register: r, queues: q, log: log, refs: refs}
 }

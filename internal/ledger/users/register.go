@@ -6,6 +6,7 @@
 package users
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"strings"
@@ -130,9 +131,15 @@ func (r *Register) Authorise(in *instruction.Instruction, now int64) error {
 			return fault(instruction.SignerNotPermitted, s.Member, s.KeyVersion, fmt.Sprintf("has the role %v, which may not sign this %v", rights.Role, in.Kind))
 		case i == 0 && in.Kind != instruction.Approve && !strings.HasPrefix(in.Ref, rights.Prefix) && !hasMadeUpRef(in):
 			return instruction.SignerNotPermitted.At("ref", "this user's refs must begin with %q", rights.Prefix)
+		case i == 0 && !rights.HasAllAccounts() && !linksWithin(in, rights.Prefix): // A link can keep a colleague's trade from settling.
+			return instruction.SignerNotPermitted.At("schedule", "this user may link only to refs that begin with %q", rights.Prefix)
 		}
 	}
 	return nil
+}
+
+func linksWithin(in *instruction.Instruction, prefix string) bool {
+	return strings.HasPrefix(cmp.Or(in.Schedule.With, prefix), prefix) && strings.HasPrefix(cmp.Or(in.Schedule.After, prefix), prefix)
 }
 
 func hasMadeUpRef(in *instruction.Instruction) bool {
@@ -146,7 +153,8 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	switch in.Kind {
 	case instruction.FOP, instruction.DVP, instruction.Pay, instruction.Deliver, instruction.Receive, instruction.DeliverFree, instruction.ReceiveFree,
 		instruction.Hold, instruction.Release, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
-		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon, instruction.Register:
+		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon, instruction.Register,
+		instruction.Modify, instruction.Pledge, instruction.EndPledge:
 		return instruction.Instructor
 	case instruction.Repay:
 		if signer == 0 {

@@ -73,7 +73,7 @@ func outOfReach(kind instruction.Kind) instruction.Outcome {
 	switch kind {
 	case instruction.Cancel:
 		return instruction.NothingToCancel
-	case instruction.Hold, instruction.Release:
+	case instruction.Hold, instruction.Release, instruction.Modify:
 		return instruction.NotOpen
 	}
 	return instruction.NotPermitted
@@ -82,7 +82,7 @@ func outOfReach(kind instruction.Kind) instruction.Outcome {
 // termsAtStake returns the terms by which an instruction is judged: its own, or those of the trade or payout that it
 // holds, releases or cancels.
 func (x *Run) termsAtStake(in *instruction.Instruction) *instruction.Instruction {
-	if in.Kind == instruction.Hold || in.Kind == instruction.Release || in.Kind == instruction.Cancel {
+	if in.Kind == instruction.Hold || in.Kind == instruction.Release || in.Kind == instruction.Cancel || in.Kind == instruction.Modify {
 		if body := x.rest.OpenTerms(instruction.KeyOfRef(in.TargetName())); body != nil {
 			return parsed(body)
 		}
@@ -99,8 +99,8 @@ func parsed(body []byte) *instruction.Instruction {
 // mayActAlone reports whether one signer needs no approval, and then counts its stake towards its day. user is nil for
 // a member's own key.
 func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signature, user *User, terms *instruction.Instruction) bool {
-	// To hold or cancel gives nothing away. To release does, unless the same key has already answered for the trade.
-	if in.Kind == instruction.Hold || in.Kind == instruction.Cancel || in.Kind == instruction.Release && terms.IsSignedWith(signer.Member, signer.KeyVersion) {
+	// To hold, modify or cancel gives nothing away. To release does, unless the same key has already answered for the trade.
+	if in.Kind == instruction.Hold || in.Kind == instruction.Modify || in.Kind == instruction.Cancel || in.Kind == instruction.Release && terms.IsSignedWith(signer.Member, signer.KeyVersion) {
 		return true
 	}
 	s := stakeOf(terms, signer.Member)

@@ -15,13 +15,17 @@ type stake struct {
 	from, to, whole bool
 	// bonds and cash say which legs it gives, or brings into being or destroys.
 	bonds, cash bool
+	// closingCash says that it is to buy a repo's bonds back.
+	closingCash bool
 }
 
 func stakeOf(in *instruction.Instruction, member uint64) stake {
 	s := stake{in: in}
 	isFrom, isTo := in.From.Member == member, in.To.Member == member
 	switch in.Kind {
-	case instruction.FOP:
+	case instruction.EndPledge:
+		s.whole, s.bonds, s.cash = true, in.Quantity > 0, in.Amount > 0
+	case instruction.FOP, instruction.Pledge:
 		s.from, s.bonds = isFrom, isFrom
 	case instruction.Pay:
 		s.from, s.cash = isFrom, isFrom
@@ -30,6 +34,7 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 			isFrom, isTo = !in.Kind.Receives(), in.Kind.Receives()
 		}
 		s.from, s.bonds, s.to, s.cash = isFrom, isFrom, isTo, isTo && in.Amount > 0
+		s.closingCash = isFrom && in.Schedule.Repo.Amount > 0
 	case instruction.Open:
 		s.to = true
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
@@ -40,11 +45,25 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 	return s
 }
 
+// amount is all the cash that it gives.
+func (s stake) amount() (amount uint64) {
+	if s.cash {
+		amount = s.in.Amount
+	}
+	if s.closingCash {
+		amount += s.in.Schedule.Repo.Amount
+	}
+	return amount
+}
+
 func (s stake) isWithin(rights *instruction.Rights) bool {
 	return rights.HasAllAccounts() || !s.whole && (!s.from || rights.HasAccount(s.in.From.ID)) && (!s.to || rights.HasAccount(s.in.To.ID))
 }
 
 func (s stake) isFreeDeliveryToAnother() bool {
+	if s.in.Kind.IsPledging() {
+		return s.bonds && (s.in.Kind == instruction.Pledge || s.in.To.Member != s.in.By)
+	}
 	return s.from && s.bonds && s.in.Kind.HasTo() && s.in.Amount == 0 && s.in.From.Member != s.in.To.Member
 }
 
@@ -93,11 +112,11 @@ func (t *totals) take(s stake, rights *instruction.Rights, today instruction.Dat
 			return false
 		}
 	}
-	if s.cash {
-		if cash, fits = t.under(limitOn(rights, s.in.Currency), s.in.Amount); !fits {
+	if s.amount() > 0 {
+		if cash, fits = t.under(limitOn(rights, s.in.Currency), s.amount()); !fits {
 			return false
 		}
-		t.sums[cash].given += s.in.Amount + extraCash
+		t.sums[cash].given += s.amount() + extraCash
 	}
 	if s.bonds {
 		t.sums[bonds].given += s.in.Quantity

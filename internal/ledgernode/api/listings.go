@@ -40,6 +40,9 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 
 // ListPositions implements the schema.
 func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	if request.Pledged {
+		return s.listPledged(ctx, request)
+	}
 	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
 		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Token: request.PageToken, Limit: positionsPerPage})
 		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
@@ -48,6 +51,21 @@ func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsReq
 				continue
 			}
 			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.ID, Asset: holding.Asset, Quantity: holding.Quantity})
+		}
+		return response, err
+	})
+}
+
+func (s *Server) listPledged(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	if request.Account != "" {
+		return nil, invalid("account", "has no place beside pledged")
+	}
+	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
+		page, err := s.backend.Ledger.ListPledged(ledger.Listing{Member: member, Token: request.PageToken, Limit: positionsPerPage})
+		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
+		for i := 0; view.ShowsAll() && i < len(page.Items); i++ {
+			held := &page.Items[i]
+			response.Positions = append(response.Positions, &v1.Position{Owner: &held.Account.Member, Account: held.Account.ID, Asset: held.Asset, Quantity: held.Quantity})
 		}
 		return response, err
 	})
@@ -64,7 +82,7 @@ func (s *Server) ListOpenTrades(ctx context.Context, request *v1.ListOpenTradesR
 			}
 			response.Trades = append(response.Trades, &v1.OpenTrade{
 				Body: open.Body, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
-				HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse,
+				HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse, Closing: open.Progress.Closing,
 			})
 		}
 		return response, err

@@ -123,3 +123,8 @@ func (r *Replica) ListPositions(listing ledger.Listing) (ledger.Page[ledger.Hold
 func (r *Replica) ListOpenTrades(listing ledger.Listing) (ledger.Page[ledger.OpenTrade], error) {
 	return r.view.Load().ledger.ListOpenTrades(listing)
 }
+
+// ListPledged lists what is pledged to a member.
+func (r *Replica) ListPledged(listing ledger.Listing) (ledger.Page[ledger.Holding], error) {
+	return r.view.Load().ledger.ListPledged(listing)
+}

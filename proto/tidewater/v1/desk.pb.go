@@ -2160,7 +2160,9 @@ type ListPositionsRequest struct {
 	// If not empty, only this account.
 	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// Empty for the first page. Otherwise the last next_page_token, from this same node.
-	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// List what other members have pledged to this one, in place of its own positions. `account` must be empty.
+	Pledged       bool `protobuf:"varint,3,opt,name=pledged,proto3" json:"pledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2207,6 +2209,13 @@ func (x *ListPositionsRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *ListPositionsRequest) GetPledged() bool {
+	if x != nil {
+		return x.Pledged
+	}
+	return false
 }
 
 type ListPositionsResponse struct {
@@ -2414,7 +2423,9 @@ type Position struct {
 	// An ISIN or a currency.
 	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
 	// In minor units.
-	Quantity      uint64 `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	Quantity uint64 `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// Only among what is pledged: the member whose account it is.
+	Owner         *uint64 `protobuf:"varint,4,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2466,6 +2477,13 @@ func (x *Position) GetAsset() string {
 func (x *Position) GetQuantity() uint64 {
 	if x != nil {
 		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Position) GetOwner() uint64 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
 	}
 	return 0
 }
@@ -2805,7 +2823,7 @@ type OpenTrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The instruction's body.
 	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
-	// Why it is open: "unmatched", "awaiting date", "on hold", "awaiting securities" or "awaiting cash".
+	// Why it is open: a step of docs/lifecycle.md, such as "unmatched" or "awaiting cash".
 	Step string `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
 	// What has settled of it so far, in minor units.
 	SettledQuantity         uint64 `protobuf:"varint,3,opt,name=settled_quantity,json=settledQuantity,proto3" json:"settled_quantity,omitempty"`
@@ -2814,6 +2832,8 @@ type OpenTrade struct {
 	CancellationRequestedBy Sides  `protobuf:"varint,6,opt,name=cancellation_requested_by,json=cancellationRequestedBy,proto3,enum=tidewater.v1.Sides" json:"cancellation_requested_by,omitempty"`
 	// It lapses after this time, in Unix milliseconds. A match may put that off.
 	LapseMs int64 `protobuf:"varint,7,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
+	// It is a repo that has opened, so this is about its closing leg.
+	Closing bool `protobuf:"varint,8,opt,name=closing,proto3" json:"closing,omitempty"`
 	// The terms that the body holds, named as in InstructionStatus.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2897,6 +2917,13 @@ func (x *OpenTrade) GetLapseMs() int64 {
 		return x.LapseMs
 	}
 	return 0
+}
+
+func (x *OpenTrade) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
 }
 
 func (x *OpenTrade) GetFields() map[string]string {
@@ -4123,11 +4150,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2!.tidewater.v1.Outcome.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
 	"\x14ListPositionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\xb8\x01\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x18\n" +
+	"\apledged\x18\x03 \x01(\bR\apledged\"\xb8\x01\n" +
 	"\x15ListPositionsResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
@@ -4140,11 +4168,13 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12\x1c\n" +
 	"\tpositions\x18\x03 \x01(\fR\tpositions\x12\x1b\n" +
-	"\tnext_skip\x18\x04 \x01(\rR\bnextSkip\"V\n" +
+	"\tnext_skip\x18\x04 \x01(\rR\bnextSkip\"{\n" +
 	"\bPosition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
-	"\bquantity\x18\x03 \x01(\x04R\bquantity\"3\n" +
+	"\bquantity\x18\x03 \x01(\x04R\bquantity\x12\x19\n" +
+	"\x05owner\x18\x04 \x01(\x04H\x00R\x05owner\x88\x01\x01B\b\n" +
+	"\x06_owner\"3\n" +
 	"\x10ListUsersRequest\x12\x1f\n" +
 	"\vfrom_number\x18\x01 \x01(\x04R\n" +
 	"fromNumber\"\xec\x01\n" +
@@ -4173,7 +4203,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12/\n" +
 	"\x06trades\x18\x03 \x03(\v2\x17.tidewater.v1.OpenTradeR\x06trades\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\x97\x03\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\xb1\x03\n" +
 	"\tOpenTrade\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12)\n" +
@@ -4181,7 +4211,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0esettled_amount\x18\x04 \x01(\x04R\rsettledAmount\x12,\n" +
 	"\aheld_by\x18\x05 \x01(\x0e2\x13.tidewater.v1.SidesR\x06heldBy\x12O\n" +
 	"\x19cancellation_requested_by\x18\x06 \x01(\x0e2\x13.tidewater.v1.SidesR\x17cancellationRequestedBy\x12\x19\n" +
-	"\blapse_ms\x18\a \x01(\x03R\alapseMs\x12;\n" +
+	"\blapse_ms\x18\a \x01(\x03R\alapseMs\x12\x18\n" +
+	"\aclosing\x18\b \x01(\bR\aclosing\x12;\n" +
 	"\x06fields\x18\x0f \x03(\v2#.tidewater.v1.OpenTrade.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4534,6 +4565,7 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Busy)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[28].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[32].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}

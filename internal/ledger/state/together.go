@@ -1,0 +1,135 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A Plan is a few exchanges that settle together, so that each position need only cover its net change. No position's
+// debits or credits can overflow, since a group has at most 8 quantities of 18 digits.
+type Plan struct {
+	u         *Update
+	exchanges []Exchange
+	legs      [][2]plannedLeg
+	positions []*plannedPosition
+	// starting counts, by member, the empty positions that Judge has found to be credited.
+	starting map[uint32]int
+}
+
+type plannedLeg struct {
+	from, to *plannedPosition
+	quantity int64
+}
+
+type plannedPosition struct {
+	Place
+	held    uint64
+	net     int64
+	started bool
+}
+
+// PlanTogether reads the positions of some exchanges, which must not change until the plan is dropped or moved.
+func (u *Update) PlanTogether(exchanges []Exchange) *Plan {
+	p := &Plan{u: u, exchanges: exchanges, legs: make([][2]plannedLeg, len(exchanges))}
+	for i := range exchanges {
+		for side, l := range u.legsOf(&exchanges[i]) {
+			if l.quantity > 0 {
+				planned := plannedLeg{p.position(l.from), p.position(l.to), int64(l.quantity)}
+				planned.from.net -= planned.quantity
+				planned.to.net += planned.quantity
+				p.legs[i][side] = planned
+			}
+		}
+	}
+	return p
+}
+
+func (u *Update) legsOf(e *Exchange) [2]leg {
+	legs := [2]leg{legOf(u.Assets.Index(e.Bond), e.Seller, e.Buyer), legOf(u.Assets.Index(e.Cash), e.Buyer, e.Seller)}
+	legs[0].quantity, legs[1].quantity = e.Quantity, e.Amount
+	return legs
+}
+
+func (p *Plan) position(at Place) *plannedPosition {
+	if known := slices.IndexFunc(p.positions, func(other *plannedPosition) bool { return other.Place == at }); known >= 0 {
+		return p.positions[known]
+	}
+	p.positions = append(p.positions, &plannedPosition{Place: at, held: p.u.Read(&at)})
+	return p.positions[len(p.positions)-1]
+}
+
+// A Debit is what a plan takes from one position, and the first of its legs that debits it.
+type Debit struct {
+	Exchange int
+	IsCash   bool
+	Quantity uint64
+}
+
+// FirstDebit returns the first position that the plan lowers, or the first that holds too little for that.
+func (p *Plan) FirstDebit(onlyShort bool) (_ Debit, found bool) {
+	for i, legs := range p.legs {
+		for side, l := range legs {
+			if l.quantity > 0 && l.from.net < 0 && (!onlyShort || p.u.Usable(l.from.Place, l.from.held) < uint64(-l.from.net)) {
+				return Debit{i, side == 1, uint64(-l.from.net)}, true
+			}
+		}
+	}
+	return Debit{}, false
+}
+
+// Judge returns any refusal of an exchange but a shortage. Call it for each in order.
+func (p *Plan) Judge(exchange int) instruction.Outcome {
+	if bonds := p.legs[exchange][0]; bonds.quantity > 0 && p.u.BondWatcher.IsFrozen(bonds.from.Asset) {
+		return instruction.BeingRepaid
+	}
+	for side, l := range p.legs[exchange] {
+		if l.quantity == 0 {
+			continue
+		}
+		if l.to.net > 0 && l.to.held > MaxPosition-uint64(l.to.net) {
+			return instruction.Overflow
+		}
+		if IsGift(p.exchanges[exchange].Kind) && l.from.Member != l.to.Member {
+			if refusal := p.u.AdmitUnsolicited(l.to.Place, l.to.held, side == 0); refusal != Unrefused {
+				return refusal
+			}
+		}
+		if !p.hasRoomFor(l.to) {
+			return instruction.LimitReached
+		}
+	}
+	return Unrefused
+}
+
+func (p *Plan) hasRoomFor(credited *plannedPosition) bool {
+	if credited.held > 0 || credited.net <= 0 || credited.started {
+		return true
+	}
+	if p.starting == nil {
+		p.starting = map[uint32]int{}
+	}
+	credited.started = true
+	p.starting[credited.Member]++
+	return p.u.HasRoom(credited.Member, p.starting[credited.Member])
+}
+
+// Move carries out a plan that is covered and unrefused. It reports whether its legs would overdraw a position one by one.
+func (p *Plan) Move() (netted bool) {
+	running := map[*plannedPosition]int64{}
+	for _, legs := range p.legs {
+		for _, l := range legs {
+			if l.quantity > 0 {
+				running[l.from] -= l.quantity
+				running[l.to] += l.quantity
+				netted = netted || running[l.from] < -int64(p.u.Usable(l.from.Place, l.from.held))
+			}
+		}
+	}
+	for _, position := range p.positions {
+		if position.net != 0 {
+			p.u.Write(position.Place, position.held+uint64(position.net))
+		}
+	}
+	return netted
+}

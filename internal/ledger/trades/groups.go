@@ -1,0 +1,136 @@
+package trades
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/invariant"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A group is the trades that links of the kind with have joined. It settles as one, and only on the clock. One of its
+// trades, the carrier, stands for it in the queue of the position that it lacks. The others are parked: they are in no
+// queue. So the queues, rests and priorities need know nothing of groups.
+
+// groupOf returns a trade's group in the order of their numbers, and whether each of its with links names an open trade.
+// It stops once it has too many. The trade may be newer than the register.
+func (x *Run) groupOf(t *trade) (group []*trade, whole bool) {
+	group, whole = []*trade{t}, true
+	for i := 0; i < len(group) && len(group) <= instruction.MaxGroup; i++ {
+		for _, l := range group[i].extra().links {
+			if l.after || isAmong(group, l.key) {
+				continue
+			}
+			x.Charge(state.SeekWork)
+			if next, open := x.register.find(l.key); next != nil && open != next.request {
+				group = append(group, next)
+			} else {
+				whole = false
+			}
+		}
+	}
+	slices.SortFunc(group, func(a, b *trade) int { return cmp.Compare(a.number, b.number) })
+	return group, whole
+}
+
+func isAmong(group []*trade, key instruction.RefKey) bool {
+	return slices.ContainsFunc(group, func(t *trade) bool { return t.named(key) != nil })
+}
+
+// contradictsItself reports whether a new trade's group would be too large, or would wait for one of its own trades.
+func (x *Run) contradictsItself(t *trade) bool {
+	group, _ := x.groupOf(t)
+	waitsWithin := func(t *trade) bool {
+		return slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after && isAmong(group, l.key) })
+	}
+	return len(group) > instruction.MaxGroup || slices.ContainsFunc(group, waitsWithin)
+}
+
+// isReady reports whether a trade could settle now, but for its positions and the rest of its group.
+func (x *Run) isReady(t *trade) bool {
+	return t.step != instruction.Unmatched && t.held == 0 && max(t.due, t.wakes) <= x.Now && !x.IsAddedHoliday(t.due) && (t.cutOff == 0 || x.Now < t.cutOff) &&
+		!slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after }) && x.isLive(t)
+}
+
+// consider is the clock's way to try a live trade that has links, or is parked.
+func (x *Run) consider(t *trade, isRetry bool) {
+	if !t.hasLinks() {
+		x.advanceAgain(t, new(*t))
+		return
+	}
+	group, whole := x.groupOf(t)
+	if !whole || slices.ContainsFunc(group, func(t *trade) bool { return !x.isReady(t) }) {
+		x.park(t)
+		return
+	}
+	exchanges := make([]state.Exchange, len(group))
+	for i, t := range group {
+		exchanges[i] = t.exchange(t.remaining())
+	}
+	x.Charge(len(group) * state.TryWork)
+	plan := x.PlanTogether(exchanges)
+	if debit, found := plan.FirstDebit(true); found {
+		x.carry(group, debit, true, isRetry)
+	} else if debit, found := plan.FirstDebit(false); found && !isRetry {
+		x.carry(group, debit, false, false)
+	} else {
+		x.settleGroup(group, plan)
+	}
+}
+
+func (x *Run) park(old *trade) {
+	t := *old
+	t.leaveQueue()
+	t.step = instruction.AwaitingLink
+	x.reportIfNew(old, &t, t.step, t.progress())
+}
+
+// carry queues a group for one of its debits.
+func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
+	for i, old := range group {
+		if i != debit.Exchange {
+			x.park(old)
+			continue
+		}
+		t := *old
+		if t.leaveQueue(); debit.IsCash {
+			t.lack(instruction.AwaitingCash, debit.Quantity)
+		} else {
+			t.lack(instruction.AwaitingSecurities, debit.Quantity)
+		}
+		if !isShort {
+			t.step = instruction.AwaitingLink
+			x.register.stir(t.lacks(), t.priority)
+		} else if isMiss {
+			x.countMiss(&t)
+		}
+		x.reportIfNew(old, &t, t.step, t.progress())
+	}
+}
+
+func (x *Run) settleGroup(group []*trade, plan *state.Plan) {
+	for i, t := range group {
+		refusal := instruction.MemberSuspended
+		if !x.isSuspended(t) {
+			refusal = plan.Judge(i)
+		}
+		if refusal != state.Unrefused {
+			x.end(t, refusal)
+			return
+		}
+	}
+	netted := plan.Move()
+	x.bookTogether(slices.Values(group), netted)
+	for i := 0; invariant.Enabled && i < len(group); i++ {
+		x.checkGroupHasEnded(group[i])
+	}
+}
+
+// checkGroupHasEnded asserts that no trade of a settled one's group is left.
+func (x *Run) checkGroupHasEnded(settled *trade) {
+	for _, l := range settled.extra().links {
+		left, _ := x.register.find(l.key)
+		invariant.Check(!l.after && (left == nil || left.closing && !left.hasLinks()), "trade %d has settled without one that it is linked to", settled.number)
+	}
+}

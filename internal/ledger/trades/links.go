@@ -1,0 +1,179 @@
+package trades
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A link names a ref, which need not have been used yet. A trade stays parked for as long as one of its links names no
+// open trade, so nothing can settle early. What a ref's ending means for the trades that name it is left to the clock, as
+// a notice: there may be any number of them, and each may have followers of its own.
+
+type link struct {
+	key instruction.RefKey
+	// after is false for a link of the kind with. Those always go both ways between open trades.
+	after bool
+}
+
+func (t *trade) hasLinks() bool { return len(t.extra().links) > 0 }
+
+func (t *trade) isGrouped() bool {
+	return slices.ContainsFunc(t.extra().links, func(l link) bool { return !l.after })
+}
+
+func (t *trade) addLink(l link) {
+	if !slices.Contains(t.extra().links, l) {
+		own := t.ownExtras()
+		own.links, t.partial = append(slices.Clip(own.links), l), t.partial && l.after
+	}
+}
+
+// A linkKey is the ref that a link names, and then the link's kind and its trade's number.
+type linkKey [3]uint64
+
+const afterBit = 1 << 63
+
+func (l link) keyOf(number uint64) linkKey {
+	return linkKey{binary.BigEndian.Uint64(l.key[:]), binary.BigEndian.Uint64(l.key[8:]), afterBit*codec.PackFlags(l.after) | number}
+}
+
+func (k linkKey) number() uint64 { return k[2] &^ afterBit }
+
+// A linkIndex finds the trades whose links name a ref.
+type linkIndex struct {
+	keys btree.Set[linkKey]
+	// counts has their number by the first word of the ref's key. Every transfer asks it.
+	counts hashtable.Map[int]
+}
+
+// count adds a trade's links if change is 1, and takes them out if it is -1.
+func (index *linkIndex) count(t *trade, change int) {
+	for _, l := range t.extra().links {
+		key := l.keyOf(t.number)
+		if index.counts.Set(key[0], index.counts.Get(key[0])+change); change > 0 {
+			index.keys.Add(key)
+		} else {
+			index.keys.Remove(key)
+		}
+	}
+}
+
+// from yields the links to a ref, with before after, starting at those of one kind.
+func (index *linkIndex) from(first link) iter.Seq[linkKey] {
+	return func(yield func(linkKey) bool) {
+		pivot := first.keyOf(0)
+		for key := range index.keys.From(pivot) {
+			if [2]uint64(key[:]) != [2]uint64(pivot[:]) || !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+func (index *linkIndex) first(from link) (linkKey, bool) {
+	for key := range index.from(from) {
+		return key, true
+	}
+	return linkKey{}, false
+}
+
+// IsLinkedTo reports whether a link of an open trade names a ref.
+func (x *Run) IsLinkedTo(key instruction.RefKey) (named bool) {
+	if index := &x.queues.links; index.keys.Len() > 0 && index.counts.Get(binary.BigEndian.Uint64(key[:])) > 0 {
+		_, named = index.first(link{key: key})
+	}
+	return named
+}
+
+// takeLinks gives a new instruction's trade its own links, and those back to the trades that have named it.
+func (x *Run) takeLinks(t *trade, p *state.Prepared) instruction.Outcome {
+	for i, ref := range [...]string{p.Schedule.With, p.Schedule.After} {
+		if ref == "" {
+			continue
+		}
+		l := link{instruction.KeyOfRef(p.Sender(), ref), i == 1}
+		switch target, open := x.register.find(l.key); {
+		case target == nil && x.refs.IsTaken(p.Sender(), ref), target != nil && (open == target.request || !x.isLive(target)):
+			return instruction.LinkNotOpen
+		case target == nil || !l.after || !target.closing:
+			t.addLink(l)
+		}
+	}
+	if t.followed = x.IsLinkedTo(p.OwnKey); t.followed {
+		for key := range x.queues.links.from(link{key: p.OwnKey}) {
+			if key[2] >= afterBit || len(t.extra().links) > 2*instruction.MaxGroup {
+				break
+			}
+			t.addLink(link{key: x.register.trade(key.number()).sides[0].Newest.Key})
+		}
+	}
+	return state.Unrefused
+}
+
+// linkBack tells the open trades that a new trade's links name that they are followed, and brings them into its group.
+func (x *Run) linkBack(newcomer *trade) {
+	for _, l := range newcomer.extra().links {
+		old, open := x.register.find(l.key)
+		if old == nil || open == old.request {
+			continue
+		}
+		t := new(*old)
+		isBack := func(back link) bool { return !back.after && newcomer.named(back.key) != nil }
+		if t.followed = true; !l.after && !slices.ContainsFunc(t.extra().links, isBack) {
+			t.addLink(link{key: newcomer.sides[0].Newest.Key})
+		}
+		if !l.after && !old.isGrouped() && t.step != instruction.Unmatched && t.held == 0 && t.due <= x.Now {
+			x.advanceAgain(old, t)
+		} else {
+			x.replace(old, t)
+		}
+	}
+}
+
+// A notice is the time at which a ref has ended, the ref's key, and 0 if it has settled or else 1.
+type notice [4]uint64
+
+// NoteEnding has the clock tell the trades whose links name a ref, if there are any.
+func (x *Run) NoteEnding(key instruction.RefKey, settled bool) {
+	if x.IsLinkedTo(key) {
+		words := link{key: key}.keyOf(0)
+		x.register.notices.Add(notice{uint64(x.Now), words[0], words[1], codec.PackFlags(!settled)})
+	}
+}
+
+// passNotice tells one more trade of the first notice. It reports false if no notice's time has come.
+func (x *Run) passNotice() bool {
+	next, _, found := x.register.notices.First()
+	if !found || int64(next[0]) > x.Now {
+		return false
+	}
+	x.Charge(state.SeekWork)
+	ended := link{after: next[3] == 0}
+	binary.BigEndian.PutUint64(ended.key[:], next[1])
+	binary.BigEndian.PutUint64(ended.key[8:], next[2])
+	switch key, found := x.queues.links.first(ended); {
+	case !found:
+		x.register.notices.Remove(next)
+	case ended.after:
+		x.dropLink(x.register.trade(key.number()), ended)
+	default:
+		x.end(x.register.trade(key.number()), instruction.LinkFailed)
+	}
+	return true
+}
+
+func (x *Run) dropLink(old *trade, settled link) {
+	t := new(*old)
+	own := t.ownExtras()
+	own.links = slices.DeleteFunc(slices.Clone(own.links), func(l link) bool { return l == settled })
+	if x.replace(old, t); t.step == instruction.AwaitingLink && t.wakes == 0 && !x.stopUnlessLive(t) {
+		x.consider(t, false)
+	}
+}

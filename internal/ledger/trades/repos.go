@@ -1,0 +1,50 @@
+package trades
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A repo is one trade that settles twice. When its opening leg has settled, it turns round and awaits its closing date.
+// So no closing leg can exist without its opening, and it needs no room, ref or match of its own.
+
+func (t *trade) isRepo() bool { return t.extra().repo != instruction.Repo{} }
+
+// setRepo gives a new trade its closing leg.
+func (t *trade) setRepo(repo instruction.Repo) {
+	digest := sha256.Sum256(wire.AppendUvarints(nil, uint64(t.askedDue), uint64(repo.Due), repo.Amount))
+	own := t.ownExtras()
+	own.repo, own.repoTimes, t.giveUp = repo, int64(binary.BigEndian.Uint64(digest[:])|1<<63), min(t.giveUp, repo.Due-1)
+}
+
+// matchedTimes is the due time that both sides must give. For a repo it is a digest of that and the closing leg, which is
+// no time that any other trade can have.
+func (t *trade) matchedTimes() int64 {
+	if t.isRepo() {
+		return t.extras.repoTimes
+	}
+	return t.askedDue
+}
+
+// turnRound makes a repo's opening leg its closing leg, but for what follows from the time.
+func (t *trade) turnRound() {
+	t.seller, t.buyer, t.whole.Amount = t.buyer, t.seller, t.extras.repo.Amount
+	t.closing, t.wait, t.immediate, t.giveUp = true, true, false, math.MaxInt64
+}
+
+// open has a repo await its closing leg, now that its opening leg has settled.
+func (x *Run) open(t *trade) {
+	t.turnRound()
+	t.total, t.standing, t.cancelling, t.due = instruction.Movement{}, standing{}, 0, state.OnBusinessDay(t.extras.repo.Due, x.Calendar)
+	if t.hasLinks() {
+		t.ownExtras().links = nil
+	}
+	t.awaitDate()
+	t.setDay(x.Calendar.DateAt(t.due), x.Calendar)
+	x.roll(t) // It has 60 days, so this can't end it.
+}
