@@ -79,10 +79,12 @@ func (n *Ledger) moment(at occasion) {
 	if !at.isCutOff {
 		n.attendToPayouts(at.paysHolders)
 	}
+	n.tellLinkedTrades()
 	n.endTradesInRepaidBonds()
 	n.soundAlarms()
 	if at.isCycle {
 		n.admit()
+		n.tellLinkedTrades()
 		n.netInPasses(at.isRegular)
 	}
 	n.drain(instruction.Normal)
@@ -97,6 +99,7 @@ func (n *Ledger) moment(at occasion) {
 func (n *Ledger) soundAlarms() {
 	alarm := func(t *trade) int64 { return min(cmp.Or(t.wakes, n.lapse(t)+1), n.cutOffOf(t)) }
 	for {
+		n.tellLinkedTrades()
 		ringing := n.where(func(t *trade) bool { return t.step != instruction.AwaitingDate && alarm(t) <= n.now })
 		if len(ringing) == 0 {
 			return
@@ -105,6 +108,8 @@ func (n *Ledger) soundAlarms() {
 		case n.catchUp(t):
 		case n.cutOffOf(t) <= n.now:
 			n.fail(t)
+		case t.hasLinks() || t.step == instruction.AwaitingLink:
+			n.consider(t, false)
 		default:
 			t.wakes, t.queued = 0, true
 		}
@@ -114,13 +119,17 @@ func (n *Ledger) soundAlarms() {
 func (n *Ledger) admit() {
 	byDue := func(a, b *trade) int { return cmp.Or(cmp.Compare(a.due, b.due), byBond(a, b)) }
 	for _, t := range n.sorted(byDue, func(t *trade) bool { return t.step == instruction.AwaitingDate && t.due <= n.now }) {
-		if n.catchUp(t) {
+		if n.tellLinkedTrades(); !slices.Contains(n.trades, t) || t.step != instruction.AwaitingDate || t.due > n.now || n.catchUp(t) {
 			continue
 		}
 		if ending := n.roll(t); ending != 0 {
 			n.step(t, ending)
 		}
 		if t.due > n.now || !slices.Contains(n.trades, t) {
+			continue
+		}
+		if t.hasLinks() {
+			n.consider(t, false)
 			continue
 		}
 		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingSecurities, t.least(t.allowsParts())
@@ -148,6 +157,7 @@ func (n *Ledger) answerFirst() bool {
 // drain retries the covered trades that have at least a priority.
 func (n *Ledger) drain(least instruction.Priority) {
 	for {
+		n.tellLinkedTrades()
 		offers := map[position]*trade{}
 		for _, t := range n.sorted(byPlaceInQueue, func(t *trade) bool { return t.queued && t.need <= n.positions[t.lacks()] }) {
 			offers[t.lacks()] = cmp.Or(offers[t.lacks()], t)
@@ -162,6 +172,10 @@ func (n *Ledger) drain(least instruction.Priority) {
 
 func (n *Ledger) retry(t *trade) {
 	if n.catchUp(t) {
+		return
+	}
+	if t.hasLinks() {
+		n.consider(t, true)
 		return
 	}
 	outcome, moved := n.try(t, t.allowsParts())

@@ -47,7 +47,8 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 	for _, expected := range []any{"behind", "netted", "proceeds", instruction.Settled, instruction.PartlySettled, instruction.Lapsed, instruction.ShortOfCash, instruction.BeingRepaid,
 		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted, instruction.Repeated,
 		instruction.UnknownBond, instruction.UnknownCurrency, instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered,
-		instruction.MissedCutOff, instruction.DayHasBegun, instruction.Failing, instruction.FailingForCash, instruction.FailingForSecurities} {
+		instruction.MissedCutOff, instruction.DayHasBegun, instruction.Failing, instruction.FailingForCash, instruction.FailingForSecurities,
+		instruction.RepoOpened, instruction.AwaitingLink, instruction.LinkFailed, instruction.LinksContradict, "closed repo", "group", "end of a pledge"} {
 		if _, found := seen.Load(expected); !found && *days >= quickDays {
 			t.Errorf("no day had %q", expected)
 		}
@@ -100,6 +101,7 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 		told.add(n.Leaves, block.Time)
 		for _, leaf := range n.Leaves {
 			seen.Store(leaf.Outcome, true)
+			noteWhatSettled(leaf, seen)
 			if leaf.Progress.Netted {
 				seen.Store("netted", true)
 			} else if instruction.Kind(leaf.Body[0]).IsProceeds() {
@@ -108,6 +110,15 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 		}
 	}
 	return told
+}
+
+func noteWhatSettled(leaf naive.Leaf, seen *sync.Map) {
+	in := must.Get(instruction.DecodeBody([]byte(leaf.Body)))
+	for what, is := range map[string]bool{"closed repo": leaf.Progress.Closing, "group": in.Schedule.With != "", "end of a pledge": in.Kind == instruction.EndPledge} {
+		if is && leaf.Outcome == instruction.Settled {
+			seen.Store(what, true)
+		}
+	}
 }
 
 // play executes the day among rival blocks that are undone, and restarts. It requires the same leaves in the same blocks as

@@ -26,6 +26,7 @@ type lifecycle struct {
 	opened   []instruction.Account
 	revokers map[uint64]bool
 	holidays []instruction.Date
+	tidings  []tiding
 	cycles
 }
 
@@ -52,6 +53,7 @@ func (n *Ledger) carryOut(in instruction.Instruction, now int64) {
 	outcome := n.decide(in, now)
 	if outcome != reported {
 		n.addLeaf(in, outcome)
+		n.giveNotice(in, false)
 	}
 	if outcome == instruction.Settled && in.Kind == instruction.Admit {
 		n.admitted = append(n.admitted, in.Subject)
@@ -84,58 +86,90 @@ func (n *Ledger) lapse(t *trade) int64 {
 		days = 20
 	}
 	lapse := n.file.Calendar().Start(n.file.Calendar().AddBusinessDays(t.day, days)+1) - 1
+	if t.progress.Closing {
+		return lapse
+	}
 	for _, in := range t.sides {
 		if !in.Scheduled() {
 			lapse = min(lapse, in.Expiry)
 		}
-		lapse = min(lapse, cmp.Or(in.Schedule.GiveUp, math.MaxInt64))
+		lapse = min(lapse, giveUpOf(in))
 	}
 	return lapse
 }
 
 func (n *Ledger) overdue(t *trade) bool { return n.now > n.lapse(t) }
 
+func giveUpOf(in instruction.Instruction) int64 {
+	return min(cmp.Or(in.Schedule.GiveUp, math.MaxInt64), cmp.Or(in.Schedule.Repo.Due, math.MaxInt64)-1)
+}
+
 func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
-	if in.Schedule.GiveUp != 0 && max(n.now, n.onBusinessDay(in.Schedule.Due)) > in.Schedule.GiveUp {
+	if max(n.now, n.onBusinessDay(in.Schedule.Due)) > giveUpOf(in) {
 		return instruction.Lapsed
 	}
-	n.entered++
-	t, other := &trade{number: n.entered, sides: []instruction.Instruction{in}, due: n.onBusinessDay(in.Schedule.Due), unit: n.bonds[in.ISIN].BondTerms}, n.matchFor(in)
-	if in.Schedule.Hold {
-		t.progress.Held = t.sidesOf(in.Sender())
+	own, areOpen := n.linksOf(in)
+	if !areOpen {
+		return instruction.LinkNotOpen
 	}
-	switch {
-	case other != nil && in.Kind.Receives():
-		t.sides = append(slices.Clone(other.sides), in)
-	case other != nil:
-		t.sides = append(t.sides, other.sides...)
-	case in.Kind.OneSided():
-		t.step = instruction.Unmatched
+	t, other := n.tradeOf(in, own)
+	if n.linksContradict(t) {
+		return instruction.LinksContradict
 	}
-	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
 	hasRoom := true
 	if other != nil {
-		t.progress.Held, t.inSpareRoom, t.marks = t.progress.Held|other.progress.Held, other.inSpareRoom, other.marks
 		n.remove(other)
 	} else {
 		t.inSpareRoom = n.fitsSpareRoom(t)
 		hasRoom = t.inSpareRoom || n.fits(t, false, n.limits.Open, n.limits.Unagreed)
+	}
+	if !hasRoom && (t.hasLinks() || t.isOpening()) {
+		return instruction.TooManyOpen
 	}
 	outcome, moved := n.advance(t, hasRoom)
 	if !hasRoom && !outcome.Ended() {
 		return instruction.TooManyOpen
 	}
 	n.trades = append(n.trades, t)
-	n.report(t, outcome, moved)
+	if n.report(t, outcome, moved); !outcome.Ended() {
+		n.linkBack(in)
+	}
 	return reported
+}
+
+// tradeOf returns an instruction's trade, and the unmatched side that this takes in, if any.
+func (n *Ledger) tradeOf(in instruction.Instruction, own links) (t, other *trade) {
+	n.entered++
+	asked := setting{in.Schedule.Priority, in.Schedule.Partial}
+	t, other = &trade{number: n.entered, sides: []instruction.Instruction{in}, links: own, settings: [2]setting{asked, asked}}, n.matchFor(in)
+	t.due, t.unit = n.onBusinessDay(in.Schedule.Due), n.bonds[in.ISIN].BondTerms
+	if in.Schedule.Hold {
+		t.progress.Held = t.sidesOf(in.Sender())
+	}
+	switch {
+	case other != nil && in.Kind.Receives():
+		t.sides, t.settings[0] = append(slices.Clone(other.sides), in), other.settings[0]
+	case other != nil:
+		t.sides, t.settings[1] = append(t.sides, other.sides...), other.settings[1]
+	case in.Kind.OneSided():
+		t.step = instruction.Unmatched
+	}
+	t.day = n.file.Calendar().DateAt(max(t.due, n.now))
+	if other != nil {
+		t.progress.Held, t.inSpareRoom, t.marks = t.progress.Held|other.progress.Held, other.inSpareRoom, other.marks
+		t.with, t.after = slices.Concat(t.with, other.with), slices.Concat(t.after, other.after)
+	}
+	return t, other
 }
 
 func (n *Ledger) fitsSpareRoom(t *trade) bool {
 	there := n.where(func(other *trade) bool { return other.inSpareRoom })
-	if s := t.terms().Schedule; t.step == instruction.Unmatched && s.Due == 0 && s.GiveUp == 0 && !s.Wait {
+	s, calendar := t.terms().Schedule, n.file.Calendar()
+	if t.step == instruction.Unmatched && s.Due == 0 && s.GiveUp == 0 && !s.Wait && !t.hasLinks() && !t.isOpening() {
 		return len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed/32, n.limits.Borrowed/32/8)
 	}
-	return t.due > n.now && n.file.Calendar().IsEndOfDay(t.due) && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
+	isForANight := t.due > n.now && calendar.IsEndOfDay(t.due) || t.isOpening() && !s.Wait && calendar.IsEndOfDay(s.Repo.Due)
+	return isForANight && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
 }
 
 // fits reports whether a new trade's sender is within its limits for one room.
@@ -156,7 +190,8 @@ func (n *Ledger) fits(fresh *trade, spare bool, mostOpen, mostUnagreed int) bool
 
 // unasked returns the member that a trade names and that has not signed for it, if any.
 func (t *trade) unasked() []uint64 {
-	return slices.DeleteFunc([]uint64{t.terms().From.Member, t.terms().To.Member}, func(member uint64) bool { return t.sidesOf(member) != 0 })
+	from, to := partiesOf(t.terms())
+	return slices.DeleteFunc([]uint64{from, to}, func(member uint64) bool { return t.sidesOf(member) != 0 })
 }
 
 func (n *Ledger) openInstructions() (open []instruction.Instruction) {
@@ -183,7 +218,7 @@ func (n *Ledger) matchFor(in instruction.Instruction) (best *trade) {
 		}
 		if t.step == instruction.Unmatched && side == in.Kind && !n.overdue(t) && t.revoked == 0 &&
 			w.From == in.From && w.To == in.To && w.ISIN == in.ISIN && w.Quantity == in.Quantity && w.Currency == in.Currency &&
-			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due && compatible(w.Schedule.Matching, in.Schedule.Matching) &&
+			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due && w.Schedule.Repo == in.Schedule.Repo && compatible(w.Schedule.Matching, in.Schedule.Matching) &&
 			(distance(t) == 0 || in.Schedule.Dated() && distance(t) <= allowed) && (best == nil || distance(t) < distance(best)) {
 			best = t
 		}
@@ -207,10 +242,13 @@ func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instructi
 	case t.progress.Held != 0:
 		t.hold()
 	case t.due > n.now:
-		t.step = instruction.AwaitingDate
+		t.step, t.queued, t.fresh, t.wakes = instruction.AwaitingDate, false, false, 0
+	case t.hasLinks():
+		t.park()
+		t.wakes = n.now
 	default:
 		outcome, moved := n.try(t, mayPart && t.allowsParts())
-		t.queued, t.fresh = true, true
+		t.queued, t.fresh, t.wakes = true, true, 0
 		return t.answer(outcome), moved
 	}
 	return t.step, instruction.Movement{}
@@ -231,8 +269,8 @@ func (t *trade) answer(tried instruction.Outcome) instruction.Outcome {
 
 // nextPart returns the transfer that a try attempts.
 func (n *Ledger) nextPart(t *trade, partial bool) instruction.Instruction {
-	whole, total := t.terms(), t.progress.Total
-	part := *whole
+	whole, total := t.transfer(), t.progress.Total
+	part := whole
 	part.Quantity, part.Amount = whole.Quantity-total.Quantity, whole.Amount-total.Amount
 	if held := n.positions[position{whole.From, whole.ISIN}]; held >= t.least(partial) && held < part.Quantity {
 		most := min(held, part.Quantity-t.unit.Minimum)
@@ -265,7 +303,8 @@ func (n *Ledger) try(t *trade, partial bool) (outcome instruction.Outcome, moved
 }
 
 func (n *Ledger) suspended(t *trade) bool {
-	return n.Members[t.terms().From.Member].Suspended || n.Members[t.terms().To.Member].Suspended
+	from, to := partiesOf(t.terms())
+	return n.Members[from].Suspended && t.terms().Kind != instruction.EndPledge || n.Members[to].Suspended
 }
 
 func (n *Ledger) remove(t *trade) {
@@ -273,18 +312,25 @@ func (n *Ledger) remove(t *trade) {
 	n.trades = slices.DeleteFunc(n.trades, func(other *trade) bool { return other == t })
 }
 
+// addLeavesOf also removes a trade that has ended, and has the closing leg take the place of a repo's opening leg.
 func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instruction.Movement, netted bool) {
-	progress := t.progress
+	progress, opens := t.progress, outcome == instruction.Settled && t.isOpening()
 	progress.Moved, progress.Netted = moved, netted
 	for _, in := range t.sides {
-		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), outcome, progress})
+		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), map[bool]instruction.Outcome{false: outcome, true: instruction.RepoOpened}[opens], progress})
+		if outcome.Ended() {
+			n.giveNotice(in, outcome == instruction.Settled)
+		}
+	}
+	if opens {
+		n.beginClosing(t)
+	} else if outcome.Ended() {
+		n.remove(t)
 	}
 }
 
 func (n *Ledger) report(t *trade, outcome instruction.Outcome, moved instruction.Movement) {
-	n.addLeavesOf(t, outcome, moved, false)
-	if outcome.Ended() {
-		n.remove(t)
+	if n.addLeavesOf(t, outcome, moved, false); outcome.Ended() {
 		n.answerRequest(t, outcome)
 	}
 }

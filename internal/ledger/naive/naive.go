@@ -199,14 +199,22 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	if in.Kind.HasTo() {
 		parties = append(parties, in.To.Member)
 	}
+	if in.Kind == instruction.Pledge {
+		parties = append(parties, in.Subject)
+	}
 	if slices.ContainsFunc(parties, func(id uint64) bool { return n.Members[id] == Member{} }) {
 		return instruction.UnknownMember
 	}
-	if slices.ContainsFunc(parties, func(id uint64) bool { return n.Members[id].Suspended }) {
+	if slices.ContainsFunc(parties, func(id uint64) bool {
+		return n.Members[id].Suspended && (in.Kind != instruction.EndPledge || id == in.By)
+	}) {
 		return instruction.MemberSuspended
 	}
 	if in.Kind == instruction.Open {
 		return n.open(in)
+	}
+	if refusal := n.openPledgeAccount(in); refusal != 0 {
+		return refusal
 	}
 	if in.Kind.HasFrom() && !n.isOpen(in.From) || in.Kind.HasTo() && !n.isOpen(in.To) {
 		return instruction.UnknownAccount
@@ -214,7 +222,7 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	if refusal := n.checkAssets(in); refusal != 0 {
 		return refusal
 	}
-	if in.Scheduled() || in.Kind.OneSided() {
+	if in.Scheduled() || in.Kind.OneSided() || in.Kind.IsTrade() && n.isNamedByALink(nameOf(in)) {
 		return n.enter(in)
 	}
 	if n.isClosed(in, n.now) {
@@ -245,7 +253,7 @@ func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
 		return true
 	}
 	debits, credits, payer, payee := in.Kind.HasFrom(), in.Kind.HasTo(), in.To, in.From
-	if debits != credits || in.Kind == instruction.Pay {
+	if debits != credits || in.ISIN == "" {
 		payer, payee = in.From, in.To
 	}
 	if !move(in.From, in.To, debits, credits, in.ISIN, in.Quantity) {

@@ -119,9 +119,8 @@ func (n *Ledger) settleTogether(taken []*trade) {
 	}
 	for _, t := range taken {
 		moved := instruction.Movement{Quantity: t.legs()[0].quantity, Amount: t.legs()[1].quantity}
-		t.progress.Total = instruction.Movement{Quantity: t.terms().Quantity, Amount: t.terms().Amount}
+		t.progress.Total = instruction.Movement{Quantity: t.terms().Quantity, Amount: t.transfer().Amount}
 		n.addLeavesOf(t, instruction.Settled, moved, overdrawn)
-		n.remove(t)
 	}
 	for _, t := range taken {
 		n.answerRequest(t, instruction.Settled)
@@ -158,7 +157,7 @@ func (n *Ledger) mayNet(t *trade) bool {
 			return false
 		}
 	}
-	return t.terms().From != t.terms().To && !n.suspended(t) && !n.overdue(t) && t.revoked == 0 && !n.isFrozen(t.terms().ISIN)
+	return t.terms().From != t.terms().To && !t.hasLinks() && !n.suspended(t) && !n.overdue(t) && t.revoked == 0 && !n.isFrozen(t.terms().ISIN)
 }
 
 // reserve keeps room for a position that netting may start.

@@ -223,9 +223,17 @@ func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
 			part.Kind = instruction.Principal
 			n.positions[position{holder, p.ISIN}] -= part.Quantity
 		}
-		n.payOut(position{holder, p.Currency}, part.Amount)
+		payee, progress := holder, instruction.Progress{}
+		if source, _, isPledged := holder.Pledge(); isPledged && p.Kind == instruction.Coupon {
+			payee = source
+		}
+		if payee != holder && part.Amount > 0 {
+			progress.Moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}
+			progress.Total, progress.ToCash = progress.Moved, payee.ID
+		}
+		n.payOut(position{payee, p.Currency}, part.Amount)
 		paid.Quantity, paid.Amount = paid.Quantity+part.Quantity, paid.Amount+part.Amount
-		n.addLeaf(part, instruction.Settled)
+		n.Leaves = append(n.Leaves, Leaf{string(part.AppendBody(nil)), instruction.Settled, progress})
 	}
 	return paid
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -41,9 +42,9 @@ type day struct {
 	// next is the block that is being drawn.
 	next block
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
-	entered, unsent []instruction.Instruction
-	refs, payouts   int
-	isRepaying      bool
+	entered, unsent, pledges []instruction.Instruction
+	refs, payouts            int
+	isRepaying               bool
 }
 
 type block struct {
@@ -64,7 +65,7 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 		now += pick[int64](d, 0, 500, 2000, 2000, 2000, 2000, 2000, 9000)
 		d.next = block{ledger.Block{Time: now}, d.IntN(10) == 0}
 		for range d.IntN(busy) * left / pairs {
-			pick(d, d.addTrade, d.addTrade, d.addTrade, d.addChain, d.addCredit, d.addCredit, d.addOtherSide, d.addRequest)()
+			pick(d, d.addTrade, d.addTrade, d.addTrade, d.addChain, d.addCredit, d.addCredit, d.addOtherSide, d.addRequest, d.addCollateral)()
 		}
 		if d.IntN(2) == 0 {
 			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue, d.addRegistration, d.addHoliday)()
@@ -169,7 +170,11 @@ func (d *day) addTrade() {
 
 // mayTouch reports whether the next block may match, hold, release or cancel a trade.
 func (d *day) mayTouch(trade instruction.Instruction) bool {
-	return d.next.calm || trade.Schedule.Due > d.next.Time && !(d.isRepaying && trade.ISIN == ledgertest.Bonds[2])
+	return d.next.calm || trade.Schedule.Due > d.next.Time && d.mayName(trade.ISIN) && !strings.HasPrefix(trade.Ref, "L")
+}
+
+func (d *day) mayName(isin string) bool {
+	return d.next.calm || !d.isRepaying || isin != ledgertest.Bonds[2]
 }
 
 func (d *day) addOtherSide() {
@@ -186,8 +191,11 @@ func (d *day) addRequest() {
 	}
 	target := pick(d, d.entered[max(len(d.entered)-12, 0):]...)
 	for asked := 1 + d.IntN(3); asked > 0 && d.mayTouch(target); asked-- {
-		in := instruction.Instruction{Kind: pick(d, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel),
+		in := instruction.Instruction{Kind: pick(d, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel, instruction.Modify),
 			By: pick(d, target.From, target.To).Member, Target: target.Ref}
+		if in.Kind == instruction.Modify {
+			in.Change = d.change()
+		}
 		if d.refs%3 > 0 {
 			in.Ref = instruction.MarkedRef(uint64(d.refs), in.Kind.String())
 		}
@@ -225,6 +233,8 @@ func (d *day) addRegistration() {
 		d.add(instruction.Instruction{Kind: instruction.Register, By: issuer, Governance: instruction.Governance{Asset: asset}, BondTerms: terms})
 	}
 }
+
+func (d *day) addCollateral() { pick(d, d.addLinked, d.addLinked, d.addRepo, d.addPledge)() }
 
 func (d *day) addHoliday() {
 	if d.IntN(2) == 0 {

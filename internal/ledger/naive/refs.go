@@ -158,7 +158,9 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 		n.addLeaf(in, n.reserveRef(in, now))
 	default:
 		n.judge(in)
+		return
 	}
+	n.giveNotice(in, false)
 }
 
 func (n *Ledger) reserveRef(in instruction.Instruction, now int64) instruction.Outcome {

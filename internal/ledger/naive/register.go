@@ -79,6 +79,8 @@ func (n *Ledger) changeBond(isin string, change func(*bond)) {
 
 func (n *Ledger) endTradesInRepaidBonds() {
 	for _, t := range n.where(func(t *trade) bool { return n.bonds[t.terms().ISIN].isRepaid }) {
-		n.step(t, instruction.Repaid)
+		if n.tellLinkedTrades(); slices.Contains(n.trades, t) {
+			n.step(t, instruction.Repaid)
+		}
 	}
 }

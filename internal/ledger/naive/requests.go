@@ -1,12 +1,13 @@
 package naive
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// request is CANCEL, HOLD and RELEASE.
+// request is CANCEL, HOLD, RELEASE and MODIFY.
 func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	sender, ref := in.TargetName()
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
@@ -31,6 +32,9 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	if len(t.sides) == 2 && sides == instruction.BothSides {
 		sides = []instruction.Sides{instruction.FromSide, instruction.ToSide}[slices.IndexFunc(t.sides, isTarget)]
 	}
+	if in.Kind == instruction.Modify {
+		return n.modify(t, in, sides)
+	}
 	if refusal := t.remember(in, sides); refusal != 0 {
 		return refusal
 	}
@@ -52,6 +56,29 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	return instruction.Settled
 }
 
+func (n *Ledger) modify(t *trade, in instruction.Instruction, sides instruction.Sides) instruction.Outcome {
+	change := in.Change
+	if change.Partial != nil && *change.Partial && (!t.waits() || t.terms().Quantity == 0 || t.terms().Schedule.Repo.Due != 0 || len(t.with) > 0) {
+		return instruction.NotPermitted
+	}
+	if refusal := t.remember(in, sides); refusal != 0 {
+		return refusal
+	}
+	before, step := setting{t.priority(), t.allowsParts()}, t.step
+	for i, side := range []instruction.Sides{instruction.FromSide, instruction.ToSide} {
+		if own := &t.settings[i]; sides&side != 0 || sides == t.agreed() {
+			*own = setting{*cmp.Or(change.Priority, &own.priority), *cmp.Or(change.Partial, &own.partial)}
+		}
+	}
+	if before != (setting{t.priority(), t.allowsParts()}) {
+		t.unit = n.bonds[t.terms().ISIN].BondTerms
+		if outcome, moved := n.advance(t, true); outcome != step {
+			n.report(t, outcome, moved)
+		}
+	}
+	return instruction.Settled
+}
+
 type mark struct {
 	sides instruction.Sides
 	text  string
@@ -68,7 +95,7 @@ func (t *trade) remember(request instruction.Instruction, sides instruction.Side
 		return instruction.Repeated
 	case len(own) < 64:
 		t.marks = append(slices.Clip(t.marks), mark{sides, end[2:10]})
-	case request.Kind == instruction.Release:
+	case request.Kind != instruction.Hold:
 		return instruction.LimitReached
 	}
 	return 0
@@ -96,6 +123,7 @@ func (n *Ledger) answerRequest(t *trade, ending instruction.Outcome) {
 	if t.request != nil {
 		n.addLeaf(*t.request, answer)
 	}
+	t.request = nil
 }
 
 // disown stops the payouts and trades that have a signature which a member has revoked.

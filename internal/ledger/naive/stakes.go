@@ -33,13 +33,20 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 			s.accounts = append(s.accounts, account.ID)
 		}
 		if account.Member == k.member && amount > 0 {
-			s.gives[asset] = amount
+			s.gives[asset] += amount
 		}
 	}
 	switch in.Kind {
 	case instruction.FOP, instruction.Deliver, instruction.DeliverFree:
 		signFor(in.From, in.ISIN, in.Quantity)
 		s.isFreeDelivery = in.Kind != instruction.Deliver && in.From.Member == k.member && in.To.Member != k.member
+	case instruction.Pledge:
+		signFor(in.From, in.ISIN, in.Quantity)
+		s.isFreeDelivery = in.From.Member == k.member
+	case instruction.EndPledge:
+		if in.By == k.member {
+			s.allAccounts, s.gives[in.ISIN+in.Currency], s.isFreeDelivery = true, in.Quantity+in.Amount, in.ISIN != "" && in.To.Member != k.member
+		}
 	case instruction.Pay:
 		signFor(in.From, in.Currency, in.Amount)
 	case instruction.Receive:
@@ -61,8 +68,11 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 		}
 	case instruction.Register:
 		s.allAccounts, s.gives[in.Asset] = true, math.MaxInt64
-	case instruction.Hold, instruction.Cancel, instruction.Release:
+	case instruction.Hold, instruction.Cancel, instruction.Release, instruction.Modify:
 		return n.stakeInRequest(k, in)
+	}
+	if in.Schedule.Repo.Due != 0 && in.Kind != instruction.Receive {
+		signFor(in.From, in.Currency, in.Schedule.Repo.Amount)
 	}
 	return s
 }
@@ -113,13 +123,15 @@ func (n *Ledger) judge(in instruction.Instruction) {
 		} else {
 			n.await(in, lacking)
 		}
-	case in.Kind == instruction.Hold || in.Kind == instruction.Release:
+		return
+	case in.Kind == instruction.Hold || in.Kind == instruction.Release || in.Kind == instruction.Modify:
 		n.addLeaf(in, instruction.NotOpen)
 	case in.Kind == instruction.Cancel:
 		n.addLeaf(in, instruction.NothingToCancel)
 	default:
 		n.addLeaf(in, instruction.NotPermitted)
 	}
+	n.giveNotice(in, false)
 }
 
 // actAlone reports whether a signer needs no approval, and if so adds to its totals.

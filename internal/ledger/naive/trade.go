@@ -24,6 +24,9 @@ type trade struct {
 	revoked       instruction.Sides
 	inSpareRoom   bool
 	marks         []mark
+	links
+	// settings are the From side's and the To side's.
+	settings [2]setting
 	// unit has its bond's minimum and multiple, as they were when it entered or was matched.
 	unit instruction.BondTerms
 
@@ -34,6 +37,12 @@ type trade struct {
 	misses, rests int
 	// wakes is the end of its rest, or 0.
 	wakes int64
+}
+
+// A setting is what a MODIFY can change.
+type setting struct {
+	priority instruction.Priority
+	partial  bool
 }
 
 type leg struct {
@@ -47,10 +56,12 @@ func (t *trade) all(is func(instruction.Schedule) bool) bool {
 	return is(t.sides[0].Schedule) && is(t.sides[len(t.sides)-1].Schedule)
 }
 
-func (t *trade) waits() bool { return t.all(func(s instruction.Schedule) bool { return s.Wait }) }
+func (t *trade) waits() bool {
+	return t.progress.Closing || t.all(func(s instruction.Schedule) bool { return s.Wait })
+}
 
 func (t *trade) priority() instruction.Priority {
-	return max(t.sides[0].Schedule.Priority, t.sides[len(t.sides)-1].Schedule.Priority)
+	return max(t.settings[0].priority, t.settings[1].priority)
 }
 
 // agreed returns the sides that have signed.
@@ -58,17 +69,18 @@ func (t *trade) agreed() instruction.Sides {
 	switch {
 	case len(t.sides) == 2 || t.terms().Kind == instruction.DVP:
 		return instruction.BothSides
-	case t.terms().Kind.Receives():
+	case t.terms().Kind.Receives() || t.terms().Kind == instruction.EndPledge:
 		return instruction.ToSide
 	}
 	return instruction.FromSide
 }
 
 func (t *trade) sidesOf(member uint64) (sides instruction.Sides) {
-	if t.terms().From.Member == member {
+	from, to := partiesOf(t.terms())
+	if from == member {
 		sides |= instruction.FromSide
 	}
-	if t.terms().To.Member == member {
+	if to == member {
 		sides |= instruction.ToSide
 	}
 	return sides & t.agreed()
@@ -78,7 +90,7 @@ func (t *trade) sidesOf(member uint64) (sides instruction.Sides) {
 func (t *trade) isOneMembers() bool { return t.sidesOf(t.sides[0].Sender()) == t.agreed() }
 
 func (t *trade) allowsParts() bool {
-	return t.terms().From != t.terms().To && t.all(func(s instruction.Schedule) bool { return s.Partial })
+	return t.terms().From != t.terms().To && t.settings[0].partial && t.settings[1].partial && len(t.with) == 0
 }
 
 // least returns the fewest securities with which a trade can go on.
@@ -93,14 +105,14 @@ func (t *trade) least(partial bool) uint64 {
 
 // price returns what the next part costs, if it has this quantity.
 func (t *trade) price(quantity uint64) uint64 {
-	whole, total := t.terms(), t.progress.Total
+	whole, total := t.transfer(), t.progress.Total
 	paid := new(big.Int).Mul(big.NewInt(int64(whole.Amount)), big.NewInt(int64(total.Quantity+quantity)))
 	return paid.Div(paid, big.NewInt(int64(whole.Quantity))).Uint64() - total.Amount
 }
 
 // legs returns what is left of the securities and of the cash.
 func (t *trade) legs() [2]leg {
-	in := t.terms()
+	in := t.transfer()
 	payer, payee := in.To, in.From
 	if in.ISIN == "" {
 		payer, payee = payee, payer
@@ -152,5 +164,5 @@ func byPlaceInQueue(a, b *trade) int {
 }
 
 func byPrecedence(a, b *trade) int {
-	return cmp.Or(byUrgency(a, b), cmp.Compare(b.terms().Amount, a.terms().Amount), cmp.Compare(b.terms().Quantity, a.terms().Quantity), a.number-b.number)
+	return cmp.Or(byUrgency(a, b), cmp.Compare(b.transfer().Amount, a.transfer().Amount), cmp.Compare(b.terms().Quantity, a.terms().Quantity), a.number-b.number)
 }

@@ -96,6 +96,11 @@ func (n *Ledger) maySign(in instruction.Instruction) bool {
 	if in.Kind == instruction.Approve {
 		return strings.HasSuffix(in.Ref, approvalHash(in))
 	}
+	for _, link := range []string{in.Schedule.With, in.Schedule.After} {
+		if link != "" && len(n.users[sender].Accounts) > 0 && !strings.HasPrefix(link, n.users[sender].Prefix) {
+			return false
+		}
+	}
 	return strings.HasPrefix(in.Ref, n.users[sender].Prefix) || sender.hasMadeUp(in.Ref)
 }
 
@@ -109,7 +114,7 @@ func (n *Ledger) hasRoleFor(k keyName, in instruction.Instruction) bool {
 		return role != 0
 	}
 	switch in.Kind {
-	case instruction.Hold, instruction.Release, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
+	case instruction.Hold, instruction.Release, instruction.Modify, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
 		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Register, instruction.Coupon:
 		return role >= instruction.Instructor
 	case instruction.Repay:

@@ -28,6 +28,7 @@ func (n *Ledger) await(in instruction.Instruction, lacking []keyName) {
 	byKey := n.waiters(func(other instruction.Instruction) bool { return signersOf(other)[0] == signersOf(in)[0] })
 	if len(bySender) >= 4096 && len(byKey) >= 4 {
 		n.addLeaf(in, instruction.TooManyOpen)
+		n.giveNotice(in, false)
 		return
 	}
 	n.Waiting = append(n.Waiting, Waiter{Instruction: in, Height: n.refs.height, lacking: lacking})

@@ -1,0 +1,247 @@
+package naive
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// This file is the links of docs/collateral.md.
+
+type links struct{ with, after []name }
+
+// A tiding is a notice: an instruction that a link may name has ended, or has opened as a repo.
+type tiding struct {
+	time    int64
+	about   name
+	settled bool
+}
+
+func (l links) hasLinks() bool { return len(l.with)+len(l.after) > 0 }
+
+func (t *trade) isAmong(names []name) bool {
+	return slices.ContainsFunc(t.sides, func(side instruction.Instruction) bool { return slices.Contains(names, nameOf(side)) })
+}
+
+func (n *Ledger) tradeNamed(ref name) *trade {
+	return cmp.Or(n.where(func(t *trade) bool { return t.isAmong([]name{ref}) })...)
+}
+
+func (n *Ledger) isNamedByALink(ref name) bool {
+	return slices.ContainsFunc(n.trades, func(t *trade) bool { return slices.Contains(slices.Concat(t.with, t.after), ref) })
+}
+
+// linksOf returns an entering instruction's own links, and those back to the trades that name it.
+func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
+	with, after := name{in.Sender(), in.Schedule.With}, name{in.Sender(), in.Schedule.After}
+	for _, link := range []name{with, after} {
+		t := n.tradeNamed(link)
+		awaitsApproval := slices.ContainsFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == link })
+		if link.ref != "" && n.isUsed(link) && !awaitsApproval && (t == nil || n.overdue(t) || t.revoked != 0) {
+			return l, false
+		}
+	}
+	if with.ref != "" {
+		l.with = []name{with}
+	}
+	if t := n.tradeNamed(after); after.ref != "" && (t == nil || !t.progress.Closing) {
+		l.after = []name{after}
+	}
+	for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.with, nameOf(in)) }) {
+		for _, side := range t.sides {
+			if side.Sender() == in.Sender() && side.Schedule.With == in.Ref {
+				l.with = append(l.with, nameOf(side))
+			}
+		}
+	}
+	return l, true
+}
+
+// groupOf returns a trade's group by number. A trade that is being matched stands for the side that it has found.
+func (n *Ledger) groupOf(t *trade) []*trade {
+	group := []*trade{t}
+	for i := 0; i < len(group); i++ {
+		for _, link := range group[i].with {
+			if other := n.tradeNamed(link); other != nil && !t.isAmong([]name{link}) && !slices.Contains(group, other) {
+				group = append(group, other)
+			}
+		}
+	}
+	return slices.SortedFunc(slices.Values(group), func(a, b *trade) int { return a.number - b.number })
+}
+
+func (n *Ledger) linksContradict(t *trade) bool {
+	group := n.groupOf(t)
+	waitsForOwn := func(one *trade) bool {
+		return slices.ContainsFunc(group, func(other *trade) bool { return other.isAmong(one.after) })
+	}
+	return len(group) > 8 || slices.ContainsFunc(group, waitsForOwn)
+}
+
+// linkBack follows the outcome of an instruction that stays open.
+func (n *Ledger) linkBack(in instruction.Instruction) {
+	t := n.tradeNamed(name{in.Sender(), in.Schedule.With})
+	if t == nil {
+		return
+	}
+	wasAlone, before := len(t.with) == 0, t.step
+	t.with = append(slices.Clip(t.with), nameOf(in))
+	if wasAlone && t.step != instruction.Unmatched && t.due <= n.now && t.progress.Held == 0 {
+		if outcome, _ := n.advance(t, false); outcome != before {
+			n.step(t, outcome)
+		}
+	}
+}
+
+func (t *trade) park() {
+	t.step, t.failing, t.queued, t.fresh, t.wakes = instruction.AwaitingLink, 0, false, false, 0
+}
+
+func (n *Ledger) isReady(t *trade) bool {
+	return len(t.after) == 0 && !slices.ContainsFunc(t.with, func(link name) bool { return n.tradeNamed(link) == nil }) &&
+		t.step != instruction.Unmatched && t.progress.Held == 0 && !n.overdue(t) && t.revoked == 0 &&
+		t.due <= n.now && !(t.due != 0 && n.isOnHoliday(t.due)) && n.now < n.cutOffOf(t) && t.wakes <= n.now
+}
+
+func (n *Ledger) consider(t *trade, isRetry bool) {
+	if !t.hasLinks() {
+		t.wakes = 0
+		outcome, moved := n.advance(t, true)
+		n.report(t, outcome, moved)
+		return
+	}
+	group := n.groupOf(t)
+	if slices.ContainsFunc(group, func(t *trade) bool { return !n.isReady(t) }) {
+		n.parkAllBut(nil, []*trade{t})
+		return
+	}
+	carrier := n.carrierOf(group, func(at position, debit *big.Int) bool { return debit.Cmp(new(big.Int).SetUint64(n.positions[at])) > 0 })
+	if carrier == nil && !isRetry {
+		if carrier = n.carrierOf(group, func(_ position, debit *big.Int) bool { return debit.Sign() > 0 }); carrier != nil {
+			carrier.step = instruction.AwaitingLink
+		}
+	}
+	if carrier == nil {
+		n.settleGroup(group)
+		return
+	}
+	if n.parkAllBut(carrier, group); isRetry {
+		n.miss(carrier.trade)
+	}
+}
+
+// A carrier waits in a queue for its whole group.
+type carrier struct {
+	*trade
+	step, lacking instruction.Outcome
+	need          uint64
+}
+
+func netDebit(group []*trade, at position) *big.Int {
+	debit := new(big.Int)
+	for _, t := range group {
+		for _, leg := range t.legs() {
+			if leg.from == at {
+				debit.Add(debit, new(big.Int).SetUint64(leg.quantity))
+			}
+			if leg.to == at {
+				debit.Sub(debit, new(big.Int).SetUint64(leg.quantity))
+			}
+		}
+	}
+	return debit
+}
+
+func (n *Ledger) carrierOf(group []*trade, isWanted func(at position, debit *big.Int) bool) *carrier {
+	for _, t := range group {
+		for i, leg := range t.legs() {
+			if debit := netDebit(group, leg.from); leg.quantity > 0 && isWanted(leg.from, debit) {
+				lacking := []instruction.Outcome{instruction.AwaitingSecurities, instruction.AwaitingCash}[i]
+				return &carrier{t, lacking, lacking, debit.Uint64()}
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Ledger) parkAllBut(c *carrier, trades []*trade) {
+	for _, t := range trades {
+		before := t.step
+		if t.park(); c != nil && t == c.trade {
+			t.step, t.lacking, t.need, t.queued = c.step, c.lacking, c.need, true
+		}
+		if t.step != before {
+			n.step(t, t.step)
+		}
+	}
+}
+
+func (n *Ledger) settleGroup(group []*trade) {
+	var started []position
+	for _, t := range group {
+		if refusal := n.refuseInGroup(t, group, &started); refusal != 0 {
+			n.step(t, refusal)
+			return
+		}
+	}
+	n.settleTogether(group)
+}
+
+func (n *Ledger) refuseInGroup(t *trade, group []*trade, started *[]position) (refusal instruction.Outcome) {
+	if n.suspended(t) {
+		return instruction.MemberSuspended
+	}
+	if n.isFrozen(t.terms().ISIN) {
+		return instruction.BeingRepaid
+	}
+	for _, leg := range t.legs() {
+		held := new(big.Int).SetUint64(n.positions[leg.to])
+		switch after := new(big.Int).Sub(held, netDebit(group, leg.to)); {
+		case leg.quantity == 0:
+		case after.Cmp(big.NewInt(math.MaxInt64)) > 0:
+			return instruction.Overflow
+		case n.refuseDust(t.transfer()) != 0:
+			return n.refuseDust(t.transfer())
+		case held.Sign() == 0 && after.Sign() > 0 && !n.reserve(started, leg.to, false):
+			return instruction.LimitReached
+		}
+	}
+	return 0
+}
+
+func (n *Ledger) giveNotice(in instruction.Instruction, settled bool) {
+	if n.isNamedByALink(nameOf(in)) {
+		n.tidings = append(slices.Clip(n.tidings), tiding{n.now, nameOf(in), settled})
+	}
+}
+
+func byTurn(a, b tiding) int {
+	keyA, keyB := instruction.KeyOfRef(a.about.member, a.about.ref), instruction.KeyOfRef(b.about.member, b.about.ref)
+	rank := map[bool]int{true: 0, false: 1}
+	return cmp.Or(cmp.Compare(a.time, b.time), bytes.Compare(keyA[:], keyB[:]), rank[a.settled]-rank[b.settled])
+}
+
+// tellLinkedTrades comes before each piece of the clock's work.
+func (n *Ledger) tellLinkedTrades() {
+	for len(n.tidings) > 0 {
+		n.tidings = slices.SortedFunc(slices.Values(n.tidings), byTurn)
+		first := n.tidings[0]
+		with := n.where(func(t *trade) bool { return !first.settled && slices.Contains(t.with, first.about) })
+		after := n.where(func(t *trade) bool { return slices.Contains(t.after, first.about) })
+		switch t := cmp.Or(append(with, after...)...); {
+		case t == nil:
+			n.tidings = n.tidings[1:]
+		case !first.settled:
+			n.step(t, instruction.LinkFailed)
+		default:
+			t.after = slices.DeleteFunc(slices.Clone(t.after), func(link name) bool { return link == first.about })
+			if t.step == instruction.AwaitingLink && !t.queued && t.wakes == 0 && !n.catchUp(t) {
+				n.consider(t, false)
+			}
+		}
+	}
+}
