@@ -129,7 +129,7 @@ func (c *messageCheck) check(data []byte) (terms []receipt.Field, _ iso20022.Fau
 	switch {
 	case faults != nil:
 		return nil, faults
-	case message.Kind == iso20022.SettlementInstruction:
+	case message.Kind.IsInstruction():
 		in, faults, _ := c.ReadInstruction(message)
 		return receipt.Describe(&in), faults
 	case message.Kind == iso20022.StatementQuery:

@@ -18,7 +18,7 @@ func faultOf(code, sentence string) iso20022.Faults {
 // take acts on one message. If it returns trouble, it has changed nothing, so a later turn can take the message again.
 func (g *Gateway) take(a arrival) (trouble error) {
 	switch {
-	case a.Kind == iso20022.SettlementInstruction:
+	case a.Kind.IsInstruction():
 		return g.takeInstruction(a)
 	case a.faults != nil:
 		g.reject(a, 0, a.faults)
@@ -54,8 +54,29 @@ func (g *Gateway) takeInstruction(a arrival) (trouble error) {
 	case a.overtakes && isTwoSided(&in):
 		return errWait
 	}
+	if trouble := g.dropSettledLink(&in.Schedule.Links); trouble != nil {
+		return trouble
+	}
 	// During a replay this may be a repeat, which takes the first one's outcomes for its own.
 	g.enter(a, &entry{Released: g.Progress.Cursor.Height < g.Progress.ReplayEnd}, &in)
+	return nil
+}
+
+// dropSettledLink spares an instruction the wait for one that has settled. The ledger would refuse that link, since it
+// doesn't remember how an instruction has ended.
+func (g *Gateway) dropSettledLink(links *instruction.Links) (trouble error) {
+	if links.After == "" {
+		return nil
+	}
+	if e := g.Entries.rows[links.After]; e != nil && !e.answered() {
+		return errWait
+	}
+	switch r, err := g.newestReceipt(links.After); {
+	case r != nil && r.Outcome == instruction.Settled && r.Instruction.Kind.IsTrade():
+		links.After = ""
+	case !errors.Is(err, client.ErrPruned):
+		return err
+	}
 	return nil
 }
 

@@ -16,6 +16,7 @@ type subject struct {
 	side side
 	// target is the ref of the side that a request is about. matchedWith is that of the other side, if it is known.
 	target, matchedWith string
+	links               instruction.Links
 }
 
 // stops reports whether a kind is a hold or a cancellation. Any other may set a trade free to settle.
@@ -51,7 +52,7 @@ func (all sides) mayMatch(s side) bool {
 
 func (s *state) subjectOf(e *entry) subject {
 	in := e.instruction()
-	about := subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), kind: in.Kind, twoSided: true, target: in.Target}
+	about := subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), kind: in.Kind, twoSided: true, target: in.Target, links: in.Schedule.Links}
 	if trade := s.Entries.rows[about.txID]; trade != nil && trade.Body != nil {
 		about.twoSided, about.side, about.matchedWith = isTwoSided(trade.instruction()), sideOf(trade.instruction()), trade.MatchedWith
 	}
@@ -87,7 +88,8 @@ func (s *state) advance(e *entry, outcome instruction.Outcome) {
 
 // A precedence has the subjects of the entries that have no receipt yet, and says which later ones must wait for them.
 //
-// Those about the same TxId must. But a trade between the member's own accounts may have two TxIds, D and R. If the back
+// Those about the same TxId must, and so must one that an earlier link names, or it could settle alone.
+// A trade between the member's own accounts may have two TxIds, D and R. If the back
 // office instructs D, holds D and instructs R, then R must wait too, or the trade would settle before its hold came.
 // Until it is known which two sides have matched, any two that could are taken for one trade. That may take in many
 // trades, so what could set one free waits only for what would stop it. A hold that comes early frees nothing, and one
@@ -106,7 +108,7 @@ func newPrecedence() *precedence {
 }
 
 func (p *precedence) add(s subject) {
-	p.txIDs[s.txID] = true
+	p.txIDs[s.txID], p.txIDs[s.links.With], p.txIDs[s.links.After] = true, true, true
 	switch {
 	case s.twoSided && stops(s.kind):
 		p.stopping[s.side], p.stopped[s.target] = true, true

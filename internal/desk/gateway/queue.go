@@ -112,7 +112,7 @@ func (g *Gateway) parse(q *queued) *arrival {
 		g.Log.Warn("a message can't be read", "error", err)
 		a.faults = faultOf("OTHR", "The file can't be opened. It must be a plain file that the gateway may read.")
 	}
-	q.seen, q.txIDs, q.isInstruction = true, a.TransactionIDs(), a.Kind == iso20022.SettlementInstruction
+	q.seen, q.txIDs, q.isInstruction = true, a.TransactionIDs(), a.Kind.IsInstruction()
 	return a
 }
 

@@ -32,7 +32,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 		g.report(outcome, e, source)
 	}
 	g.post(outcome, e.Label, source)
-	if own && (stops(in.Kind) || in.Kind == instruction.Release) && !r.Outcome.Refused() {
+	if own && (stops(in.Kind) || in.Kind == instruction.Release || in.Kind == instruction.Modify) && !r.Outcome.Refused() {
 		g.noteRequest(in)
 	}
 	g.advance(e, r.Outcome)
@@ -72,7 +72,7 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
 	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, e.Outcome) {
 		g.reply(e.Label, reply.OfOutcome(r.Number))
-		if reply.Kind == iso20022.Confirmation {
+		if reply.Kind.IsConfirmation() {
 			g.keepProof(e.Label, reply.Kind, r.Receipt)
 		}
 	}

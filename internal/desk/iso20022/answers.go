@@ -23,6 +23,9 @@ func (m *Message) Reject(request int, faults Faults) Reply {
 		return m.adviseRequest(request, reasons("Rjctd", faults...))
 	}
 	ref := referenceOrNone(m.body.textAt("TxId"))
+	if m.Kind == RepoInstruction {
+		return Reply{Kind: RepoAdvice, cause: m, body: withoutLinkCode(list(leaf("TxId/AcctOwnrTxId", ref), reasons("PrcgSts/Rjctd", faults...)))}
+	}
 	return Reply{Kind: StatusAdvice, restricted: m.restricted && isRestrictedReference(ref), cause: m,
 		body: list(leaf("TxId/AcctOwnrTxId", ref), reasons("PrcgSts/Rjctd", faults...))}
 }
@@ -54,10 +57,12 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 		return reasons(pick(m.Kind == CancellationRequest, "PdgCxl", "Pdg"), awaitingApproval)
 	case outcome == instruction.CancellationRequested:
 		return reasons("PdgCxl", awaitingConsent)
+	case outcome == instruction.NotPermitted && m.Kind == ModificationRequest:
+		return reasons("Rjctd", Fault{"INVM", "The ledger does not permit it. A repo can't settle in parts, nor can a trade that settles with another or doesn't wait."})
 	case outcome == instruction.Repeated:
 		return reasons("Rjctd", RepeatsRequest)
 	case outcome == instruction.LimitReached && m.Kind == ModificationRequest:
-		return reasons("Rjctd", Fault{"OTHR", "The trade has been held and released too often for a repeat to be told. Release it with the command 'tidewater release'."})
+		return reasons("Rjctd", Fault{"OTHR", "The trade has been changed too often for a repeat to be told. Use the command 'tidewater release' or 'tidewater modify'."})
 	case outcome == instruction.AlreadyRequested:
 		return reasons("Dnd", Fault{"OTHR", "You have already asked to cancel the trade, and that request stands."})
 	case outcome == instruction.Cancelled && m.Kind == ModificationRequest:
@@ -85,7 +90,8 @@ func (m *Message) adviseRequest(request int, status *element) Reply {
 	if m.Kind == ModificationRequest {
 		hold := may("HldInd", sequence(need("Ind", codes("true false 1 0")))).first(details, reply.restricted)
 		account := may("SfkpgAcct", sequence(need("Id", accountID))).first(m.body, reply.restricted)
-		reply.body = list(leaf("ReqRef", id), account, group("ReqDtls", leaf("Ref/AcctOwnrTxId", target), hold), group("PrcgSts", status))
+		reply.body = list(leaf("ReqRef", id), account, group("ReqDtls", leaf("Ref/AcctOwnrTxId", target),
+			priority.first(details, reply.restricted), partial.first(details, reply.restricted), hold), group("PrcgSts", status))
 		return reply
 	}
 	settlement := may("SctiesSttlmTxId", sequence(need("TxId", reference), need("SctiesMvmntTp", codes("DELI RECE")), need("Pmt", codes("FREE APMT"))))

@@ -93,12 +93,15 @@ func (d *Desk) cashEntry(p Posting) *element {
 // bankTransactionCode gives ISO's domain, family and sub-family of an entry, and the ledger's own kind.
 func bankTransactionCode(in *instruction.Instruction, isDebit bool) *element {
 	code := [3]string{"SECU", "SETT", "TRAD"}
+	if in.Schedule.Repo.Due != 0 {
+		code[2] = "REPU"
+	}
 	switch transfer := pick(isDebit, "ICDT", "RCDT"); in.Kind {
 	case instruction.Coupon, instruction.Interest:
 		code = [3]string{"SECU", "CUST", "INTR"}
 	case instruction.Repay, instruction.Principal:
 		code = [3]string{"SECU", "CUST", "REDM"}
-	case instruction.Pay:
+	case instruction.Pay, instruction.EndPledge:
 		code = [3]string{"PMNT", transfer, "BOOK"}
 	case instruction.Fund, instruction.Withdraw:
 		code = [3]string{"PMNT", transfer, "FICT"}

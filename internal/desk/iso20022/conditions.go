@@ -12,8 +12,9 @@ func (r *reader) checkConditions() {
 		r.fail("SETS", "FRCL says that the cash is paid elsewhere, but the instruction is against payment.")
 	}
 	for _, name := range []string{"DlvrgSctiesSubBalTp", "RcvgSctiesSubBalTp", "CshSubBalTp"} {
-		if balance := r.body.at("SttlmParams").at(name); balance != nil && !slices.Contains([]string{"AWAS", "AVAI", "DLVR"}, balance.textAt("Id")) {
-			r.fail("SETS", "%s names the sub-balance %.4s, but an account here has only its available balance.", name, balance.textAt("Id"))
+		if balance := r.body.at("SttlmParams").at(name); balance != nil && !(name == "DlvrgSctiesSubBalTp" && r.takesPledged()) &&
+			!slices.Contains([]string{"AWAS", "AVAI", "DLVR"}, balance.textAt("Id")) {
+			r.fail("SETS", "%s names the sub-balance %.4s, but a trade moves only the available balance.", name, balance.textAt("Id"))
 		}
 	}
 	place := r.body.at("QtyAndAcctDtls/SfkpgPlc/SfkpgPlcFrmt/TpAndId")

@@ -69,5 +69,5 @@ func termsInWords(in instruction.Instruction) []string {
 	return strings.Fields(fmt.Sprintln(in.Kind, in.Ref, in.From, in.To, in.ISIN, in.Quantity,
 		in.Currency, pick(in.Amount > 0, instruction.FormatAmount(in.Currency, in.Amount), ""),
 		pick(s.Traded != 0, s.Traded.String(), ""), network.Calendar().DateAt(s.Due),
-		pick(s.Hold, "hold", ""), pick(s.Partial, "partial", ""), pick(s.Priority != instruction.Normal, s.Priority.String(), "")))
+		pick(s.Hold, "hold", ""), pick(s.Partial, "partial", ""), pick(s.Priority != instruction.Normal, s.Priority.String(), ""), pick(s.After != "", "after "+s.After, "")))
 }

@@ -39,6 +39,12 @@ var (
 	narrative      = may("SttlmInstrPrcgAddtlDtls", text(350, 350, restrictedLines))
 )
 
+// Of SctiesFincgDtls.
+var (
+	financingID  = may("SctiesFincgTradId", text(35, 35, restrictedLine))
+	closingLegID = may("ClsgLegId", reference)
+)
+
 // Of FinInstrmId and QtyAndAcctDtls.
 var (
 	otherID     = may("OthrId", sequence(need("Id", text(35, 31, restrictedLine)), need("Tp", choice(may("Cd", pattern(`[A-Z]{1,4}`))))))

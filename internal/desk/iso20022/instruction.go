@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// TransactionID returns the TxId of a sese.023, which becomes its ref. It is empty if the TxId is missing or too long
+// TransactionID returns an instruction's TxId, which becomes its ref. It is empty if the TxId is missing or too long
 // for a ref.
 func (m *Message) TransactionID() string {
 	id := m.body.textAt("TxId")
@@ -30,7 +30,7 @@ func GlanceAtTxID(data []byte) (id string) {
 	return id
 }
 
-// ReadInstruction returns the terms of a sese.023, which still need an expiry, or else every reason
+// ReadInstruction returns the terms of a message whose kind IsInstruction, which still need an expiry, or else every reason
 // to reject it. An error means that the Directory failed: try again later.
 func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
 	r := &reader{Desk: d, body: m.body}
@@ -38,18 +38,37 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 	if r.in.Ref == "" {
 		r.fail("REFE", "TxId must have 1 to %d characters.", instruction.MaxRefLength)
 	}
+	if m.Kind == PledgeInstruction {
+		r.readPledging()
+	} else {
+		r.readTrade(m.Kind == RepoInstruction)
+	}
+	r.checkProcessingDate(m)
+	r.screen(string(m.Kind))
+	return r.in, r.faults, r.err
+}
+
+func (r *reader) readTrade(isRepo bool) {
 	r.readKind()
 	r.readDates()
 	r.readSecurities()
 	r.readPayment()
 	r.readParties()
 	r.readHandling()
+	r.readLinks()
 	r.checkConditions()
-	r.checkProcessingDate(m)
+	if isRepo {
+		r.readClosingLeg()
+	}
+	if r.takesPledged() {
+		r.readTaking()
+		return
+	}
+	if instruction.IsKeptForPledges(r.in.From.ID) || instruction.IsKeptForPledges(r.in.To.ID) {
+		r.fail("SAFE", "A pledge account can't be named. To take what is pledged to you, name the owner's account, and PLED in DlvrgSctiesSubBalTp.")
+	}
 	r.omitNeedlessMatching()
 	r.readMatching()
-	r.screen(string(m.Kind))
-	return r.in, r.faults, r.err
 }
 
 // A reader goes on after a fault, so that one reply can name them all.
@@ -68,7 +87,7 @@ func (r *reader) fail(code, format string, arguments ...any) {
 }
 
 func (r *reader) readKind() {
-	movement, payment := r.body.textAt("SttlmTpAndAddtlParams/SctiesMvmntTp"), r.body.textAt("SttlmTpAndAddtlParams/Pmt")
+	movement, payment := movementOf(r.body), r.body.textAt("SttlmTpAndAddtlParams/Pmt")
 	if movement != "DELI" && movement != "RECE" || payment != "APMT" && payment != "FREE" {
 		r.fail("OTHR", "SctiesMvmntTp must be DELI or RECE, and Pmt must be APMT or FREE.")
 	}
@@ -175,18 +194,20 @@ func (r *reader) readHandling() {
 	if hold := parameters.at("HldInd"); hold != nil {
 		schedule.Hold = r.readHold(hold, "OTHR")
 	}
-	switch parameters.textAt("Prty/Nmrc") {
-	case "0001", "0002":
-		schedule.Priority = instruction.Top
-	case "0003":
-		schedule.Priority = instruction.High
-	}
-	// PARQ and PARC allow parts above the depository's thresholds, and this depository has no thresholds.
-	partial := parameters.textAt("PrtlSttlmInd")
-	schedule.Partial = slices.Contains([]string{"PART", "PARQ", "PARC"}, partial)
-	if !schedule.Partial && partial != "NPAR" && partial != "" {
+	schedule.Priority, schedule.Partial = priorityIn(parameters), r.readPartial(parameters)
+}
+
+func priorityIn(holder *element) instruction.Priority {
+	return map[string]instruction.Priority{"0001": instruction.Top, "0002": instruction.Top, "0003": instruction.High}[holder.textAt("Prty/Nmrc")]
+}
+
+// readPartial takes PARQ and PARC for PART. They allow parts above the depository's thresholds, which here are the bond's.
+func (r *reader) readPartial(holder *element) (allowed bool) {
+	partial := holder.textAt("PrtlSttlmInd")
+	if allowed = slices.Contains([]string{"PART", "PARQ", "PARC"}, partial); !allowed && partial != "NPAR" && partial != "" {
 		r.fail("SETS", "PrtlSttlmInd must be PART, PARQ, PARC or NPAR.")
 	}
+	return allowed
 }
 
 // omitNeedlessMatching turns one side of a trade into a whole FOP or DVP, if the message says that no other side will

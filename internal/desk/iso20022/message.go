@@ -20,6 +20,8 @@ type Kind string
 // The kinds that are read.
 const (
 	SettlementInstruction Kind = "sese.023"
+	RepoInstruction       Kind = "sese.033"
+	PledgeInstruction     Kind = "semt.013"
 	CancellationRequest   Kind = "sese.020"
 	ModificationRequest   Kind = "sese.030"
 	StatementQuery        Kind = "semt.021"
@@ -32,16 +34,31 @@ const (
 	CancellationAdvice Kind = "sese.027"
 	Allegement         Kind = "sese.028"
 	ModificationAdvice Kind = "sese.031"
+	RepoAdvice         Kind = "sese.034"
+	RepoConfirmation   Kind = "sese.035"
+	PledgeConfirmation Kind = "semt.015"
 	HoldingsReport     Kind = "semt.002"
 	PostingReport      Kind = "semt.017"
 	CashStatement      Kind = "camt.053"
 	CashNotification   Kind = "camt.054"
 )
 
+// IsInstruction reports whether a message of this kind has a TxId, and asks for one instruction under it.
+func (k Kind) IsInstruction() bool {
+	return k == SettlementInstruction || k == RepoInstruction || k == PledgeInstruction
+}
+
+// IsConfirmation reports whether a reply of this kind says that securities have moved.
+func (k Kind) IsConfirmation() bool {
+	return k == Confirmation || k == RepoConfirmation || k == PledgeConfirmation
+}
+
 // definitions gives the element inside each kind's Document and, for a kind that the gateway writes, the version of
 // each variant. Variant 002 restricts 001 to what an ISO 15022 message can hold.
 var definitions = map[Kind]struct{ root, full, restricted string }{
 	SettlementInstruction: {root: "SctiesSttlmTxInstr"},
+	RepoInstruction:       {root: "SctiesFincgInstr"},
+	PledgeInstruction:     {root: "IntraPosMvmntInstr"},
 	CancellationRequest:   {root: "SctiesTxCxlReq"},
 	ModificationRequest:   {root: "SctiesSttlmCondsModReq"},
 	StatementQuery:        {root: "SctiesStmtQry"},
@@ -50,6 +67,9 @@ var definitions = map[Kind]struct{ root, full, restricted string }{
 	CancellationAdvice:    {"SctiesTxCxlReqStsAdvc", "001.09", "002.07"},
 	Allegement:            {"SctiesSttlmTxAllgmtNtfctn", "001.12", ""},
 	ModificationAdvice:    {"SctiesSttlmCondModStsAdvc", "001.11", "002.09"},
+	RepoAdvice:            {"SctiesFincgStsAdvc", "001.11", ""},
+	RepoConfirmation:      {"SctiesFincgConf", "001.13", ""},
+	PledgeConfirmation:    {"IntraPosMvmntConf", "001.10", ""},
 	HoldingsReport:        {"SctiesBalCtdyRpt", "001.12", ""},
 	PostingReport:         {"SctiesTxPstngRpt", "001.14", ""},
 	CashStatement:         {"BkToCstmrStmt", "001.14", ""},
@@ -101,9 +121,12 @@ func Parse(data []byte) (*Message, Faults) {
 	}
 	parts, body := definitionPattern.FindStringSubmatch(documents[0].namespace), documents[0].chosen()
 	if parts == nil || body == nil || definitions[Kind(parts[1])].root != body.name || definitions[Kind(parts[1])].full != "" {
-		return m, fault("OTHR", "The Document's namespace is '%.70s', and only sese.020, sese.023, sese.030 and semt.021 are read.", documents[0].namespace)
+		return m, fault("OTHR", "The Document's namespace is '%.70s', and only sese.020, 023, 030 and 033 and semt.013 and 021 are read.", documents[0].namespace)
 	}
 	m.Kind, m.definition, m.restricted, m.body = Kind(parts[1]), parts[0], parts[2] == "002", body
+	if m.Kind == RepoInstruction {
+		adoptSynonyms(body)
+	}
 	m.PossibleDuplicate = file.marksPossibleDuplicate()
 	if len(body.all("ReqDtls")) > maxRequests {
 		return m, fault("OTHR", "A message may hold at most %d requests, so none of these has been acted on.", maxRequests)
@@ -149,7 +172,7 @@ type Reply struct {
 // Encode returns a reply's file. It has a header, with this id and time, if what it answers had one.
 func (d *Desk) Encode(r Reply, id string, now time.Time) []byte {
 	definition := string(r.Kind) + "." + definitions[r.Kind].full
-	if r.restricted {
+	if r.restricted && definitions[r.Kind].restricted != "" {
 		definition = string(r.Kind) + "." + definitions[r.Kind].restricted
 	}
 	if strings.HasPrefix(string(r.Kind), "camt.") { // These have an id and a time of their own.

@@ -157,7 +157,7 @@ var refused = [][4]string{
 	{"<SttlmAmt>", "<CshPties><Cdtr><Id><AnyBIC>M003ZZ22</AnyBIC></Id></Cdtr></CshPties>$0", "CASH", "only between"},
 	{"</OthrAmts>", "$0<DgtlPmtSttlm/>", "CASH", "tokens"},
 	{"</QtyAndAcctDtls>", "<SfkpgPlc><SfkpgPlcFrmt><TpAndId><SfkpgPlcTp>ICSD</SfkpgPlcTp><Id>OTHRZZ22</Id></TpAndId></SfkpgPlcFrmt></SfkpgPlc>$0", "INPS", "OTHRZZ22"},
-	{"<TradDtls>", "<Lnkgs><PrcgPos><Cd>AFTE</Cd></PrcgPos></Lnkgs>$0", "INVL", "on its own"},
+	{"<TradDtls>", "<Lnkgs><PrcgPos><Cd>AFTE</Cd></PrcgPos></Lnkgs>$0", "INVL", "by its TxId"},
 	{"</CmonId>", "$0<RcncltnInd>true</RcncltnInd>", "OTHR", "only for reconciliation"},
 	{"</SctiesTxTp>", "$0<SttlmTxCond><Cd>PHYS</Cd></SttlmTxCond>", "PHYS", "book entries"},
 	{"</SctiesTxTp>", "$0<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>", "SETS", "without matching"},

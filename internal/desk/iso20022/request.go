@@ -8,7 +8,7 @@ import (
 
 // A Request is a sese.020, or one part of a sese.030.
 type Request struct {
-	// Instruction is a Cancel, a Hold or a Release. It still needs a ref and an expiry.
+	// Instruction is a Cancel, a Hold, a Release or a Modify. It still needs a ref and an expiry.
 	Instruction instruction.Instruction
 	// Faults are the reasons to reject it, whatever its trade. See also Desk.Contradictions.
 	Faults Faults
@@ -57,14 +57,17 @@ func (m *Message) requestDetails() []*element {
 }
 
 func targetOf(details *element) string {
-	return details.textAt("AcctOwnrTxId/SctiesSttlmTxId/TxId", "AcctOwnrTxId/OthrTxId/Id", "Ref/AcctOwnrTxId")
+	return details.textAt("AcctOwnrTxId/SctiesSttlmTxId/TxId", "AcctOwnrTxId/SctiesFincgTxId/TxId", "AcctOwnrTxId/IntraPosMvmntId", "AcctOwnrTxId/OthrTxId/Id", "Ref/AcctOwnrTxId")
 }
 
-// TransactionIDs returns the TxId of each trade that a message is about.
+// TransactionIDs returns the TxId of each trade that a message is about, or is linked to.
 func (m *Message) TransactionIDs() []string {
 	ids := []string{m.TransactionID()}
 	for _, details := range m.requestDetails() {
 		ids = append(ids, targetOf(details))
+	}
+	for _, link := range m.body.all("Lnkgs") {
+		ids = append(ids, linkedID(link))
 	}
 	return slices.DeleteFunc(ids, func(id string) bool { return id == "" || id == noReference })
 }
@@ -80,7 +83,26 @@ func (m *Message) partFor(details *element) *element {
 	return &part
 }
 
+func (r *reader) readChange(details *element) {
+	r.in.Kind = instruction.Modify
+	if details.has("HldInd") {
+		r.fail("INVM", "A request changes either the hold, or the priority and partial settlement. Give each its own ReqDtls.")
+	}
+	if details.has("Prty") {
+		if r.in.Change.Priority = new(priorityIn(details)); priority.first(details, false).textAt("Nmrc") == "" {
+			r.fail("INVM", "Prty/Nmrc must have four digits.")
+		}
+	}
+	if details.has("PrtlSttlmInd") {
+		r.in.Change.Partial = new(r.readPartial(details))
+	}
+}
+
 func (r *reader) readModification(details *element) {
+	if details.has("Prty") || details.has("PrtlSttlmInd") {
+		r.readChange(details)
+		return
+	}
 	if r.readHold(details.at("HldInd"), "INVM") {
 		r.in.Kind = instruction.Hold
 		return

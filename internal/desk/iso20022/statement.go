@@ -34,6 +34,8 @@ type Posting struct {
 	Time    int64
 	// Body is the instruction's body, as AppendBody encodes it.
 	Body []byte
+	// Closing says that it is of a repo's closing leg.
+	Closing bool `json:",omitzero"`
 	// TransactionType and CommonReference come from the message that gave rise to the instruction, if that message had
 	// them.
 	TransactionType, CommonReference string `json:",omitzero"`
@@ -51,7 +53,7 @@ func (d *Desk) Postings(o receipt.FeedOutcome, source *Message) (postings []Post
 	for _, moved := range movements {
 		postings = append(postings, Posting{
 			Account: moved.Account, Asset: moved.Asset, Quantity: moved.Quantity, Securities: o.Moved().Quantity, Amount: o.Moved().Amount,
-			Counterparty: moved.Counterparty, ID: moved.ID.String(), Outcome: o.Number, Height: o.Height, Time: int64(o.AsOf()), Body: o.Instruction.AppendBody(nil),
+			Counterparty: moved.Counterparty, ID: moved.ID.String(), Outcome: o.Number, Height: o.Height, Time: int64(o.AsOf()), Body: o.Instruction.AppendBody(nil), Closing: o.Progress.Closing,
 			TransactionType: transactionType.first(source.body.at("SttlmParams"), false).textAt("Cd"),
 			CommonReference: group("", commonReference.first(source.body.at("SttlmTpAndAddtlParams"), false)).textAt("CmonId"),
 		})
@@ -224,8 +226,9 @@ func (r *report) span() *element {
 func (r *report) transaction(p Posting) *element {
 	in, _ := instruction.DecodeBody(p.Body) // Can't fail: Postings encoded it.
 	t := &trade{Desk: r.Desk, in: &in, source: new(Message), receives: p.Quantity > 0}
-	isTrade := in.Kind.IsTrade()
-	return group("Tx", t.ownRef(), leaf("CmonId", p.CommonReference), group("TxDtls", join(
+	ref, isTrade := t.ownRef(), in.Kind.IsTrade()
+	t.in = &asLeg(&receipt.Receipt{Instruction: in, Progress: instruction.Progress{Closing: p.Closing}}).Instruction
+	return group("Tx", ref, leaf("CmonId", p.CommonReference), group("TxDtls", join(
 		list(leaf("TxActvty/Cd", pick(isTrade, "SETT", "CORP")), leaf("SttlmTxOrCorpActnEvtTp/SctiesTxTp/Cd", p.TransactionType)),
 		t.direction(),
 		list(leaf("PstngQty/Qty/FaceAmt", r.faceAmount(p.Asset, uint64(max(p.Quantity, -p.Quantity)))),

@@ -16,6 +16,10 @@ import (
 // trade, or the zero Message. The previous outcome is 0 if this is the trade's first receipt.
 func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.Outcome) []Reply {
 	t := d.trade(&r.Instruction, source)
+	if r.Progress.Closing {
+		r = asLeg(r)
+		t = t.closingLeg(&r.Instruction)
+	}
 	if previous == instruction.AwaitingApproval {
 		previous = 0
 	}
@@ -36,7 +40,7 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 	case r.Outcome == instruction.Unmatched:
 		unmatched := reasons("MtchgSts/Umtchd", Fault{"CMIS", "The other side has no instruction with the same terms."})
 		return []Reply{t.advise(r, accepted, unmatched, t.pending(r))}
-	case r.Outcome != instruction.Settled:
+	case r.Outcome != instruction.Settled && r.Outcome != instruction.RepoOpened:
 		return []Reply{t.advise(r, cmp.Or(t.cancelling(r), accepted), matched(), t.pending(r))}
 	case r.Instruction.Sender() == d.Owner.Member && (previous == 0 || previous == instruction.Unmatched):
 		return []Reply{t.advise(r, accepted, matched()), t.confirm(r)}
@@ -69,6 +73,7 @@ var (
 		instruction.Lapsed:            {"CANS", "The instruction has waited for as long as it could, and has lapsed."},
 		instruction.ShortOfSecurities: {"CANS", "The deliverer was short of securities, and one side had not asked to wait."},
 		instruction.ShortOfCash:       {"CANS", "The receiver was short of cash, and one side had not asked to wait."},
+		instruction.LinkFailed:        {"CANS", "An instruction that it is linked to has ended without settling."},
 		instruction.Overflow:          {"CANS", "A position would have grown beyond what the ledger can hold."},
 	}
 	rejections = map[instruction.Outcome]Fault{
@@ -81,6 +86,8 @@ var (
 		instruction.MissedCutOff:    {"LATE", "It came after the cut-off, and may not wait for the next business day."},
 		instruction.Repaid:          {"DSEC", "The bond has been repaid."},
 		instruction.BeingRepaid:     {"DSEC", "The bond is being repaid."},
+		instruction.LinkNotOpen:     {"INVL", "The instruction that it is linked to has already ended."},
+		instruction.LinksContradict: {"INVL", "Its links would join over 8 trades, or have one wait for a trade that it settles with."},
 		instruction.UnknownCurrency: {"NCRR", "The currency is not in the register."},
 		instruction.BelowMinimum:    {"MINO", "The quantity is below the bond's minimum."},
 		instruction.NotAMultiple:    {"MUNO", "The quantity is not a multiple of the bond's unit."},
@@ -97,7 +104,7 @@ func isRejection(r *receipt.Receipt, source *Message, previous instruction.Outco
 
 // refusalsAtEntry are outcomes that never end an open trade.
 var refusalsAtEntry = []instruction.Outcome{instruction.Expired, instruction.RefUsed, instruction.UnknownMember, instruction.UnknownAccount, instruction.TooManyOpen,
-	instruction.UnknownBond, instruction.UnknownCurrency, instruction.BelowMinimum, instruction.NotAMultiple}
+	instruction.UnknownBond, instruction.UnknownCurrency, instruction.BelowMinimum, instruction.NotAMultiple, instruction.LinkNotOpen, instruction.LinksContradict}
 
 // mayHaveBeenOpen reports whether a trade that has ended may have been open before, although the caller saw no step of
 // it. If the trade came from one of the caller's own messages, the caller would have seen any step. But any other trade
@@ -147,6 +154,7 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 	add(now < due && !isFailing, "FUTU", "The settlement date has not come.")
 	add(r.Progress.Held&t.ownSide() != 0, "PREA", "You have put it on hold.")
 	add(r.Progress.Held&^t.ownSide() != 0, "PRCY", "The other side has put it on hold.")
+	add(r.Outcome == instruction.AwaitingLink, "LINK", "It waits for an instruction that it is linked to.")
 	add(r.Progress.Total.Quantity > 0, "PART", "A part has settled.")
 	add(shortOfSecurities && delivers, "LACK", "Your account is short of the securities.")
 	add(shortOfSecurities && !delivers, "CLAC", "The other side is short of the securities.")
@@ -165,10 +173,17 @@ func (t *trade) endOfSettlementDate(due int64) int64 {
 	return calendar.Start(t.dateAt(due) + 1)
 }
 
+func (t *trade) holdIndicator(path string, r *receipt.Receipt) *element {
+	return when(!r.Outcome.Ended(), leaf(path, strconv.FormatBool(r.Progress.Held&t.ownSide() != 0)))
+}
+
 func (t *trade) advise(r *receipt.Receipt, statuses ...*element) Reply {
+	if t.repo != nil {
+		return t.adviseRepo(r, statuses)
+	}
 	left := stillToSettle(r)
 	parameters := group("SttlmParams", join(
-		list(when(!r.Outcome.Ended(), leaf("HldInd/Ind", strconv.FormatBool(r.Progress.Held&t.ownSide() != 0)))),
+		list(t.holdIndicator("HldInd/Ind", r)),
 		t.returned("SttlmParams", condition), list(t.transactionType()), t.returned("SttlmParams", partial))...)
 	details := group("TxDtls", join(
 		t.returned("TradDtls", tradeID, uniqueID), t.returned("SttlmTpAndAddtlParams", corporateAction),
@@ -189,10 +204,20 @@ func stillToSettle(r *receipt.Receipt) instruction.Movement {
 	return instruction.Movement{Quantity: in.Quantity - total.Quantity, Amount: in.Amount - min(in.Amount, total.Amount)}
 }
 
+// partOf says whether a confirmation is of a part, and whether of the last.
+func partOf(r *receipt.Receipt) *element {
+	return cmp.Or(when(r.Outcome != instruction.Settled, leaf("PrtlSttlm", "PAIN")), when(r.Progress.Total.Quantity > r.Moved().Quantity, leaf("PrtlSttlm", "PARC")))
+}
+
 func (t *trade) confirm(r *receipt.Receipt) Reply {
+	if t.repo != nil {
+		return t.confirmRepo(r)
+	} else if staysWithItsOwner(t.in) {
+		return t.confirmPledging(r)
+	}
 	moved, total := r.Moved(), r.Progress.Total
 	unfinished, inParts := r.Outcome != instruction.Settled, total.Quantity > moved.Quantity
-	partialCode := cmp.Or(when(unfinished, leaf("PrtlSttlm", "PAIN")), when(inParts, leaf("PrtlSttlm", "PARC")))
+	partialCode := partOf(r)
 	quantities := list(t.quantity("SttldQty/Qty", moved.Quantity),
 		when(inParts, t.quantity("PrevslySttldQty", total.Quantity-moved.Quantity)),
 		when(unfinished, t.quantity("RmngToBeSttldQty", t.in.Quantity-total.Quantity)),
@@ -215,9 +240,10 @@ func (t *trade) confirm(r *receipt.Receipt) Reply {
 // OfOutcome gives a confirmation the number of its outcome in the owner's history, as its AcctSvcrTxId. Any gateway gives
 // the same, so a back office can tell by it which it has booked. Other replies stay as they are.
 func (r Reply) OfOutcome(number uint64) Reply {
-	if r.Kind == Confirmation {
+	if r.Kind.IsConfirmation() {
 		ids := r.body[0].children
-		r.body = join(list(group("TxIdDtls", join(ids[:1], list(leaf("AcctSvcrTxId", strconv.FormatUint(number, 10))), ids[1:])...)), r.body[1:])
+		at := 1 + slices.Index(ids, r.body[0].at("AcctOwnrTxId"))
+		r.body = join(list(group(r.body[0].name, join(ids[:at], list(leaf("AcctSvcrTxId", strconv.FormatUint(number, 10))), ids[at:])...)), r.body[1:])
 	}
 	return r
 }
@@ -247,6 +273,7 @@ func (d *Desk) Allege(r *receipt.Receipt) Reply {
 		group("TradDtls", ours.tradeDate(), ours.settlementDate(int64(r.Time))),
 		ours.instrument(),
 		group("QtyAndAcctDtls", join(list(ours.quantity("SttlmQty", ours.in.Quantity)), ours.account())...),
+		theirs.financingDetails(),
 		group("SttlmParams", leaf("HldInd", strconv.FormatBool(r.Progress.Held != 0)), ours.transactionType(),
 			leaf("PrtlSttlmInd", pick(ours.in.Schedule.Partial, "PART", "NPAR"))),
 		ours.chain(deliverers), ours.chain(receivers), theirs.amount("SttlmAmt", ours.in.Amount))

@@ -17,13 +17,18 @@ type trade struct {
 	source     *Message
 	receives   bool
 	restricted bool
+	// repo is the opening leg, if the trade is either leg of a repo.
+	repo *trade
 }
 
 func (d *Desk) trade(in *instruction.Instruction, source *Message) *trade {
 	t := &trade{Desk: d, in: in, source: source}
 	t.receives = in.From.Member != d.Owner.Member || in.Kind.Receives() && in.Sender() == d.Owner.Member ||
-		source.body.textAt("SttlmTpAndAddtlParams/SctiesMvmntTp") == "RECE"
+		movementOf(source.body) == "RECE"
 	t.restricted = source.restricted && t.fitsRestricted()
+	if in.Schedule.Repo.Due != 0 {
+		t.repo = t
+	}
 	return t
 }
 
@@ -60,7 +65,7 @@ func (t *trade) ownRef() *element {
 // ownSide is both sides for one instruction that moves bonds between the owner's accounts.
 func (t *trade) ownSide() instruction.Sides {
 	switch {
-	case t.in.From.Member == t.in.To.Member && !t.in.Kind.OneSided():
+	case t.in.From.Member == t.in.To.Member && !t.in.Kind.OneSided() && !t.in.Kind.IsPledging():
 		return instruction.BothSides
 	case t.receives:
 		return instruction.ToSide
@@ -79,7 +84,7 @@ func (t *trade) account() []*element {
 	if t.receives {
 		own = t.in.To
 	}
-	return list(group("AcctOwnr", t.Owner.id()), leaf("SfkpgAcct/Id", own.ID))
+	return list(group("AcctOwnr", t.partyNumbered(own.Member).id()), leaf("SfkpgAcct/Id", own.ID))
 }
 
 func (t *trade) instrument() *element {
@@ -110,10 +115,15 @@ func (t *trade) tradeDate() *element {
 // settlementDate returns the element for the settlement date. For an instruction that has none, it gives the date at
 // the time now.
 func (t *trade) settlementDate(now int64) *element {
-	if due := t.in.Schedule.Due; due != 0 && t.Network.Settlement.DayLength == 0 && !t.Network.Calendar().IsEndOfDay(due) {
-		return leaf("SttlmDt/Dt/DtTm", dateTime(time.UnixMilli(due)))
+	return t.dueDate("SttlmDt", cmp.Or(t.in.Schedule.Due, t.Network.Calendar().Start(t.dateAt(now))))
+}
+
+// dueDate gives a date for the start of one, and otherwise the time.
+func (d *Desk) dueDate(name string, due int64) *element {
+	if d.Network.Settlement.DayLength == 0 && !d.Network.Calendar().IsEndOfDay(due) {
+		return leaf(name+"/Dt/DtTm", dateTime(time.UnixMilli(due)))
 	}
-	return leaf("SttlmDt/Dt/Dt", t.dateAt(cmp.Or(t.in.Schedule.Due, now)).String())
+	return leaf(name+"/Dt/Dt", d.dateAt(due).String())
 }
 
 // dateAt returns the network's date at a time. It keeps the date within the years that a message can hold, since

@@ -70,6 +70,10 @@ func parseVocabulary(text string) contents {
 			for _, item := range fields {
 				all.add(current, item, v)
 			}
+		case fields[0] == "like":
+			for name, w := range all[fields[1]].parts {
+				current.parts[name] = new(*w)
+			}
 		case treatment(fields[0]) == isRefused:
 			v = verdict{isRefused, fields[1], strings.Join(fields[2:], " ")}
 		default:

@@ -13,7 +13,7 @@ const maxCount = 4096;
 /** executionCost is in bytes: docs/network.md. */
 function executionCost({ terms }: Body): number {
   if (!terms.schedule && ["FOP", "DVP", "PAY"].includes(terms.kind)) return 48;
-  return ("from" in terms && "to" in terms) || ["CANCEL", "HOLD", "RELEASE", "VOID", "OPEN"].includes(terms.kind) ? 160 : 1200;
+  return ("from" in terms && "to" in terms) || ["CANCEL", "HOLD", "RELEASE", "MODIFY", "VOID", "OPEN"].includes(terms.kind) ? 160 : 1200;
 }
 
 /** seal makes as few envelopes as it can of bodies that all name the same signers, at the same time. The keys are in those signers' order. */

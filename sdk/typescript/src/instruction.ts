@@ -1,9 +1,10 @@
 // Instructions, their bytes and their signatures: docs/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { checkLinksAndRepo, checkPledging } from "./collateral.js";
 import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
-import { type Schedule, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
+import { type Change, type Schedule, changeCodec, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
 import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
 import { Reader, check, equal, join, list, sized, u8, varint } from "./wire.js";
 
@@ -35,6 +36,7 @@ interface Fields {
   name: string;
   /** A REGISTER has these if its asset is a bond. */
   bondTerms: BondTerms;
+  change: Change;
   /** Such as "2027-07-21". */
   date: string;
   /** Of a member's key. */
@@ -75,6 +77,10 @@ const kinds = {
   RELEASE: { byte: 17, fields: ["by", "target"], signers: ["by"] },
   VOID: { byte: 18, fields: ["by"], signers: ["by"] },
   RESERVE: { byte: 19, fields: ["by", "target", "until"], signers: ["by"] },
+  MODIFY: { byte: 21, fields: ["by", "target", "change"], signers: ["by"] },
+  PLEDGE: { byte: 22, fields: ["from", "to", "securities", "subject"], signers: ["from"] },
+  // It has either securities or cash.
+  END_PLEDGE: { byte: 23, fields: ["by", "from", "to"], signers: ["by"] },
   OPEN: { byte: 24, fields: ["to", "unsolicited"], signers: ["to"] },
   PAY: { byte: 25, fields: ["from", "to", "cash"], signers: ["from"] },
   // A payout pays the cash for each such quantity of the securities that a holder has.
@@ -113,7 +119,7 @@ const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPO
  * it is the time that the signatures are to give, in milliseconds since 1970, if not that of this machine's clock.
  */
 export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> & Optional<K> }[Kind];
-type Optional<K extends Kind> = K extends keyof typeof extras ? Partial<Pick<Fields, (typeof extras)[K]>> : unknown;
+type Optional<K extends Kind> = K extends keyof typeof extras ? Partial<Pick<Fields, (typeof extras)[K]>> : K extends "END_PLEDGE" ? Partial<Pick<Fields, "securities" | "cash">> : unknown;
 
 /** These kinds may end in one more field. A REGISTER's asset says whether it does, and for the others a bit in the kind's byte. */
 const extras = { REPAY: "otherOperators", ADMIT: "name", REGISTER: "bondTerms" } as const;
@@ -215,6 +221,7 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     read: (reader) => reader.list(maxSigners - 1, () => reader.varint()),
     check: (members) => check(members.length > 0 && members.every((each, i) => i === 0 || each > members[i - 1]), "otherOperators must be some members, in ascending order"),
   },
+  change: changeCodec,
   date: dateCodec,
   name: nameCodec,
   bondTerms: bondTermsCodec,
@@ -254,13 +261,13 @@ export const fieldsOf = (terms: Terms): Partial<Fields> => terms;
 
 function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) => T): T[] {
   const names = [...kinds[terms.kind].fields, ...(hasExtra(terms) ? [extraOf(terms.kind)!] : [])];
+  if (terms.kind === "END_PLEDGE") names.push(terms.cash ? "cash" : "securities");
   return names.map((field) => visit(codecs[field], fieldsOf(terms)[field]));
 }
 
 export const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
 
-export const mayHaveProgress = (terms: Terms): boolean =>
-  terms.schedule !== undefined || oneSidedKinds.includes(terms.kind) || terms.kind === "COUPON" || terms.kind === "REPAY";
+export const mayHaveProgress = (terms: Terms): boolean => ("from" in terms && "to" in terms) || "record" in terms || isProceeds(terms);
 
 function checkPayout(record: bigint, { due, giveUp, wait, ...others }: Schedule): void {
   check((due || record) >= record && (giveUp || record) >= record, "record must not be after the payment");
@@ -271,7 +278,7 @@ function checkTerms(terms: Terms): void {
   check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
   const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
   const optional = ["stamp", ...(wanted.includes("from") && (wanted.includes("to") || wanted.includes("record")) ? ["schedule"] : [])];
-  optional.push(extraOf(terms.kind) ?? "stamp");
+  optional.push(...(terms.kind === "END_PLEDGE" ? ["securities", "cash"] : [extraOf(terms.kind) ?? "stamp"]));
   // A field that was dropped in silence could turn a payment into a gift.
   for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
@@ -280,21 +287,27 @@ function checkTerms(terms: Terms): void {
   check(/^~.*\.![ -~]{21}$/.test(terms.ref) === (terms.kind === "APPROVE"), "an APPROVE must have a ref of the form ~HEIGHT.!HASH, and no other kind may");
   check(fieldsOf(terms).version !== 0n || terms.kind === "REVOKE_USER", "version must be one more than that of the key that was lost");
   check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
+  if (!isProceeds(terms)) checkPledging(terms, fieldsOf(terms).from, fieldsOf(terms).to);
   // A small holding's proceeds round down to nothing.
   const unpaid = isProceeds(terms) && terms.cash.amount === 0n;
   eachField(unpaid ? { ...terms, cash: { ...terms.cash, amount: 1n } } : terms, (codec, value) => codec.check?.(value));
   if ("record" in terms) checkPayout(terms.record, terms.schedule ?? {});
-  if (terms.schedule) checkSchedule(terms.schedule, wanted.includes("securities"), oneSidedKinds.includes(terms.kind));
+  if (terms.schedule) checkSchedule(terms.schedule, fieldsOf(terms).securities !== undefined, oneSidedKinds.includes(terms.kind));
+  if (terms.schedule) checkLinksAndRepo(terms);
   if (terms.schedule?.commonRef) checkRef(terms.schedule.commonRef, "commonRef");
   const { by, target, subject, otherOperators = [] } = fieldsOf(terms);
   check(otherOperators.every((each) => each !== subject && each !== sender(terms)), "otherOperators must not name the subject or the sender");
   check(typeof target !== "object" || target.sender !== by, "the target's sender must be left out for one's own instruction");
 }
 
+const emptyLeg = new Uint8Array(2);
+
 export function encodeTerms(terms: Terms): Uint8Array {
   const schedule = terms.schedule ? encodeSchedule(terms.schedule) : "";
   const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0) | (hasExtra(terms) && terms.kind !== "REGISTER" ? extended : 0));
-  return join([kind, sized(terms.ref), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
+  const fields = eachField(terms, (codec, value) => codec.write(value));
+  if (terms.kind === "END_PLEDGE") fields.splice(terms.cash ? -1 : fields.length, 0, emptyLeg);
+  return join([kind, sized(terms.ref), ...fields, schedule]);
 }
 
 /** sameTerms says whether a receipt for one answers the other. */
@@ -419,6 +432,10 @@ export function readTerms(reader: Reader, afterRef?: () => void): Terms {
   afterRef?.();
   const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
   if (first & extended || (kind === "REGISTER" && String(fields.asset).length > 3)) fields[extraOf(kind)!] = codecs[extraOf(kind)!].read(reader) as any;
+  for (const leg of kind === "END_PLEDGE" ? (["securities", "cash"] as const) : []) {
+    const value = codecs[leg].read(reader);
+    if (Object.values(value).some(Boolean)) fields[leg] = value;
+  }
   if (first & scheduled) fields.schedule = readSchedule(reader) as any;
   return { kind, ref, ...fields } as Terms;
 }

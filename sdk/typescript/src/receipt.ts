@@ -22,14 +22,14 @@ const outcomes = {
   32: "unknown account", 33: "not accepted by the account", 34: "the record time has passed", 35: "the bond is being repaid",
   36: "the record time is not a day's end",
   37: "unknown bond", 38: "unknown currency", 39: "the bond has been repaid", 40: "below the bond's minimum", 41: "not a multiple of the bond's unit", 42: "already registered",
-  43: "missed the cut-off", 44: "the day has begun",
+  43: "missed the cut-off", 44: "the day has begun", 45: "the linked instruction is not open", 46: "a linked instruction failed", 47: "the links contradict each other",
   48: "amendment refused", 49: "too many changes at once", 50: "nothing to retract", 51: "no such notice", 52: "the notice has not run out",
 } as const;
 
 const steps = {
   128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
   133: "partly settled", 134: "cancellation requested", 135: "awaiting approval",
-  136: "failing for lack of securities", 137: "failing for lack of cash", 138: "failing", 144: "paying",
+  136: "failing for lack of securities", 137: "failing for lack of cash", 138: "failing", 139: "awaiting a linked trade", 140: "repo opened", 144: "paying",
 } as const;
 
 /** An Outcome is how an instruction ended. */
@@ -225,13 +225,13 @@ const inWords = (values: object): Record<string, string> =>
 /** describeTerms names the terms as a receipt's file does. */
 export function describeTerms(terms: Terms, progress?: Progress): Record<string, string> {
   const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, until, version, serial, role, asset, amendment } = fieldsOf(terms);
-  const { rights, policy, termsHash, name, bondTerms, date } = fieldsOf(terms);
+  const { rights, policy, termsHash, name, bondTerms, date, change } = fieldsOf(terms);
   return inWords({
     kind: terms.kind, sender: sender(terms), ref: terms.ref,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
     subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
-    name, ...bondTerms, date,
+    name, ...bondTerms, date, ...change,
     ...describeLifecycle(terms.schedule, progress),
     unsolicited, record: describeTime(record), until: describeTime(until),
     ...(rights && describeRights(key!, rights)), roots: policy?.roots, approve_free_deliveries: policy?.approveFreeDeliveries, terms_hash: termsHash && toHex(termsHash),

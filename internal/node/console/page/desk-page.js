@@ -55,6 +55,7 @@ function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
     "awaiting cash": `Awaiting cash from ${who(payer)}`,
     "failing for lack of securities": `Failing: ${who(fields.from_member)} lacked the securities at the cut-off`,
     "failing for lack of cash": `Failing: ${who(payer)} lacked the cash at the cut-off`,
+    "awaiting a linked trade": `Awaiting ${[fields.with, fields.after].filter(Boolean).join(" and ") || "a linked trade"}`,
     failing: "Failing: it has missed the cut-off",
   };
   return [reasons[step] ?? step, sides(heldBy) && `held by ${sides(heldBy)}`,
@@ -92,7 +93,7 @@ function tradeRow({ network, calendar }, trade, me, all) {
     lines(`from ${account(rest.from_member, rest.from_account)}`, rest.to_member && `to ${account(rest.to_member, rest.to_account)}`),
     lines(isin && `${amount(network, quantity, isin)} ${isin}`, currency && `${amount(network, rest.amount, currency)} ${currency}`,
       trade.settledQuantity > 0 && `${count(BigInt(trade.settledQuantity))} settled so far`),
-    lines(rest.trade_date && `traded ${rest.trade_date}`, due && `due ${when(calendar, Date.parse(due))}`, `lapses ${utc(trade.lapseMs)}`),
+    lines(rest.trade_date && `traded ${rest.trade_date}`, due && `due ${when(calendar, Date.parse(due))}`, rest.closing_due && `closes ${when(calendar, Date.parse(rest.closing_due))}`, `lapses ${utc(trade.lapseMs)}`),
     lines(whyOpen(trade, me), nearMiss(trade, all)),
   ];
 }

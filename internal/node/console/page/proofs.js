@@ -8,11 +8,13 @@ const maxPositions = 50;
 export const banner = (kind, title, detail) => html("p", { class: `banner ${kind}` }, html("strong", {}, title), detail);
 
 /** What took effect and moved nothing has not "settled", in a desk's words. */
-const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", APPROVE: "approved" };
+const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", MODIFY: "changed", APPROVE: "approved" };
 
 function headline({ outcome, step, progress, file }) {
   if (outcome === "settled" && !file.quantity && !file.amount) return banner("settled", `Verified: ${effects[file.kind] ?? "done"}`, "It took effect, and moved nothing itself.");
   if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
+  if (step === "repo opened") return banner("settled", "Verified: repo opened", "The opening leg is final. The closing leg was still to come.");
+  if (progress?.closing && outcome) return banner("unsettled", `Verified: ${outcome}`, "The repo opened, and its closing leg will never settle.");
   if (step) return banner("unsettled", `Verified step: ${step}`, "This is not an ending. The instruction was still open.");
   if (file.kind === "VOID") return banner("unsettled", "Verified: void", "Nothing has settled under this ref, and nothing ever will.");
   // Only a receipt without a block of its own can be from before a migration.
@@ -36,8 +38,10 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
     if (outcome !== "settled") return [["Moved", step === "paying" && moved.amount ? `${money(moved.amount)} from the issuer, to be paid out` : "nothing"], rate];
     return [["Paid", `${money(progress?.total.amount) || "nothing"} on ${bonds(progress?.total.quantity) || "no bonds"}`], ["Returned", money(moved.amount)], rate];
   }
-  const [now, inAll, instructed] = [moved, progress?.total ?? moved, { ...securities, ...cash }].map(both);
-  return [["Moved", now || "nothing"], ["In all", inAll !== now && inAll], ["Instructed", instructed !== now && instructed]];
+  const [now, inAll, instructed] = [moved, progress?.total ?? moved, { ...securities, ...cash, ...(progress?.closing && { amount: terms.schedule.closingAmount }) }].map(both);
+  const { closingDue, closingAmount } = terms.schedule ?? {};
+  return [["Leg", progress?.closing && "the closing leg, so all goes the other way"], ["Closes", closingDue && `${utc(closingDue)}, for ${money(closingAmount)}`],
+    ["Moved", now || "nothing"], ["In all", inAll !== now && inAll], ["Instructed", instructed !== now && instructed]];
 }
 
 export function describeReceipt(network, receipt, signers = []) {
@@ -48,6 +52,7 @@ export function describeReceipt(network, receipt, signers = []) {
     ["From", account(file.from_member, file.from_account)],
     ["To", account(file.to_member, file.to_account)],
     ...figures(network, receipt),
+    ["Settles with", file.with], ["Settles after", file.after], ["From’s cash account", file.from_cash_account], ["To’s cash account", file.to_cash_account],
     ["Target", file.target], ["Subject", file.subject && network.firm(file.subject)], ["Name", file.name], ["Asset", file.asset],
     ["Terms", file.minimum && [`in ${file.currency}`, file.maturity && `maturing ${file.maturity}`, `at least ${count(BigInt(file.minimum))}`, `in multiples of ${count(BigInt(file.multiple))}`].filter(Boolean).join(", ")],
     ["Key", file.key],
