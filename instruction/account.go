@@ -70,5 +70,5 @@ func (in *Instruction) validateAccounts() error {
 	if in.Kind.IsPledging() || IsKeptForPledges(in.From.ID) || IsKeptForPledges(in.To.ID) {
 		return in.validatePledging()
 	}
-	return nil
+	return in.validateCashAccounts()
 }

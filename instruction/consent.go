@@ -89,7 +89,7 @@ func (s *signers) add(index int, in *Instruction, body []byte) error {
 // check returns an error unless an instruction may follow those that have been added.
 func (s *signers) check(in *Instruction) error {
 	switch {
-	case in.Kind.IsProceeds():
+	case in.Kind.IsUnsigned():
 		return invalid("kind", "only the ledger writes a %v", in.Kind)
 	case len(s.consents) == 0:
 		return nil

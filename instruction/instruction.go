@@ -145,7 +145,7 @@ func (in *Instruction) Deadline() int64 {
 // Sender is the member to whom the ref belongs.
 func (in *Instruction) Sender() uint64 {
 	switch in.Kind {
-	case FOP, DVP, Deliver, DeliverFree, Pay, Coupon, Repay, Pledge:
+	case FOP, DVP, Deliver, DeliverFree, Pay, Coupon, Repay, Pledge, ShareCash, AskWithdrawal, Sweep, Claim:
 		return in.From.Member
 	case Receive, ReceiveFree, Open:
 		return in.To.Member
@@ -275,11 +275,16 @@ var kinds = [...]struct {
 	RevokeUser: {"REVOKE_USER", hasBy | hasVersion},
 	SetPolicy:  {"SET_POLICY", hasBy | hasPolicy},
 
-	Register:   {"REGISTER", hasBy | hasAsset | hasBondTerms},
-	AddHoliday: {"ADD_HOLIDAY", hasBy | hasDate | byOperators},
-	Modify:     {"MODIFY", hasBy | hasTarget | hasChange},
-	Pledge:     {"PLEDGE", hasFrom | hasTo | hasSecurities | hasSubject},
-	EndPledge:  {"END_PLEDGE", hasBy | hasFrom | hasTo | hasSecurities | hasCash},
+	Register:      {"REGISTER", hasBy | hasAsset | hasBondTerms},
+	AddHoliday:    {"ADD_HOLIDAY", hasBy | hasDate | byOperators},
+	Modify:        {"MODIFY", hasBy | hasTarget | hasChange},
+	Pledge:        {"PLEDGE", hasFrom | hasTo | hasSecurities | hasSubject},
+	EndPledge:     {"END_PLEDGE", hasBy | hasFrom | hasTo | hasSecurities | hasCash},
+	ShareCash:     {"SHARE_CASH", hasFrom | hasTo},
+	AskWithdrawal: {"ASK_WITHDRAWAL", hasFrom | hasTo | hasCash},
+	Sweep:         {"SWEEP", hasFrom | hasTo | hasCash},
+	Total:         {"TOTAL", hasBy | hasAsset},
+	Claim:         {"CLAIM", hasFrom | hasTo | hasSecurities | hasCash | hasTarget | hasRecord},
 
 	Open:      {"OPEN", hasTo | hasUnsolicited},
 	Pay:       {"PAY", hasFrom | hasTo | hasCash},

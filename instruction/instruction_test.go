@@ -47,7 +47,7 @@ func oneOfEachKind() []Instruction {
 		{Kind: Receive, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2},
 		{Kind: Cancel, By: 3, Target: strings.Repeat("𝄞", MaxRefLength)},
 		{Kind: DeliverFree, From: from, To: to, ISIN: isin, Quantity: 1, Schedule: Schedule{Hold: true}},
-		{Kind: ReceiveFree, From: from, To: to, ISIN: isin, Quantity: 1, Schedule: Schedule{MaxDate, 7, MaxTime, true, false, true, Top, Matching{"deal", "", "client"}, Links{After: "purchase"}, Repo{}}},
+		{Kind: ReceiveFree, From: from, To: to, ISIN: isin, Quantity: 1, Schedule: Schedule{MaxDate, 7, MaxTime, true, false, true, Top, Matching{"deal", "", "client"}, Links{After: "purchase"}, Repo{}, true}},
 		{Kind: Hold, By: 3, Target: "T-1", TargetSender: new(uint64(0))},
 		{Kind: Release, By: 3, Target: "T-1"},
 		{Kind: Register, By: 3, Governance: Governance{Asset: isin}, BondTerms: &BondTerms{"EUR", MaxDate, 10, 5}},

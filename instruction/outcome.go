@@ -127,6 +127,8 @@ var outcomeNames = [...]string{
 	LinksContradict: "the links contradict each other",
 	AwaitingLink:    "awaiting a linked trade",
 	RepoOpened:      "repo opened",
+	Standing:        "standing",
+	Swept:           "swept",
 
 	Unmatched:             "unmatched",
 	AwaitingDate:          "awaiting date",
@@ -200,7 +202,7 @@ func DecodeLeaf(leaf []byte) (Instruction, Outcome, Progress, error) {
 	r.Take(1 + len(Salt{}))
 	in.readBody(r)
 	progress := ReadProgress(r)
-	if progress.SaysMoreThanClock() && !in.Kind.IsTrade() && !in.Kind.IsPayout() && !in.Kind.IsProceeds() {
+	if progress.SaysMoreThanClock() && !in.Kind.hasProgress() {
 		r.Fail("this instruction can have no progress")
 	}
 	if err := in.finish(r); err != nil {

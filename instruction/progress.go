@@ -24,8 +24,8 @@ const (
 
 func (s Sides) String() string { return [...]string{"neither", "from", "to", "both"}[s&BothSides] }
 
-// Progress is what a leaf of a block's outcome tree says about a trade, in addition to its outcome. What is no
-// trade, payout or proceeds has at most a Clock.
+// Progress is what a leaf of a block's outcome tree says about a trade, in addition to its outcome. Most
+// other kinds have at most a Clock.
 type Progress struct {
 	// Moved is what this very leaf settled, and Total all that the trade has settled so far, Moved included. If the two
 	// sides gave different amounts of cash, these figures go by the seller's.
@@ -48,6 +48,10 @@ type Progress struct {
 
 // SaysMoreThanClock reports whether anything but the Clock is set.
 func (p Progress) SaysMoreThanClock() bool { return p != Progress{Clock: p.Clock} }
+
+func (k Kind) hasProgress() bool {
+	return k.IsTrade() || k.IsPayout() || k.IsProceeds() || k == Sweep || k == Total
+}
 
 // AsOf returns the time as of which an outcome counts, given the time of its block.
 func (p Progress) AsOf(blockTime int64) int64 { return cmp.Or(p.Clock, blockTime) }

@@ -40,6 +40,8 @@ type Schedule struct {
 	Matching Matching
 	Links
 	Repo Repo
+	// NoClaims opts out of market claims. It counts only if both sides do.
+	NoClaims bool
 }
 
 // Dated reports whether the schedule has a trade date or a time to settle.
@@ -126,8 +128,8 @@ const (
 	moreBit = linksBit << 1
 )
 
-// repoBit is in a schedule's second byte.
-const repoBit = 2
+// The bits of a schedule's second byte.
+const noClaimsBit, repoBit = 1, 2
 
 func bitIf(set bool, bit byte) byte {
 	if set {
@@ -145,7 +147,7 @@ func (in *Instruction) kindByte() byte {
 
 func (s *Schedule) append(b []byte) []byte {
 	flags := bitIf(s.Wait, waitBit) | bitIf(s.Hold, holdBit) | bitIf(s.Partial, partialBit) | bitIf(s.Matching != Matching{}, matchingBit)
-	more := bitIf(s.Repo != Repo{}, repoBit)
+	more := bitIf(s.NoClaims, noClaimsBit) | bitIf(s.Repo != Repo{}, repoBit)
 	if b = append(b, flags|byte(s.Priority)<<priorityShift|bitIf(s.Links != Links{}, linksBit)|bitIf(more != 0, moreBit)); more != 0 {
 		b = append(b, more)
 	}
@@ -159,7 +161,7 @@ func (s *Schedule) append(b []byte) []byte {
 func readSchedule(r *wire.Reader) Schedule {
 	bits, more := r.Byte(), byte(0)
 	if bits&moreBit != 0 {
-		if more = r.Byte(); more == 0 || more&^repoBit != 0 {
+		if more = r.Byte(); more == 0 || more&^(noClaimsBit|repoBit) != 0 {
 			r.Fail("bad flags")
 		}
 	}
@@ -171,7 +173,7 @@ func readSchedule(r *wire.Reader) Schedule {
 	if bits&linksBit != 0 {
 		s.Links = readLinks(r)
 	}
-	if more&repoBit != 0 {
+	if s.NoClaims = more&noClaimsBit != 0; more&repoBit != 0 {
 		if s.Repo = (Repo{int64(r.Uvarint()), r.Uvarint()}); s.Repo == (Repo{}) {
 			r.Fail("an empty repo")
 		}
@@ -186,7 +188,7 @@ func (in *Instruction) validateSchedule() error {
 	switch s := &in.Schedule; {
 	case !in.Scheduled():
 		return nil
-	case !in.Kind.IsTrade() && !in.Kind.IsPayout():
+	case !in.Kind.IsTrade() && !in.Kind.IsPayout() || in.Kind == Claim:
 		return invalid("schedule", "has no place in a %v", in.Kind)
 	case s.Traded < 0 || s.Traded > MaxDate:
 		return invalid("trade_date", "must be between the years 1970 and 9999")
@@ -194,6 +196,8 @@ func (in *Instruction) validateSchedule() error {
 		return invalid("due", "must be between the years 1970 and 9999")
 	case s.GiveUp != 0 && (s.GiveUp < s.Due || s.GiveUp > MaxTime):
 		return invalid("give_up", "must be between the time that it is due and the year 9999")
+	case s.NoClaims && !in.Kind.OneSided() && in.Kind != DVP:
+		return invalid("no_claims", "a %v raises no market claim", in.Kind)
 	case s.Priority > Top:
 		return invalid("priority", "must be normal, high or top")
 	case s.Partial && (!s.Wait || in.Quantity == 0):
@@ -202,8 +206,8 @@ func (in *Instruction) validateSchedule() error {
 	return cmp.Or(in.Schedule.Matching.validate(in.Kind), in.validateLinks(), in.validateRepo())
 }
 
-// IsTrade reports whether the kind moves assets between two accounts, and so may have a schedule.
-func (k Kind) IsTrade() bool { return k.HasFrom() && k.HasTo() }
+// IsTrade reports whether the kind settles between two accounts. All but a Claim may have a schedule.
+func (k Kind) IsTrade() bool { return k.HasFrom() && k.HasTo() && k != ShareCash && !k.IsWithdrawing() }
 
 // OtherSide returns the kind that this one is matched with, if it is one side of a trade.
 func (k Kind) OtherSide() (_ Kind, oneSided bool) {

@@ -108,6 +108,9 @@ func (in *Instruction) validateUsedFields() error {
 			return err
 		}
 	}
+	if in.Kind == Claim || isClaimRef(in.Ref) {
+		return in.validateClaim()
+	}
 	if uses&hasRecord != 0 {
 		return in.validatePayout()
 	}
@@ -153,7 +156,7 @@ func (in *Instruction) validateAssets() error {
 	if uses&hasCash == 0 {
 		return nil
 	}
-	if err := CheckCurrency(in.Currency); err != nil || in.Amount == 0 && in.Kind.IsProceeds() {
+	if err := CheckCurrency(in.Currency); err != nil || in.Amount == 0 && (in.Kind.IsProceeds() || in.Kind == Sweep) {
 		return err // A small holding's part rounds down to nothing.
 	}
 	return checkQuantity("amount", in.Amount)
@@ -169,7 +172,7 @@ func (in *Instruction) validatePaths() error {
 }
 
 func (in *Instruction) validateSigners() error {
-	if in.Kind.IsProceeds() {
+	if in.Kind.IsUnsigned() {
 		return in.validateUnsignable()
 	}
 	if len(in.Signatures) == 0 || in.Signatures[0].Member != in.Sender() {

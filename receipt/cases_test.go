@@ -96,7 +96,7 @@ func (f *forge) everyKind() (leaves [][]byte) {
 		if in.Kind.ByOperators() {
 			signers = append(signers, 3, 0)
 		}
-		if in.Kind.IsProceeds() {
+		if in.Kind.IsUnsigned() {
 			signers = nil
 		}
 		for _, member := range signers {
@@ -389,10 +389,15 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.AddHoliday, Ref: "HOL", By: 1, Date: 21_000},
 		{Kind: instruction.Modify, Ref: "MOD", By: 3, Target: "T-1", Change: instruction.Change{Priority: new(instruction.Normal), Partial: new(false)}},
 		{Kind: instruction.Deliver, Ref: "REPO", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2,
-			Schedule: instruction.Schedule{Links: instruction.Links{With: "T-1", After: "é"}, Repo: instruction.Repo{Due: 1_799_107_200_000, Amount: 3}}},
+			Schedule: instruction.Schedule{Links: instruction.Links{With: "T-1", After: "é"}, Repo: instruction.Repo{Due: 1_799_107_200_000, Amount: 3}, NoClaims: true}},
 		{Kind: instruction.Pledge, Ref: "PLG", From: b, To: b.PledgedTo(most), ISIN: bond, Quantity: 1, Subject: most},
 		{Kind: instruction.EndPledge, Ref: "REL", By: 2, From: b.PledgedTo(2), To: b, ISIN: bond, Quantity: 1},
 		{Kind: instruction.EndPledge, Ref: "TAKE", By: most, From: b.PledgedTo(most), To: a, Currency: "EUR", Amount: 1},
+		{Kind: instruction.ShareCash, Ref: "SHARE", From: b, To: instruction.Account{ID: "CASH"}},
+		{Kind: instruction.AskWithdrawal, Ref: "OUT", From: b, To: instruction.Account{Member: 2, ID: instruction.Withdrawals}, Currency: "EUR", Amount: 1},
+		{Kind: instruction.Sweep, Ref: "SWEEP", From: b, To: instruction.Account{Member: 2, ID: instruction.Withdrawals}, Currency: "EUR"},
+		{Kind: instruction.Total, Ref: "SUM", By: 2, Governance: instruction.Governance{Asset: "EUR"}},
+		{Kind: instruction.Claim, Ref: "~claim-0123", From: b, To: a, ISIN: bond, Quantity: 9, Currency: "EUR", Amount: 1, Target: "T-1", TargetSender: new(uint64(0)), Record: 1_799_107_200_000},
 		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	}
 }

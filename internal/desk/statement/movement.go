@@ -113,7 +113,7 @@ func MovementsOf(r *receipt.Receipt, member uint64) []Movement {
 		l.add(from, in.To.Member, -quantity, amount)
 	case instruction.Receive, instruction.ReceiveFree:
 		l.add(to, in.From.Member, quantity, -amount)
-	case instruction.Pay:
+	case instruction.Pay, instruction.AskWithdrawal, instruction.Sweep, instruction.Claim:
 		l.add(from, in.To.Member, 0, -amount)
 		l.add(to, in.From.Member, 0, amount)
 	case instruction.Coupon, instruction.Repay:
