@@ -186,10 +186,10 @@ func AppendLeaf(b, body []byte, outcome Outcome, salt Salt) []byte {
 }
 
 // LeafIsSentBy reports whether a leaf is of an instruction that a member has sent. A holder's share of a payout is not,
-// though it bears the payout's sender.
+// though it bears the payout's sender. Nor is a market claim.
 func LeafIsSentBy(leaf []byte, member uint64) bool {
 	body := leaf[min(len(leaf), 1+len(Salt{})):]
-	return len(body) > 0 && !Kind(body[0]).IsProceeds() && SenderOf(body) == member
+	return len(body) > 0 && !Kind(body[0]).IsUnsigned() && SenderOf(body) == member
 }
 
 // DecodeLeaf returns what AppendLeaf and Progress.Append were given.

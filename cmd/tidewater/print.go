@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func printable(text string) string {
 func printFields(output io.Writer, fields []receipt.Field) error {
 	buffered := bufio.NewWriter(output) // The table writes each cell by itself.
 	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
-	currency := asObject(fields)["currency"]
+	currency := cmp.Or(asObject(fields)["currency"], asObject(fields)["asset"])
 	for _, field := range fields {
 		if units, err := strconv.ParseUint(field.Value, 10, 64); err == nil && strings.HasSuffix(field.Name, "amount") {
 			field.Value = instruction.FormatAmount(currency, units)

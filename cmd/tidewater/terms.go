@@ -34,8 +34,12 @@ func requireSecurities(command *cobra.Command, in *instruction.Instruction) {
 }
 
 func addCash(command *cobra.Command, in *instruction.Instruction) {
+	addCashAs(command, in, "amount", "how much of it, as a `NUMBER` such as 497.50")
+}
+
+func addCashAs(command *cobra.Command, in *instruction.Instruction, flag, usage string) {
 	command.Flags().StringVar(&in.Currency, "currency", "", "the currency's three-letter `CODE`")
-	amount := command.Flags().String("amount", "", "how much of it, as a `NUMBER` such as 497.50")
+	amount := command.Flags().String(flag, "", usage)
 	// The amount is parsed only once all flags are read, since its decimals depend on the currency, whose flag may come
 	// later.
 	command.PreRunE = func(*cobra.Command, []string) (err error) {

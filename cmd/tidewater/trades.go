@@ -128,6 +128,8 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(seller))
 	case t.Step == instruction.AwaitingLink:
 		text = "a linked trade"
+	case t.Step == instruction.Standing:
+		text = "each cut-off, to sweep all but the amount"
 	case t.Step.IsFailing():
 		text = fmt.Sprintf("the next business day (%v)", t.Step)
 	case t.Step == instruction.Paying:

@@ -67,7 +67,7 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 	}
 	switch p.Kind {
 	case instruction.FOP, instruction.DVP, instruction.Pay, instruction.Pledge, instruction.EndPledge:
-		return x.Transfer(p)
+		return x.Transfer(p, body)
 	case instruction.Open:
 		return x.Open(p)
 	case instruction.Cancel:
@@ -81,6 +81,14 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 			x.vetting.CancelReleases(p.By, x.register.Synonyms(&p.Instruction))
 		}
 		return outcome
+	case instruction.ShareCash:
+		return x.ShareCash(p)
+	case instruction.AskWithdrawal:
+		return x.AskWithdrawal(p)
+	case instruction.Sweep:
+		return x.trading.EnterSweep(p, body)
+	case instruction.Total:
+		return x.Total(p, body)
 	case instruction.Modify:
 		return x.trading.Modify(p)
 	case instruction.Issue, instruction.Fund:

@@ -164,6 +164,8 @@ func setRareField(in *instruction.Instruction, name, value string) (known bool) 
 		in.Change.Priority = new(must.Get(instruction.ParsePriority(value)))
 	case "parts":
 		in.Change.Partial = new(value == "yes")
+	case "office":
+		in.Role = must.Get(instruction.ParseRole(value))
 	case "subject":
 		in.Subject = parseNumber(value)
 	default:

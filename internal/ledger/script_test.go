@@ -173,6 +173,9 @@ func describeLeaf(leaf Leaf) (name, text string) {
 	if moved := leaf.Said().Moved; moved != (instruction.Movement{}) && moved != (instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}) {
 		text += fmt.Sprintf(" %d for %d", moved.Quantity, moved.Amount)
 	}
+	if total := leaf.Said().Total; in.Kind == instruction.Total {
+		text += fmt.Sprint(" ", total.Quantity+total.Amount)
+	}
 	if in.Kind == instruction.Approve {
 		return "approval of " + in.Target, text
 	}

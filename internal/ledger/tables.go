@@ -52,6 +52,12 @@ var tables = [...]table{{
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.Pledges.Changed(&since.at.Pledges) },
 	load:    func(l *loading, read func(rowlog.Put) error) error { return l.Pledges.Load(read, &l.base.Pledges) },
 }, {
+	from:    func(s *Snapshot, key uint64) rowlog.Rows { return s.at.CashAccounts.Rows(key) },
+	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.CashAccounts.Changed(&since.at.CashAccounts) },
+	load: func(l *loading, read func(rowlog.Put) error) error {
+		return l.CashAccounts.Load(read, &l.base.CashAccounts)
+	},
+}, {
 	from:    func(s *Snapshot, key uint64) rowlog.Rows { return s.at.register.From(key) },
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.register.Changed(since.at.register) },
 	load: func(l *loading, read func(rowlog.Put) error) (err error) {

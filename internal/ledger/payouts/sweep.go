@@ -174,6 +174,7 @@ func (x *Run) payHolder(due entitlement) {
 	if source, _, isPledged := holder.Pledge(); isPledged && proceeds.Kind == instruction.Interest {
 		paidTo.Account, _ = x.Books[due.Member].Accounts.Find(source.ID)
 	}
+	paidTo = x.CashAccountOf(paidTo).For(paidTo)
 	if paidTo != due.Party && proceeds.Amount > 0 {
 		said.Moved, said.ToCash = instruction.Movement{Quantity: due.quantity, Amount: proceeds.Amount}, x.Books[due.Member].Accounts.ID(paidTo.Account)
 		said.Total = said.Moved

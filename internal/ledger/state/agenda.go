@@ -42,7 +42,7 @@ type agenda struct {
 	Pace Pace
 }
 
-// A Figure names a number that instructions change and the clock reads: a position, or one of the three below.
+// A Figure names a number that instructions change and the clock reads: a position, or one of those below.
 type Figure uint64
 
 const (
@@ -51,6 +51,8 @@ const (
 	unsolicitedFigure Figure = (iota + 1) << 60
 	AccountsFigure
 	assetsFigure
+	// cashFigure is an account's CashAccount.
+	cashFigure
 )
 
 func (at Place) Figure() Figure {

@@ -26,6 +26,9 @@ type PositionKey struct {
 // Place returns the account's place, with no asset chosen yet.
 func (p Party) Place() Place { return Place{p.Member, Position{Account: p.Account}} }
 
+// Party returns the place's account.
+func (at Place) Party() Party { return Party{at.Member, at.Account} }
+
 func (u *Update) PlaceOf(key PositionKey) Place {
 	return Place{Member: key.Member, Position: Position{key.Account, u.Assets.Index(key.Asset)}}
 }

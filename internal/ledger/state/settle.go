@@ -46,9 +46,16 @@ type Exchange struct {
 	Seller, Buyer Place
 	Bond, Cash    uint64 // asset codes
 	instruction.Movement
+	SellersCash, BuyersCash CashAccount
 }
 
-func (u *Update) Transfer(p *Prepared) instruction.Outcome {
+// cashLeg returns the leg of an exchange's cash, without its quantities.
+func (u *Update) cashLeg(e *Exchange) leg {
+	return legOf(u.Assets.Index(e.Cash), e.BuyersCash.For(e.Buyer.Party()).Place(), e.SellersCash.For(e.Seller.Party()).Place())
+}
+
+// Transfer carries out a plain transfer.
+func (u *Update) Transfer(p *Prepared, body []byte) instruction.Outcome {
 	seller, buyer, refusal := u.LocateBoth(p)
 	if refusal == Unrefused {
 		_, refusal = u.CheckTrade(p)
@@ -62,7 +69,15 @@ func (u *Update) Transfer(p *Prepared) instruction.Outcome {
 	if p.Quantity == 0 {
 		seller, buyer = buyer, seller
 	}
-	return u.Settle(&Exchange{p.Kind, seller, buyer, p.Bond, p.Cash, instruction.Movement{Quantity: p.Quantity, Amount: p.Amount}})
+	e := Exchange{Kind: p.Kind, Seller: seller, Buyer: buyer, Bond: p.Bond, Cash: p.Cash, Movement: instruction.Movement{Quantity: p.Quantity, Amount: p.Amount}}
+	if p.Kind == instruction.DVP && u.CashAccounts.Len() > 0 {
+		e.SellersCash, e.BuyersCash = u.CashAccountOf(seller.Party()), u.CashAccountOf(buyer.Party())
+	}
+	if outcome := u.Settle(&e); outcome != instruction.Settled || e.SellersCash|e.BuyersCash == 0 {
+		return outcome
+	}
+	return u.settledWith(p, body, instruction.Progress{Moved: e.Movement, Total: e.Movement,
+		FromCash: u.NameOfCash(seller.Member, e.SellersCash), ToCash: u.NameOfCash(buyer.Member, e.BuyersCash)})
 }
 
 // Settle moves both the securities and the cash, or neither.
@@ -81,7 +96,7 @@ func (u *Update) Settle(e *Exchange) instruction.Outcome {
 		return instruction.ShortOfSecurities
 	}
 	if e.Amount > 0 {
-		cash = legOf(u.Assets.Index(e.Cash), buyer, seller)
+		cash = u.cashLeg(e)
 		u.plan(&cash, e.Amount)
 		if u.Usable(cash.from, cash.source) < e.Amount {
 			return instruction.ShortOfCash

@@ -22,7 +22,8 @@ type Version struct {
 	Terms    TermsTable
 	// Holidays are those that the operators have added, in order.
 	Holidays []instruction.Date
-	Pledges  AccountTable
+	// Pledges is by PledgeKey. CashAccounts has the CashAccount of each account that shares one, by its Word.
+	Pledges, CashAccounts AccountTable
 	// Clock is the settlement clock's time.
 	Clock  int64
 	Agenda agenda
@@ -81,6 +82,8 @@ type bondWatcher interface {
 // A CreditWatcher hears of each position that has risen, once the settlement clock has reached that change.
 type creditWatcher interface {
 	Credited(at Place)
+	// NoteEnding is told of each ending that the open trades don't write themselves.
+	NoteEnding(key instruction.RefKey, settled bool)
 }
 
 // An Update is one block's way to change the state, and collects that block's outcomes.
@@ -116,7 +119,7 @@ type Update struct {
 // Begin starts a block of so many instructions. The block changes next, which must start as a copy of parent with the
 // block's height and time, and fills undo.
 func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, count int) *Update {
-	next.Pledges = parent.Pledges.Fork()
+	next.Pledges, next.CashAccounts = parent.Pledges.Fork(), parent.CashAccounts.Fork()
 	*undo = UndoLog{newest: make([]uint32, len(s.Books))}
 	if spare := s.scratch.spare; count > 0 && len(spare) > 0 {
 		undo.changes = spare[len(spare)-1]

@@ -46,7 +46,7 @@ func (u *Update) PlanTogether(exchanges []Exchange) *Plan {
 }
 
 func (u *Update) legsOf(e *Exchange) [2]leg {
-	legs := [2]leg{legOf(u.Assets.Index(e.Bond), e.Seller, e.Buyer), legOf(u.Assets.Index(e.Cash), e.Buyer, e.Seller)}
+	legs := [2]leg{legOf(u.Assets.Index(e.Bond), e.Seller, e.Buyer), u.cashLeg(e)}
 	legs[0].quantity, legs[1].quantity = e.Quantity, e.Amount
 	return legs
 }

@@ -7,7 +7,7 @@ import "github.com/tidewater-clearing/tidewater/instruction"
 
 // roll has a trade fall due in its next session. It returns the trade's ending if that is too late, and otherwise 0.
 func (x *Run) roll(t *trade) instruction.Outcome {
-	session := x.SessionOf(t.due, t.whole.Amount > 0)
+	session := x.SessionOf(t.due, t.cash != 0)
 	moved := session.Due != t.due
 	switch t.due, t.cutOff = session.Due, session.CutOff; {
 	case !moved || t.due <= t.lapse:

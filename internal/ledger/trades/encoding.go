@@ -166,6 +166,9 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	if t.total.Quantity > t.whole.Quantity || t.total.Amount > t.whole.Amount {
 		d.Fail("more of a trade has settled than there is")
 	}
+	if d.Err == nil && (int(t.sellersCash) > d.books[t.seller.Member].Accounts.Size() || int(t.buyersCash) > d.books[t.buyer.Member].Accounts.Size()) {
+		d.Fail("a cash account is not open")
+	}
 	t.setDay(day, d.calendar)
 	return &t
 }

@@ -45,8 +45,11 @@ func (t *trade) keepTo(lot state.Lot) {
 // encodeExtras writes what doesn't follow from the trade's first instruction.
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
-	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial))
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4)
+	if t.sellersCash|t.buyersCash != 0 {
+		e.Numbers(uint64(t.sellersCash), uint64(t.buyersCash))
+	}
 	if x.lot != (state.Lot{}) {
 		e.Numbers(x.lot.Minimum, x.lot.Multiple)
 	}
@@ -60,14 +63,17 @@ func encodeExtras(e codec.Encoder, t *trade) {
 }
 
 func decodeExtras(d *codec.Decoder, t *trade) {
-	var hasLot, hasLinks, closing bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial)
+	var hasLot, hasLinks, closing, sharesCash bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash)
 	asked := d.Number()
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4)}
 	if t.priority = max(t.wishes.priorities[0], t.wishes.priorities[1]); t.priority > instruction.Top || closing && !t.isRepo() {
 		d.Fail("bad priority or closing leg")
 	} else if closing {
 		t.turnRound()
+	}
+	if sharesCash {
+		t.sellersCash, t.buyersCash = state.CashAccount(d.Number()), state.CashAccount(d.Number())
 	}
 	if hasLot {
 		t.ownExtras().lot = state.DecodeLot(d)

@@ -45,8 +45,11 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	}
 	t.number, t.partial = x.register.numbered+1, t.partial && !full
 	t.since = x.Now
+	if t.bond != 0 && t.cash != 0 && t.step != instruction.Unmatched {
+		t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
+	}
 	t.keepTo(lot)
-	t.revocations = [2]uint32{x.register.shareOf(t.members[0]).revocations, x.register.shareOf(t.members[1]).revocations}
+	t.revocations = x.revocationsOf(&t)
 	switch {
 	case t.hasLinks() && x.contradictsItself(new(t)):
 		return instruction.LinksContradict

@@ -152,6 +152,8 @@ func (x *Run) ringNextAlarm() bool {
 	}
 	switch old := x.register.trade(next.number()); {
 	case x.stopUnlessLive(old):
+	case old.kind == instruction.Sweep:
+		x.sweep(old)
 	case old.cutOff != 0 && old.cutOff <= x.Now:
 		x.fail(old)
 	case old.hasLinks() || old.step == instruction.AwaitingLink:

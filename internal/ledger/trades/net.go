@@ -122,7 +122,8 @@ func (x *Run) bookTogether(settled iter.Seq[*trade], netted bool) {
 
 func (x *Run) mayNet(t *trade) bool {
 	left := t.remaining()
-	return t.seller != t.buyer && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) && !t.hasLinks() && !x.isSuspended(t) &&
+	return t.seller != t.buyer && (t.cash == 0 || t.payer() != t.payee()) && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) &&
+		!t.hasLinks() && !x.isSuspended(t) &&
 		(left.Quantity == 0 || x.Exists(x.Assets.Index(t.bond)) && !x.BondWatcher.IsFrozen(x.Assets.Index(t.bond))) &&
 		(left.Amount == 0 || x.Exists(x.Assets.Index(t.cash)))
 }

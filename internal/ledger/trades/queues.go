@@ -131,7 +131,7 @@ func (f filing) keys() (keys queueKeys) {
 	if left := f.remaining(); f.lacking == instruction.AwaitingCash && left.Quantity > 0 {
 		keys.otherLeg = otherLegKey{f.bond, f.seller.Word()<<classBits | class, f.number}
 	} else if f.lacking == instruction.AwaitingSecurities && left.Amount > 0 {
-		keys.otherLeg = otherLegKey{f.cash, f.buyer.Word()<<classBits | class, f.number}
+		keys.otherLeg = otherLegKey{f.cash, f.payer().Word()<<classBits | class, f.number}
 	}
 	return keys
 }

@@ -34,6 +34,7 @@ func (t *trade) matchedTimes() int64 {
 // turnRound makes a repo's opening leg its closing leg, but for what follows from the time.
 func (t *trade) turnRound() {
 	t.seller, t.buyer, t.whole.Amount = t.buyer, t.seller, t.extras.repo.Amount
+	t.sellersCash, t.buyersCash = t.buyersCash, t.sellersCash
 	t.closing, t.wait, t.immediate, t.giveUp = true, true, false, math.MaxInt64
 }
 

@@ -79,6 +79,11 @@ func (x *Run) Cancel(p *state.Prepared, body []byte) instruction.Outcome {
 	return state.Reported
 }
 
+// revocationsOf counts the keys that a trade's members have revoked so far.
+func (x *Run) revocationsOf(t *trade) [2]uint32 {
+	return [2]uint32{x.register.shareOf(t.members[0]).revocations, x.register.shareOf(t.members[1]).revocations}
+}
+
 // revokedSides returns the sides of a trade whose member has revoked a key since agreeing to the trade.
 func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
 	for i, member := range t.members {
@@ -99,9 +104,7 @@ func (x *Run) disown(old *trade, revoked instruction.Sides) {
 		return
 	}
 	t := new(*old)
-	for i, member := range t.members {
-		t.revocations[i] = x.register.shareOf(member).revocations
-	}
+	t.revocations = x.revocationsOf(t)
 	if t.cancelling&revoked != 0 {
 		x.EmitFor(new(*t.request), instruction.Cancelled, nil)
 		t.cancelling, t.request = 0, nil

@@ -20,6 +20,8 @@ func (x *Run) advance(t *trade) (instruction.Outcome, instruction.Progress) {
 		return ending, t.progress()
 	case t.held != 0:
 		t.step = instruction.OnHold
+	case t.kind == instruction.Sweep:
+		t.step = instruction.Standing
 	case t.due > x.Now:
 		t.awaitDate()
 	case t.hasLinks():
@@ -81,7 +83,8 @@ func (x *Run) isSuspended(t *trade) bool {
 }
 
 func (t *trade) exchange(part instruction.Movement) state.Exchange {
-	return state.Exchange{Kind: t.kind, Seller: t.seller.Place(), Buyer: t.buyer.Place(), Bond: t.bond, Cash: t.cash, Movement: part}
+	return state.Exchange{Kind: t.kind, Seller: t.seller.Place(), Buyer: t.buyer.Place(), Bond: t.bond, Cash: t.cash, Movement: part,
+		SellersCash: t.sellersCash, BuyersCash: t.buyersCash}
 }
 
 // deliverable returns what a try would settle: all that is left, or the part that the seller holds if the trade allows that.
@@ -101,6 +104,12 @@ func (x *Run) book(t *trade, part instruction.Movement) (instruction.Outcome, in
 	t.total = instruction.Movement{Quantity: t.total.Quantity + part.Quantity, Amount: t.total.Amount + part.Amount}
 	progress := t.progress()
 	progress.Moved = part
+	if part.Amount > 0 && t.sellersCash|t.buyersCash != 0 {
+		progress.FromCash, progress.ToCash = x.NameOfCash(t.seller.Member, t.sellersCash), x.NameOfCash(t.buyer.Member, t.buyersCash)
+		if t.closing || t.bond == 0 { // The seller's is the To account.
+			progress.FromCash, progress.ToCash = progress.ToCash, progress.FromCash
+		}
+	}
 	switch {
 	case t.total == t.whole && t.isRepo() && !t.closing:
 		x.open(t)

@@ -26,9 +26,10 @@ type trade struct {
 	extras  *extras
 
 	// The seller gives securities and the buyer cash. For cash alone, the buyer is the From account.
-	seller, buyer state.Party
-	bond, cash    uint64 // asset codes
-	whole, total  instruction.Movement
+	seller, buyer           state.Party
+	sellersCash, buyersCash state.CashAccount
+	bond, cash              uint64 // asset codes
+	whole, total            instruction.Movement
 
 	// askedDue is the due time that the terms give. due is the same, or the start of the business day to which it
 	// has been rolled. giveUp is the time after which the terms want the trade to lapse.
@@ -127,7 +128,9 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 	case in.Quantity == 0:
 		t.seller, t.buyer = to, from
 	}
-	if !in.Scheduled() {
+	if in.Kind == instruction.Sweep {
+		t.giveUp = instruction.MaxTime
+	} else if !in.Scheduled() {
 		t.giveUp = in.Expiry
 	}
 	if t.wishes.set(instruction.BothSides, instruction.Change{Priority: &s.Priority, Partial: &s.Partial}); s.Repo != (instruction.Repo{}) {
@@ -197,7 +200,7 @@ func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
 	}
 	t.day, t.lapse = day, t.giveUp
 	// Most trades give up sooner than that, which saves counting the business days.
-	if t.giveUp >= calendar.Start(day+instruction.Date(days)) {
+	if t.kind != instruction.Sweep && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
 		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
 	}
 }
@@ -224,12 +227,16 @@ func (t *trade) remaining() instruction.Movement {
 	return instruction.Movement{Quantity: t.whole.Quantity - t.total.Quantity, Amount: t.whole.Amount - t.total.Amount}
 }
 
+// payer and payee are the accounts between which the cash moves.
+func (t *trade) payer() state.Party { return t.buyersCash.For(t.buyer) }
+func (t *trade) payee() state.Party { return t.sellersCash.For(t.seller) }
+
 // legs returns what is left of the securities and of the cash. One may have no quantity.
 func (t *trade) legs() [2]movement {
 	left := t.remaining()
 	return [2]movement{
 		{state.PositionKey{Party: t.seller, Asset: t.bond}, state.PositionKey{Party: t.buyer, Asset: t.bond}, left.Quantity},
-		{state.PositionKey{Party: t.buyer, Asset: t.cash}, state.PositionKey{Party: t.seller, Asset: t.cash}, left.Amount},
+		{state.PositionKey{Party: t.payer(), Asset: t.cash}, state.PositionKey{Party: t.payee(), Asset: t.cash}, left.Amount},
 	}
 }
 
@@ -274,7 +281,7 @@ func (t *trade) awaitDate() {
 // lacks returns the position that a short trade waits for.
 func (t *trade) lacks() state.PositionKey {
 	if t.lacking == instruction.AwaitingCash {
-		return state.PositionKey{Party: t.buyer, Asset: t.cash}
+		return state.PositionKey{Party: t.payer(), Asset: t.cash}
 	}
 	return state.PositionKey{Party: t.seller, Asset: t.bond}
 }

@@ -104,7 +104,7 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 		return true
 	}
 	s := stakeOf(terms, signer.Member)
-	unbounded := isUnbounded(in.Kind) && signer.Member == in.Sender()
+	unbounded := (isUnbounded(in.Kind) || terms.Kind == instruction.Sweep) && signer.Member == terms.Sender()
 	switch {
 	case user == nil || user.Role == instruction.Root:
 		return x.register.Policy(signer.Member).Roots == 1 || !s.bonds && !s.cash && !unbounded && !x.changesWhoMayAct(in)
@@ -123,9 +123,11 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 	return x.own(signer.Member, user).totals.take(s, user.Rights, x.today, extraCash)
 }
 
-// isUnbounded reports whether a kind gives more than any limit. A payout's sum isn't known until its record time, and
-// a bond's terms can keep all of it from trading.
-func isUnbounded(kind instruction.Kind) bool { return kind.IsPayout() || kind == instruction.Register }
+// isUnbounded reports whether a kind gives more than any limit. The sum of a payout or a sweep isn't known yet, a bond's
+// terms can keep all of it from trading, and a shared account's cash is open to the other's users.
+func isUnbounded(kind instruction.Kind) bool {
+	return kind.IsPayout() || kind == instruction.Sweep || kind == instruction.Register || kind == instruction.ShareCash
+}
 
 // changesWhoMayAct leaves out the revoking of a user that is no root, which is urgent and gives nobody more.
 func (x *Run) changesWhoMayAct(in *instruction.Instruction) bool {

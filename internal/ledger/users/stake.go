@@ -27,8 +27,14 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		s.whole, s.bonds, s.cash = true, in.Quantity > 0, in.Amount > 0
 	case instruction.FOP, instruction.Pledge:
 		s.from, s.bonds = isFrom, isFrom
-	case instruction.Pay:
+	case instruction.Pay, instruction.AskWithdrawal:
 		s.from, s.cash = isFrom, isFrom
+	case instruction.Claim:
+		s.from, s.cash, s.to = isFrom, isFrom, isTo
+	case instruction.Sweep:
+		s.from = isFrom
+	case instruction.ShareCash:
+		s.from, s.to = true, true
 	case instruction.Deliver, instruction.DeliverFree, instruction.Receive, instruction.ReceiveFree, instruction.DVP:
 		if isFrom && isTo && in.Kind.OneSided() { // Between two of the member's accounts, each side has its own instruction.
 			isFrom, isTo = !in.Kind.Receives(), in.Kind.Receives()
@@ -39,7 +45,7 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		s.to = true
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
 		s.from, s.whole, s.bonds, s.cash = in.By != member, in.By == member, in.Quantity > 0, in.Amount > 0
-	case instruction.Coupon, instruction.Repay, instruction.Register:
+	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total:
 		s.whole = true
 	}
 	return s
