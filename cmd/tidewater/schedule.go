@@ -36,9 +36,10 @@ func (s *submission) addSchedule(command *cobra.Command) {
 	s.addText(command, "after", "after", "the `REF` of another trade of yours, which must settle first; if it fails, so does this")
 }
 
-// addRepo declares the flags of a repo's closing leg.
+// addRepo declares the flags of a repo's closing leg, and of market claims.
 func (s *submission) addRepo(command *cobra.Command) {
 	command.Long += "\n\nWith a closing amount and date it is a repo. Once it has opened, the bonds go back on that date, for that amount."
+	s.addSwitch(command, "no-claims", "no_claims", "if it is open over a record date, don't pass the coupon on; both sides must give this")
 	s.addText(command, "closing-date", drafts.ClosingDate, "for a repo, the `DATE` on which it closes, or T+1 and the like")
 	s.addText(command, "closing-due", "closing_due", "in place of a closing date, the `TIME` at which it closes")
 	s.addText(command, "closing-amount", "closing_amount", "for a repo, the `AMOUNT` that is paid back")

@@ -126,6 +126,8 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		text = who(t.Progress.Held) + " to release"
 	case t.Step == instruction.AwaitingSecurities:
 		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(seller))
+	case t.Step == instruction.AwaitingLink && in.Kind == instruction.Claim:
+		text = "the coupon, to pass it on for " + printable(in.Target)
 	case t.Step == instruction.AwaitingLink:
 		text = "a linked trade"
 	case t.Step == instruction.Standing:
@@ -134,7 +136,7 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		text = fmt.Sprintf("the next business day (%v)", t.Step)
 	case t.Step == instruction.Paying:
 		text = "the last holder to be paid"
-	case in.Quantity == 0 || in.Kind.IsPayout():
+	case in.Quantity == 0 || in.Kind.IsPayout() || in.Kind == instruction.Claim:
 		text = "cash from " + who(instruction.FromSide)
 	default:
 		text = "cash from " + who(buyer)

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"iter"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
@@ -111,7 +114,10 @@ func (x *execution) reach(e state.Event) {
 // beginLastCall begins the next moment that must come before a block of some time, and reports whether there is one.
 func (x *execution) beginLastCall(block int64) bool {
 	call, cutOff := x.trading.NextLastCall(min(block, x.payouts.NextLastCall())), x.Calendar.NextCutOff(x.Clock)
-	switch {
+	switch record := x.payouts.NextRecord(x.Clock); {
+	case record <= call && record < cutOff:
+		x.SetClock(record)
+		x.trading.BeginRecord()
 	case x.Clock != 0 && cutOff <= block && cutOff-1 <= call:
 		x.Charge(state.ChangeWork)
 		x.beginMoment(cutOff-1, trades.BeforeCutOff)
@@ -121,6 +127,11 @@ func (x *execution) beginLastCall(block int64) bool {
 		return false
 	}
 	return true
+}
+
+// CouponsOf implements trades.Rest.
+func (r *registry) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
+	return r.payouts.CouponsOf(bond)
 }
 
 func (x *execution) beginMoment(time int64, cycle trades.CycleKind) {

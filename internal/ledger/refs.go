@@ -43,7 +43,7 @@ func (r *registry) isUsed(name refs.Name) bool {
 	return r.refs.Has(name) || r.openUnder(name.Key) != nil
 }
 
-// IsTaken implements trades.Refs.
+// IsTaken implements trades.Rest.
 func (r *registry) IsTaken(sender uint64, ref string) bool {
 	name := refs.NameOf(sender, ref)
 	return r.isUsed(name) && r.users.OpenUnder(name.Key) == nil

@@ -124,6 +124,8 @@ func setSchedule(s *instruction.Schedule, name, value string) (known bool) {
 	case "repo":
 		due, amount, _ := strings.Cut(value, "@")
 		s.Repo = instruction.Repo{Due: parseTime(due), Amount: parseNumber(amount)}
+	case "no-claims":
+		s.NoClaims = true
 	case "hold":
 		s.Hold = true
 	case "high", "top":

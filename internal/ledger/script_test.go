@@ -176,6 +176,9 @@ func describeLeaf(leaf Leaf) (name, text string) {
 	if total := leaf.Said().Total; in.Kind == instruction.Total {
 		text += fmt.Sprint(" ", total.Quantity+total.Amount)
 	}
+	if in.Kind == instruction.Claim {
+		return fmt.Sprintf("claim %v>%v on %s", in.From, in.To, in.Target), text
+	}
 	if in.Kind == instruction.Approve {
 		return "approval of " + in.Target, text
 	}

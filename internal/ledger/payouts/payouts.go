@@ -224,6 +224,7 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 	x.EmitFor(&p.OpenInstruction, outcome, x.Said(progress))
 	if outcome.Ended() {
 		x.ownPayouts().remove(p)
+		x.CreditWatcher.NoteEnding(p.Newest.Key, outcome == instruction.Settled)
 	}
 }
 

@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -57,6 +58,28 @@ func (all *Register) NextLastCall() int64 {
 		}
 	}
 	return call
+}
+
+// NextRecord returns the first record time of a coupon that is after a time, or math.MaxInt64.
+func (all *Register) NextRecord(after int64) int64 {
+	next := int64(math.MaxInt64)
+	for _, p := range all.byKey {
+		if p.terms.Kind == instruction.Coupon && p.terms.Record > after {
+			next = min(next, p.terms.Record)
+		}
+	}
+	return next
+}
+
+// CouponsOf yields the terms of a bond's open coupons, oldest first. They must not be changed.
+func (all *Register) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
+	return func(yield func(*instruction.Instruction) bool) {
+		for _, key := range all.byBond[bond] {
+			if terms := &all.byKey[key].terms; terms.Kind == instruction.Coupon && !yield(terms) {
+				return
+			}
+		}
+	}
 }
 
 // OpenUnder returns the instruction of the payout that has a ref, or nil.

@@ -14,6 +14,8 @@ type extras struct {
 	repo  instruction.Repo
 	// repoTimes is a repo's matchedTimes.
 	repoTimes int64
+	// claims are the market claims that it has raised. Some may have ended.
+	claims []instruction.RefKey
 }
 
 var noExtras extras
@@ -45,7 +47,7 @@ func (t *trade) keepTo(lot state.Lot) {
 // encodeExtras writes what doesn't follow from the trade's first instruction.
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
-	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0))
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, len(x.claims) > 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4)
 	if t.sellersCash|t.buyersCash != 0 {
 		e.Numbers(uint64(t.sellersCash), uint64(t.buyersCash))
@@ -60,11 +62,17 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		e.Write(l.key[:])
 		e.Numbers(codec.PackFlags(l.after))
 	}
+	if len(x.claims) > 0 {
+		e.Number(len(x.claims))
+	}
+	for _, key := range x.claims {
+		e.Write(key[:])
+	}
 }
 
 func decodeExtras(d *codec.Decoder, t *trade) {
-	var hasLot, hasLinks, closing, sharesCash bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash)
+	var hasLot, hasLinks, closing, sharesCash, hasClaims bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims)
 	asked := d.Number()
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4)}
 	if t.priority = max(t.wishes.priorities[0], t.wishes.priorities[1]); t.priority > instruction.Top || closing && !t.isRepo() {
@@ -82,6 +90,12 @@ func decodeExtras(d *codec.Decoder, t *trade) {
 		own := t.ownExtras()
 		for range d.Count(codec.Unlimited) {
 			own.links = append(own.links, link{instruction.RefKey(d.Take(len(instruction.RefKey{}))), d.Number() != 0})
+		}
+	}
+	if hasClaims {
+		own := t.ownExtras()
+		for range d.Count(maxClaims) {
+			own.claims = append(own.claims, instruction.RefKey(d.Take(len(instruction.RefKey{}))))
 		}
 	}
 }

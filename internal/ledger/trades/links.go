@@ -100,7 +100,7 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared) instruction.Outcome {
 		}
 		l := link{instruction.KeyOfRef(p.Sender(), ref), i == 1}
 		switch target, open := x.register.find(l.key); {
-		case target == nil && x.refs.IsTaken(p.Sender(), ref), target != nil && (open == target.request || target.kind == instruction.Sweep || !x.isLive(target)):
+		case target == nil && x.rest.IsTaken(p.Sender(), ref), target != nil && (open == target.request || target.kind == instruction.Sweep || !x.isLive(target)):
 			return instruction.LinkNotOpen
 		case target == nil || !l.after || !target.closing:
 			t.addLink(l)

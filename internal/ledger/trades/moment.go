@@ -42,10 +42,12 @@ type moment struct {
 	pass  pass
 	// reviewing is the number from which a review goes on, or 0 if there is none.
 	reviewing uint64
+	// recording says that the review is that of a record time.
+	recording bool
 }
 
 // IsIdle reports whether the last moment's work for open trades is done.
-func (r *Register) IsIdle() bool { return r.phase == idle }
+func (r *Register) IsIdle() bool { return r.phase == idle && r.reviewing == 0 }
 
 // BeginMoment starts the work for open trades at the clock's time. The last moment's must be done.
 func (x *Run) BeginMoment(cycle CycleKind) {

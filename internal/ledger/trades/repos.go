@@ -41,6 +41,7 @@ func (t *trade) turnRound() {
 // open has a repo await its closing leg, now that its opening leg has settled.
 func (x *Run) open(t *trade) {
 	t.turnRound()
+	t.since = x.Now
 	t.total, t.standing, t.cancelling, t.due = instruction.Movement{}, standing{}, 0, state.OnBusinessDay(t.extras.repo.Due, x.Calendar)
 	if t.hasLinks() {
 		t.ownExtras().links = nil

@@ -7,7 +7,7 @@ import (
 
 // The open trades have no index by bond, which every trade would pay for. The few events that concern all of a bond's
 // trades have the clock go through all open trades instead, which is called a review. No member can ask for one at will:
-// a repayment takes the operators' signatures.
+// a repayment takes the operators' signatures, and record times come once a day.
 
 // reviewedAtOnce is how many trades one step of a review may pass.
 const reviewedAtOnce = 256
@@ -15,23 +15,37 @@ const reviewedAtOnce = 256
 // BeginReview has the moment in hand start with a review.
 func (x *Run) BeginReview() { x.register.reviewing = 1 }
 
+// BeginRecord has the clock do nothing but raise the market claims of the record time at which it stands.
+func (x *Run) BeginRecord() { x.register.reviewing, x.register.recording = 1, true }
+
 // reviewNext goes on to the next trade that needs anything, and sees to it.
 func (x *Run) reviewNext() {
 	r, passed := x.register, 0
-	first := r.reviewing
-	r.reviewing = 0
-	for _, t := range r.byNumber.From([1]uint64{first}) {
+	for _, t := range r.byNumber.From([1]uint64{r.reviewing}) {
 		x.Charge(state.EventWork)
-		if x.isRepaid(t) {
-			r.reviewing = t.number + 1
-			x.end(t, instruction.Repaid)
-			return
-		}
-		if passed++; passed == reviewedAtOnce {
-			r.reviewing = t.number + 1
+		r.reviewing, passed = t.number+1, passed+1
+		if x.review(t) || passed == reviewedAtOnce {
 			return
 		}
 	}
+	r.reviewing, r.recording = 0, false
+}
+
+// review reports whether it has changed the register.
+func (x *Run) review(old *trade) bool {
+	if !x.register.recording {
+		if x.isRepaid(old) {
+			x.end(old, instruction.Repaid)
+		}
+		return x.isRepaid(old)
+	}
+	coupons := x.couponsOwed(old, x.Now)
+	if len(coupons) > 0 {
+		t := new(*old)
+		t.ownExtras().claims = x.raiseClaims(old, coupons)
+		x.replace(old, t)
+	}
+	return len(coupons) > 0
 }
 
 // isRepaid is false for a trade that has entered after the clock's time, so that none ends before it began.

@@ -163,6 +163,9 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 	for i := 0; t.followed && i < len(t.instructions()); i++ {
 		x.NoteEnding(t.sides[i].Newest.Key, !outcome.Refused())
 	}
+	if x.Overtaking && old != nil && outcome == instruction.Settled {
+		x.claimAhead(old)
+	}
 }
 
 func (t *trade) surcharge() int {

@@ -51,10 +51,10 @@ type trade struct {
 	kind        instruction.Kind
 
 	// step is why the trade is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
-	step                     instruction.Outcome
-	agreed, held, cancelling instruction.Sides
-	priority                 instruction.Priority
-	matched, wait, partial   bool
+	step                             instruction.Outcome
+	agreed, held, cancelling         instruction.Sides
+	priority                         instruction.Priority
+	matched, wait, partial, noClaims bool
 	// immediate says that no side has given a time or asked to wait. Like a plain transfer, such a trade is never left
 	// to the clock.
 	immediate bool
@@ -117,7 +117,7 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 	t := trade{kind: in.Kind, traded: uint32(s.Traded), askedDue: s.Due, optional: optionalTermsOf(s.Matching),
 		seller: from, buyer: to, bond: state.AssetCode(in.ISIN), cash: state.AssetCode(in.Currency), members: [2]uint32{from.Member, to.Member},
 		whole: instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}, due: state.OnBusinessDay(s.Due, calendar), giveUp: cmp.Or(s.GiveUp, math.MaxInt64),
-		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to,
+		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to, noClaims: s.NoClaims,
 		immediate: s.Due == 0 && s.GiveUp == 0 && !s.Wait}
 	sender := from.Member
 	switch {
@@ -128,9 +128,12 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 	case in.Quantity == 0:
 		t.seller, t.buyer = to, from
 	}
-	if in.Kind == instruction.Sweep {
+	switch {
+	case in.Kind == instruction.Claim:
+		t.becomeClaim()
+	case in.Kind == instruction.Sweep:
 		t.giveUp = instruction.MaxTime
-	} else if !in.Scheduled() {
+	case !in.Scheduled():
 		t.giveUp = in.Expiry
 	}
 	if t.wishes.set(instruction.BothSides, instruction.Change{Priority: &s.Priority, Partial: &s.Partial}); s.Repo != (instruction.Repo{}) {
@@ -183,7 +186,7 @@ func joined(a, b *trade) trade {
 	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
 	t.sides[1], t.matched, t.marks = b.sides[0], true, a.marks+b.marks
 	t.agreed, t.held, t.followed = instruction.BothSides, a.held|b.held, a.followed || b.followed
-	t.giveUp, t.wait = min(a.giveUp, b.giveUp), a.wait && b.wait
+	t.giveUp, t.wait, t.noClaims = min(a.giveUp, b.giveUp), a.wait && b.wait, a.noClaims && b.noClaims
 	for _, l := range b.extra().links {
 		t.addLink(l)
 	}

@@ -3,14 +3,18 @@
 package trades
 
 import (
+	"iter"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
-// Refs is what open trades need to know of the ledger's refs.
-type Refs interface {
+// Rest is what open trades need to know of the rest of the ledger.
+type Rest interface {
 	// IsTaken reports whether a ref is known to be used, by anything but an instruction that awaits approval.
 	IsTaken(sender uint64, ref string) bool
+	// CouponsOf yields a bond's open coupons, oldest first.
+	CouponsOf(bond uint32) iter.Seq[*instruction.Instruction]
 }
 
 // A Run is one block's work for open trades.
@@ -19,7 +23,7 @@ type Run struct {
 	register *Register
 	queues   *Queues
 	log      *UndoLog
-	refs     Refs
+	rest     Rest
 	// signed is memory for reading who has signed an open instruction.
 	signed instruction.Instruction
 }
@@ -33,6 +37,6 @@ type UndoLog struct {
 }
 
 // Begin starts a block, which changes its own fork of the register, and the queues.
-func Begin(u *state.Update, r *Register, q *Queues, log *UndoLog, refs Refs) *Run {
-	return &Run{Update: u, register: r, queues: q, log: log, refs: refs}
+func Begin(u *state.Update, r *Register, q *Queues, log *UndoLog, rest Rest) *Run {
+	return &Run{Update: u, register: r, queues: q, log: log, rest: rest}
 }

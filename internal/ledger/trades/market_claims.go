@@ -1,0 +1,74 @@
+package trades
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A market claim passes a coupon on from a seller that has failed over the record date to its buyer. It is an ordinary
+// payment that both sides have agreed to, linked to come after the coupon. The review at the record time raises it.
+
+// maxClaims bounds one trade's open claims. Otherwise an issuer could multiply the open trades by paying tiny coupons.
+const maxClaims = 4
+
+// becomeClaim gives a trade that tradeOf has made of a Claim what its terms imply.
+func (t *trade) becomeClaim() {
+	t.seller, t.buyer, t.bond, t.whole.Quantity = t.buyer, t.seller, 0, 0
+	t.agreed, t.wait, t.immediate, t.giveUp = instruction.BothSides, true, false, instruction.MaxTime
+}
+
+// failsOver reports whether a trade owes its buyer a coupon with some record time.
+func (x *Run) failsOver(t *trade, record int64) bool {
+	wasDue := t.closing || !t.isRepo() && t.day < x.Calendar.DateAt(record)
+	return wasDue && t.agreed == instruction.BothSides && t.since < record && record <= t.lapse && t.seller != t.buyer && !t.noClaims
+}
+
+// couponsOwed returns those of a trade's bond that it fails over, and whose record times are from the first up to now.
+func (x *Run) couponsOwed(t *trade, first int64) (owed []*instruction.Instruction) {
+	for coupon := range x.rest.CouponsOf(x.Assets.Index(t.bond)) {
+		if coupon.Record != 0 && first <= coupon.Record && coupon.Record <= x.Now && x.failsOver(t, coupon.Record) {
+			owed = append(owed, coupon)
+		}
+	}
+	return owed
+}
+
+// raiseClaims returns the refs of all the trade's claims that are then open.
+func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) (open []instruction.RefKey) {
+	open = slices.DeleteFunc(slices.Clone(t.extra().claims), func(key instruction.RefKey) bool { return x.register.OpenUnder(key) == nil })
+	var terms instruction.Instruction
+	_ = terms.ParseBody(t.sides[0].Body) // It has parsed before.
+	for _, coupon := range coupons {
+		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
+		if key := claim.RefKey(); isOwed && len(open) < maxClaims && !slices.Contains(open, key) {
+			x.raise(&claim, t, coupon.RefKey())
+			open = append(open, key)
+		}
+	}
+	return open
+}
+
+func (x *Run) raise(claim *instruction.Instruction, of *trade, coupon instruction.RefKey) {
+	// Its place has a height already, so that its first leaf doesn't count as the use of a ref.
+	t := tradeOf(claim, claim.AppendBody(nil), state.Ref{Key: claim.RefKey(), Height: x.Height}, of.seller, of.buyer, x.Calendar)
+	t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
+	if t.borrowed, t.held = of.borrowed, of.held|x.revokedSides(of); of.closing {
+		t.held = t.held>>1 | t.held<<1&instruction.BothSides
+	}
+	t.addLink(link{coupon, true})
+	// Its day is before that of any trade which enters later, so it doesn't matter which of them has the lower number.
+	x.admit(&t, x.Calendar.DateAt(claim.Record)-1)
+}
+
+// claimAhead raises the claims of a trade that an instruction has just settled, if the clock has yet to review it.
+func (x *Run) claimAhead(settled *trade) {
+	first := x.Clock + 1
+	if x.register.recording {
+		first = x.Clock
+	}
+	if coupons := x.couponsOwed(settled, first); len(coupons) > 0 {
+		x.raiseClaims(settled, coupons)
+	}
+}
