@@ -68,3 +68,12 @@ func playNight(b *testing.B, w *workload.Workload) {
 		b.Errorf("%d trades have not ended as the workload says", wrong)
 	}
 }
+
+// BenchmarkRepoNight is BenchmarkNight for the scenario repo-night, in which 100,000 of 500,000 trades are repos that close.
+func BenchmarkRepoNight(b *testing.B) {
+	recipe := scenario.RecipeFor("repo-night", 1)
+	recipe.Rate, recipe.Stakes = 1, []uint64{30, 24, 23, 23}
+	for b.Loop() {
+		playNight(b, must.Get(scenario.Generate(recipe)))
+	}
+}

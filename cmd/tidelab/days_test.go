@@ -31,7 +31,7 @@ func TestBenchPlaysANightThroughGreyFaults(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	dir := t.TempDir()
-	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --scenario night --dated 400 --rate 2 --duration 105s")
+	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --scenario night --dated 400 --repos 40 --rate 2 --duration 105s")
 	hasten(filepath.Join(dir, "load"))
 	clitest.WriteText(t, dir, "load/"+workload.FaultsFile, `[
 		{"at_ms": 2000, "action": "slow", "validators": [0], "factor": 3},

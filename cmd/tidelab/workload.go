@@ -87,6 +87,7 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *scenario.Recipe) {
 	flags.IntVar(&recipe.Waiting, "waiting", recipe.Waiting, "number of trades to enter first, which are short and wait for the whole run")
 	flags.IntVar(&recipe.WaitingRate, "waiting-rate", recipe.WaitingRate, "how many of those to enter a second")
 	flags.IntVar(&recipe.Dated, "dated", recipe.Dated, "number of trades with certain endings, which enter in 80 s and fall due together at 90 s")
+	flags.IntVar(&recipe.Repos, "repos", recipe.Repos, "number of repos that open in those 80 s, and close with them")
 	flags.Float64Var(&recipe.Matched, "matched", recipe.Matched, "fraction of DvP trades that each side instructs by itself")
 	flags.Float64Var(&recipe.RandomRefs, "random-refs", recipe.RandomRefs, "fraction of members whose refs are random UUIDs")
 	flags.Float64Var(&recipe.Cold, "cold", recipe.Cold, "fraction of transfers between accounts that are drawn evenly")

@@ -18,7 +18,9 @@ func (t *Transfer) Instruction(zero time.Time, expiry int64) instruction.Instruc
 		From: t.From.OnLedger(), To: t.To.OnLedger(),
 		ISIN: t.ISIN, Quantity: t.Quantity, Currency: t.Currency, Amount: t.Amount,
 	}
-	if t.Due != 0 {
+	if t.ClosingAmount != 0 {
+		in.Schedule.Repo = instruction.Repo{Due: zero.UnixMilli() + int64(t.Due), Amount: t.ClosingAmount}
+	} else if t.Due != 0 {
 		in.Schedule.Due = zero.UnixMilli() + int64(t.Due)
 	}
 	if t.Waits() {

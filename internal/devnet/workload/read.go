@@ -144,16 +144,19 @@ func readHolding(row *csvfile.Row) Holding {
 }
 
 func readTransfers(source io.Reader) ([]Transfer, error) {
-	return csvfile.Collect(source, append(slices.Clip(transferColumns), "due_ms?", "give_up_ms?", "priority?", "expected?"), func(row *csvfile.Row) Transfer {
+	return csvfile.Collect(source, append(slices.Clip(transferColumns), "due_ms?", "give_up_ms?", "priority?", "closing_amount?", "expected?"), func(row *csvfile.Row) Transfer {
 		transfer := Transfer{At: readMillis(row, "at_ms"), Ref: row.Text("ref"), Terms: Terms{
 			Kind: Kind(row.Word("kind")),
 			From: Account{Member: row.Uint("from_member"), Number: row.Uint("from_account")},
 			To:   Account{Member: row.Uint("to_member"), Number: row.Uint("to_account")},
 			Due:  readOptionalMillis(row, "due_ms"), GiveUp: readOptionalMillis(row, "give_up_ms"),
-			Priority: readPriority(row),
+			Priority: readPriority(row), ClosingAmount: readUnits(row, "closing_amount"),
 		}, Expected: readEnding(row)}
 		if !slices.Contains([]Kind{FOP, DVP, Pay, Matched}, transfer.Kind) {
 			row.Fail("kind", "is not FOP, DVP, PAY or MATCHED")
+		}
+		if transfer.ClosingAmount != 0 && (transfer.Kind == FOP || transfer.Kind == Pay || transfer.Due <= transfer.At || transfer.GiveUp != 0) {
+			row.Fail("closing_amount", "is only for a DVP or MATCHED row that has a later due_ms, and no give_up_ms")
 		}
 		if transfer.Kind != Pay {
 			transfer.ISIN, transfer.Quantity = row.Word("isin"), readUnits(row, "quantity")

@@ -94,6 +94,8 @@ type Terms struct {
 	// GiveUp. Zero means no such time.
 	Due, GiveUp Millis
 	Priority    instruction.Priority
+	// ClosingAmount, if not zero, makes the row a repo. It opens at once, and at Due the bonds go back for this amount.
+	ClosingAmount uint64
 }
 
 // Scheduled reports whether the row is told to wait, for its time or for what it lacks.

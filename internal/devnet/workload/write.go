@@ -52,6 +52,7 @@ type extraColumn struct {
 var extraGroups = [][]extraColumn{
 	{{"due_ms", func(t *Transfer) string { return optional(t.Due) }}, {"give_up_ms", func(t *Transfer) string { return optional(t.GiveUp) }}},
 	{{"priority", func(t *Transfer) string { return optionalName(t.Priority) }}},
+	{{"closing_amount", func(t *Transfer) string { return optionalName(t.ClosingAmount) }}},
 	{{"expected", func(t *Transfer) string { return optionalName(t.Expected) }}},
 }
 
@@ -67,7 +68,7 @@ func (w *Workload) extraColumns() (used []extraColumn) {
 	return used
 }
 
-func optionalName[Code ~uint8](code Code) string {
+func optionalName[Code ~uint8 | ~uint64](code Code) string {
 	if code == 0 {
 		return ""
 	}

@@ -27,7 +27,7 @@ func (r *run) checkBothSides(t *Tally) {
 // rows with an expected ending was not seen to await its date.
 func (r *run) checkExpected(t *Tally) {
 	unsure, leftOut := map[string]bool{}, 0
-	awaitsDate := func(step *record.Step) bool { return step.Step == "awaiting date" }
+	awaitsDate := func(step *record.Step) bool { return step.Step == "awaiting date" || step.Step == repoOpened }
 	for _, o := range r.orders {
 		if o.Expected != 0 && o.Due > o.At && o.rival == o && !slices.ContainsFunc(o.steps, awaitsDate) {
 			unsure[o.ISIN] = true

@@ -21,6 +21,8 @@ type replay struct {
 	// doubts are the valid orders that never got a receipt, sorted by when they were first due. From that time on, each
 	// may or may not have settled.
 	doubts []*order
+	// openings are the repos whose opening legs have yet to be booked.
+	openings []*order
 	// statements are the closing statements that have yet to be compared with the books, sorted by height.
 	statements []record.AccountStatement
 
@@ -32,7 +34,7 @@ type replay struct {
 }
 
 func (r *run) replay() *replay {
-	p := &replay{books: r.openBooks(), doubts: r.doubts(), statements: r.closingStatements()}
+	p := &replay{books: r.openBooks(), doubts: r.doubts(), openings: r.openings(), statements: r.closingStatements()}
 	if len(p.doubts) > 0 {
 		p.outcomes.Note = fmt.Sprintf("allowing for %d unanswered instructions, which may have settled", len(p.doubts))
 	}
@@ -45,6 +47,7 @@ func (r *run) replay() *replay {
 			p.closeSet()
 		}
 		p.admitDoubts(o.answer.Answered + reportSkew)
+		p.bookOpenings(&o.answer.Place)
 		p.compareStatements(o.answer.Height - 1)
 		if index > 0 && inChainOrder(r.executed[index-1], o) == 0 && p.outcomes.fails(true) {
 			p.outcomes.example("%s, and so was row %d", describeAnswer(o.answer), r.executed[index-1].row)
@@ -58,6 +61,7 @@ func (r *run) replay() *replay {
 	}
 	p.closeSet()
 	p.admitDoubts(never)
+	p.bookOpenings(&record.Place{Height: math.MaxUint64})
 	p.compareStatements(math.MaxUint64)
 	p.books = nil // Only the tallies are needed from here on.
 	return p
@@ -93,7 +97,13 @@ func (r *run) mayHaveExpired(o *order) bool {
 
 func (p *replay) admitDoubts(dueBy millis) {
 	for ; len(p.doubts) > 0 && p.doubts[0].first <= dueBy; p.doubts = p.doubts[1:] {
-		for _, leg := range p.books.legs(p.doubts[0].Terms) {
+		terms := p.doubts[0].Terms
+		legs := p.books.legs(terms)
+		if terms.ClosingAmount != 0 {
+			terms.From, terms.To, terms.Amount = terms.To, terms.From, terms.ClosingAmount
+			legs = append(legs, p.books.legs(terms)...)
+		}
+		for _, leg := range legs {
 			leg.mayMove()
 		}
 	}
@@ -103,7 +113,10 @@ func (p *replay) execute(o *order, untried bool) {
 	if untried {
 		return // That doesn't depend on positions.
 	}
-	legs := p.books.legs(o.Terms)
+	if o.hasOpened() && o.opening() == nil {
+		p.bookOpening(o)
+	}
+	legs := p.books.legs(o.lastLeg())
 	if o.answer.Netted {
 		p.bookInSet(o, legs)
 		return

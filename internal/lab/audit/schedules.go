@@ -55,6 +55,8 @@ func (r *run) checkDue(t *Tally) {
 // timeAllowed returns the times as of which the order may end as it did.
 func (o *order) timeAllowed() span {
 	switch due := cmp.Or(o.Due, -never); {
+	case o.ClosingAmount != 0 && !o.hasOpened():
+		return span{-never, never}
 	case o.answer.Reason == lapsed:
 		return span{o.GiveUp + 1, never}
 	case o.Waits() && o.answer.Outcome == record.Settled:
@@ -90,9 +92,10 @@ func (r *run) checkSteps(t *Tally) {
 
 func (r *run) faultOfStep(o *order, step *record.Step) string {
 	// A dated trade that doesn't wait is short for a while too, if it is left to the settlement clock.
-	mayBeShort := o.Scheduled() && (o.Due == 0 || step.AsOf() >= o.Due) && (o.Waits() || step.Clock == 0)
+	mayBeShort := o.Scheduled() && (o.Due == 0 || step.AsOf() >= o.Due) && (o.Waits() || step.Clock == 0 || o.ClosingAmount != 0)
 	fits := map[string]bool{
 		"unmatched":           o.Kind == workload.Matched,
+		repoOpened:            o.ClosingAmount != 0 && step.AsOf() < o.Due,
 		"awaiting date":       step.AsOf() < o.Due,
 		"awaiting securities": mayBeShort && o.Kind != workload.Pay,
 		"awaiting cash":       mayBeShort && o.Kind != workload.FOP,
@@ -139,7 +142,7 @@ func (p *replay) bookInSet(o *order, legs []leg) {
 
 func (p *replay) closeSet() {
 	for _, o := range p.set {
-		for _, leg := range p.books.legs(o.Terms) {
+		for _, leg := range p.books.legs(o.lastLeg()) {
 			for _, t := range []*Tally{&p.netted, &p.overdrafts} {
 				if t.fails(leg.from.most.isBelow(whole(0)) || whole(maxPosition).isBelow(leg.to.least)) {
 					t.example("%s in a set of %d, which leaves positions of %v and %v", describeAnswer(o.answer), len(p.set), leg.from, leg.to)

@@ -11,8 +11,9 @@ import (
 
 // daySizes turn the default recipe into each day's.
 var daySizes = map[string]func(*Recipe){
-	"peak-day": func(r *Recipe) { r.Rate, r.BurstRate, r.Duration = 10_000, 25_000, 110*time.Second },
-	"night":    func(r *Recipe) { r.Rate, r.Dated, r.Duration = 5_000, 500_000, 150*time.Second },
+	"peak-day":   func(r *Recipe) { r.Rate, r.BurstRate, r.Duration = 10_000, 25_000, 110*time.Second },
+	"night":      func(r *Recipe) { r.Rate, r.Dated, r.Duration = 5_000, 500_000, 150*time.Second },
+	"repo-night": func(r *Recipe) { r.Rate, r.Dated, r.Repos, r.Duration = 5_000, 400_000, 100_000, 150*time.Second },
 	"deep-book": func(r *Recipe) {
 		r.Accounts, r.Bonds, r.Waiting, r.Cold = 5_000_000, 1_000_000, 2_000_000, 0.5
 		r.Rate, r.Duration = 6_000, 130*time.Second
@@ -29,7 +30,7 @@ func RecipeFor(scenario string, scale float64) Recipe {
 		r.Accounts, r.Bonds, r.BusyMembers, r.Matched, r.RandomRefs = 1_000_000, 50_000, true, 0.5, 0.25
 		setSizes(&r)
 	}
-	for _, size := range []*int{&r.Rate, &r.BurstRate, &r.WaitingRate, &r.Accounts, &r.Bonds, &r.Waiting, &r.Dated} {
+	for _, size := range []*int{&r.Rate, &r.BurstRate, &r.WaitingRate, &r.Accounts, &r.Bonds, &r.Waiting, &r.Dated, &r.Repos} {
 		*size = max(min(*size, 1), int(float64(*size)*scale+0.5))
 	}
 	return r

@@ -33,6 +33,8 @@ type Recipe struct {
 	Waiting, WaitingRate int
 	// Dated is how many trades with certain endings enter in the first 80 s, and fall due together at 90 s.
 	Dated int
+	// Repos is how many repos open in the same 80 s, and close at 90 s.
+	Repos int
 	// Matched is the share of the trades against payment that each side instructs by itself.
 	Matched float64
 	// RandomRefs is the share of the members whose refs are random UUIDs.
@@ -155,8 +157,8 @@ func (r Recipe) check() error {
 		return errors.New("rate: must not be negative")
 	case !(min(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold) >= 0 && max(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold) <= 1):
 		return errors.New("lifecycle, matched, random-refs, cold: must be from 0 to 1")
-	case r.Dated < 0:
-		return errors.New("dated: must not be negative")
+	case r.Dated < 0 || r.Repos < 0:
+		return errors.New("dated and repos: must not be negative")
 	case r.Waiting < 0 || r.Waiting > 0 && r.WaitingRate < 1:
 		return errors.New("waiting: must not be negative, and needs a rate")
 	case r.Duration < time.Second || r.FaultAt < 0 || r.FaultFor < 0:

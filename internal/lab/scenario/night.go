@@ -35,7 +35,7 @@ type night struct {
 	nextAccount uint64
 }
 
-// night returns the recipe's Dated trades, and adds the positions that they need to the market's.
+// night returns the recipe's Dated trades and its Repos, and adds the positions that they need to the market's.
 func (m *market) night() []workload.Transfer {
 	n := night{market: m, nextAccount: uint64(m.Accounts)}
 	for _, kind := range groupKinds {
@@ -46,9 +46,12 @@ func (m *market) night() []workload.Transfer {
 	for len(n.rows) < m.Dated {
 		n.addFunded()
 	}
+	for range m.Repos {
+		n.addRepo()
+	}
 	m.random.Shuffle(len(n.rows), func(a, b int) { n.rows[a], n.rows[b] = n.rows[b], n.rows[a] })
 	for row := range n.rows {
-		n.rows[row].At, n.rows[row].Ref = nightEntry*workload.Millis(row)/workload.Millis(m.Dated), "N"+strconv.Itoa(row)
+		n.rows[row].At, n.rows[row].Ref = nightEntry*workload.Millis(row)/workload.Millis(len(n.rows)), "N"+strconv.Itoa(row)
 	}
 	return n.rows
 }
@@ -91,6 +94,16 @@ func (n *night) addFunded() {
 	terms := n.plainTerms()
 	terms.Priority = n.somePriority()
 	n.add(terms, nearGiveUp*workload.Millis(n.random.IntN(2)), instruction.Settled)
+}
+
+// addRepo lends cash overnight. The lender's account is new, so it has just the bonds that it must give back.
+func (n *night) addRepo() {
+	terms := n.plainTerms()
+	for terms.Kind == workload.FOP {
+		terms = n.plainTerms()
+	}
+	terms.To, terms.ClosingAmount = n.openBuyer(terms), terms.Amount+terms.Amount/10_000
+	n.add(terms, 0, instruction.Settled)
 }
 
 // addChain passes one lot from account to account, so that each trade needs the one before it.

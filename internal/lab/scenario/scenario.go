@@ -22,6 +22,7 @@ var Scenarios = []Scenario{
 	{"healthy", "no faults", func(*generator) error { return nil }},
 	{"peak-day", "10,000 a second, with peaks of 25,000 as three teams of victims drop out and return", (*generator).peakDay},
 	{"night", "500,000 dated trades with certain endings fall due as the victims drop out", (*generator).night},
+	{"repo-night", "the night, with 100,000 of its trades the closing legs of repos", (*generator).night},
 	{"deep-book", "20 million positions and 2 million open trades; most victims return on empty disks, and others drop out", (*generator).deepBook},
 	{"grey-day", "victims are slow, stutter, lose a link, lose packets, have slow disks and miscompute, while a member floods", (*generator).greyDay},
 	{"outage", "the victims drop out by the given means, then return (above a third of stake: a stall)", (*generator).outage},

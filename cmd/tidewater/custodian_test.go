@@ -1,0 +1,83 @@
+//go:build cgo && unix
+
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+)
+
+func TestTheRegisterRefusesWhatItDoesNotKnow(t *testing.T) {
+	_, expect := openDesk(t)
+	const bond = " --isin XS2027000012"
+	expect("transfer --key 1.key --ref T-1 --from 1/0 --to 2/0 --quantity 5"+bond, "unknown bond", "refused")
+	expect("register --key 1.key --ref B-0 --currency EUR --minimum 150 --multiple 100"+bond, "", "150 is not a multiple of 100")
+	expect("register --key 1.key --ref B-1 --currency EUR --maturity 2032-03-15 --minimum 1000 --multiple 100"+bond, "maturity 2032-03-15", "")
+	expect("register --key 2.key --ref C-1 --currency CHF", "asset CHF", "")
+	expect("issue --key 1.key --ref I-1 --to 1/0 --quantity 1050"+bond, "not a multiple", "refused")
+	expect("assets XS2027000012", "EUR 2032-03-15 1000 100 active", "")
+	expect("assets --json", `"asset": "CHF"`, "")
+	expect("assets GBP", "", "not in the register")
+	expect("admit --key 0.key --key 1.key --ref A-1 --member 9 --name Alder --public-key 1ba899910ee4d3388eda4ef5bbab37aba6652f5695c8c0295ae426fd0636aa71", "name Alder", "")
+	expect("members", "9 Alder active", "")
+}
+
+func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
+	const dayLength = 4 * time.Hour
+	chain, expect := openDesk(t, func(file *genesis.File) {
+		file.Time, file.Settlement.DayLength = uint64(time.Now().Add(-time.Minute).UnixMilli()), genesis.Milliseconds(dayLength.Milliseconds())
+		file.Settlement.DvPCutOff = 12 * 60
+	})
+	day, bond := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()), " --isin "+apitest.Bond
+	expect("fund --key 2.key --ref F-1 --to 1/0 --currency EUR --amount 30000", "", "")
+	expect("fund --key 2.key --ref F-2 --to 3/0 --currency EUR --amount 1000", "", "")
+	expect("fund --key 2.key --ref F-3 --to 0/0 --currency EUR --amount 1000", "", "")
+	expect("share-cash --key 3.key --ref S-1 --account 3/1 --cash-account 3/0", "", "")
+	expect(fmt.Sprint("add-holiday --key 0.key --key 1.key --ref H-1 --date ", day+2), "", "")
+	expect("calendar", fmt.Sprint("T+2 ", day+3), "")
+
+	repo := fmt.Sprint(" --from 0/0 --to 3/1 --quantity 500000 --currency EUR --amount 500 --no-wait --closing-amount 500.05 --closing-date T+1 --trade-date ", day, bond)
+	expect("deliver --key 0.key --ref R-1"+repo, "unmatched", "")
+	expect("receive --key 3.key --ref R-1"+repo, "to_cash_account 0", "")
+	expect("trades --key 3.key", "to close the repo", "")
+	expect("transfer --key 0.key --key 3.key --ref FAIL --from 0/5 --to 3/0 --quantity 100000 --currency EUR --amount 1 --wait-if-short --no-wait"+bond, "awaiting securities", "")
+	expect("modify --key 3.key --target FAIL --target-sender 0 --priority top", "priority top", "")
+	expect(fmt.Sprint("coupon --key 1.key --ref C-1 --from 1/0 --currency EUR --amount 0.01 --per 10000 --no-wait --record-date ", day, bond), "awaiting date", "")
+
+	expect("pledge --key 0.key --ref P-1 --from 0/0 --taker 3 --quantity 70 --with P-2 --no-wait"+bond, "awaiting a linked trade", "")
+	expect("transfer --key 0.key --ref P-2 --from 0/0 --to 2/0 --quantity 1"+bond, "outcome settled", "")
+	expect("transfer --key 0.key --ref P-3 --from 0/0~pledge~3 --to 2/0 --quantity 1"+bond, "", "only a PLEDGE or an END_PLEDGE")
+	expect("unpledge --key 3.key --ref U-1 --from 0/0 --quantity 20"+bond, "", "")
+	expect("take --key 3.key --ref U-2 --from 0/0 --to 3/2 --quantity 10"+bond, "", "")
+	expect("positions --key 3.key --pledged", apitest.Bond+" 40", "")
+	expect("ask-withdrawal --key 3.key --ref W-1 --from 3/0 --currency EUR --amount 100", "to_account WITHDRAWALS", "")
+	expect("sweep --key 3.key --ref W-2 --from 3/0 --currency EUR --keep 150", "standing", "")
+
+	chain.SetLag(-dayLength)
+	const nextDay = " --expires-in 5h"
+	expect("transfer --key 0.key --ref LATER --from 0/0 --to 2/0 --quantity 1 --due "+formatTime(chain.Genesis.Calendar().Start(day+1))+nextDay+bond, fmt.Sprint("business_date ", day+1), "")
+	expect("total --key 2.key --asset EUR"+nextDay, "total_amount 32000.00", "")
+	expect("positions --key 2.key --account WITHDRAWALS", "EUR 350.00", "")
+	open := expect("trades --key 3.key --json", `"kind": "CLAIM"`, "")
+	claim, _, _ := strings.Cut(open[strings.Index(open, "~claim-"):], `"`)
+	expect("pay --key 0.key --ref COVER --from 0/0 --to 0/5 --currency EUR --amount 0.10"+nextDay, "", "")
+	expect("status --key 0.key --wait "+claim, "moved_amount 0.10", "")
+	for _, member := range []string{"0", "2", "3"} { // A statement's closing positions follow from its movements alone.
+		statement := expect(fmt.Sprint("statement --key ", member, ".key --from ", day), "", "")
+		held := strings.Join(strings.Fields(expect("positions --key "+member+".key", "", "")), " ")
+		rows := rowsOf(statement, "closing", "account", "asset", "quantity")
+		for _, row := range rows {
+			if !strings.Contains(held, row) {
+				t.Errorf("member %s's statement closes with %s, but it holds %s", member, row, held)
+			}
+		}
+		if len(rows) < 2 {
+			t.Errorf("member %s's statement is\n%s", member, statement)
+		}
+	}
+}
