@@ -30,13 +30,26 @@ func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ende
 // instruction know that it is pending. If the relays may have forgotten the ref, or have pruned its receipt, it looks in
 // the member's history. An unknown ref may be used at any moment: only Void rules that out.
 func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
-	return c.poll(ctx, signer, ref, 0)
+	status, err := c.poll(ctx, signer, ref, 0)
+	if err == nil && status.Stage == v1.Stage_STAGE_UNKNOWN && instruction.IsClaimRef(ref) {
+		return status, ErrClaimNotOpen
+	}
+	return status, err
 }
+
+// ErrClaimNotOpen answers a question about a market claim that has ended, or never was. A claim uses no ref, so nodes
+// find it by name only while it is open.
+var ErrClaimNotOpen = errors.New("no such market claim is open: the member's feed and statements have its ending")
 
 // Await waits for the ending of one of the signer's refs. It accepts only a receipt, so one node's answer is enough.
 func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Ending, error) {
 	// The first round doesn't wait, since nodes would wait in vain for a ref that they have forgotten.
 	for wait := time.Millisecond; ; wait = pollTime {
+		if instruction.IsClaimRef(ref) {
+			if _, err := c.Status(ctx, signer, ref); err == ErrClaimNotOpen {
+				return nil, err
+			}
+		}
 		status, err := c.poll(ctx, signer, ref, wait)
 		if status.ended() {
 			return status.Receipt.Ending(), nil

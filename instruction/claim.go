@@ -13,7 +13,8 @@ const Claim Kind = 31
 // claimSign begins the ref of every Claim, and of nothing else.
 const claimSign = "~claim-"
 
-func isClaimRef(ref string) bool { return strings.HasPrefix(ref, claimSign) }
+// IsClaimRef reports whether a ref is a Claim's.
+func IsClaimRef(ref string) bool { return strings.HasPrefix(ref, claimSign) }
 
 // IsUnsigned reports whether only the ledger writes the kind. Such an instruction uses up no ref, and can't be submitted.
 func (k Kind) IsUnsigned() bool { return k.IsProceeds() || k == Claim }
@@ -34,7 +35,7 @@ func (in *Instruction) ClaimOn(trade *Instruction, undelivered uint64, isClosing
 
 func (in *Instruction) validateClaim() error {
 	switch {
-	case isClaimRef(in.Ref) != (in.Kind == Claim):
+	case IsClaimRef(in.Ref) != (in.Kind == Claim):
 		return invalid("ref", "only a %v has one that begins with %s", Claim, claimSign)
 	case in.TargetSender == nil || in.Record <= 0 || in.Record > MaxTime:
 		return invalid("record", "a %v names its record time and its trade's sender", Claim)

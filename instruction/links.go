@@ -65,7 +65,7 @@ func (in *Instruction) validateLinks() error {
 		return invalid("schedule", "a %v has no links", in.Kind)
 	case s.With == in.Ref || s.After == in.Ref || s.With == s.After:
 		return invalid("schedule", "its own ref, with and after must all differ")
-	case isClaimRef(s.With) || isClaimRef(s.After):
+	case IsClaimRef(s.With) || IsClaimRef(s.After):
 		return invalid("schedule", "nothing can be linked to a market claim")
 	case s.With != "" && s.Partial:
 		return invalid("partial", "a trade that settles with another can't settle in parts")

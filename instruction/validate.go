@@ -108,7 +108,7 @@ func (in *Instruction) validateUsedFields() error {
 			return err
 		}
 	}
-	if in.Kind == Claim || isClaimRef(in.Ref) {
+	if in.Kind == Claim || IsClaimRef(in.Ref) {
 		return in.validateClaim()
 	}
 	if uses&hasRecord != 0 {

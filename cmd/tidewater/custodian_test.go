@@ -65,8 +65,10 @@ func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
 	expect("positions --key 2.key --account WITHDRAWALS", "EUR 350.00", "")
 	open := expect("trades --key 3.key --json", `"kind": "CLAIM"`, "")
 	claim, _, _ := strings.Cut(open[strings.Index(open, "~claim-"):], `"`)
+	expect("status --key 0.key "+claim, "target FAIL", "")
 	expect("pay --key 0.key --ref COVER --from 0/0 --to 0/5 --currency EUR --amount 0.10"+nextDay, "", "")
-	expect("status --key 0.key --wait "+claim, "moved_amount 0.10", "")
+	expect("status --key 0.key --wait "+claim, "", "no such market claim is open")
+	expect("export --key 3.key", claim, "")
 	for _, member := range []string{"0", "2", "3"} { // A statement's closing positions follow from its movements alone.
 		statement := expect(fmt.Sprint("statement --key ", member, ".key --from ", day), "", "")
 		held := strings.Join(strings.Fields(expect("positions --key "+member+".key", "", "")), " ")
