@@ -87,12 +87,16 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	testkit.Slow(t)
 	seen := runTrials(t, state.StandardLimits)
 	t.Run("users", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withUsers)) })
+	t.Run("collateral", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withCollateral)) })
+	t.Run("collateral and users", func(t *testing.T) { runTrials(t, state.StandardLimits, withCollateral, withUsers) })
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
 		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended() && !outcome.IsFailing(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
 	}
 }
+
+func withCollateral(s *ledgertest.Source) { s.Collateral = true }
 
 func withUsers(s *ledgertest.Source) { s.Staff = new(ledgertest.Staff) }
 
@@ -120,6 +124,7 @@ var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade
 	Window: state.StandardLimits.Window, Misses: 2, Places: 2, Budget: math.MaxInt}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
+	t.Run("collateral", func(t *testing.T) { runTrials(t, tightLimits, withCollateral) })
 	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
 		t.Errorf("the trials never reached the limits: %v", seen)
 	}

@@ -151,6 +151,9 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 	shortOfCash := r.Outcome == instruction.AwaitingCash || r.Outcome == instruction.FailingForCash
 	isFailing := r.Outcome.IsFailing() || due != 0 && now >= t.endOfSettlementDate(due)
 	delivers, pays := t.ownSide()&instruction.FromSide != 0, t.ownSide()&instruction.ToSide != 0
+	if t.in.Kind.IsPledging() {
+		delivers = !t.receives
+	}
 	add(now < due && !isFailing, "FUTU", "The settlement date has not come.")
 	add(r.Progress.Held&t.ownSide() != 0, "PREA", "You have put it on hold.")
 	add(r.Progress.Held&^t.ownSide() != 0, "PRCY", "The other side has put it on hold.")

@@ -65,7 +65,11 @@ func (t *trade) ownRef() *element {
 // ownSide is both sides for one instruction that moves bonds between the owner's accounts.
 func (t *trade) ownSide() instruction.Sides {
 	switch {
-	case t.in.From.Member == t.in.To.Member && !t.in.Kind.OneSided() && !t.in.Kind.IsPledging():
+	case t.in.Kind.IsPledging() && t.in.Sender() == t.Owner.Member:
+		return instruction.FromSide
+	case t.in.Kind.IsPledging():
+		return instruction.ToSide
+	case t.in.From.Member == t.in.To.Member && !t.in.Kind.OneSided():
 		return instruction.BothSides
 	case t.receives:
 		return instruction.ToSide

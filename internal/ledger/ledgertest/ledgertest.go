@@ -83,6 +83,8 @@ type Source struct {
 	Schedules bool
 	// Payouts adds coupons and repayments.
 	Payouts bool
+	// Collateral adds links, repos, pledges and changes. It needs Schedules.
+	Collateral bool
 	// Crowded draws little else than trades that compete for a few positions.
 	Crowded bool
 	// Unordered adds refs that don't rise, and Void and Reserve.
@@ -114,6 +116,9 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 	}
 	for range s.IntN(size + 1) {
 		in := s.draw(now)
+		if s.Collateral {
+			in = s.collateral(in, now)
+		}
 		if s.Unordered {
 			in = s.unordered(in, now)
 		}

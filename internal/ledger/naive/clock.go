@@ -79,12 +79,10 @@ func (n *Ledger) moment(at occasion) {
 	if !at.isCutOff {
 		n.attendToPayouts(at.paysHolders)
 	}
-	n.tellLinkedTrades()
 	n.endTradesInRepaidBonds()
 	n.soundAlarms()
 	if at.isCycle {
 		n.admit()
-		n.tellLinkedTrades()
 		n.netInPasses(at.isRegular)
 	}
 	n.drain(instruction.Normal)
@@ -118,24 +116,30 @@ func (n *Ledger) soundAlarms() {
 
 func (n *Ledger) admit() {
 	byDue := func(a, b *trade) int { return cmp.Or(cmp.Compare(a.due, b.due), byBond(a, b)) }
-	for _, t := range n.sorted(byDue, func(t *trade) bool { return t.step == instruction.AwaitingDate && t.due <= n.now }) {
-		if n.tellLinkedTrades(); !slices.Contains(n.trades, t) || t.step != instruction.AwaitingDate || t.due > n.now || n.catchUp(t) {
-			continue
+	for {
+		n.tellLinkedTrades()
+		due := n.where(func(t *trade) bool { return t.step == instruction.AwaitingDate && !t.queued && t.wakes == 0 && t.due <= n.now })
+		if len(due) == 0 {
+			return
 		}
-		if ending := n.roll(t); ending != 0 {
-			n.step(t, ending)
+		if t := slices.MinFunc(due, byDue); !n.catchUp(t) {
+			n.admitOne(t)
 		}
-		if t.due > n.now || !slices.Contains(n.trades, t) {
-			continue
-		}
-		if t.hasLinks() {
-			n.consider(t, false)
-			continue
-		}
+	}
+}
+
+func (n *Ledger) admitOne(t *trade) {
+	before := t.due
+	switch ending := n.roll(t); {
+	case ending != 0:
+		n.step(t, ending)
+	case t.due != before:
+	case t.hasLinks():
+		n.consider(t, false)
+	case t.terms().Quantity == 0:
+		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingCash, t.terms().Amount
+	default:
 		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingSecurities, t.least(t.allowsParts())
-		if t.terms().Quantity == 0 {
-			t.lacking, t.need = instruction.AwaitingCash, t.terms().Amount
-		}
 	}
 }
 

@@ -28,13 +28,13 @@ func (n *Ledger) beginClosing(t *trade) {
 	n.roll(t)
 }
 
-// partiesOf returns the members on a trade's two sides. A pledge's are its owner and its taker.
+// partiesOf returns the members on a trade's two sides. A pledge's are its sender, and then the other.
 func partiesOf(in *instruction.Instruction) (from, to uint64) {
 	switch in.Kind {
 	case instruction.Pledge:
 		return in.From.Member, in.Subject
 	case instruction.EndPledge:
-		return in.From.Member, in.By
+		return in.By, in.From.Member
 	}
 	return in.From.Member, in.To.Member
 }

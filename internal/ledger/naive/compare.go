@@ -8,7 +8,7 @@ import (
 
 func (l Leaf) String() string {
 	in, _ := instruction.DecodeBody([]byte(l.Body)) // A leaf's body is valid.
-	return fmt.Sprintf("%v %q of %d: %v %+v\n", in.Kind, in.Ref, in.Sender(), l.Outcome, l.Progress)
+	return fmt.Sprintf("%v %q of %d, %s due %d %+v: %v %+v\n", in.Kind, in.Ref, in.Sender(), in.ISIN, in.Schedule.Due, in.Schedule.Links, l.Outcome, l.Progress)
 }
 
 // Compare returns an error that shows where a block's leaves first differ from these, or nil.

@@ -304,7 +304,7 @@ func (n *Ledger) try(t *trade, partial bool) (outcome instruction.Outcome, moved
 
 func (n *Ledger) suspended(t *trade) bool {
 	from, to := partiesOf(t.terms())
-	return n.Members[from].Suspended && t.terms().Kind != instruction.EndPledge || n.Members[to].Suspended
+	return n.Members[from].Suspended || n.Members[to].Suspended && t.terms().Kind != instruction.EndPledge
 }
 
 func (n *Ledger) remove(t *trade) {

@@ -52,11 +52,7 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
 		l.after = []name{after}
 	}
 	for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.with, nameOf(in)) }) {
-		for _, side := range t.sides {
-			if side.Sender() == in.Sender() && side.Schedule.With == in.Ref {
-				l.with = append(l.with, nameOf(side))
-			}
-		}
+		l.with = append(l.with, nameOf(*t.terms()))
 	}
 	return l, true
 }
@@ -229,16 +225,16 @@ func byTurn(a, b tiding) int {
 func (n *Ledger) tellLinkedTrades() {
 	for len(n.tidings) > 0 {
 		n.tidings = slices.SortedFunc(slices.Values(n.tidings), byTurn)
-		first := n.tidings[0]
-		with := n.where(func(t *trade) bool { return !first.settled && slices.Contains(t.with, first.about) })
-		after := n.where(func(t *trade) bool { return slices.Contains(t.after, first.about) })
+		news := n.tidings[0]
+		with := n.where(func(t *trade) bool { return !news.settled && slices.Contains(t.with, news.about) })
+		after := n.where(func(t *trade) bool { return slices.Contains(t.after, news.about) })
 		switch t := cmp.Or(append(with, after...)...); {
 		case t == nil:
 			n.tidings = n.tidings[1:]
-		case !first.settled:
+		case !news.settled:
 			n.step(t, instruction.LinkFailed)
 		default:
-			t.after = slices.DeleteFunc(slices.Clone(t.after), func(link name) bool { return link == first.about })
+			t.after = slices.DeleteFunc(slices.Clone(t.after), func(link name) bool { return link == news.about })
 			if t.step == instruction.AwaitingLink && !t.queued && t.wakes == 0 && !n.catchUp(t) {
 				n.consider(t, false)
 			}

@@ -60,9 +60,14 @@ func (d *day) addLinked() {
 func (d *day) addWithOtherSide(in instruction.Instruction) {
 	d.add(in)
 	if other, oneSided := in.Kind.OtherSide(); oneSided {
-		in.Kind, in.Ref, in.Schedule.Links, in.Schedule.Hold = other, "", instruction.Links{}, false
-		if d.unsent = append(d.unsent, in); d.IntN(4) > 0 {
-			d.addOtherSide()
+		if in.Ref != "" {
+			in.Ref += "-other"
+		}
+		in.Kind, in.Schedule.Links, in.Schedule.Hold = other, instruction.Links{}, false
+		if d.IntN(4) > 0 {
+			d.add(in)
+		} else {
+			d.unsent = append(d.unsent, in)
 		}
 	}
 }

@@ -79,8 +79,6 @@ func (n *Ledger) changeBond(isin string, change func(*bond)) {
 
 func (n *Ledger) endTradesInRepaidBonds() {
 	for _, t := range n.where(func(t *trade) bool { return n.bonds[t.terms().ISIN].isRepaid }) {
-		if n.tellLinkedTrades(); slices.Contains(n.trades, t) {
-			n.step(t, instruction.Repaid)
-		}
+		n.step(t, instruction.Repaid)
 	}
 }

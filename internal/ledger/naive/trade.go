@@ -69,7 +69,7 @@ func (t *trade) agreed() instruction.Sides {
 	switch {
 	case len(t.sides) == 2 || t.terms().Kind == instruction.DVP:
 		return instruction.BothSides
-	case t.terms().Kind.Receives() || t.terms().Kind == instruction.EndPledge:
+	case t.terms().Kind.Receives():
 		return instruction.ToSide
 	}
 	return instruction.FromSide
