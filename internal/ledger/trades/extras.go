@@ -60,7 +60,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	}
 	for _, l := range x.links {
 		e.Write(l.key[:])
-		e.Numbers(codec.PackFlags(l.after))
+		e.Numbers(codec.PackFlags(l.after), uint64(l.back))
 	}
 	if len(x.claims) > 0 {
 		e.Number(len(x.claims))
@@ -89,7 +89,7 @@ func decodeExtras(d *codec.Decoder, t *trade) {
 	if hasLinks {
 		own := t.ownExtras()
 		for range d.Count(codec.Unlimited) {
-			own.links = append(own.links, link{instruction.RefKey(d.Take(len(instruction.RefKey{}))), d.Number() != 0})
+			own.links = append(own.links, link{instruction.RefKey(d.Take(len(instruction.RefKey{}))), d.Number() != 0, instruction.Sides(d.Number())})
 		}
 	}
 	if hasClaims {

@@ -20,6 +20,9 @@ type link struct {
 	key instruction.RefKey
 	// after is false for a link of the kind with. Those always go both ways between open trades.
 	after bool
+	// back is zero if one of the trade's own instructions gives the link. Otherwise it is the sides of the member whose
+	// other instruction has named this trade.
+	back instruction.Sides
 }
 
 func (t *trade) hasLinks() bool { return len(t.extra().links) > 0 }
@@ -33,6 +36,25 @@ func (t *trade) addLink(l link) {
 		own := t.ownExtras()
 		own.links, t.partial = append(slices.Clip(own.links), l), t.partial && l.after
 	}
+}
+
+// linkBackTo answers a member's link from another trade, unless this one has a with link to that already.
+func (t *trade) linkBackTo(other *trade, member uint32) {
+	if !slices.ContainsFunc(t.extra().links, func(l link) bool { return !l.after && other.named(l.key) != nil }) {
+		t.addLink(link{key: other.sides[0].Newest.Key, back: t.sidesOf(member)})
+	}
+}
+
+// dropLinks takes away the links of one kind to a ref, and returns them.
+func (t *trade) dropLinks(to link) (dropped []link) {
+	own := t.ownExtras()
+	own.links = slices.DeleteFunc(slices.Clone(own.links), func(l link) bool {
+		if l.key == to.key && l.after == to.after {
+			dropped = append(dropped, l)
+		}
+		return l.key == to.key && l.after == to.after
+	})
+	return dropped
 }
 
 // A linkKey is the ref that a link names, and then the link's kind and its trade's number.
@@ -98,7 +120,7 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared) instruction.Outcome {
 		if ref == "" {
 			continue
 		}
-		l := link{instruction.KeyOfRef(p.Sender(), ref), i == 1}
+		l := link{key: instruction.KeyOfRef(p.Sender(), ref), after: i == 1}
 		switch target, open := x.register.find(l.key); {
 		case target == nil && x.rest.IsTaken(p.Sender(), ref), target != nil && (open == target.request || target.kind == instruction.Sweep || !x.isLive(target)):
 			return instruction.LinkNotOpen
@@ -111,7 +133,7 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared) instruction.Outcome {
 			if key[2] >= afterBit || len(t.extra().links) > 2*instruction.MaxGroup {
 				break
 			}
-			t.addLink(link{key: x.register.trade(key.number()).sides[0].Newest.Key})
+			t.linkBackTo(x.register.trade(key.number()), t.sides[0].Sender)
 		}
 	}
 	return state.Unrefused
@@ -125,9 +147,8 @@ func (x *Run) linkBack(newcomer *trade) {
 			continue
 		}
 		t := new(*old)
-		isBack := func(back link) bool { return !back.after && newcomer.named(back.key) != nil }
-		if t.followed = true; !l.after && !slices.ContainsFunc(t.extra().links, isBack) {
-			t.addLink(link{key: newcomer.sides[0].Newest.Key})
+		if t.followed = true; !l.after {
+			t.linkBackTo(newcomer, open.Sender)
 		}
 		if !l.after && !old.isGrouped() && t.step != instruction.Unmatched && t.held == 0 && t.due <= x.Now {
 			x.advanceAgain(old, t)
@@ -162,17 +183,32 @@ func (x *Run) passNotice() bool {
 	case !found:
 		x.register.notices.Remove(next)
 	case ended.after:
-		x.dropLink(x.register.trade(key.number()), ended)
+		x.followSettlement(x.register.trade(key.number()), ended)
 	default:
-		x.end(x.register.trade(key.number()), instruction.LinkFailed)
+		x.followFailure(x.register.trade(key.number()), link{key: ended.key, after: key[2] >= afterBit})
 	}
 	return true
 }
 
-func (x *Run) dropLink(old *trade, settled link) {
+// followFailure ends a trade whose link has failed. But a link that its own terms don't give only puts it on hold, if
+// another member has agreed to it. Otherwise a member could get out of any trade, by linking to it and cancelling the link.
+func (x *Run) followFailure(old *trade, failed link) {
+	t, mayEnd := new(*old), !old.isAgreedByTwo()
+	for _, l := range t.dropLinks(failed) {
+		t.held, mayEnd = t.held|l.back, mayEnd || l.back == 0
+	}
+	if mayEnd {
+		x.end(old, instruction.LinkFailed)
+		return
+	}
+	t.leaveQueue()
+	t.step = instruction.OnHold
+	x.report(old, t, t.step, t.progress())
+}
+
+func (x *Run) followSettlement(old *trade, settled link) {
 	t := new(*old)
-	own := t.ownExtras()
-	own.links = slices.DeleteFunc(slices.Clone(own.links), func(l link) bool { return l == settled })
+	t.dropLinks(settled)
 	if x.replace(old, t); t.step == instruction.AwaitingLink && t.wakes == 0 && !x.stopUnlessLive(t) {
 		x.consider(t, false)
 	}

@@ -57,7 +57,7 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, coupon instructio
 	if t.borrowed, t.held = of.borrowed, of.held|x.revokedSides(of); of.closing {
 		t.held = t.held>>1 | t.held<<1&instruction.BothSides
 	}
-	t.addLink(link{coupon, true})
+	t.addLink(link{key: coupon, after: true})
 	// Its day is before that of any trade which enters later, so it doesn't matter which of them has the lower number.
 	x.admit(&t, x.Calendar.DateAt(claim.Record)-1)
 }

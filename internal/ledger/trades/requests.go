@@ -99,7 +99,7 @@ func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
 // had come to regret. Any Cancel from the revoking side is withdrawn: the thief may have sent it, and the other side
 // could still agree to it.
 func (x *Run) disown(old *trade, revoked instruction.Sides) {
-	if old.sidesOf(old.sides[0].Sender) == old.agreed {
+	if !old.isAgreedByTwo() {
 		x.end(old, instruction.Cancelled)
 		return
 	}

@@ -218,6 +218,9 @@ func (t *trade) sidesOf(member uint32) (sides instruction.Sides) {
 	return sides & t.agreed
 }
 
+// isAgreedByTwo reports whether two different members have agreed to the trade.
+func (t *trade) isAgreedByTwo() bool { return t.sidesOf(t.sides[0].Sender) != t.agreed }
+
 // sideOf returns the side of a matched trade whose instruction has a ref.
 func (t *trade) sideOf(key instruction.RefKey) instruction.Sides {
 	if t.sides[0].Newest.Key == key {
