@@ -96,13 +96,16 @@ func (n *night) addFunded() {
 	n.add(terms, nearGiveUp*workload.Millis(n.random.IntN(2)), instruction.Settled)
 }
 
-// addRepo lends cash overnight. The lender's account is new, so it has just the bonds that it must give back.
+// addRepo lends cash overnight. Both accounts are new, so the closing leg needs all that the opening has brought.
 func (n *night) addRepo() {
 	terms := n.plainTerms()
 	for terms.Kind == workload.FOP {
 		terms = n.plainTerms()
 	}
-	terms.To, terms.ClosingAmount = n.openBuyer(terms), terms.Amount+terms.Amount/10_000
+	interest := 1 + terms.Amount/10_000
+	terms.From, terms.To, terms.ClosingAmount = n.open(), n.openBuyer(terms), terms.Amount+interest
+	n.holdings = append(n.holdings, workload.Holding{Account: terms.From, Asset: terms.ISIN, Quantity: terms.Quantity},
+		workload.Holding{Account: terms.From, Asset: terms.Currency, Quantity: interest})
 	n.add(terms, 0, instruction.Settled)
 }
 

@@ -1,0 +1,29 @@
+# Links, repos, pledges, cash and claims
+
+**Problem.** A repo was two unrelated trades, whose closing leg settled after its opening was cancelled. A substitution's collateral left while its replacement waited. A taker moved on what was meant as a pledge. Cash had to lie in each client's account, and a seller that failed kept the buyer's coupon.
+
+The aim was to add these without teaching the queues, netting or the agenda anything. Unless a figure is given, an option was judged by argument and not built.
+
+| Feature | Not chosen | Chosen |
+|---|---|---|
+| Group | One trade with many legs. Holds, cancellations, quotas and listings would all need a second form | The trades stay apart. One *carrier* stands in a queue for all, and the others are parked |
+| Link | Lists of refs that every member must repeat, or a named pool with a size | One `with` and one `after`. The ledger adds the link back |
+| Repo | The opening writes a closing instruction, which needs a ref, room and signers of its own | One trade that turns round |
+| Pledge | A blocked part of each position, which every debit, payout and statement must know of | An account whose name gives the taker. Any other kind that names it is malformed, so no rule can forget it |
+| Withdrawal | An open request that the agent confirms or returns | A move to the agent's account, which it then withdraws or pays back |
+| Proven total | Supplies in each day's books, rolled forward by the feed. An `ASSIGN` breaks that | An instruction whose receipt has the total |
+| Claim | Take it from the seller's coupon. But a failing seller often holds no bonds | A payment that the ledger writes, `after` the coupon |
+
+**The ledger can't say how a ref ended,** only that it was used. So a link to a trade that has ended is refused, even an `after` whose target has settled. To remember endings would cost every transfer.
+
+**Endings travel as notices.** One cancellation can end a chain of any length, and one coupon can wake any number of claims. The instruction leaves a notice, and the clock pays for the rest out of its budget.
+
+## What we got wrong
+
+- **A link was a way out of any trade.** At first a failed link ended all that it touched. A member could then link a trade of its own to one that it regretted, or to a repo's closing leg, and cancel. Rereading the promise that only both sides cancel found it. No test did, since the naive ledger had the same rule. A link that came later now only puts an agreed trade on hold.
+- **A group that was covered at its admission** would have settled ahead of trades with priority. Its carrier now queues even then.
+- **Claims and the budget.** The clock numbers a claim, and instructions that are ahead of it number theirs first, so ties in a queue would differ. A claim counts as due on the record date, before any such trade. And a trade that is released just after the record time raises its own claim, or a backlog would cost its buyer the coupon.
+
+## Costs
+
+@COSTS
