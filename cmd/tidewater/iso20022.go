@@ -43,6 +43,11 @@ func addStandingData(command *cobra.Command, settings *iso20022.Settings) {
 		settings.CashAccounts[name] = account
 		return instruction.CheckAccountID(account)
 	})
+	settings.SharedCash = map[string]string{}
+	add("shares-cash", "an account whose cash moves in another, as `ACCOUNT=CASH_ACCOUNT`, if your messages name that", func(account, cash string) error {
+		settings.SharedCash[account] = cash
+		return instruction.CheckAccountID(cash)
+	})
 	add("face-decimals", "`ISIN=2` for a bond that was issued in hundredths of face amount", func(isin, text string) error {
 		const mostInAMessage = 5
 		decimals, err := strconv.Atoi(text)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -48,5 +49,49 @@ func TestEveryMovementOfCashIsNotifiedAndIsInItsDaysStatement(t *testing.T) {
 	if proofs := strings.Join(must.Get(o.fs.List("gateway/receipts")), " "); strings.Count(proofs, "camt.054") != 7 || strings.Count(proofs, "camt.053") != 2 {
 		t.Errorf("it has kept %s", proofs)
 	}
+	o.validate()
+}
+
+func TestAWithdrawalIsAskedForOnceAndAnswered(t *testing.T) {
+	o := inMemory(t)
+	withdraw := func(changes ...string) []byte { return messagetest.Example(t, "withdraw.camt.050.xml", changes...) }
+	o.sendAndSettle("a", withdraw())
+	o.sendAndSettle("again", withdraw())
+	o.sendAndSettle("short", withdraw("OUT-1", "B", "250.00", "99999"))
+	o.sendAndSettle("later", withdraw("OUT-1", "C", "</DbtrAcct>", "$0<SttlmDt>2027-01-01</SttlmDt>"))
+	o.sendAndSettle("elsewhere", withdraw("OUT-1", "D", "<TrfdAmt>", "<CdtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></CdtrAcct>$0"))
+	o.expectCash("camt.025.a\ncamt.054.a 250.00D FICT\ncamt.025.again\ncamt.025.short\ncamt.025.later\ncamt.025.elsewhere")
+	for i, want := range []string{"MSG-2001.*OUT-1.*SETTLED", "OUT-1", "REJECTED.*REFE", "MONY", "DDAT", ">CASH<"} {
+		if messagetest.Lacks(o.cash[i].data, want) != "" {
+			t.Errorf("there is no %s in\n%s", want, o.cash[i].data)
+		}
+	}
+	o.validate()
+}
+
+func TestABuyerIsToldOfItsMarketClaimAndCanHoldIt(t *testing.T) {
+	o := inMemory(t)
+	own := instruction.Account{Member: 1, ID: "1"}
+	for _, id := range []string{"CUM", "EX"} {
+		sale := o.purchase(id, 5000)
+		sale.Kind, sale.From, sale.To, sale.Schedule.Partial, sale.Schedule.NoClaims = instruction.Deliver, sale.To, sale.From, false, true
+		o.offer(sale)
+		o.sendAndSettle(id, messagetest.Example(t, "receive.sese.023.xml", "PURCHASE-1", id, "<Id>1</Id><Issr>", "<Id>2</Id><Issr>", "<FaceAmt>[0-9.]*", "<FaceAmt>5000",
+			"</SctiesTxTp>", map[string]string{"CUM": "$0", "EX": "$0<SttlmTxCond><Cd>NOMC</Cd></SttlmTxCond>"}[id]))
+	}
+	o.offer(instruction.Instruction{Kind: instruction.Coupon, Ref: "C", From: own, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 1_00,
+		Record: midnight.UnixMilli(), Schedule: instruction.Schedule{Due: midnight.Add(time.Minute).UnixMilli()}})
+	o.settle()
+	o.now = midnight
+	o.settle()
+	claim := regexp.MustCompile("~claim-[0-9a-f]+").FindString(string(o.received[4].data))
+	o.restart()
+	o.sendAndSettle("a", o.request(hold, claim))
+	o.now = midnight.Add(time.Minute)
+	o.settle()
+	o.sendAndSettle("b", o.release(claim))
+	o.expectLast("sese.032\nsemt.017\nsemt.002 1000\nsese.024 Mtchd PREA\nsese.031.a Cmpltd\nsese.025 0\nsese.031.b Cmpltd")
+	o.expectIn(5, "DELI.*<SctiesSttlmTxId>CUM<.*>50.00</Amt><CdtDbtInd>CRDT.*CLAI.*5000 that were undelivered on the record date 2026-12-31")
+	o.expectCash("camt.053 10000.00C 10000.00C\ncamt.054 20.00D INTR\ncamt.054 10.00C INTR\ncamt.054 50.00C INTR")
 	o.validate()
 }

@@ -58,7 +58,7 @@ func (g *Gateway) begin(ctx context.Context, final *receipt.Block) (trouble erro
 		return fmt.Errorf("listing the open trades: %w", err)
 	}
 	for _, trade := range open.Trades {
-		if in := &trade.Instruction; in.Sender() == g.Signer.Member {
+		if in := &trade.Instruction; g.isOwn(in) {
 			e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil)}
 			g.setEntry(in.Ref, e)
 			g.advance(e, trade.Step)

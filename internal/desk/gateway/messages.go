@@ -44,7 +44,7 @@ func (g *Gateway) takeInstruction(a arrival) (trouble error) {
 	}
 	in, faults, trouble := g.desk.ReadInstruction(a.Message)
 	if faults = append(a.faults, faults...); faults == nil {
-		faults = g.complete(&in)
+		faults = append(g.complete(&in), a.CheckIsDue(g.Genesis.Calendar().DateAt(g.now().UnixMilli()))...)
 	}
 	switch {
 	case trouble != nil:
@@ -131,7 +131,7 @@ func (g *Gateway) repeats(first *receipt.Receipt) iso20022.Faults {
 
 // complete gives an instruction what it needs to be checked and stored. It is signed only when it is sent.
 func (g *Gateway) complete(in *instruction.Instruction) iso20022.Faults {
-	if in.Kind.IsTrade() && client.MadeUpAt(in.Ref) > 0 {
+	if in.Target == "" && client.MadeUpAt(in.Ref) > 0 {
 		return faultOf("REFE", "The TxId has the form of a ref that a client makes up. Start it with something other than a tilde.")
 	}
 	in.Expiry = g.now().Add(instructionLife).UnixMilli()

@@ -17,7 +17,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	if migratedAt, _ := g.Genesis.Origin(); r.Height <= migratedAt && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired) {
 		return // In format 1 these used no ref, and so ended no instruction.
 	}
-	own, isTrade := in.Sender() == g.Signer.Member && !in.Kind.IsProceeds(), in.Kind.IsTrade() && in.ISIN != ""
+	own, isTrade := g.isOwn(in), in.Kind.IsTrade() && in.ISIN != ""
 	if own {
 		e = g.entryOf(r)
 	}
@@ -36,6 +36,11 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 		g.noteRequest(in)
 	}
 	g.advance(e, r.Outcome)
+}
+
+// isOwn reports whether an instruction gets an entry. A market claim does for both its sides, since either can hold it.
+func (g *Gateway) isOwn(in *instruction.Instruction) bool {
+	return in.Sender() == g.Signer.Member && !in.Kind.IsProceeds() || in.Kind == instruction.Claim
 }
 
 // underTxID returns a copy of a receipt with the trade's TxId in place of its ref, since the back office knows a trade

@@ -102,6 +102,9 @@ func (g *Gateway) checkRequest(a arrival, request *iso20022.Request) (t target, 
 func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target) {
 	in, id := request.Instruction, request.Instruction.Target
 	in.Target = cmp.Or(cmp.Or(g.Entries.rows[id], new(entry)).Ref, id)
+	if t.terms != nil && t.terms.Sender() != in.By {
+		in.TargetSender = new(t.terms.Sender())
+	}
 	in.Ref = g.refOfRequest(a, index, &in)
 	isKnown := func(name string) bool {
 		return slices.Contains(g.requestsAbout(id), markOf(name, index, in.Target))

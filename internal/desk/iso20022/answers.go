@@ -23,6 +23,9 @@ func (m *Message) Reject(request int, faults Faults) Reply {
 		return m.adviseRequest(request, reasons("Rjctd", faults...))
 	}
 	ref := referenceOrNone(m.body.textAt("TxId"))
+	if m.Kind == WithdrawalRequest {
+		return m.acknowledge("REJECTED", faults)
+	}
 	if m.Kind == RepoInstruction {
 		return Reply{Kind: RepoAdvice, cause: m, body: withoutLinkCode(list(leaf("TxId/AcctOwnrTxId", ref), reasons("PrcgSts/Rjctd", faults...)))}
 	}
@@ -40,6 +43,9 @@ func referenceOrNone(text string) string {
 // Answer returns the reply to a request that has an outcome. target is the latest outcome of the instruction that the
 // request is about, or 0 if none is known.
 func (m *Message) Answer(request int, outcome, target instruction.Outcome) Reply {
+	if m.Kind == WithdrawalRequest {
+		return m.answerWithdrawal(outcome)
+	}
 	return m.adviseRequest(request, m.statusOfRequest(outcome, target))
 }
 

@@ -97,13 +97,13 @@ func bankTransactionCode(in *instruction.Instruction, isDebit bool) *element {
 		code[2] = "REPU"
 	}
 	switch transfer := pick(isDebit, "ICDT", "RCDT"); in.Kind {
-	case instruction.Coupon, instruction.Interest:
+	case instruction.Coupon, instruction.Interest, instruction.Claim:
 		code = [3]string{"SECU", "CUST", "INTR"}
 	case instruction.Repay, instruction.Principal:
 		code = [3]string{"SECU", "CUST", "REDM"}
 	case instruction.Pay, instruction.EndPledge:
 		code = [3]string{"PMNT", transfer, "BOOK"}
-	case instruction.Fund, instruction.Withdraw:
+	case instruction.Fund, instruction.Withdraw, instruction.AskWithdrawal, instruction.Sweep:
 		code = [3]string{"PMNT", transfer, "FICT"}
 	}
 	return group("BkTxCd", group("Domn", leaf("Cd", code[0]), group("Fmly", leaf("Cd", code[1]), leaf("SubFmlyCd", code[2]))),

@@ -5,12 +5,16 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // Contradictions returns each way in which a request describes another trade than the one that its TxId names. Either
 // of the two may be the slip, so such a request must not be carried out. The source is the message that gave rise to the
 // trade, or the zero Message. An error means that the Directory failed: try again later.
 func (d *Desk) Contradictions(request Request, terms *instruction.Instruction, source *Message) (Faults, error) {
+	if terms.Kind == instruction.Claim {
+		terms = &asPayment(&receipt.Receipt{Instruction: *terms}).Instruction
+	}
 	c := comparison{&reader{Desk: d}, d.trade(terms, source)}
 	body := request.message.body
 	c.compareAccount(body)

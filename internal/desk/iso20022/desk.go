@@ -44,6 +44,8 @@ type Settings struct {
 	TheirAccounts map[string]string
 	// CashAccounts gives the account that each of the back office's names for cash stands for, such as an IBAN.
 	CashAccounts map[string]string
+	// SharedCash gives the account in which a securities account pays and is paid, as its SHARE_CASH has set.
+	SharedCash map[string]string
 	// FaceDecimals says, by ISIN, how many decimals of face amount the ledger's unit of a bond stands for.
 	// It is 0 for a bond that is not listed.
 	FaceDecimals map[string]int

@@ -12,8 +12,8 @@ import (
 // TransactionID returns an instruction's TxId, which becomes its ref. It is empty if the TxId is missing or too long
 // for a ref.
 func (m *Message) TransactionID() string {
-	id := m.body.textAt("TxId")
-	if !isText(id, instruction.MaxRefLength) {
+	id := m.body.textAt("TxId", "LqdtyCdtTrf/LqdtyTrfId/EndToEndId")
+	if !isText(id, instruction.MaxRefLength) || id == "NOTPROVIDED" && m.Kind == WithdrawalRequest {
 		return ""
 	}
 	return id
@@ -36,11 +36,14 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 	r := &reader{Desk: d, body: m.body}
 	r.in.Ref = m.TransactionID()
 	if r.in.Ref == "" {
-		r.fail("REFE", "TxId must have 1 to %d characters.", instruction.MaxRefLength)
+		r.fail("REFE", "%s must have 1 to %d characters.", pick(m.Kind == WithdrawalRequest, "EndToEndId", "TxId"), instruction.MaxRefLength)
 	}
-	if m.Kind == PledgeInstruction {
+	switch m.Kind {
+	case PledgeInstruction:
 		r.readPledging()
-	} else {
+	case WithdrawalRequest:
+		r.readWithdrawal()
+	default:
 		r.readTrade(m.Kind == RepoInstruction)
 	}
 	r.checkProcessingDate(m)
@@ -69,6 +72,7 @@ func (r *reader) readTrade(isRepo bool) {
 	}
 	r.omitNeedlessMatching()
 	r.readMatching()
+	r.readOptOut()
 }
 
 // A reader goes on after a fault, so that one reply can name them all.

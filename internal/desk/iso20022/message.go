@@ -22,6 +22,7 @@ const (
 	SettlementInstruction Kind = "sese.023"
 	RepoInstruction       Kind = "sese.033"
 	PledgeInstruction     Kind = "semt.013"
+	WithdrawalRequest     Kind = "camt.050"
 	CancellationRequest   Kind = "sese.020"
 	ModificationRequest   Kind = "sese.030"
 	StatementQuery        Kind = "semt.021"
@@ -37,6 +38,8 @@ const (
 	RepoAdvice         Kind = "sese.034"
 	RepoConfirmation   Kind = "sese.035"
 	PledgeConfirmation Kind = "semt.015"
+	Generation         Kind = "sese.032"
+	WithdrawalReceipt  Kind = "camt.025"
 	HoldingsReport     Kind = "semt.002"
 	PostingReport      Kind = "semt.017"
 	CashStatement      Kind = "camt.053"
@@ -45,7 +48,7 @@ const (
 
 // IsInstruction reports whether a message of this kind has a TxId, and asks for one instruction under it.
 func (k Kind) IsInstruction() bool {
-	return k == SettlementInstruction || k == RepoInstruction || k == PledgeInstruction
+	return k == SettlementInstruction || k == RepoInstruction || k == PledgeInstruction || k == WithdrawalRequest
 }
 
 // IsConfirmation reports whether a reply of this kind says that securities have moved.
@@ -59,6 +62,7 @@ var definitions = map[Kind]struct{ root, full, restricted string }{
 	SettlementInstruction: {root: "SctiesSttlmTxInstr"},
 	RepoInstruction:       {root: "SctiesFincgInstr"},
 	PledgeInstruction:     {root: "IntraPosMvmntInstr"},
+	WithdrawalRequest:     {root: "LqdtyCdtTrf"},
 	CancellationRequest:   {root: "SctiesTxCxlReq"},
 	ModificationRequest:   {root: "SctiesSttlmCondsModReq"},
 	StatementQuery:        {root: "SctiesStmtQry"},
@@ -70,6 +74,8 @@ var definitions = map[Kind]struct{ root, full, restricted string }{
 	RepoAdvice:            {"SctiesFincgStsAdvc", "001.11", ""},
 	RepoConfirmation:      {"SctiesFincgConf", "001.13", ""},
 	PledgeConfirmation:    {"IntraPosMvmntConf", "001.10", ""},
+	Generation:            {"SctiesSttlmTxGnrtnNtfctn", "001.13", ""},
+	WithdrawalReceipt:     {"Rct", "001.09", ""},
 	HoldingsReport:        {"SctiesBalCtdyRpt", "001.12", ""},
 	PostingReport:         {"SctiesTxPstngRpt", "001.14", ""},
 	CashStatement:         {"BkToCstmrStmt", "001.14", ""},
@@ -121,7 +127,7 @@ func Parse(data []byte) (*Message, Faults) {
 	}
 	parts, body := definitionPattern.FindStringSubmatch(documents[0].namespace), documents[0].chosen()
 	if parts == nil || body == nil || definitions[Kind(parts[1])].root != body.name || definitions[Kind(parts[1])].full != "" {
-		return m, fault("OTHR", "The Document's namespace is '%.70s', and only sese.020, 023, 030 and 033 and semt.013 and 021 are read.", documents[0].namespace)
+		return m, fault("OTHR", "The Document's namespace is '%.70s', and only sese.020, 023, 030 and 033, semt.013 and 021, and camt.050 are read.", documents[0].namespace)
 	}
 	m.Kind, m.definition, m.restricted, m.body = Kind(parts[1]), parts[0], parts[2] == "002", body
 	if m.Kind == RepoInstruction {
@@ -176,7 +182,7 @@ func (d *Desk) Encode(r Reply, id string, now time.Time) []byte {
 		definition = string(r.Kind) + "." + definitions[r.Kind].restricted
 	}
 	if strings.HasPrefix(string(r.Kind), "camt.") { // These have an id and a time of their own.
-		r.body = join(list(group("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", dateTime(now)))), r.body)
+		r.body = join(list(group(pick(r.Kind == WithdrawalReceipt, "MsgHdr", "GrpHdr"), leaf("MsgId", id), leaf("CreDtTm", dateTime(now)))), r.body)
 	}
 	root := group("Document/"+definitions[r.Kind].root, r.body...)
 	root.namespace = namespacePrefix + definition

@@ -26,7 +26,7 @@ func (r *reader) readParties() {
 	r.checkDepository(r.body.at(other.chain))
 	*ownAccount, *otherAccount = r.readOwnAccount(r.body.at(own.chain+"/Pty1")), r.readOtherAccount(other)
 	if !r.free {
-		r.checkCashAccounts(own, ownAccount.ID)
+		r.checkCashAccounts(own, cmp.Or(r.SharedCash[ownAccount.ID], ownAccount.ID))
 		r.checkCashParties(own, r.Owner.Member)
 		r.checkCashParties(other, otherAccount.Member)
 	}
@@ -116,13 +116,13 @@ func (r *reader) readOtherAccount(other side) instruction.Account {
 	return instruction.Account{Member: party.Member, ID: id}
 }
 
-// checkCashAccounts refuses a message that names a cash account other than the owner's safekeeping account, in which
-// the cash will in fact move. A name that Settings.CashAccounts maps to that account is accepted.
+// checkCashAccounts refuses a message that names a cash account other than the one in which
+// the owner's cash will in fact move. A name that Settings.CashAccounts maps to that account is accepted.
 func (r *reader) checkCashAccounts(own side, account string) {
 	for _, holder := range []*element{r.body.at("QtyAndAcctDtls"), r.body.at("CshPties/" + own.cashParty)} {
 		name := holder.textAt("CshAcct/IBAN", "CshAcct/Prtry", "CshAcct/BlckChainCshWllt/Id")
 		if name != "" && name != account && r.CashAccounts[name] != account {
-			r.fail("CASH", "The cash moves in the safekeeping account %.35s, and the gateway has not been told that %.35s is a name for it.", account, name)
+			r.fail("CASH", "The cash moves in the account %.35s, and the gateway has not been told that %.35s is a name for it.", account, name)
 			return
 		}
 	}

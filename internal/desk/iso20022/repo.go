@@ -64,9 +64,14 @@ func asLeg(r *receipt.Receipt) *receipt.Receipt {
 	}
 	in.From, in.To, matching.FromClient, matching.ToClient = in.To, in.From, matching.ToClient, matching.FromClient
 	in.Amount, in.Schedule.Due, in.Schedule.GiveUp, in.Schedule.Repo = in.Schedule.Repo.Amount, in.Schedule.Repo.Due, 0, instruction.Repo{}
-	swap := func(s instruction.Sides) instruction.Sides { return s>>1 | s&instruction.FromSide<<1 }
-	progress.Held, progress.Cancelling = swap(progress.Held), swap(progress.Cancelling)
+	*progress = withSidesSwapped(*progress)
 	return &leg
+}
+
+func withSidesSwapped(p instruction.Progress) instruction.Progress {
+	swap := func(s instruction.Sides) instruction.Sides { return s>>1 | s&instruction.FromSide<<1 }
+	p.Held, p.Cancelling = swap(p.Held), swap(p.Cancelling)
+	return p
 }
 
 // closingLeg returns the trade for asLeg's instruction. It repeats nothing of the message, whose parties have changed places.

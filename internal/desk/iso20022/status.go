@@ -15,6 +15,11 @@ import (
 // Report returns the replies for a receipt of a trade in securities. The source is the message that gave rise to the
 // trade, or the zero Message. The previous outcome is 0 if this is the trade's first receipt.
 func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.Outcome) []Reply {
+	if r.Instruction.Kind == instruction.Claim && previous == 0 && !r.Outcome.Ended() {
+		return []Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r)}
+	} else if r.Instruction.Kind == instruction.Claim {
+		r, previous = asPayment(r), instruction.AwaitingLink
+	}
 	t := d.trade(&r.Instruction, source)
 	if r.Progress.Closing {
 		r = asLeg(r)

@@ -58,8 +58,9 @@ func join(lists ...[]*element) []*element  { return slices.Concat(lists...) }
 func list(elements ...*element) []*element { return elements }
 
 // ownRef returns the element for the owner's reference. It is NONREF for an instruction that another member sent.
+// A market claim has the same for both sides.
 func (t *trade) ownRef() *element {
-	return leaf("AcctOwnrTxId", pick(t.in.Sender() == t.Owner.Member, t.in.Ref, noReference))
+	return leaf("AcctOwnrTxId", pick(t.in.Sender() == t.Owner.Member || t.in.Kind == instruction.Claim, t.in.Ref, noReference))
 }
 
 // ownSide is both sides for one instruction that moves bonds between the owner's accounts.
@@ -139,6 +140,9 @@ func (d *Desk) dateAt(time int64) instruction.Date {
 // transactionType returns the type of transaction that the source message gave, or else UKWN (unknown). A reply must
 // have one, but the ledger doesn't keep it.
 func (t *trade) transactionType() *element {
+	if t.in.Kind == instruction.Claim {
+		return leaf("SctiesTxTp/Cd", "CLAI")
+	}
 	unknown := group("SctiesTxTp/Prtry", leaf("Id", "UKWN"), leaf("Issr", memberScheme))
 	return cmp.Or(transactionType.first(t.source.body.at("SttlmParams"), t.restricted), unknown)
 }
@@ -150,7 +154,7 @@ func (t *trade) chain(of side) *element {
 		account = t.in.To
 	}
 	processing := processingID.first(t.source.body.at(of.chain+"/Pty1"), t.restricted)
-	if sender := t.in.Sender(); sender == account.Member && sender != t.Owner.Member {
+	if sender := t.in.Sender(); sender == account.Member && sender != t.Owner.Member && t.in.Kind != instruction.Claim {
 		processing = leaf("PrcgId", t.in.Ref)
 	}
 	first := group("Pty1", t.partyNumbered(account.Member).id(), leaf("SfkpgAcct/Id", account.ID), processing)

@@ -61,7 +61,7 @@ func (w *schemaWalk) visit(path string, of schemaType, known *content) {
 }
 
 func TestEveryElementAndCodeOfTheSchemasHasAVerdict(t *testing.T) {
-	for kind, group := range map[string]string{"sese.020": "sese.020", "sese.023": "sese.023", "sese.030": "sese.030", "sese.033": "sese.033", "semt.013": "semt.013", "semt.021": "semt.021", "head.001": "header"} {
+	for kind, group := range map[string]string{"sese.020": "sese.020", "sese.023": "sese.023", "sese.030": "sese.030", "sese.033": "sese.033", "semt.013": "semt.013", "camt.050": "camt.050", "semt.021": "semt.021", "head.001": "header"} {
 		paths := must.Get(filepath.Glob(filepath.Join(messagetest.Schemas(t), kind+".*.xsd")))
 		if len(paths) == 0 {
 			t.Errorf("there is no schema of %s", kind)
@@ -90,7 +90,7 @@ func TestEveryElementAndCodeOfTheSchemasHasAVerdict(t *testing.T) {
 // A verdict of "acted" on a name that no code mentions would be the old fault again, under a better name.
 func TestEachVerdictHasAReasonOrCodeThatActs(t *testing.T) {
 	var source string
-	for _, name := range strings.Fields("conditions contradictions dates desk header instruction links matching parties pledge query repo request") {
+	for _, name := range strings.Fields("claim conditions contradictions dates desk header instruction links matching parties pledge query repo request withdrawal") {
 		source += string(must.Get(os.ReadFile(name + ".go")))
 	}
 	source += "NMAT AmtsdVal SchmeNm" // The first two are each the case that is left over, and the last is part of a form.

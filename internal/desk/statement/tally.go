@@ -126,6 +126,10 @@ func (t *tally) follow(o receipt.FeedOutcome) {
 	}
 	switch open.Instruction, open.Progress = *in, o.Progress; o.Outcome {
 	case instruction.CancellationRequested: // It waits for the same reason as before.
+	case instruction.RepoOpened:
+		open.Step, open.Progress = instruction.AwaitingDate, instruction.Progress{Closing: true}
+	case instruction.Swept:
+		open.Step, open.Progress = instruction.Standing, instruction.Progress{}
 	case instruction.PartlySettled:
 		open.Step = instruction.AwaitingSecurities
 	default:

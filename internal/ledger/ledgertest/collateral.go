@@ -7,11 +7,18 @@ import (
 )
 
 // collateral makes some trades repos or pledges, links some to the instructions around them, and has some holds modify.
+// It also shares cash, asks for withdrawals, and asks for totals.
 func (s *Source) collateral(in instruction.Instruction, now int64) instruction.Instruction {
 	schedule := &in.Schedule
 	switch choice := s.IntN(8); {
 	case in.Kind == instruction.Hold && choice < 4:
 		in.Kind, in.Change = instruction.Modify, instruction.Change{Priority: new(instruction.Priority(s.IntN(3))), Partial: new(choice < 2)}
+	case in.Kind == instruction.Pay && choice < 2 && !in.Scheduled():
+		in.Kind, in.To = instruction.AskWithdrawal, instruction.Account{Member: in.To.Member, ID: instruction.Withdrawals}
+	case in.Kind == instruction.Open && choice < 4:
+		in.Kind, in.Unsolicited, in.From = instruction.ShareCash, false, instruction.Account{Member: in.To.Member, ID: pick(s, Accounts)}
+	case in.Kind == instruction.Withdraw && choice < 2:
+		in = instruction.Instruction{Kind: instruction.Total, Ref: in.Ref, Expiry: in.Expiry, By: in.By, Governance: instruction.Governance{Asset: in.Currency}}
 	case !in.Kind.IsTrade() || in.Target != "":
 	case in.Kind == instruction.Pledge && choice < 6:
 		in.Kind, in.By, in.Subject, in.From, in.To = instruction.EndPledge, in.Subject, 0, in.To, pick(s, []instruction.Account{in.From, {Member: in.Subject, ID: Accounts[0]}})

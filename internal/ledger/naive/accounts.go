@@ -1,6 +1,10 @@
 package naive
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
 
 func (n *Ledger) isOpen(account instruction.Account) bool {
 	_, open := n.accounts[account]
@@ -19,6 +23,18 @@ func (n *Ledger) open(in instruction.Instruction) instruction.Outcome {
 	}
 	n.accounts[in.To] = in.Unsolicited
 	return instruction.Settled
+}
+
+// openIfNew opens the account that a pledge or a withdrawal credits.
+func (n *Ledger) openIfNew(in instruction.Instruction) (refusal instruction.Outcome) {
+	if n.isOpen(in.To) {
+		return 0
+	}
+	if outcome := n.open(in); outcome != instruction.Settled {
+		return outcome
+	}
+	n.opened = append(slices.Clip(n.opened), in.To)
+	return 0
 }
 
 // isUnsolicited reports whether an instruction credits a member who has not signed for it.

@@ -68,6 +68,9 @@ func (n *Ledger) roll(t *trade) (ending instruction.Outcome) {
 }
 
 func (n *Ledger) cutOffOf(t *trade) int64 {
+	if t.isSweep() {
+		return n.file.Calendar().CutOff(t.rolledTo, true)
+	}
 	if t.step == instruction.Unmatched || !n.hasCutOff(*t.terms()) {
 		return math.MaxInt64
 	}

@@ -37,7 +37,6 @@ func (n *Ledger) lastCalls(parentTime int64) {
 		n.lastCallsBefore(cutOff - 1)
 		n.moment(occasion{isCycle: true})
 		n.now = cutOff
-		n.record()
 		n.moment(occasion{isCutOff: true})
 	}
 	n.lastCallsBefore(blockTime)
@@ -55,7 +54,9 @@ func (n *Ledger) lastCallsBefore(end int64) {
 				n.now = min(n.now, p.lapse)
 			}
 		}
-		n.record()
+		if n.recordUntil(n.now) {
+			continue
+		}
 		if n.now == end {
 			return
 		}
@@ -89,7 +90,12 @@ func (n *Ledger) moment(at occasion) {
 	for at.isCycle && n.answerFirst() {
 		n.drain(instruction.Normal)
 	}
-	for i := before; i < len(n.Leaves); i++ {
+	n.dateFrom(before)
+}
+
+// dateFrom gives the clock's time to the leaves from one on.
+func (n *Ledger) dateFrom(first int) {
+	for i := first; i < len(n.Leaves); i++ {
 		n.Leaves[i].Progress.Clock = n.now
 	}
 }
@@ -104,6 +110,8 @@ func (n *Ledger) soundAlarms() {
 		}
 		switch t := slices.MinFunc(ringing, func(a, b *trade) int { return cmp.Compare(alarm(a), alarm(b)) }); {
 		case n.catchUp(t):
+		case t.isSweep():
+			n.sweepCash(t)
 		case n.cutOffOf(t) <= n.now:
 			n.fail(t)
 		case t.hasLinks() || t.step == instruction.AwaitingLink:
@@ -118,7 +126,9 @@ func (n *Ledger) admit() {
 	byDue := func(a, b *trade) int { return cmp.Or(cmp.Compare(a.due, b.due), byBond(a, b)) }
 	for {
 		n.tellLinkedTrades()
-		due := n.where(func(t *trade) bool { return t.step == instruction.AwaitingDate && !t.queued && t.wakes == 0 && t.due <= n.now })
+		due := n.where(func(t *trade) bool {
+			return t.step == instruction.AwaitingDate && !t.queued && t.wakes == 0 && t.due <= n.now
+		})
 		if len(due) == 0 {
 			return
 		}
@@ -136,8 +146,8 @@ func (n *Ledger) admitOne(t *trade) {
 	case t.due != before:
 	case t.hasLinks():
 		n.consider(t, false)
-	case t.terms().Quantity == 0:
-		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingCash, t.terms().Amount
+	case t.transfer().Quantity == 0:
+		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingCash, t.transfer().Amount
 	default:
 		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingSecurities, t.least(t.allowsParts())
 	}

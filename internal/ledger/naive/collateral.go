@@ -1,8 +1,6 @@
 package naive
 
 import (
-	"slices"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -16,7 +14,18 @@ func (t *trade) transfer() instruction.Instruction {
 	if t.progress.Closing {
 		in.From, in.To, in.Amount = in.To, in.From, in.Schedule.Repo.Amount
 	}
+	if t.isClaim() {
+		in.ISIN, in.Quantity = "", 0
+	}
 	return in
+}
+
+// cashOfLeg returns the cash accounts of transfer's From and To.
+func (t *trade) cashOfLeg() cashAccounts {
+	if t.progress.Closing {
+		return cashAccounts{t.cash[1], t.cash[0]}
+	}
+	return t.cash
 }
 
 // beginClosing follows the step "repo opened".
@@ -37,15 +46,4 @@ func partiesOf(in *instruction.Instruction) (from, to uint64) {
 		return in.By, in.From.Member
 	}
 	return in.From.Member, in.To.Member
-}
-
-func (n *Ledger) openPledgeAccount(in instruction.Instruction) (refusal instruction.Outcome) {
-	if in.Kind != instruction.Pledge || !n.isOpen(in.From) || n.isOpen(in.To) {
-		return 0
-	}
-	if outcome := n.open(in); outcome != instruction.Settled {
-		return outcome
-	}
-	n.opened = append(slices.Clip(n.opened), in.To)
-	return 0
 }

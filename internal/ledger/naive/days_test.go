@@ -48,7 +48,8 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted, instruction.Repeated,
 		instruction.UnknownBond, instruction.UnknownCurrency, instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered,
 		instruction.MissedCutOff, instruction.DayHasBegun, instruction.Failing, instruction.FailingForCash, instruction.FailingForSecurities,
-		instruction.RepoOpened, instruction.AwaitingLink, instruction.LinkFailed, instruction.LinksContradict, "closed repo", "group", "end of a pledge"} {
+		instruction.RepoOpened, instruction.AwaitingLink, instruction.LinkFailed, instruction.LinksContradict, "closed repo", "group", "end of a pledge",
+		instruction.Swept, "claim", "shared cash", "withdrawal"} {
 		if _, found := seen.Load(expected); !found && *days >= quickDays {
 			t.Errorf("no day had %q", expected)
 		}
@@ -114,7 +115,8 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 
 func noteWhatSettled(leaf naive.Leaf, seen *sync.Map) {
 	in := must.Get(instruction.DecodeBody([]byte(leaf.Body)))
-	for what, is := range map[string]bool{"closed repo": leaf.Progress.Closing, "group": in.Schedule.With != "", "end of a pledge": in.Kind == instruction.EndPledge} {
+	for what, is := range map[string]bool{"closed repo": leaf.Progress.Closing, "group": in.Schedule.With != "", "end of a pledge": in.Kind == instruction.EndPledge,
+		"claim": in.Kind == instruction.Claim, "shared cash": leaf.Progress.FromCash != "", "withdrawal": in.Kind == instruction.AskWithdrawal} {
 		if is && leaf.Outcome == instruction.Settled {
 			seen.Store(what, true)
 		}

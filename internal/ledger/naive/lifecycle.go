@@ -86,7 +86,10 @@ func (n *Ledger) lapse(t *trade) int64 {
 		days = 20
 	}
 	lapse := n.file.Calendar().Start(n.file.Calendar().AddBusinessDays(t.day, days)+1) - 1
-	if t.progress.Closing {
+	if t.isSweep() {
+		return instruction.MaxTime
+	}
+	if t.progress.Closing || t.isClaim() {
 		return lapse
 	}
 	for _, in := range t.sides {
@@ -142,7 +145,7 @@ func (n *Ledger) tradeOf(in instruction.Instruction, own links) (t, other *trade
 	n.entered++
 	asked := setting{in.Schedule.Priority, in.Schedule.Partial}
 	t, other = &trade{number: n.entered, sides: []instruction.Instruction{in}, links: own, settings: [2]setting{asked, asked}}, n.matchFor(in)
-	t.due, t.unit = n.onBusinessDay(in.Schedule.Due), n.bonds[in.ISIN].BondTerms
+	t.due, t.unit, t.cash = n.onBusinessDay(in.Schedule.Due), n.bonds[in.ISIN].BondTerms, n.cashAccountsOf(in)
 	if in.Schedule.Hold {
 		t.progress.Held = t.sidesOf(in.Sender())
 	}
@@ -208,7 +211,9 @@ func (n *Ledger) openInstructions() (open []instruction.Instruction) {
 }
 
 func (n *Ledger) matchFor(in instruction.Instruction) (best *trade) {
-	distance := func(t *trade) uint64 { return max(t.terms().Amount, in.Amount) - min(t.terms().Amount, in.Amount) }
+	distance := func(t *trade) uint64 {
+		return max(t.transfer().Amount, in.Amount) - min(t.transfer().Amount, in.Amount)
+	}
 	for _, t := range n.trades {
 		w, tolerance := t.terms(), n.file.Settlement.Tolerance(in.Currency)
 		side, _ := w.Kind.OtherSide()
@@ -234,6 +239,10 @@ func compatible(a, b instruction.Matching) bool {
 // advance is what an instruction does to a trade that it has entered, matched, held or released.
 func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instruction.Movement) {
 	if t.failing = 0; t.step == instruction.Unmatched {
+		return t.step, instruction.Movement{}
+	}
+	if t.isSweep() {
+		t.step = map[bool]instruction.Outcome{false: instruction.Standing, true: instruction.OnHold}[t.progress.Held != 0]
 		return t.step, instruction.Movement{}
 	}
 	switch ending := n.roll(t); {
@@ -286,11 +295,11 @@ func (n *Ledger) try(t *trade, partial bool) (outcome instruction.Outcome, moved
 		return instruction.MemberSuspended, moved
 	}
 	total, part := &t.progress.Total, n.nextPart(t, partial)
-	switch outcome = n.settle(part); outcome {
+	switch outcome = n.settle(part, t.cashOfLeg()); outcome {
 	case instruction.Settled:
 		moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}
 		total.Quantity, total.Amount = total.Quantity+part.Quantity, total.Amount+part.Amount
-		if total.Quantity < t.terms().Quantity {
+		if total.Quantity < t.transfer().Quantity {
 			outcome, t.step = instruction.PartlySettled, instruction.AwaitingSecurities
 			t.lacking, t.need = t.step, t.least(partial)
 		}
@@ -316,6 +325,7 @@ func (n *Ledger) remove(t *trade) {
 func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instruction.Movement, netted bool) {
 	progress, opens := t.progress, outcome == instruction.Settled && t.isOpening()
 	progress.Moved, progress.Netted = moved, netted
+	t.cash.nameIn(&progress, t.terms())
 	for _, in := range t.sides {
 		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), map[bool]instruction.Outcome{false: outcome, true: instruction.RepoOpened}[opens], progress})
 		if outcome.Ended() {

@@ -41,7 +41,7 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
 	for _, link := range []name{with, after} {
 		t := n.tradeNamed(link)
 		awaitsApproval := slices.ContainsFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == link })
-		if link.ref != "" && n.isUsed(link) && !awaitsApproval && (t == nil || n.overdue(t) || t.revoked != 0) {
+		if link.ref != "" && n.isUsed(link) && !awaitsApproval && (t == nil || t.isSweep() || n.overdue(t) || t.revoked != 0) {
 			return l, false
 		}
 	}
@@ -191,7 +191,7 @@ func (n *Ledger) refuseInGroup(t *trade, group []*trade, started *[]position) (r
 	if n.suspended(t) {
 		return instruction.MemberSuspended
 	}
-	if n.isFrozen(t.terms().ISIN) {
+	if n.isFrozen(t.transfer().ISIN) {
 		return instruction.BeingRepaid
 	}
 	for _, leg := range t.legs() {

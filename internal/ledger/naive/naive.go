@@ -20,16 +20,17 @@ type Ledger struct {
 	// Leaves are those of the block that led to this state.
 	Leaves []Leaf
 
-	roles     genesis.Roles
-	limits    Limits
-	accounts  map[instruction.Account]bool // whether each accepts what is unsolicited
-	positions map[position]uint64
-	owners    map[string]uint64
-	bonds     map[string]bond
-	made      map[uint64]int // how many assets each member has made
-	extraRoom map[uint64]int // how far payouts have raised each member's quota of positions
-	pastKeys  map[uint64][]instruction.Key
-	refs      refs
+	roles      genesis.Roles
+	limits     Limits
+	accounts   map[instruction.Account]bool // whether each accepts what is unsolicited
+	positions  map[position]uint64
+	owners     map[string]uint64
+	bonds      map[string]bond
+	sharedCash map[instruction.Account]instruction.Account
+	made       map[uint64]int // how many assets each member has made
+	extraRoom  map[uint64]int // how far payouts have raised each member's quota of positions
+	pastKeys   map[uint64][]instruction.Key
+	refs       refs
 	lifecycle
 	staff
 	payouts    []*payout // oldest first
@@ -100,7 +101,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = new(*n)
 	n.Members, n.Leaves, n.accounts, n.positions = maps.Clone(n.Members), nil, maps.Clone(n.accounts), maps.Clone(n.positions)
 	n.owners, n.bonds, n.made = maps.Clone(n.owners), maps.Clone(n.bonds), maps.Clone(n.made)
-	n.extraRoom, n.pastKeys = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys)
+	n.extraRoom, n.pastKeys, n.sharedCash = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), copyOf(n.sharedCash)
 	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
 	n.copyPayouts()
 	n.lastCalls(parentTime)
@@ -120,7 +121,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 }
 
 func (n *Ledger) authorised(in instruction.Instruction) bool {
-	if in.Kind.IsProceeds() {
+	if in.Kind.IsUnsigned() {
 		return false
 	}
 	if in.Kind == instruction.Petition {
@@ -158,6 +159,12 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 		return n.register(in)
 	case in.Kind == instruction.AddHoliday:
 		return n.addHoliday(in.Date)
+	case in.Kind == instruction.Total:
+		return n.total(in)
+	case in.Kind == instruction.Sweep && !n.file.Calendar().HasCutOff(true):
+		return instruction.NotPermitted
+	case in.Kind == instruction.ShareCash || in.Kind.IsWithdrawing():
+		return n.trade(in)
 	case in.Kind == instruction.Approve:
 		return n.approve(in)
 	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
@@ -213,11 +220,18 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	if in.Kind == instruction.Open {
 		return n.open(in)
 	}
-	if refusal := n.openPledgeAccount(in); refusal != 0 {
-		return refusal
+	if in.Kind.IsWithdrawing() {
+		return n.withdraw(in)
+	}
+	if in.Kind == instruction.Pledge && n.isOpen(in.From) && n.openIfNew(in) != 0 {
+		return instruction.LimitReached
 	}
 	if in.Kind.HasFrom() && !n.isOpen(in.From) || in.Kind.HasTo() && !n.isOpen(in.To) {
 		return instruction.UnknownAccount
+	}
+	if in.Kind == instruction.ShareCash {
+		n.sharedCash[in.From] = in.To
+		return instruction.Settled
 	}
 	if refusal := n.checkAssets(in); refusal != 0 {
 		return refusal
@@ -228,16 +242,16 @@ func (n *Ledger) trade(in instruction.Instruction) instruction.Outcome {
 	if n.isClosed(in, n.now) {
 		return instruction.MissedCutOff
 	}
-	return n.settle(in)
+	return n.settlePlain(in)
 }
 
 // settle debits and credits a copy of the positions that it names, and keeps it if all went well.
-func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
+func (n *Ledger) settle(in instruction.Instruction, cash cashAccounts) instruction.Outcome {
 	if n.isFrozen(in.ISIN) {
 		return instruction.BeingRepaid
 	}
 	positions := map[position]uint64{}
-	for _, at := range []position{{in.From, in.ISIN}, {in.To, in.ISIN}, {in.From, in.Currency}, {in.To, in.Currency}} {
+	for _, at := range []position{{in.From, in.ISIN}, {in.To, in.ISIN}, {cash[0], in.Currency}, {cash[1], in.Currency}} {
 		positions[at] = n.positions[at]
 	}
 	move := func(from, to instruction.Account, debits, credits bool, asset string, quantity uint64) bool {
@@ -252,9 +266,9 @@ func (n *Ledger) settle(in instruction.Instruction) instruction.Outcome {
 		}
 		return true
 	}
-	debits, credits, payer, payee := in.Kind.HasFrom(), in.Kind.HasTo(), in.To, in.From
+	debits, credits, payer, payee := in.Kind.HasFrom(), in.Kind.HasTo(), cash[1], cash[0]
 	if debits != credits || in.ISIN == "" {
-		payer, payee = in.From, in.To
+		payer, payee = payee, payer
 	}
 	if !move(in.From, in.To, debits, credits, in.ISIN, in.Quantity) {
 		return instruction.ShortOfSecurities

@@ -119,7 +119,7 @@ func (n *Ledger) settleTogether(taken []*trade) {
 	}
 	for _, t := range taken {
 		moved := instruction.Movement{Quantity: t.legs()[0].quantity, Amount: t.legs()[1].quantity}
-		t.progress.Total = instruction.Movement{Quantity: t.terms().Quantity, Amount: t.transfer().Amount}
+		t.progress.Total = instruction.Movement{Quantity: t.transfer().Quantity, Amount: t.transfer().Amount}
 		n.addLeavesOf(t, instruction.Settled, moved, overdrawn)
 	}
 	for _, t := range taken {
@@ -157,7 +157,7 @@ func (n *Ledger) mayNet(t *trade) bool {
 			return false
 		}
 	}
-	return t.terms().From != t.terms().To && !t.hasLinks() && !n.suspended(t) && !n.overdue(t) && t.revoked == 0 && !n.isFrozen(t.terms().ISIN)
+	return t.terms().From != t.terms().To && (t.transfer().Amount == 0 || t.cash[0] != t.cash[1]) && !t.hasLinks() && !n.suspended(t) && !n.overdue(t) && t.revoked == 0 && !n.isFrozen(t.transfer().ISIN)
 }
 
 // reserve keeps room for a position that netting may start.

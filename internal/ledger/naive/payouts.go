@@ -28,11 +28,18 @@ func (n *Ledger) copyPayouts() {
 	}
 }
 
-// record follows each move of the time.
-func (n *Ledger) record() {
-	for _, p := range n.payouts {
+// recordUntil goes to the first record time that has yet to come, if that is no later than an end, and reports whether it has.
+func (n *Ledger) recordUntil(end int64) bool {
+	due := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.holders != nil || p.Record > end })
+	for _, p := range due {
+		n.now = min(n.now, p.Record)
+	}
+	due = slices.DeleteFunc(due, func(p *payout) bool { return p.Record > n.now })
+	for _, p := range due {
 		n.recordIfTime(p)
 	}
+	n.raiseClaims(due)
+	return len(due) > 0
 }
 
 func (n *Ledger) recordIfTime(p *payout) {
@@ -183,6 +190,7 @@ func (n *Ledger) reportPayout(p *payout, outcome instruction.Outcome, progress i
 		return
 	}
 	n.payouts = slices.DeleteFunc(slices.Clone(n.payouts), func(other *payout) bool { return other == p })
+	n.giveNotice(p.Instruction, outcome == instruction.Settled)
 }
 
 // endPayouts ends some of those that are not paying yet, and reports whether there were any.
@@ -223,9 +231,9 @@ func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
 			part.Kind = instruction.Principal
 			n.positions[position{holder, p.ISIN}] -= part.Quantity
 		}
-		payee, progress := holder, instruction.Progress{}
+		payee, progress := n.cashAccountOf(holder), instruction.Progress{}
 		if source, _, isPledged := holder.Pledge(); isPledged && p.Kind == instruction.Coupon {
-			payee = source
+			payee = n.cashAccountOf(source)
 		}
 		if payee != holder && part.Amount > 0 {
 			progress.Moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}

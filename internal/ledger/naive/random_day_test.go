@@ -19,12 +19,12 @@ import (
 const (
 	dawn, dayLength = 1_800_000_000_000, 10_000
 	currency        = "USD"
-	issuer          = 1
+	issuer, agent   = 1, 2
 	lateBond        = "XS2027000012"
 )
 
 // The treasury pays and delivers into the day. No open trade debits it, and it never runs short.
-var treasury = instruction.Account{Member: 0, ID: "treasury"}
+var treasury, issuersTreasury = instruction.Account{Member: 0, ID: "treasury"}, instruction.Account{Member: issuer, ID: "treasury"}
 
 // A day is random blocks of trades, requests, payouts and credits. It keeps clear of the three ways in which the budget may
 // show. While the clock may be behind, an instruction debits only a position that nothing else debits, and a request is
@@ -43,6 +43,7 @@ type day struct {
 	next block
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
 	entered, unsent, pledges []instruction.Instruction
+	coupon                   instruction.Instruction
 	refs, payouts            int
 	isRepaying               bool
 }
@@ -70,6 +71,12 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 		if d.IntN(2) == 0 {
 			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue, d.addRegistration, d.addHoliday)()
 		}
+		for range d.IntN(4) {
+			d.addTreasury()
+		}
+		if d.coupon.Record != 0 {
+			d.addRequestAboutAClaim()
+		}
 		d.blocks = append(d.blocks, d.next, block{ledger.Block{Time: now}, left == 1})
 	}
 	return d
@@ -90,11 +97,11 @@ func (d *day) found(validators []genesis.Validator) {
 	}
 	var accounts []ledger.Account
 	var holdings []ledger.Holding
-	for _, account := range slices.Concat([]instruction.Account{treasury}, d.accounts, d.savers) {
+	for _, account := range slices.Concat([]instruction.Account{treasury, issuersTreasury}, d.accounts, d.savers) {
 		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
 		for _, asset := range append([]string{currency}, ledgertest.Bonds...) {
 			holding := ledger.Holding{Account: account, Asset: asset, Quantity: pick[uint64](d, 1, 1, 20, 150)}
-			if account == treasury {
+			if account == treasury || account == issuersTreasury && asset == currency {
 				holding.Quantity = 100_000
 			}
 			holdings, d.holdings = append(holdings, holding), append(d.holdings, naive.Holding(holding))
@@ -113,7 +120,10 @@ func (d *day) add(in instruction.Instruction, operators ...uint64) {
 	}
 	must.Do(in.Validate())
 	d.next.Bodies = append(d.next.Bodies, in.AppendBody(nil))
-	if in.Scheduled() && in.From != treasury {
+	if in.Kind == instruction.Coupon {
+		d.coupon = in
+	}
+	if (in.Scheduled() || in.Kind == instruction.Sweep) && in.From != treasury {
 		d.entered = append(d.entered, in)
 	}
 }
@@ -153,8 +163,9 @@ func payment(in instruction.Instruction) instruction.Instruction {
 func (d *day) addTrade() {
 	switch in := d.trade(); d.IntN(6) {
 	case 0, 1:
-		in.Kind = pick(d, instruction.Deliver, instruction.Receive)
+		in.Kind, in.Schedule.NoClaims = pick(d, instruction.Deliver, instruction.Receive), d.IntN(3) == 0
 		d.add(in)
+		in.Schedule.NoClaims = d.IntN(2) == 0
 		in.Kind, _ = in.Kind.OtherSide()
 		in.Schedule.Priority, in.Schedule.Hold = d.schedule().Priority, false
 		if d.unsent = append(d.unsent, in); d.IntN(2) == 0 {
@@ -189,7 +200,10 @@ func (d *day) addRequest() {
 	if len(d.entered) == 0 {
 		return
 	}
-	target := pick(d, d.entered[max(len(d.entered)-12, 0):]...)
+	d.addRequestsAbout(pick(d, d.entered[max(len(d.entered)-12, 0):]...))
+}
+
+func (d *day) addRequestsAbout(target instruction.Instruction) {
 	for asked := 1 + d.IntN(3); asked > 0 && d.mayTouch(target); asked-- {
 		in := instruction.Instruction{Kind: pick(d, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel, instruction.Modify),
 			By: pick(d, target.From, target.To).Member, Target: target.Ref}
@@ -284,6 +298,8 @@ func (d *day) addPayout() {
 	if d.payouts++; d.payouts == 1 && d.IntN(2) == 0 {
 		d.isRepaying = true
 		in.Kind, in.ISIN, in.Subject, in.OtherOperators = instruction.Repay, ledgertest.Bonds[2], 0, []uint64{3}
+	} else if d.IntN(3) > 0 {
+		in.From, in.Quantity = issuersTreasury, 8 // So there are claims, and they are paid.
 	}
 	d.add(in)
 }

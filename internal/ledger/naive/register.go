@@ -78,7 +78,7 @@ func (n *Ledger) changeBond(isin string, change func(*bond)) {
 }
 
 func (n *Ledger) endTradesInRepaidBonds() {
-	for _, t := range n.where(func(t *trade) bool { return n.bonds[t.terms().ISIN].isRepaid }) {
+	for _, t := range n.where(func(t *trade) bool { return n.bonds[t.transfer().ISIN].isRepaid }) {
 		n.step(t, instruction.Repaid)
 	}
 }

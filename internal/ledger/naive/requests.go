@@ -58,7 +58,7 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 
 func (n *Ledger) modify(t *trade, in instruction.Instruction, sides instruction.Sides) instruction.Outcome {
 	change := in.Change
-	if change.Partial != nil && *change.Partial && (!t.waits() || t.terms().Quantity == 0 || t.terms().Schedule.Repo.Due != 0 || len(t.with) > 0) {
+	if change.Partial != nil && *change.Partial && (!t.waits() || t.transfer().Quantity == 0 || t.terms().Schedule.Repo.Due != 0 || len(t.with) > 0) {
 		return instruction.NotPermitted
 	}
 	if refusal := t.remember(in, sides); refusal != 0 {
@@ -71,7 +71,7 @@ func (n *Ledger) modify(t *trade, in instruction.Instruction, sides instruction.
 		}
 	}
 	if before != (setting{t.priority(), t.allowsParts()}) {
-		t.unit = n.bonds[t.terms().ISIN].BondTerms
+		t.unit = n.bonds[t.transfer().ISIN].BondTerms
 		if outcome, moved := n.advance(t, true); outcome != step {
 			n.report(t, outcome, moved)
 		}

@@ -47,7 +47,17 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 		if in.By == k.member {
 			s.allAccounts, s.gives[in.ISIN+in.Currency], s.isFreeDelivery = true, in.Quantity+in.Amount, in.ISIN != "" && in.To.Member != k.member
 		}
-	case instruction.Pay:
+	case instruction.Claim:
+		signFor(in.From, in.Currency, in.Amount)
+		signFor(in.To, "", 0)
+	case instruction.Sweep:
+		signFor(in.From, in.Currency, math.MaxInt64)
+	case instruction.ShareCash:
+		signFor(in.From, "all cash", math.MaxInt64)
+		signFor(in.To, "", 0)
+	case instruction.Total:
+		s.allAccounts = true
+	case instruction.Pay, instruction.AskWithdrawal:
 		signFor(in.From, in.Currency, in.Amount)
 	case instruction.Receive:
 		signFor(in.To, in.Currency, in.Amount)

@@ -24,6 +24,7 @@ type trade struct {
 	revoked       instruction.Sides
 	inSpareRoom   bool
 	marks         []mark
+	cash          cashAccounts
 	links
 	// settings are the From side's and the To side's.
 	settings [2]setting
@@ -57,7 +58,7 @@ func (t *trade) all(is func(instruction.Schedule) bool) bool {
 }
 
 func (t *trade) waits() bool {
-	return t.progress.Closing || t.all(func(s instruction.Schedule) bool { return s.Wait })
+	return t.progress.Closing || t.isClaim() || t.all(func(s instruction.Schedule) bool { return s.Wait })
 }
 
 func (t *trade) priority() instruction.Priority {
@@ -67,7 +68,7 @@ func (t *trade) priority() instruction.Priority {
 // agreed returns the sides that have signed.
 func (t *trade) agreed() instruction.Sides {
 	switch {
-	case len(t.sides) == 2 || t.terms().Kind == instruction.DVP:
+	case len(t.sides) == 2 || t.terms().Kind == instruction.DVP || t.isClaim():
 		return instruction.BothSides
 	case t.terms().Kind.Receives():
 		return instruction.ToSide
@@ -95,7 +96,7 @@ func (t *trade) allowsParts() bool {
 
 // least returns the fewest securities with which a trade can go on.
 func (t *trade) least(partial bool) uint64 {
-	whole, multiple := t.terms().Quantity, max(t.unit.Multiple, 1)
+	whole, multiple := t.transfer().Quantity, max(t.unit.Multiple, 1)
 	left, least := whole-t.progress.Total.Quantity, max((whole+99)/100, t.unit.Minimum)
 	if least = (least + multiple - 1) / multiple * multiple; partial && least+t.unit.Minimum <= left {
 		return least
@@ -113,7 +114,7 @@ func (t *trade) price(quantity uint64) uint64 {
 // legs returns what is left of the securities and of the cash.
 func (t *trade) legs() [2]leg {
 	in := t.transfer()
-	payer, payee := in.To, in.From
+	payee, payer := t.cashOfLeg()[0], t.cashOfLeg()[1]
 	if in.ISIN == "" {
 		payer, payee = payee, payer
 	}
@@ -152,7 +153,7 @@ func (t *trade) hold() {
 func byAsset(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
 
 func byBond(a, b *trade) int {
-	return cmp.Or(byAsset(a.terms().ISIN, b.terms().ISIN), a.number-b.number)
+	return cmp.Or(byAsset(a.transfer().ISIN, b.transfer().ISIN), a.number-b.number)
 }
 
 func byUrgency(a, b *trade) int {
@@ -164,5 +165,5 @@ func byPlaceInQueue(a, b *trade) int {
 }
 
 func byPrecedence(a, b *trade) int {
-	return cmp.Or(byUrgency(a, b), cmp.Compare(b.transfer().Amount, a.transfer().Amount), cmp.Compare(b.terms().Quantity, a.terms().Quantity), a.number-b.number)
+	return cmp.Or(byUrgency(a, b), cmp.Compare(b.transfer().Amount, a.transfer().Amount), cmp.Compare(b.transfer().Quantity, a.transfer().Quantity), a.number-b.number)
 }

@@ -115,7 +115,8 @@ func (n *Ledger) hasRoleFor(k keyName, in instruction.Instruction) bool {
 	}
 	switch in.Kind {
 	case instruction.Hold, instruction.Release, instruction.Modify, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
-		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Register, instruction.Coupon:
+		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Register, instruction.Coupon,
+		instruction.ShareCash, instruction.AskWithdrawal, instruction.Sweep, instruction.Total:
 		return role >= instruction.Instructor
 	case instruction.Repay:
 		return role >= instruction.Instructor && k.member == in.Sender()

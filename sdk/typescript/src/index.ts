@@ -5,6 +5,7 @@ export { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 export type { Calendar } from "./calendar.js";
 export type { Quorum } from "./certificate.js";
 export { Client, type ClientOptions, type TransferOptions } from "./client.js";
+export { withdrawalsOf } from "./cash.js";
 export { pledgedTo } from "./collateral.js";
 export { NotCarriedOut, type Reason, RefUsed, Rejected, Undecided } from "./errors.js";
 export { type Cursor, type FeedOutcome, type FeedPage, openFeed } from "./feed.js";

@@ -1,6 +1,7 @@
 // Instructions, their bytes and their signatures: docs/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { checkCash } from "./cash.js";
 import { checkLinksAndRepo, checkPledging } from "./collateral.js";
 import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
@@ -89,8 +90,15 @@ const kinds = {
   // The ledger writes these, one for each holder, and nobody signs them.
   INTEREST: { byte: 28, fields: ["by", "to", "securities", "cash"], signers: [] },
   PRINCIPAL: { byte: 29, fields: ["by", "to", "securities", "cash"], signers: [] },
+  // It writes this too. Only the cash moves.
+  CLAIM: { byte: 31, fields: ["from", "to", "securities", "cash", "target", "record"], signers: [] },
   REGISTER: { byte: 45, fields: ["by", "asset"], signers: ["by"] },
   ADD_HOLIDAY: { byte: 46, fields: ["by", "date"], signers: ["by"] },
+  SHARE_CASH: { byte: 47, fields: ["from", "to"], signers: ["from"] },
+  ASK_WITHDRAWAL: { byte: 48, fields: ["from", "to", "cash"], signers: ["from"] },
+  // Its amount is what stays, and may be 0.
+  SWEEP: { byte: 30, fields: ["from", "to", "cash"], signers: ["from"] },
+  TOTAL: { byte: 49, fields: ["by", "asset"], signers: ["by"] },
   APPROVE: { byte: 20, fields: ["by", "target", "termsHash"], signers: ["by"] },
   ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
   REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
@@ -265,9 +273,10 @@ function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) =
   return names.map((field) => visit(codecs[field], fieldsOf(terms)[field]));
 }
 
-export const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
+export const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => terms.kind === "INTEREST" || terms.kind === "PRINCIPAL";
 
-export const mayHaveProgress = (terms: Terms): boolean => ("from" in terms && "to" in terms) || "record" in terms || isProceeds(terms);
+export const mayHaveProgress = (terms: Terms): boolean =>
+  ("from" in terms && "to" in terms && terms.kind !== "SHARE_CASH" && terms.kind !== "ASK_WITHDRAWAL") || "record" in terms || isProceeds(terms) || terms.kind === "TOTAL";
 
 function checkPayout(record: bigint, { due, giveUp, wait, ...others }: Schedule): void {
   check((due || record) >= record && (giveUp || record) >= record, "record must not be after the payment");
@@ -289,10 +298,11 @@ function checkTerms(terms: Terms): void {
   check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
   if (!isProceeds(terms)) checkPledging(terms, fieldsOf(terms).from, fieldsOf(terms).to);
   // A small holding's proceeds round down to nothing.
-  const unpaid = isProceeds(terms) && terms.cash.amount === 0n;
+  const unpaid = (isProceeds(terms) || terms.kind === "SWEEP") && terms.cash.amount === 0n;
   eachField(unpaid ? { ...terms, cash: { ...terms.cash, amount: 1n } } : terms, (codec, value) => codec.check?.(value));
   if ("record" in terms) checkPayout(terms.record, terms.schedule ?? {});
   if (terms.schedule) checkSchedule(terms.schedule, fieldsOf(terms).securities !== undefined, oneSidedKinds.includes(terms.kind));
+  checkCash(terms);
   if (terms.schedule) checkLinksAndRepo(terms);
   if (terms.schedule?.commonRef) checkRef(terms.schedule.commonRef, "commonRef");
   const { by, target, subject, otherOperators = [] } = fieldsOf(terms);
@@ -320,7 +330,7 @@ function requiredSigners(terms: Terms): bigint[] {
 }
 
 /** sender is the member that owns the ref. */
-export const sender = (terms: Terms): bigint => (isProceeds(terms) ? terms.by : requiredSigners(terms)[0]);
+export const sender = (terms: Terms): bigint => (isProceeds(terms) ? terms.by : terms.kind === "CLAIM" ? terms.from.member : requiredSigners(terms)[0]);
 
 export const encodeSigned = ({ terms, checked, expiry }: Omit<Body, "signatures">): Uint8Array => join([encodeTerms(terms), varint(checked), varint(expiry)]);
 

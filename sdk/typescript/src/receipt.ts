@@ -29,7 +29,8 @@ const outcomes = {
 const steps = {
   128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
   133: "partly settled", 134: "cancellation requested", 135: "awaiting approval",
-  136: "failing for lack of securities", 137: "failing for lack of cash", 138: "failing", 139: "awaiting a linked trade", 140: "repo opened", 144: "paying",
+  136: "failing for lack of securities", 137: "failing for lack of cash", 138: "failing", 139: "awaiting a linked trade", 140: "repo opened",
+  141: "standing", 142: "swept", 144: "paying",
 } as const;
 
 /** An Outcome is how an instruction ended. */
@@ -207,7 +208,7 @@ function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], f
 /** usedItsRef is false of a holder's share of a payout, which bears the payout's ref, and of the two endings that used no ref before a migration. */
 export function usedItsRef(genesis: Genesis, receipt: Receipt): boolean {
   const inVain = isInherited(genesis, receipt) && receipt.status === "final" && (receipt.outcome === "expired" || receipt.outcome === "ref already used");
-  return !inVain && !isProceeds(receipt.instruction.terms);
+  return !inVain && !isProceeds(receipt.instruction.terms) && receipt.instruction.terms.kind !== "CLAIM";
 }
 
 export const isInherited = ({ predecessor }: Genesis, { block }: Receipt): boolean => block.height <= (predecessor?.height ?? 0n);

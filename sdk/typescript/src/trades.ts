@@ -11,6 +11,8 @@ export interface OpenTrade {
   /** Why it is open. */
   step: StepName;
   settled: Movement;
+  /** It is a repo that has opened, and the step is its closing leg's. */
+  closing: boolean;
   heldBy: Sides;
   cancellationRequestedBy: Sides;
   /** It lapses after this time. A match may put that off. */
@@ -23,6 +25,7 @@ export const parseOpenTrade = (listed: Record<string, any>): OpenTrade => ({
   instruction: decodeBody(fromBase64(listed.body)),
   step: listed.step,
   settled: { quantity: BigInt(listed.settledQuantity ?? 0), amount: BigInt(listed.settledAmount ?? 0) },
+  closing: listed.closing ?? false,
   heldBy: sidesOf(listed.heldBy),
   cancellationRequestedBy: sidesOf(listed.cancellationRequestedBy),
   lapseMs: BigInt(listed.lapseMs),

@@ -42,23 +42,25 @@ async function positions(network, me, filter) {
 }
 
 /** whyOpen says in words what a trade waits for, and from whom. */
-function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
+function whyOpen({ step, fields, closing, heldBy, cancellationRequestedBy }, me) {
   const who = (member) => (member === me ? "you" : firm(member));
   const sides = (which) => ({ SIDES_FROM: who(fields.from_member), SIDES_TO: who(fields.to_member), SIDES_BOTH: "both sides" })[which];
-  const payer = fields.isin ? fields.to_member : fields.from_member;
+  const [seller, buyer] = closing ? [fields.to_member, fields.from_member] : [fields.from_member, fields.to_member];
+  const payer = fields.isin && !["CLAIM", "COUPON", "REPAY"].includes(fields.kind) ? buyer : seller;
   const other = fields.sender === fields.from_member ? fields.to_member : fields.from_member;
   const reasons = {
     unmatched: `Unmatched: not yet instructed by ${who(other)}`,
     "awaiting date": "Not yet due",
     "on hold": "On hold",
-    "awaiting securities": `Awaiting securities from ${who(fields.from_member)}`,
+    "awaiting securities": `Awaiting securities from ${who(seller)}`,
     "awaiting cash": `Awaiting cash from ${who(payer)}`,
-    "failing for lack of securities": `Failing: ${who(fields.from_member)} lacked the securities at the cut-off`,
+    "failing for lack of securities": `Failing: ${who(seller)} lacked the securities at the cut-off`,
     "failing for lack of cash": `Failing: ${who(payer)} lacked the cash at the cut-off`,
     "awaiting a linked trade": `Awaiting ${[fields.with, fields.after].filter(Boolean).join(" and ") || "a linked trade"}`,
+    standing: "Sweeps at each cut-off",
     failing: "Failing: it has missed the cut-off",
   };
-  return [reasons[step] ?? step, sides(heldBy) && `held by ${sides(heldBy)}`,
+  return [closing && "Closing leg", reasons[step] ?? step, sides(heldBy) && `held by ${sides(heldBy)}`,
     sides(cancellationRequestedBy) && `cancellation requested by ${sides(cancellationRequestedBy)}`].filter(Boolean).join("; ");
 }
 

@@ -31,7 +31,10 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
   const bonds = (quantity) => securities && quantity && `${count(quantity)} of ${securities.isin}`;
   const money = (units) => cash && units && `${amount(network, units, cash.currency)} ${cash.currency}`;
   const both = (movement) => [bonds(movement.quantity), money(movement.amount)].filter(Boolean).join(" for ");
+  if (terms.kind === "TOTAL") return [["Total", outcome === "settled" && amount(network, progress ? progress.total.quantity + progress.total.amount : 0, terms.asset)]];
   if (!securities && !cash) return [];
+  if (terms.kind === "SWEEP") return [["Moved", money(moved.amount) || "nothing"], ["Keeps", money(cash.amount) || "nothing"]];
+  if (terms.kind === "CLAIM") return [["Moved", money(moved.amount) || "nothing"], ["Claimed", `${money(cash.amount)}, the coupon on ${bonds(securities.quantity)}`]];
   if (terms.kind === "INTEREST") return [["Moved", money(moved.amount) || "nothing"], ["For holding", bonds(securities.quantity)]];
   if ("record" in terms) {
     const rate = ["Rate", `${money(cash.amount)} for every ${bonds(securities.quantity)}`];
