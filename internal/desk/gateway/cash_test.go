@@ -90,7 +90,7 @@ func TestABuyerIsToldOfItsMarketClaimAndCanHoldIt(t *testing.T) {
 	o.now = midnight.Add(time.Minute)
 	o.settle()
 	o.sendAndSettle("b", o.release(claim))
-	o.expectLast("sese.032\nsemt.017\nsemt.002 1000\nsese.024 Mtchd PREA\nsese.031.a Cmpltd\nsese.025 0\nsese.031.b Cmpltd")
+	o.expectLast("sese.032 CLAI\nsemt.017\nsemt.002 1000\nsese.024 Mtchd PREA\nsese.031.a Cmpltd\nsese.025 0\nsese.031.b Cmpltd")
 	o.expectIn(5, "DELI.*<SctiesSttlmTxId>CUM<.*>50.00</Amt><CdtDbtInd>CRDT.*CLAI.*5000 that were undelivered on the record date 2026-12-31")
 	o.expectCash("camt.053 10000.00C 10000.00C\ncamt.054 20.00D INTR\ncamt.054 10.00C INTR\ncamt.054 50.00C INTR")
 	o.validate()

@@ -26,7 +26,8 @@ func (d *Desk) CashStatements(period *Period) (replies []Reply) {
 	closing, entries := period.closingBalances(isCurrency), map[holding][]Posting{}
 	for _, p := range period.Postings {
 		if book := (holding{p.Account, p.Asset}); p.IsCash() {
-			closing[book], entries[book] = closing[book], append(entries[book], p)
+			entries[book] = append(entries[book], p)
+			closing[book] += 0 // An account that was emptied has a statement too.
 		}
 	}
 	for _, book := range slices.SortedFunc(maps.Keys(closing), func(a, b holding) int {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -19,7 +20,7 @@ func asPayment(claim *receipt.Receipt) *receipt.Receipt {
 	shown := *claim
 	in := &shown.Instruction
 	in.From, in.To, in.Quantity, in.Schedule.Due = in.To, in.From, 0, in.Record
-	shown.Progress = withSidesSwapped(shown.Progress)
+	shown.Progress = statement.WithSidesSwapped(shown.Progress)
 	return &shown
 }
 

@@ -113,7 +113,7 @@ func TestInstructionsAreReadAsBackOfficesWriteThem(t *testing.T) {
 		}
 	}
 	want := termsOfSale()
-	want.Schedule.Matching.CommonRef = "DEAL/77"
+	want.Schedule.Matching.CommonRef, want.Schedule.NoClaims = "DEAL/77", true
 	if _, got, faults := read(deskOf(1), informative()); faults != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("information changed the terms to %+v: %v", got, faults)
 	}

@@ -52,29 +52,7 @@ func (r *reader) readClosingLeg() {
 	schedule.Repo = instruction.Repo{Due: due, Amount: units}
 }
 
-// asLeg returns a receipt as if its leg were the whole trade. Only that of a repo's closing leg differs.
-func asLeg(r *receipt.Receipt) *receipt.Receipt {
-	if !r.Progress.Closing {
-		return r
-	}
-	leg := *r
-	in, progress, matching := &leg.Instruction, &leg.Progress, &leg.Instruction.Schedule.Matching
-	if other, oneSided := in.Kind.OtherSide(); oneSided {
-		in.Kind = other
-	}
-	in.From, in.To, matching.FromClient, matching.ToClient = in.To, in.From, matching.ToClient, matching.FromClient
-	in.Amount, in.Schedule.Due, in.Schedule.GiveUp, in.Schedule.Repo = in.Schedule.Repo.Amount, in.Schedule.Repo.Due, 0, instruction.Repo{}
-	*progress = withSidesSwapped(*progress)
-	return &leg
-}
-
-func withSidesSwapped(p instruction.Progress) instruction.Progress {
-	swap := func(s instruction.Sides) instruction.Sides { return s>>1 | s&instruction.FromSide<<1 }
-	p.Held, p.Cancelling = swap(p.Held), swap(p.Cancelling)
-	return p
-}
-
-// closingLeg returns the trade for asLeg's instruction. It repeats nothing of the message, whose parties have changed places.
+// closingLeg returns the trade for the instruction that statement.AsLeg gives. It repeats nothing of the message, whose parties have changed places.
 func (t *trade) closingLeg(leg *instruction.Instruction) *trade {
 	closing := *t
 	closing.in, closing.receives, closing.source = leg, !t.receives, new(*t.source)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -22,7 +23,7 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 	}
 	t := d.trade(&r.Instruction, source)
 	if r.Progress.Closing {
-		r = asLeg(r)
+		r = statement.AsLeg(r)
 		t = t.closingLeg(&r.Instruction)
 	}
 	if previous == instruction.AwaitingApproval {

@@ -1,10 +1,12 @@
 package statement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -38,6 +40,26 @@ func TestAMatchedTradeCountsOnce(t *testing.T) {
 		}
 		if _, err := before(nil); err == nil {
 			t.Error("positions that can't have been are accepted")
+		}
+	}
+}
+
+func TestAnOpenTradeSaysWhatIsLeftAndWhoIsAtFault(t *testing.T) {
+	const bond = "US0378331005"
+	sale := instruction.Instruction{Kind: instruction.Deliver, From: instruction.Account{Member: 1, ID: "10"}, To: instruction.Account{Member: 2, ID: "20"},
+		ISIN: bond, Quantity: 5, Currency: "USD", Amount: 70, Schedule: instruction.Schedule{Repo: instruction.Repo{Due: 1, Amount: 71}}}
+	claim := sale
+	claim.Kind, claim.Schedule = instruction.Claim, instruction.Schedule{}
+	for want, open := range map[string]receipt.OpenInstruction{
+		"us deliver 5 70":           {Instruction: sale, Step: instruction.FailingForSecurities},
+		"counterparty deliver 5 70": {Instruction: sale, Step: instruction.FailingForCash},
+		"counterparty receive 5 71": {Instruction: sale, Step: instruction.FailingForSecurities, Progress: instruction.Progress{Closing: true}},
+		"us receive 5 71":           {Instruction: sale, Step: instruction.Failing, Progress: instruction.Progress{Closing: true, Held: instruction.FromSide}},
+		"us deliver 70 70":          {Instruction: claim, Step: instruction.AwaitingCash},
+	} {
+		u := unsettled(open, 1, new(genesis.File).Calendar())
+		if got := fmt.Sprint(u.AtFault, " ", u.Direction, " ", u.Quantity, u.Amount); got != want || u.Account != "10" || u.Counterparty != 2 {
+			t.Errorf("got %s in %+v, want %s", got, u, want)
 		}
 	}
 }

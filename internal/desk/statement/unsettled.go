@@ -32,10 +32,13 @@ type Unsettled struct {
 
 // unsettled takes an ending in place of the step too.
 func unsettled(open receipt.OpenInstruction, member uint64, calendar genesis.Calendar) Unsettled {
+	sender := open.Instruction.Sender()
+	u := Unsettled{Kind: open.Instruction.Kind.String(), Ref: open.Instruction.Ref, Reason: open.Step.String(), Counterparty: sender}
+	leg := AsLeg(&receipt.Receipt{Instruction: open.Instruction, Progress: open.Progress})
+	open.Instruction, open.Progress = leg.Instruction, leg.Progress
 	in, settled := &open.Instruction, open.Progress.Total
-	u := Unsettled{Kind: in.Kind.String(), Ref: in.Ref, Reason: open.Step.String(), Counterparty: in.Sender()}
 	u.Asset, u.Quantity = in.ISIN, in.Quantity-settled.Quantity
-	if in.ISIN == "" || in.Kind.IsPayout() {
+	if movesOnlyCash(in) {
 		u.Asset, u.Quantity, settled = in.Currency, in.Amount, instruction.Movement{}
 	}
 	side, other := sideOf(in, member), in.From
@@ -49,8 +52,13 @@ func unsettled(open receipt.OpenInstruction, member uint64, calendar genesis.Cal
 	}
 	u.AtFault = map[instruction.Sides]string{side: "us", instruction.BothSides ^ side: "counterparty", instruction.BothSides: "both", 0: ""}[atFault(open)]
 	u.Terms = termsOf(in, side, in.Amount-min(settled.Amount, in.Amount)) // The seller's amount may be the larger.
+	u.Sender = sender
 	u.setDate(in, calendar)
 	return u
+}
+
+func movesOnlyCash(in *instruction.Instruction) bool {
+	return in.ISIN == "" || in.Kind.IsPayout() || in.Kind == instruction.Claim
 }
 
 // sideOf returns the side of an instruction that is the member's, if either is. If both are, it is the sender's side.
@@ -70,12 +78,12 @@ func atFault(open receipt.OpenInstruction) instruction.Sides {
 	switch in := &open.Instruction; open.Step {
 	case instruction.Unmatched:
 		return instruction.BothSides ^ sideOf(in, in.Sender())
-	case instruction.OnHold:
+	case instruction.OnHold, instruction.Failing:
 		return open.Progress.Held
-	case instruction.AwaitingSecurities, instruction.ShortOfSecurities:
+	case instruction.AwaitingSecurities, instruction.ShortOfSecurities, instruction.FailingForSecurities:
 		return instruction.FromSide
-	case instruction.AwaitingCash, instruction.ShortOfCash:
-		if in.ISIN == "" || in.Kind.IsPayout() {
+	case instruction.AwaitingCash, instruction.ShortOfCash, instruction.FailingForCash:
+		if movesOnlyCash(in) {
 			return instruction.FromSide
 		}
 		return instruction.ToSide

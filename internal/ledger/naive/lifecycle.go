@@ -135,7 +135,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 	}
 	n.trades = append(n.trades, t)
 	if n.report(t, outcome, moved); !outcome.Ended() {
-		n.linkBack(in)
+		n.linkBack(t, in)
 	}
 	return reported
 }

@@ -12,7 +12,24 @@ import (
 
 // This file is the links of docs/collateral.md.
 
-type links struct{ with, after []name }
+type links struct {
+	with  []tie
+	after []name
+}
+
+// A tie is a with link. A link back is for the sides of a member.
+type tie struct {
+	name
+	isBack    bool
+	forMember uint64
+}
+
+func (l links) tiedTo() (names []name) {
+	for _, link := range l.with {
+		names = append(names, link.name)
+	}
+	return names
+}
 
 // A tiding is a notice: an instruction that a link may name has ended, or has opened as a repo.
 type tiding struct {
@@ -32,7 +49,7 @@ func (n *Ledger) tradeNamed(ref name) *trade {
 }
 
 func (n *Ledger) isNamedByALink(ref name) bool {
-	return slices.ContainsFunc(n.trades, func(t *trade) bool { return slices.Contains(slices.Concat(t.with, t.after), ref) })
+	return slices.ContainsFunc(n.trades, func(t *trade) bool { return slices.Contains(slices.Concat(t.tiedTo(), t.after), ref) })
 }
 
 // linksOf returns an entering instruction's own links, and those back to the trades that name it.
@@ -46,13 +63,13 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
 		}
 	}
 	if with.ref != "" {
-		l.with = []name{with}
+		l.with = []tie{{name: with}}
 	}
 	if t := n.tradeNamed(after); after.ref != "" && (t == nil || !t.progress.Closing) {
 		l.after = []name{after}
 	}
-	for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.with, nameOf(in)) }) {
-		l.with = append(l.with, nameOf(*t.terms()))
+	for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.tiedTo(), nameOf(in)) && !t.isAmong([]name{with}) }) {
+		l.with = append(l.with, tie{nameOf(*t.terms()), true, in.Sender()})
 	}
 	return l, true
 }
@@ -61,7 +78,7 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
 func (n *Ledger) groupOf(t *trade) []*trade {
 	group := []*trade{t}
 	for i := 0; i < len(group); i++ {
-		for _, link := range group[i].with {
+		for _, link := range group[i].tiedTo() {
 			if other := n.tradeNamed(link); other != nil && !t.isAmong([]name{link}) && !slices.Contains(group, other) {
 				group = append(group, other)
 			}
@@ -79,13 +96,13 @@ func (n *Ledger) linksContradict(t *trade) bool {
 }
 
 // linkBack follows the outcome of an instruction that stays open.
-func (n *Ledger) linkBack(in instruction.Instruction) {
+func (n *Ledger) linkBack(newcomer *trade, in instruction.Instruction) {
 	t := n.tradeNamed(name{in.Sender(), in.Schedule.With})
-	if t == nil {
+	if t == nil || newcomer.isAmong(t.tiedTo()) {
 		return
 	}
 	wasAlone, before := len(t.with) == 0, t.step
-	t.with = append(slices.Clip(t.with), nameOf(in))
+	t.with = append(slices.Clip(t.with), tie{nameOf(*newcomer.terms()), true, in.Sender()})
 	if wasAlone && t.step != instruction.Unmatched && t.due <= n.now && t.progress.Held == 0 {
 		if outcome, _ := n.advance(t, false); outcome != before {
 			n.step(t, outcome)
@@ -98,7 +115,7 @@ func (t *trade) park() {
 }
 
 func (n *Ledger) isReady(t *trade) bool {
-	return len(t.after) == 0 && !slices.ContainsFunc(t.with, func(link name) bool { return n.tradeNamed(link) == nil }) &&
+	return len(t.after) == 0 && !slices.ContainsFunc(t.tiedTo(), func(link name) bool { return n.tradeNamed(link) == nil }) &&
 		t.step != instruction.Unmatched && t.progress.Held == 0 && !n.overdue(t) && t.revoked == 0 &&
 		t.due <= n.now && !(t.due != 0 && n.isOnHoliday(t.due)) && n.now < n.cutOffOf(t) && t.wakes <= n.now
 }
@@ -226,11 +243,14 @@ func (n *Ledger) tellLinkedTrades() {
 	for len(n.tidings) > 0 {
 		n.tidings = slices.SortedFunc(slices.Values(n.tidings), byTurn)
 		news := n.tidings[0]
-		with := n.where(func(t *trade) bool { return !news.settled && slices.Contains(t.with, news.about) })
+		with := n.where(func(t *trade) bool { return !news.settled && slices.Contains(t.tiedTo(), news.about) })
 		after := n.where(func(t *trade) bool { return slices.Contains(t.after, news.about) })
 		switch t := cmp.Or(append(with, after...)...); {
 		case t == nil:
 			n.tidings = n.tidings[1:]
+		case len(with) > 0 && t.agreed() == instruction.BothSides && t.step != instruction.Unmatched && !t.isOneMembers() && !slices.Contains(t.with, tie{name: news.about}):
+			t.loseLinksBack(news.about)
+			n.step(t, instruction.OnHold)
 		case !news.settled:
 			n.step(t, instruction.LinkFailed)
 		default:
@@ -240,4 +260,14 @@ func (n *Ledger) tellLinkedTrades() {
 			}
 		}
 	}
+}
+
+func (t *trade) loseLinksBack(failed name) {
+	for _, link := range t.with {
+		if link.name == failed {
+			t.progress.Held |= t.sidesOf(link.forMember)
+		}
+	}
+	t.with = slices.DeleteFunc(slices.Clone(t.with), func(link tie) bool { return link.name == failed })
+	t.hold()
 }

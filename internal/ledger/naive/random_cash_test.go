@@ -4,7 +4,7 @@ import "github.com/tidewater-clearing/tidewater/instruction"
 
 // addTreasury does what a treasurer or an agent does. Most of that touches what a backlog may, and so needs a calm block.
 func (d *day) addTreasury() {
-	from, other := pick(d, d.accounts...), pick(d, d.accounts...)
+	from := pick(d, d.accounts...)
 	to := instruction.Account{Member: pick[uint64](d, agent, agent, agent, 0), ID: instruction.Withdrawals}
 	switch choice := d.IntN(5); {
 	case choice == 0:
@@ -12,11 +12,10 @@ func (d *day) addTreasury() {
 	case !d.next.calm:
 		d.add(instruction.Instruction{Kind: instruction.AskWithdrawal, From: treasury, To: to, Currency: currency, Amount: 1 + d.Uint64N(9)})
 	case choice < 3:
-		if other.Member != from.Member {
-			other = d.accounts[len(d.accounts)-1]
-		}
-		if other.Member == from.Member {
-			d.add(instruction.Instruction{Kind: instruction.ShareCash, From: from, To: other})
+		for _, other := range d.accounts {
+			if other.Member == from.Member && d.IntN(3) > 0 {
+				d.add(instruction.Instruction{Kind: instruction.ShareCash, From: other, To: from})
+			}
 		}
 	default:
 		in := instruction.Instruction{Kind: pick(d, instruction.AskWithdrawal, instruction.Sweep, instruction.Sweep), From: from, To: to, Currency: currency, Amount: 1 + d.Uint64N(60)}
