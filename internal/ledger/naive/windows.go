@@ -38,12 +38,17 @@ func (n *Ledger) netInPasses(isRegular bool) {
 
 // pass nets the fresh trades in windows like this one. It reports whether the last put a trade off.
 func (n *Ledger) pass(like window, size int) (putOff bool) {
+	var last *trade
 	for left := n.sorted(byBond, (*trade).isFresh); ; {
 		w, count := like, min(size, len(left))
 		w.fill(left[:count])
+		if count > 0 {
+			last = left[count-1]
+		}
 		putOff = n.net(w.candidates, w.isRegular)
 		n.drain(instruction.High)
-		if left = slices.DeleteFunc(left[count:], func(t *trade) bool { return !t.fresh }); len(left) == 0 {
+		// A notice can make a trade fresh meanwhile.
+		if left = n.sorted(byBond, func(t *trade) bool { return t.fresh && (last == nil || byBond(t, last) > 0) }); len(left) == 0 {
 			return putOff
 		}
 	}
