@@ -23,7 +23,3 @@ The aim was to add these without teaching the queues, netting or the agenda anyt
 - **A link was a way out of any trade.** At first a failed link ended all that it touched. A member could then link a trade of its own to one that it regretted, or to a repo's closing leg, and cancel. Rereading the promise that only both sides cancel found it. No test did, since the naive ledger had the same rule. A link that came later now only puts an agreed trade on hold.
 - **A group that was covered at its admission** would have settled ahead of trades with priority. Its carrier now queues even then.
 - **Claims and the budget.** The clock numbers a claim, and instructions that are ahead of it number theirs first, so ties in a queue would differ. A claim counts as due on the record date, before any such trade. And a trade that is released just after the record time raises its own claim, or a backlog would cost its buyer the coupon.
-
-## Costs
-
-@COSTS
