@@ -59,7 +59,9 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		outcome := n.giveKey(in.By, in.Key)
 		if outcome == instruction.Settled && in.Kind == instruction.RevokeKey {
 			n.disownUsers(in.By)
-			n.disown(in.By, func(open instruction.Instruction) bool { return open.IsSignedBy(in.By) || open.Kind == instruction.Claim })
+			n.disown(in.By, func(open instruction.Instruction) bool {
+				return open.IsSignedBy(in.By) || open.Kind == instruction.Claim
+			})
 			n.Amendments.disown(in.By)
 		}
 		return outcome
