@@ -63,7 +63,9 @@ In a return, replaying took 22% of all ledger nodes' time, at the priority of a 
 | Lock execution to a thread of a higher priority (argued) | Go stops a goroutine every 10 ms, and a locked one then needs a thread of the lower priority to start it again |
 | **Lock background jobs to threads of a lower one** | Kept. The process goes from a niceness of 5 to 2, and those jobs to 8. It gets two more of Go's threads than it has cores, so that a job which waits for a core keeps nothing else waiting |
 
-We could not measure this on one machine. A node that catches up beside a busy stranger now gets a seventh of a core, where it got a quarter.
+We could not measure this by itself. With it, the other changes here and those to checkpoints and votes, the median node executed 50,000 rows in about 0.33 s on the standard deployment, and a pair of blocks in a return took at most 2.7 s, where it had taken 3.9.
+A ledger node took 0.28 core over that day, against 0.32. Returns are still the tail: the ninth decile then takes 1.5 to 2.5 s.
+Opening a ledger could go to the background too, but a returning node is soon needed, and parts of its return have since been given their priority back. Beside a busy stranger a background job gets a seventh of a core, where it got a quarter.
 
 A closing block was also held back until its parent was final whenever 256 trades were open, which matched sides always are. That put off a height that opened at once by about 300 ms. It now takes 4,096 that are queued or due.
 
