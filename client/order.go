@@ -103,7 +103,11 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 
 // setChecked gives an instruction the highest Checked that the client can vouch for, just before it is signed.
 func (c *Client) setChecked(o *order, in *instruction.Instruction) {
-	if !o.fixed {
-		in.Checked = max(o.checked, c.refs.checked(in))
+	if o.fixed {
+		return
+	}
+	in.Checked = max(o.checked, c.refs.checked(in))
+	if signer, has := o.signerOf(o.sender); has && c.simulation == nil && isUUID(in.Ref) {
+		c.refs.keysOf(o.sender).foresee(signer)
 	}
 }

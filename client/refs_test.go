@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"maps"
@@ -209,6 +210,28 @@ func TestRefsInNoOrderAreTurnedAwayOnlyUntilTheKeysAreRead(t *testing.T) {
 			if c.Close(); turnedAway.Load() != run+1 || fromTheStart.Load() != 1 {
 				t.Errorf("after run %d, %d copies were turned away, and the keys were downloaded %d times", run, turnedAway.Load(), fromTheStart.Load())
 			}
+		}
+	})
+}
+
+func TestADeskOfUUIDsIsNotTurnedAwayWhenTheLedgerBeginsToForget(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChainWithArchives(t, 1, 1, keeping(64))
+		chain.Run(testInterval / 2)
+		var turnedAway atomic.Int64
+		node := startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
+			turnedAway.Add(int64(len(response.GetAcknowledgement().GetRejections())))
+		}})
+		c := startClient(t, Options{Genesis: chain.Genesis, Nodes: []Node{node}})
+		uuid := func(i int) string { return fmt.Sprintf("%x", md5.Sum([]byte{byte(i)})) }
+		for i := range 200 {
+			must.Get(c.Transfer(testContext(t), chain.Transfer(uuid(i), 1), payer))
+		}
+		if chain.Nodes[0].Ledger().FinalRefs().Bar(refs.NameOf(payer.Member, uuid(200))) == 0 {
+			t.Fatal("the ledger has forgotten nothing")
+		}
+		if turnedAway.Load() > 0 {
+			t.Errorf("%d copies were turned away", turnedAway.Load())
 		}
 	})
 }

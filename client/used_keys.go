@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +28,9 @@ type usedKeys struct {
 	neededAt time.Time
 	// changed is closed and replaced at each page, and when a reading ends.
 	changed chan struct{}
+	// uuids counts the refs that foresee has heard of, and foresawAt is when it last started a reading.
+	uuids     int
+	foresawAt time.Time
 }
 
 // A reading is one run of the feed.
@@ -69,6 +73,24 @@ func (k *usedKeys) await(ctx context.Context, signer instruction.Signer, height 
 		}
 	}
 	return nil
+}
+
+// foresee is told of each ref that is a UUID. Those all need the keys from the moment that the ledger forgets one, and
+// would wait seconds for them then. So a desk that has sent a few starts to read its keys ahead of need.
+func (k *usedKeys) foresee(signer instruction.Signer) {
+	const few, retryTime = 16, 10 * time.Second
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.uuids++; k.uuids >= few && k.reading == nil && time.Since(k.foresawAt) > retryTime && k.network.lifetime().Err() == nil {
+		k.foresawAt, k.neededAt = time.Now(), time.Now()
+		k.start(signer)
+	}
+}
+
+// isUUID reports whether a ref has the form of one, with or without its dashes.
+func isUUID(ref string) bool {
+	hasShape := len(ref) == 32 || len(ref) == 36 && ref[8] == '-' && ref[23] == '-'
+	return hasShape && strings.Trim(ref, "0123456789abcdefABCDEF-") == "" && strings.ContainsAny(ref, "abcdefABCDEF")
 }
 
 // awaitStop is for a client that has been closed. It returns once nothing writes to the cache's file any more.

@@ -49,3 +49,9 @@ Single runs on four cores of a machine whose other cores were full, with four va
 
 The busy client misses its target. Its profile is flat: sealing 4.5 µs, verifying 3, matching 1.4, `Submit` 2, and the network the rest. It validates each instruction three times, and allocates 640 bytes for a receipt.
 With 180 members the time goes to what is done for each envelope and each block, and not for each row: signatures and messages at the door, and pairings at the desks. Twice the envelopes used up what the spares saved.
+
+## Stragglers at the end of the peak day
+
+In calm blocks from 99 s on, the oldest 1% of rows were 4 to 5.5 s old, for 2.2 s before. No fault explains that, but the count does: by then the day has used 2,097,152 refs, and the ledger begins to forget.
+Each member with UUIDs is turned away once, at its own moment, and then downloads its keys while its rows wait. Such a desk will need the keys sooner or later, so it now starts to read them after its sixteenth UUID.
+We didn't do so for every ref that fails to rise: two series in turn look like that too, and would download for nothing.
