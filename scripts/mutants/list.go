@@ -694,7 +694,7 @@ var mutants = []mutant{
 	{"a trade settles before it is due", ledger + "/trades/steps.go",
 		`case t.due > x.Now:`, `case t.due > x.Now+1000:`, []string{ledger}},
 	{"one side's release ends the other's hold", ledger + "/trades/requests.go",
-		`marked, t.held&^sides`, `marked, 0`, []string{ledger}},
+		`t.held &^= sides`, `t.held = 0`, []string{ledger}},
 	{"a credit wakes no trade", ledger + "/state/positions.go",
 		`)) && quantity > before {`, `)) && quantity > before+1 {`, []string{ledger}},
 	{"netting settles a suspended member's trade", ledger + "/trades/net.go",

@@ -62,7 +62,7 @@ func encodeTrade(e codec.Encoder, t *trade) {
 	e.Numbers(uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
 		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
-	e.Sized([]byte(t.marks))
+	e.Sized([]byte(t.extra().marks))
 	e.Numbers(uint64(t.due-t.askedDue), uint64(t.cutOff), uint64(t.shown), uint64(t.since))
 	encodeExtras(e, t)
 	if t.request != nil {
@@ -152,7 +152,7 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	t.lacking, t.wakes, t.deferredTo = instruction.Outcome(d.Number()), int64(d.Number()), int64(d.Number())
 	t.misses, t.rests = uint8(d.Number()), uint8(d.Number())
 	d.Flags(&t.fresh, &t.borrowed)
-	if t.marks = marks(d.Borrow(d.Count(maxMarksSize))); len(t.marks)%markEntrySize != 0 {
+	if t.setMarks(marks(d.Borrow(d.Count(maxMarksSize)))); len(t.extra().marks)%markEntrySize != 0 {
 		d.Fail("bad marks")
 	}
 	t.due, t.cutOff, t.shown, t.since = t.askedDue+int64(d.Number()), int64(d.Number()), instruction.Outcome(d.Number()), int64(d.Number())

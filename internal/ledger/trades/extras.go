@@ -15,7 +15,9 @@ type extras struct {
 	// repoTimes is a repo's matchedTimes.
 	repoTimes int64
 	// claims are the market claims that it has raised. Some may have ended.
-	claims []instruction.RefKey
+	claims   []instruction.RefKey
+	noClaims bool
+	marks    marks
 }
 
 var noExtras extras
@@ -32,6 +34,21 @@ func (t *trade) extra() *extras {
 func (t *trade) ownExtras() *extras {
 	t.extras = new(*t.extra())
 	return t.extras
+}
+
+// joinExtras adds the other side's to those of a trade that has just been matched.
+func (t *trade) joinExtras(other *extras) {
+	own := t.ownExtras()
+	own.marks, own.noClaims = own.marks+other.marks, own.noClaims && other.noClaims
+	for _, l := range other.links {
+		t.addLink(l)
+	}
+}
+
+func (t *trade) setMarks(m marks) {
+	if m != t.extra().marks {
+		t.ownExtras().marks = m
+	}
 }
 
 // keepTo has a trade's parts keep to a lot.

@@ -21,8 +21,8 @@ func (t *trade) becomeClaim() {
 
 // failsOver reports whether a trade owes its buyer a coupon with some record time.
 func (x *Run) failsOver(t *trade, record int64) bool {
-	wasDue := t.closing || !t.isRepo() && t.day < x.Calendar.DateAt(record)
-	return wasDue && t.agreed == instruction.BothSides && t.since < record && record <= t.lapse && t.seller != t.buyer && !t.noClaims
+	wasDue := t.closing || !t.isRepo() && instruction.Date(t.day) < x.Calendar.DateAt(record)
+	return wasDue && t.agreed == instruction.BothSides && t.since < record && record <= t.lapse && t.seller != t.buyer && !t.extra().noClaims
 }
 
 // couponsOwed returns those of a trade's bond that it fails over, and whose record times are from the first up to now.

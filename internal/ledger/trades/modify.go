@@ -43,12 +43,12 @@ func (x *Run) Modify(p *state.Prepared) instruction.Outcome {
 	case p.Change.Partial != nil && *p.Change.Partial && !old.mayHaveParts():
 		return instruction.NotPermitted
 	}
-	t := new(*old)
-	var answer instruction.Outcome
-	if t.marks, answer = old.marks.after(&p.Instruction, sides); answer != instruction.Settled {
+	marked, answer := old.extra().marks.after(&p.Instruction, sides)
+	if answer != instruction.Settled {
 		return answer
 	}
-	if sides == t.agreed {
+	t := new(*old)
+	if t.setMarks(marked); sides == t.agreed {
 		sides = instruction.BothSides
 	}
 	t.wishes.set(sides, p.Change)

@@ -40,19 +40,20 @@ func (x *Run) SetHeld(p *state.Prepared) instruction.Outcome {
 	if sides == 0 {
 		return instruction.NotOpen
 	}
-	marked, answer := old.marks.after(&p.Instruction, sides)
+	marked, answer := old.extra().marks.after(&p.Instruction, sides)
 	if answer != instruction.Settled {
 		return answer
 	}
 	t := new(*old)
-	t.marks, t.held = marked, t.held&^sides
+	t.setMarks(marked)
+	t.held &^= sides
 	if p.Kind == instruction.Hold {
 		t.held |= sides
 	}
 	if t.held != old.held {
 		outcome, progress := x.advance(t)
 		x.report(old, t, outcome, progress)
-	} else if t.marks != old.marks {
+	} else if marked != old.extra().marks {
 		x.replace(old, t)
 	}
 	return instruction.Settled

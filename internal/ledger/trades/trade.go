@@ -17,7 +17,8 @@ import (
 const maxParts = 100
 
 // A trade is an open instruction, or two that are matched. Earlier blocks' versions of the register share its memory,
-// so a trade that is in the register never changes: a changed copy takes its place.
+// so a trade that is in the register never changes: a changed copy takes its place. It just fills 384 bytes, one of the
+// allocator's sizes, so what few trades have belongs in extras.
 type trade struct {
 	// number orders trades by their arrival or, if they were matched, by their match.
 	number uint64
@@ -38,8 +39,7 @@ type trade struct {
 	cutOff int64
 	// since is the time of the block in which it entered, or was matched.
 	since int64
-	// day is the date on which the trade was first due. lapse is the last time at which it is open.
-	day   instruction.Date
+	// lapse is the last time at which it is open.
 	lapse int64
 	standing
 
@@ -47,14 +47,16 @@ type trade struct {
 	// the trade was entered, or when a revocation was last applied to it: see revokedSides.
 	members     [2]uint32
 	revocations [2]uint32
-	traded      uint32 // a date
-	kind        instruction.Kind
+	// traded is the trade date, and day the date on which it was first due.
+	traded uint32
+	day    int32
+	kind   instruction.Kind
 
 	// step is why the trade is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
-	step                             instruction.Outcome
-	agreed, held, cancelling         instruction.Sides
-	priority                         instruction.Priority
-	matched, wait, partial, noClaims bool
+	step                     instruction.Outcome
+	agreed, held, cancelling instruction.Sides
+	priority                 instruction.Priority
+	matched, wait, partial   bool
 	// immediate says that no side has given a time or asked to wait. Like a plain transfer, such a trade is never left
 	// to the clock.
 	immediate bool
@@ -70,7 +72,6 @@ type trade struct {
 	sides [2]state.OpenInstruction
 	// optional is its optional matching terms, which are needed only while it is unmatched.
 	optional optionalTerms
-	marks    marks
 }
 
 // A standing is where the clock keeps a trade that is short or awaits its date.
@@ -117,7 +118,7 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 	t := trade{kind: in.Kind, traded: uint32(s.Traded), askedDue: s.Due, optional: optionalTermsOf(s.Matching),
 		seller: from, buyer: to, bond: state.AssetCode(in.ISIN), cash: state.AssetCode(in.Currency), members: [2]uint32{from.Member, to.Member},
 		whole: instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}, due: state.OnBusinessDay(s.Due, calendar), giveUp: cmp.Or(s.GiveUp, math.MaxInt64),
-		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to, noClaims: s.NoClaims,
+		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to,
 		immediate: s.Due == 0 && s.GiveUp == 0 && !s.Wait}
 	sender := from.Member
 	switch {
@@ -127,6 +128,9 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 		t.agreed = instruction.BothSides
 	case in.Quantity == 0:
 		t.seller, t.buyer = to, from
+	}
+	if s.NoClaims {
+		t.ownExtras().noClaims = true
 	}
 	switch {
 	case in.Kind == instruction.Claim:
@@ -184,11 +188,11 @@ func joined(a, b *trade) trade {
 	}
 	t := *a
 	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
-	t.sides[1], t.matched, t.marks = b.sides[0], true, a.marks+b.marks
+	t.sides[1], t.matched = b.sides[0], true
 	t.agreed, t.held, t.followed = instruction.BothSides, a.held|b.held, a.followed || b.followed
-	t.giveUp, t.wait, t.noClaims = min(a.giveUp, b.giveUp), a.wait && b.wait, a.noClaims && b.noClaims
-	for _, l := range b.extra().links {
-		t.addLink(l)
+	t.giveUp, t.wait = min(a.giveUp, b.giveUp), a.wait && b.wait
+	if a.extras != nil || b.extras != nil {
+		t.joinExtras(b.extra())
 	}
 	t.wishes.priorities[1], t.wishes.parts = b.wishes.priorities[1], a.wishes.parts&instruction.FromSide|b.wishes.parts&instruction.ToSide
 	t.grantWishes()
@@ -201,7 +205,7 @@ func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
 	if t.step == instruction.Unmatched {
 		days = state.UnmatchedDays
 	}
-	t.day, t.lapse = day, t.giveUp
+	t.day, t.lapse = int32(min(day, math.MaxInt32)), t.giveUp
 	// Most trades give up sooner than that, which saves counting the business days.
 	if t.kind != instruction.Sweep && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
 		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
