@@ -1,9 +1,10 @@
 package ledger
 
 import (
-	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -15,15 +16,31 @@ func (s *Snapshot) AppendBooks(out []byte, id uint64) []byte {
 	var list []byte
 	l := state.Lister{Accounts: new(s.accounts(member)), Codes: s.at.Assets.Codes}
 	for entries := range s.positions(member, state.Position{}) {
-		list = l.AppendAll(list, entries)
+		list = l.AppendAll(doubled(list), entries)
 	}
 	out = wire.AppendBytes(out, list)
 
 	var leaf []byte
-	listed, _ := s.at.listOpen(Listing{Member: id, Limit: math.MaxInt}, bookmark{})
-	for _, open := range listed {
-		leaf = open.Progress.Append(instruction.AppendLeaf(leaf[:0], open.Body, open.Step, instruction.Salt{}))
-		out = wire.AppendBytes(out, leaf)
+	var listed []OpenTrade
+	for start := new(bookmark); start != nil; { // A busy member's whole list would take 100 MB.
+		listed, start = s.at.listOpen(listed, Listing{Member: id, Limit: 128}, *start)
+		for i := range listed {
+			prefetch.Slice(listed[i].Body)
+		}
+		for i := range listed {
+			open := &listed[i]
+			leaf = open.Progress.Append(instruction.AppendLeaf(leaf[:0], open.Body, open.Step, instruction.Salt{}))
+			out = wire.AppendBytes(doubled(out), leaf)
+		}
 	}
 	return out
+}
+
+// doubled gives a list that is nearly full twice the room. By itself a long one grows by a quarter, and leaves four times
+// its size in garbage.
+func doubled(list []byte) []byte {
+	if cap(list)-len(list) > len(list)/8 {
+		return list
+	}
+	return slices.Grow(list, len(list))
 }

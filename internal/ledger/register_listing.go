@@ -11,7 +11,7 @@ func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 	if err != nil {
 		return Page[OpenTrade]{}, err
 	}
-	items, next := at.listOpen(listing, start)
+	items, next := at.listOpen(nil, listing, start)
 	return Page[OpenTrade]{at.Height, items, l.finish(at, next)}, nil
 }
 
@@ -25,10 +25,11 @@ func (l *Ledger) OpenTrades(member uint64) (uint64, []OpenTrade) {
 	return page.Height, page.Items
 }
 
-func (at *layer) listOpen(listing Listing, start bookmark) ([]OpenTrade, *bookmark) {
+// listOpen uses the memory of room, which may be nil.
+func (at *layer) listOpen(room []OpenTrade, listing Listing, start bookmark) ([]OpenTrade, *bookmark) {
 	member, _ := at.Members.Index(listing.Member)
 	isWanted := func(other uint32) bool { return listing.Only == nil || *listing.Only == at.Members.List[other].ID }
-	items, next, left := at.register.List(member, start.number, listing.Limit, isWanted)
+	items, next, left := at.register.List(room[:0], member, start.number, listing.Limit, isWanted)
 	if next != 0 {
 		return items, &bookmark{number: next}
 	}

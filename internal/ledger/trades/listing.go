@@ -13,9 +13,9 @@ func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.Ope
 	return items
 }
 
-// List goes through a member's trades from a number on, for at most limit instructions or one trade, and returns those
+// List goes through a member's trades from a number on, for at most limit instructions or one trade, and appends those
 // with a wanted counterparty. It also returns the number of the next trade, or 0, and what is left of the limit.
-func (r *Register) List(member uint32, first uint64, limit int, isWanted func(other uint32) bool) (items []state.OpenTrade, next uint64, left int) {
+func (r *Register) List(items []state.OpenTrade, member uint32, first uint64, limit int, isWanted func(other uint32) bool) (_ []state.OpenTrade, next uint64, left int) {
 	left = limit
 	for t := range r.tradesOf(member, first) {
 		if left < len(t.instructions()) && left < limit {

@@ -141,9 +141,18 @@ func (r *Register) tradesOf(member uint32, first uint64) iter.Seq[*trade] {
 			return
 		}
 		start, _ := slices.BinarySearch(r.byMember[member], first)
-		for _, number := range r.byMember[member][start:] {
-			if t := r.trade(number); t != nil && !yield(t) {
-				return
+		// The trades lie all over memory, so a few are found and fetched together.
+		var found [32]*trade
+		for numbers := range slices.Chunk(r.byMember[member][start:], len(found)) {
+			for i, number := range numbers {
+				if found[i] = r.trade(number); found[i] != nil {
+					prefetch.Whole(found[i])
+				}
+			}
+			for _, t := range found[:len(numbers)] {
+				if t != nil && !yield(t) {
+					return
+				}
 			}
 		}
 	}
