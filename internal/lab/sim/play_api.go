@@ -36,6 +36,9 @@ type stream struct {
 	session *api.Session
 	early   []*v1.SettleRequest
 	closed  bool
+	// waiting counts its requests that the relay has yet to serve. pulsing is set while sayBusy's timer runs.
+	waiting int
+	pulsing bool
 	// unreplicated has the rows of each submission that the relay has taken.
 	unreplicated map[uint64][]*fate
 }
@@ -208,15 +211,18 @@ func (f *front) take(s *stream, next *v1.SettleRequest) {
 	if f.requests = append(f.requests, request{next, s}); len(f.requests) == 1 {
 		f.check()
 	}
-	f.sayBusy(s, next)
+	if s.waiting++; !s.pulsing {
+		f.sayBusy(s)
+	}
 }
 
-// sayBusy does for a request that waits what the real server's timer does.
-func (f *front) sayBusy(s *stream, next *v1.SettleRequest) {
+// sayBusy does what the real server's timer does. There is one for a stream, however many of its requests wait.
+func (f *front) sayBusy(s *stream) {
+	s.pulsing = true
 	f.after(100*time.Millisecond, func() {
-		if !s.closed && slices.Contains(f.requests, request{next, s}) {
+		if s.pulsing = false; !s.closed && s.waiting > 0 {
 			s.respond(&v1.SettleResponse{Event: &v1.SettleResponse_Busy{Busy: true}})
-			f.sayBusy(s, next)
+			f.sayBusy(s)
 		}
 	})
 }
@@ -246,6 +252,7 @@ func (f *front) toCheck(next request) [][]byte {
 
 func (f *front) serve(next request) {
 	w := f.world
+	next.stream.waiting--
 	if s := next.stream; !s.closed {
 		s.unreplicated[next.Submission] = s.desk.fatesOf(next.Instructions)
 		for _, row := range s.unreplicated[next.Submission] {
