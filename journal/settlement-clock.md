@@ -105,6 +105,9 @@ On the standard deployment a whole budget took 0.6 to 1 s of a core, and the slo
 A pair of over 3 s cuts the budget, by at most half and to no less than a quarter, and a punctual one gives an eighth back. We tolerate that much since the dated trades have a deadline too: a window can't be paused, and at one window a pair the night takes over 60 s.
 A faulty proposer can make pairs slow, and so can make a backlog last up to four times as long. The first slow pair comes at the whole budget.
 
+On the standard deployment the night then ended after 62 s in place of 91, and its pairs settled at 2 to 3 s. Transfers still waited up to 25 s, for another reason: a block had to wait for the hash of the day's books, which took over a second of a core beside the night's first work.
+Most of that was the growing of lists in memory that the VM had never touched. Writing them in pages left 272 MB of garbage in place of 811.
+
 A due trade of the night takes 13 µs, or 12 with huge pages. Half of that is about 25 operations on five B-trees, and a quarter is the windows' searches.
 
 ## Two targets that we still miss
