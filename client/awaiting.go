@@ -78,7 +78,7 @@ func (s *stepSequencer) end() {
 // noteOpen records that the ledger holds an instruction which has yet to settle. That may take weeks,
 // so we no longer judge a relay by how soon it sends the final receipt.
 func (c *Client) noteOpen(answers []answer, s *submission, it *item) []answer {
-	if it.answered.Load() || it.awaitingSettlement {
+	if it.noteGap(); it.answered.Load() || it.awaitingSettlement {
 		return answers
 	}
 	it.awaitingSettlement = true

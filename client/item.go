@@ -43,6 +43,10 @@ type item struct {
 	tailedIn *submission
 	sameRef  *item
 	isBehind bool
+	// seenAfter is the height above which the tail misses no outcome of its ref. hasGap says that it is open as of an
+	// older block, and so may have ended unseen.
+	seenAfter uint64
+	hasGap    bool
 }
 
 // unwanted stands in a submission for an instruction that is in its envelope, and that another submission follows.

@@ -90,9 +90,9 @@ func (c *Client) attachTail(s *submission, now time.Time) {
 	for _, it := range s.items {
 		if it != unwanted {
 			_, ref := instruction.NameOf(it.body)
-			it.tailedIn, it.sameRef = s, t.waiting[ref]
+			it.tailedIn, it.sameRef, it.seenAfter = s, t.waiting[ref], t.reach
 			if t.waiting[ref] = it; it.sameRef != nil {
-				it.sameRef.isBehind = true
+				it.sameRef.isBehind, it.seenAfter = true, it.sameRef.seenAfter
 			}
 		}
 	}
@@ -115,7 +115,31 @@ func (c *Client) tailSigner(s *submission) (_ instruction.Signer, has bool) {
 }
 
 // isTailed reports whether the submission's receipts will come without any relay that holds it.
-func (s *submission) isTailed() bool { return s.tail != nil && s.tail.works }
+func (s *submission) isTailed() bool { return s.tail != nil && s.tail.works && s.gaps == 0 }
+
+// noteGap is called at each step of an item. A retry may be shown a step from before its tail began, by a relay that
+// lags or lies, and its ending may be from before then too. So relays must follow it, until the tail has a newer step.
+func (it *item) noteGap() {
+	s := it.tailedIn
+	if s == nil || it.hasGap == (it.steppedAt <= it.seenAfter) {
+		return
+	}
+	if it.hasGap = !it.hasGap; it.hasGap {
+		s.gaps++
+		s.withdrawTailed()
+	} else {
+		s.gaps--
+	}
+}
+
+// withdrawTailed gives up the copies whose relays were told to send no receipts.
+func (s *submission) withdrawTailed() {
+	for _, held := range slices.Clone(s.copies) {
+		if held.tailed {
+			s.withdraw(held.link)
+		}
+	}
+}
 
 // leaveTail is called once for an item, when it has been answered or has given way to a successor.
 func (it *item) leaveTail() {
@@ -124,6 +148,9 @@ func (it *item) leaveTail() {
 	}
 	_, ref := instruction.NameOf(it.body)
 	t := it.tailedIn.tail
+	if it.hasGap {
+		it.tailedIn.gaps--
+	}
 	switch {
 	case it.isBehind:
 		before := t.waiting[ref]
@@ -214,11 +241,7 @@ func (c *Client) breakOff(t *tail, now time.Time) {
 				it.tailedIn, it.sameRef = nil, nil
 			}
 		}
-		for _, held := range slices.Clone(s.copies) {
-			if held.tailed {
-				s.withdraw(held.link)
-			}
-		}
+		s.withdrawTailed()
 		s.tail = nil
 	}
 	*t = tail{number: t.number, waiting: map[string]*item{}, asked: t.asked, opening: t.opening, patience: minTailPatience, barredUntil: now.Add(suspicionTime)}

@@ -129,7 +129,7 @@ func TestOpenTradesAreNeverSentAgainWhateverBecomesOfTheirRelays(t *testing.T) {
 			const open = 300
 			chain := startChain(t, 5)
 			d := startBusyDesk(t, chain, nodesOf(chain))
-			endings := d.open(open)
+			endings := append(d.open(open), d.open(open)...) // Nor are their retries.
 			time.Sleep(2 * pingInterval)
 			before := chain.Nodes[0].Checked.Load()
 			for _, node := range chain.Nodes[1:] {
@@ -146,6 +146,35 @@ func TestOpenTradesAreNeverSentAgainWhateverBecomesOfTheirRelays(t *testing.T) {
 			}
 		}))
 	}
+}
+
+func TestARetryThatIsShownAnOldStepStillGetsItsEnding(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		d := startBusyDesk(t, chain, nodesOf(chain))
+		endings := d.open(1)
+		var oldStep atomic.Pointer[v1.FinalReceipts]
+		var shows atomic.Bool
+		var nodes []Node
+		for validator := range chain.Nodes {
+			nodes = append(nodes, startLiar(t, chain, validator, lie{response: func(response *v1.SettleResponse) {
+				if final := response.GetFinal(); final.GetShared() != nil && !oldStep.CompareAndSwap(nil, final) && shows.Swap(false) {
+					response.Event = &v1.SettleResponse_Final{Final: oldStep.Load()}
+				}
+			}}))
+		}
+		retry := func() []<-chan reply[*receipt.Ending] {
+			restarted := busyDesk{warmClient(t, chain, nodes), t, chain}
+			must.Get(restarted.Final(testContext(t)))
+			return restarted.open(1)
+		}
+		endings = append(endings, retry()...)
+		d.cancelOpen(1)
+		expectEndings(t, endings)
+		time.Sleep(3 * testInterval)
+		shows.Store(true)
+		expectEndings(t, retry())
+	})
 }
 
 func TestARelayThatFreezesWithAnEnvelopeInHandIsLeftAtOnce(t *testing.T) {

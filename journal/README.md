@@ -384,6 +384,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [276](bugs/bug-276-a-hold-behind-a-release.md) | a hold waits behind its trade's release, which needs an archive | **open** |
 | [277](bugs/bug-277-a-night-delays-immediate-transfers.md) | on small machines, a night delays immediate transfers | **open** |
 | [278](bugs/bug-278-a-revocation-run-again.md) | a revocation that was run again gave no receipt | fixed |
+| [279](bugs/bug-279-retry-missed-its-ending.md) | a retry of a trade was never answered | fixed |
 
 | What no design can mend | |
 |---|---|
