@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+)
+
+// enterLikeThis has a block enter so many trades, which stay open.
+func (d *depository) enterLikeThis(count int, kind instruction.Kind, schedule instruction.Schedule) {
+	d.now += 1000
+	block := Block{Time: d.now}
+	for i := range count {
+		in := sale(kind, fmt.Sprint(d.now, "-", i), 0, 1, uint64(1000+i), 1, schedule)
+		in.Expiry = d.now
+		block.Bodies = append(block.Bodies, ledgertest.Body(in, nil))
+	}
+	if leaves := d.Apply(block).Leaves; leaves[count-1].Outcome.Ended() {
+		d.Fatalf("the last trade is %v", leaves[count-1].Outcome)
+	}
+	d.Commit()
+}
+
+func TestTheClockDoesLessAfterSlowPairsOfBlocks(t *testing.T) {
+	d := newDepository(t)
+	d.enterLikeThis(2000, instruction.DVP, instruction.Schedule{Hold: true, GiveUp: d.now + 10_000})
+	d.Limits.Budget = 400_000
+	interval := d.tip().amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds()
+	lapsedAfter := func(gap int64) int {
+		d.now += gap
+		d.Apply(Block{Time: d.now, Hurried: true})
+		return len(d.Apply(Block{Time: d.now}).Leaves)
+	}
+	whole, slow, slower, least, better := lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(interval)
+	if got, want := [...]int{whole, slow, slower, least, better}, [...]int{100, 50, 25, 25, 38}; got != want {
+		t.Errorf("the closing blocks lapsed %d trades, and not %d", got, want)
+	}
+}
+
+func TestOnlyTradesThatAreDueOrShortMakeACycleLong(t *testing.T) {
+	d := newDepository(t)
+	d.Limits.Work = 100
+	d.enterLikeThis(200, instruction.Deliver, instruction.Schedule{Wait: true})
+	d.enterLikeThis(200, instruction.DVP, instruction.Schedule{Due: d.now + 2000})
+	if d.IsLongCycleDue() {
+		t.Error("unmatched and later trades hold a closing block back")
+	}
+	if d.block(gift("G", 0, 1, 1)); !d.IsLongCycleDue() {
+		t.Error("trades that are due don't")
+	}
+}
+
+// The newest trades' alarms are not filed, and older ones' are, though none has rung.
+func TestEachOfVeryManyTradesLapsesAtItsTime(t *testing.T) {
+	testkit.Slow(t)
+	const each = 50_000
+	d := newDepository(t)
+	d.Limits.Open, d.Limits.Unagreed, d.Limits.Budget = math.MaxInt, math.MaxInt, math.MaxInt
+	start := d.now + 60_000
+	for _, later := range []int64{2000, 0, 1000} {
+		d.enterLikeThis(each, instruction.Deliver, instruction.Schedule{GiveUp: start + later})
+	}
+	for later := int64(0); later <= 2000; later += 1000 {
+		if early, lapsed := d.Apply(Block{Time: start + later}).Leaves, d.Apply(Block{Time: start + later + 1}).Leaves; len(early) > 0 || len(lapsed) != each {
+			t.Fatalf("after %d ms, %d trades lapsed early and %d in time", later, len(early), len(lapsed))
+		}
+	}
+}
