@@ -13,12 +13,12 @@ import (
 // Write, it holds up execution only for moments.
 func (s *Snapshot) AppendBooks(out []byte, id uint64) []byte {
 	member, _ := s.at.Members.Index(id)
-	var list []byte
+	list := s.list[:0]
 	l := state.Lister{Accounts: new(s.accounts(member)), Codes: s.at.Assets.Codes}
 	for entries := range s.positions(member, state.Position{}) {
 		list = l.AppendAll(doubled(list), entries)
 	}
-	out = wire.AppendBytes(out, list)
+	out, s.list = wire.AppendBytes(out, list), list
 
 	var leaf []byte
 	var listed []OpenTrade

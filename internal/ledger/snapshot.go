@@ -22,7 +22,9 @@ import (
 type Snapshot struct {
 	ledger *Ledger
 	at     *layer
-	room   entryRoom
+	// room and list are memory that one reading leaves to the next.
+	room entryRoom
+	list []byte
 }
 
 // Snapshot holds the state after the newest block. Until Release is called, the ledger keeps the undo log of every

@@ -32,7 +32,7 @@ const (
 	// better because peers may soon remove an older checkpoint.
 	newestPatience = 2 * time.Second
 	// usualReturn is how long catching up takes at most, unless the machine has no time to spare.
-	usualReturn = 4 * time.Second
+	usualReturn = 6 * time.Second
 	// doubtPatience is how long a long proof waits for a shorter one.
 	doubtPatience = 2 * time.Second
 	// stuckAfter is how long blocks or pieces may fail to arrive before another way is tried.

@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 )
 
-// dayBooks are the members' books at the chain's origin, or at the first checkpoint of a day. They go the way of a
+// dayBooks are the members' books at the chain's origin, or at one checkpoint of a day. They go the way of a
 // checkpoint: taken as their block is executed, saved once it is final, and in the state half an interval later. Unlike
 // a checkpoint they are never skipped for a newer one.
 type dayBooks struct {
@@ -33,10 +33,11 @@ func (c *commitment) takeBooks(of *ledger.Ledger, at *chain.Header) {
 	c.past.nextBooks = &dayBooks{Books: books, snapshot: snapshot}
 }
 
-// takeBooksIfDue is called at a checkpoint. It takes the books unless the checkpoint's date has had its own.
+// takeBooksIfDue is called at a checkpoint. It takes the books unless the checkpoint's date has had its own. It waits
+// while the settlement clock is behind: a day's backlog is when the books are longest, and nodes have least time.
 func (r *Replica) takeBooksIfDue(c *commitment, of *ledger.Ledger, at *chain.Header) {
 	c.past.nextBooks = nil
-	if last := c.past.days[len(c.past.days)-1]; r.calendar.DateAt(int64(at.Time)) > r.calendar.DateAt(int64(last.Time)) {
+	if last := c.past.days[len(c.past.days)-1]; c.roots.clock >= at.Time && r.calendar.DateAt(int64(at.Time)) > r.calendar.DateAt(int64(last.Time)) {
 		c.takeBooks(of, at)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // A checkpoint is taken as its block is executed, which costs nothing: the ledger only keeps what it needs to undo
-// later changes. It is cut later, which is to make and hash its new pieces, and then saved.
+// later changes. A job then cuts it, which is to make and hash its new pieces. Another saves it, once it is final.
 //
 // Its root must go into the results of the block half a checkpoint interval later. If it has not been cut by then,
 // execution stops to do that. If execution waited for the checkpoint to become final and be saved, a run of unsealed
@@ -58,7 +58,9 @@ func (r *Replica) followCheckpoints(e *execution) error {
 	case age == 0:
 		r.takeBooksIfDue(c, r.ledger, &e.block.Header)
 		c.next = &checkpoint{height: e.block.Height, commitment: *c, previous: c.last, snapshot: r.ledger.Snapshot()}
-		c.last = c.next
+		if c.last = c.next; !e.replayed {
+			r.uncut.Store(c.next)
+		}
 	case age == interval/2 && c.next != nil:
 		c.next.cut()
 		c.vouched, c.next = c.next.name, nil
@@ -107,7 +109,9 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 		return
 	}
 	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost, Work: r.nextIndexWork()}
-	if upkeep.Work != nil && r.indexTurns > 0 {
+	if taken := r.uncut.Swap(nil); taken != nil { // A block will soon need its root.
+		upkeep.Cost, upkeep.Work = cutCost, func() error { taken.cut(); return nil }
+	} else if upkeep.Work != nil && r.indexTurns > 0 {
 		r.indexTurns--
 	} else if books := r.dueBooks.next(); books != nil { // These go before a checkpoint, since no start replays what is before that.
 		upkeep.Cost, upkeep.Work = booksCost, func() error { return books.save(r.shelves.books) }
@@ -148,11 +152,19 @@ func (r *Replica) nextIndexWork() func() error {
 	return func() error { r.indexJobs.Add(1); return work() }
 }
 
-// How long it takes to save a day's books of three million positions, to save a checkpoint at 3,000 transfers a second, and
-// to do one job for a ref index.
-const booksCost, checkpointCost, compactionCost = 250 * time.Millisecond, 50 * time.Millisecond, 4 * time.Millisecond
+// How long it takes to save a day's books of three million positions, to cut and to save a checkpoint at 3,000 transfers a
+// second, and to do one job for a ref index.
+const booksCost, cutCost, checkpointCost, compactionCost = 250 * time.Millisecond, 40 * time.Millisecond, 10 * time.Millisecond, 4 * time.Millisecond
 
-// cut makes the checkpoint's pieces and roots, unless that has been done. It returns the pieces that are fresh.
+// abandon is for a checkpoint whose block is being undone. It waits for a job that is cutting it.
+func (c *checkpoint) abandon() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isCut.Store(true)
+	c.snapshot.Release()
+}
+
+// cut makes the checkpoint's pieces and roots, unless that has been done or is no longer wanted. It returns the pieces that are fresh.
 func (c *checkpoint) cut() map[chain.Hash][]byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -91,3 +91,31 @@ func TestRelaysTakeTurnsToSaveACheckpointBetweenTwoPairsVotes(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointIsCutBeforeItIsFinalAndMayStillBeUndone(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	links := leader.lead(2 * testInterval)
+	for _, cutFirst := range []bool{false, true} {
+		v := w.validator()
+		v.follow(links[:testInterval-2])
+		rival := v.grow(v.tip(), v.randomInstructions(v.tip()))
+		v.grow(rival, nil)
+		if taken := v.uncut.Load(); cutFirst && (v.upkeep() != nil || taken.description == nil) {
+			t.Fatal("it waits for the block to be final")
+		}
+		v.follow(links)
+		v.agreeWith(leader, links)
+	}
+}
+
+func TestADaysBooksWaitForTheSettlementClock(t *testing.T) {
+	v := newWorld(t).validator()
+	c, tomorrow := v.applied[0].commitment, chain.Header{Height: testInterval, Time: v.Final().Time + 86_400_000}
+	for behind, want := range []bool{true, false} {
+		c.roots.clock = tomorrow.Time - uint64(behind)
+		if v.takeBooksIfDue(&c, v.ledger, &tomorrow); c.past.nextBooks != nil != want {
+			t.Errorf("with the clock %d ms behind, taking the books is %v", behind, !want)
+		}
+	}
+}

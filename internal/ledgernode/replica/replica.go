@@ -81,8 +81,8 @@ type Replica struct {
 	// checkpoint. Each validator draws its own, so that few are busy saving at any moment.
 	saveTurn float64
 
-	// due is the checkpoint that waits for a job to save it.
-	due atomic.Pointer[checkpoint]
+	// uncut and due are the checkpoints that wait for a job to cut them, and to save them.
+	uncut, due atomic.Pointer[checkpoint]
 	// upkeeping says that a job of upkeep is running. Only the node's loop may use it.
 	upkeeping bool
 	// indexTurns is how many more jobs for the ref indexes may run before a checkpoint that is due is saved.
@@ -176,7 +176,7 @@ func (r *Replica) undoTo(length int) {
 	for len(r.applied) > length {
 		top := r.applied[len(r.applied)-1]
 		if taken := top.commitment.takenAt(top.block.Height); taken != nil {
-			taken.snapshot.Release()
+			taken.abandon()
 		}
 		top.commitment.booksTakenAt(top.block.Height).release()
 		r.ledger.Undo()
