@@ -200,13 +200,11 @@ func (k *Keeper) scrubFiles(v *volume) error {
 			continue
 		}
 		switch err := k.checkFile(file); {
-		case !isFalse(err):
-			if err != nil {
-				return err
-			}
+		case err != nil && !isFalse(err):
+			return err
 		case file.Kind == replica.DaysBooks:
-			k.DoubtBooks(file.Height)
-		default:
+			k.books.note(file.Height, err == nil)
+		case err != nil:
 			k.notes.Confirmed = slices.DeleteFunc(k.notes.Confirmed, func(other replica.File) bool { return other == file })
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -59,45 +60,59 @@ func (s *Store) recoverOffloaded(segments []uint64) ([]uint64, error) {
 	s.offloaded.Store(noted.height - 1)
 	s.ForgetGaps(Gap{0, noted.height - 1})
 	kept, _ := slices.BinarySearch(segments, noted.segment)
-	for _, segment := range segments[:kept] { // A crash came before these were removed.
-		err = errors.Join(err, s.remove(segmentFolder, segment))
+	if kept > 0 { // A crash came before these were removed.
+		err = s.removeSegments(segments[0], noted.segment)
 	}
 	return segments[kept:], err
+}
+
+// removeSegments needs no sync, since the note says that they are no longer part of the log.
+func (s *Store) removeSegments(first, end uint64) error {
+	for segment := first; segment < end && s.Err() == nil; segment++ {
+		if err := s.fs.Remove(s.path(segmentFolder, segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return s.fail(err)
+		}
+	}
+	return s.Err()
 }
 
 // Offload drops the old blocks, of those up to a height that are safe in the bucket. It keeps KeepHeights of the newest,
 // unless they begin with heights that it lacks: those up to lacking. It always keeps what follows its oldest checkpoint.
 func (s *Store) Offload(safe, lacking uint64) error {
+	old, next, err := s.raiseOldest(safe, lacking)
+	if err != nil || next == old {
+		return err
+	}
+	s.ForgetGaps(Gap{old.height, next.height - 1})
+	return s.removeSegments(old.segment, next.segment)
+}
+
+func (s *Store) raiseOldest(safe, lacking uint64) (old, next boundary, _ error) {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	checkpoints, height := s.Checkpoints(), s.Height()
 	if err := s.Err(); err != nil || len(checkpoints) == 0 {
-		return err
+		return old, old, err
 	}
-	last := min(max(height-min(height, s.options.KeepHeights), lacking), safe, checkpoints[0], height)
 	reader := s.newReader()
 	defer reader.close()
-	old := reader.oldest
+	old, last := reader.oldest, min(max(height-min(height, s.options.KeepHeights), lacking), safe, checkpoints[0], height)
 	if last < old.height {
-		return nil
+		return old, old, nil
 	}
 	keep, err := reader.firstNeededFrom(last + 1)
 	if err != nil || keep == old.segment && lacking < old.height {
-		return err
+		return old, old, err
 	}
 	note := binary.AppendUvarint(binary.AppendUvarint(s.options.Bucket[:], keep), last+1)
 	if err := disk.WriteFile(s.fs, filepath.Join(s.directory, offloadedFile), record.Append(nil, kindOffloaded, note)); err != nil {
-		return s.fail(err)
+		return old, old, s.fail(err)
 	}
 	s.offloaded.Store(last)
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.oldest = boundary{keep, last + 1}
-	s.mutex.Unlock()
-	s.ForgetGaps(Gap{old.height, last})
-	for segment := old.segment; segment < keep && err == nil; segment++ {
-		err = s.remove(segmentFolder, segment)
-	}
-	return s.fail(err)
+	return old, s.oldest, nil
 }
 
 // MarkLost makes a gap of heights that the bucket has lost, so that they are fetched from peers. They can be read once
