@@ -2,9 +2,9 @@ package instruction
 
 import (
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // unusualDecimals lists ISO 4217's currencies whose minor unit is not a hundredth. Currencies that have no minor unit,
@@ -24,13 +24,21 @@ func Decimals(asset string) int {
 	if len(asset) != currencyLength {
 		return 0
 	}
-	for decimals, currencies := range unusualDecimals {
-		if slices.Contains(currencies, asset) {
-			return decimals
-		}
+	if decimals, unusual := decimalsOfUnusual()[asset]; unusual {
+		return decimals
 	}
 	return 2
 }
+
+var decimalsOfUnusual = sync.OnceValue(func() map[string]int {
+	byCurrency := map[string]int{}
+	for decimals, currencies := range unusualDecimals {
+		for _, currency := range currencies {
+			byCurrency[currency] = decimals
+		}
+	}
+	return byCurrency
+})
 
 // FormatAmount writes minor units of a currency or a bond as people do: 49750 of USD is 497.50.
 func FormatAmount(asset string, units uint64) string { return FormatDecimal(units, Decimals(asset)) }

@@ -99,6 +99,9 @@ func (t *tally) note(o receipt.FeedOutcome) {
 	if early {
 		return
 	}
+	if len(s.Movements)+len(moved) > cap(s.Movements) { // append would add only a quarter, and so copy a busy day five times.
+		s.Movements = slices.Grow(s.Movements, len(s.Movements))
+	}
 	s.Movements, s.Supply, t.heightBefore = append(s.Movements, moved...), append(s.Supply, supplied...), min(t.heightBefore, o.Height-1)
 	if in := &o.Instruction; o.Outcome.Refused() && !isOthersSide(in, s.Member) && in.Kind != instruction.Void {
 		failed := unsettled(receipt.OpenInstruction{Instruction: *in, Step: o.Outcome, Progress: o.Progress}, s.Member, t.calendar)

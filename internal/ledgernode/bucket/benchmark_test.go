@@ -34,7 +34,7 @@ import (
 )
 
 var (
-	sizes      = flag.String("days", "4,8", "after how many days of 1.6 million transfers BenchmarkOldHistory measures")
+	sizes      = flag.String("days", "1,6", "after how many days of 1.6 million transfers BenchmarkOldHistory measures")
 	fullDayGap = flag.Duration("full-day-gap", time.Second, "the time between the heights of its second day")
 )
 

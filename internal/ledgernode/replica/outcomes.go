@@ -191,7 +191,11 @@ func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
 		if err != nil {
 			return nil, err
 		}
-		return readRecord(final, record, parts)
+		reader, err := readRecord(final, record, parts)
+		if err != nil {
+			parts.Rest()
+		}
+		return reader, err
 	})
 	if !store.IsGap(err) && !(errors.Is(err, store.ErrPruned) && r.IsInBucket(height)) {
 		return excerpt, err

@@ -26,6 +26,7 @@ func (c *readerCache) excerpt(height uint64, indexes []int, open func() (*record
 	} else if reader, err = open(); err != nil {
 		return nil, err
 	}
+	defer reader.source.Rest()
 	for _, index := range indexes {
 		if err := reader.include(index); err != nil {
 			return nil, err
