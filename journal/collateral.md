@@ -23,3 +23,16 @@ The aim was to add these without teaching the queues, netting or the agenda anyt
 - **A link was a way out of any trade.** At first a failed link ended all that it touched. A member could then link a trade of its own to one that it regretted, or to a repo's closing leg, and cancel. Rereading the promise that only both sides cancel found it. No test did, since the naive ledger had the same rule. A link that came later now only puts an agreed trade on hold.
 - **A group that was covered at its admission** would have settled ahead of trades with priority. Its carrier now queues even then.
 - **Claims and the budget.** The clock numbers a claim, and instructions that are ahead of it number theirs first, so ties in a queue would differ. A claim counts as due on the record date, before any such trade. And a trade that is released just after the record time raises its own claim, or a backlog would cost its buyer the coupon.
+
+## Costs
+
+On the ledger alone, with three cores of a busy machine, by `benchmarks/settlement`.
+
+| | With these rules | Without |
+|---|---|---|
+| A plain transfer among 3 million positions, ten runs each | 2.14 µs (1.69 to 2.56) | 2.11 µs (1.82 to 2.36), with their checks cut out of the same build |
+| A night of 500,000, one run each | With 100,000 repos closing: 28 s of blocks, 12.2 µs a trade | With none: 28 s, 12.1 µs |
+
+The first five runs alone said 9% more, and the next five, in another order, 7% less. A profile puts the checks at under 2% of a block's execution. No bond had terms, and no account shared its cash.
+
+Matched transfers first cost 9 to 14% more, in three runs. An open trade had grown from 384 bytes to 408, which the allocator rounds up to 416, and a progress now holds two strings. The trade is back at 384 bytes. That case has not been timed again.
