@@ -86,7 +86,7 @@ type Parameters struct {
 const MaxBlockBatchesLimit = 4096
 
 // MinBlockBatches is the least Parameters.MaxBlockBatches that keeps the promised wait. Each of about 200 relays needs
-// a place in every block. With 32 places, a backlog made transfers wait for a minute.
+// a place in every block, and should have 16. With 32 places, a backlog made transfers wait for a minute.
 const MinBlockBatches = 256
 
 // MinCommitteeSeats keeps a third of stake from holding two-thirds of a committee by
@@ -115,7 +115,7 @@ func DefaultParameters() Parameters {
 		PreferredRelays:      200,
 		Uplinks:              4,
 		Collectors:           2,
-		MaxBlockBatches:      1024,
+		MaxBlockBatches:      MaxBlockBatchesLimit,
 		MaxBlockBytes:        24 << 20,
 		CheckpointInterval:   8,
 		RefsKept:             1 << 21,

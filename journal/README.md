@@ -22,6 +22,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
 | [network](network.md) | Links, and batches against their erasure-coded rival |
 | [batchers](batchers.md) | Why the relay that takes a transfer batches it, and when |
+| [lanes](lanes.md) | Two lanes with fixed credit for each relay, in place of twelve limits, and a grid of forwarders |
 | [forwarders](forwarders.md) | Two hops for batches, so that what a batcher sends doesn't grow with the table |
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |

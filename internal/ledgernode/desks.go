@@ -39,5 +39,8 @@ func (n *Node) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 // Flooding is mempool.Pool.Flooding.
 func (n *Node) Flooding(envelopes []instruction.Sealed) bool { return n.pool.Flooding(envelopes) }
 
+// Room is mempool.Pool.Room.
+func (n *Node) Room(member uint64, load int) bool { return n.pool.Room(member, load) }
+
 // PoolStats is mempool.Pool.Stats.
 func (n *Node) PoolStats() mempool.Stats { return n.pool.Stats() }

@@ -108,8 +108,6 @@ type Config struct {
 	// Beside is as in replica.Config.
 	Beside func(work func())
 	Log    *slog.Logger
-	// Congested, if not nil, is as in mempool.Config.
-	Congested func() stake.Set
 
 	// WrapHost, if not nil, lets a test come between the follower and the blocks' contents.
 	WrapHost func(Host) Host
@@ -243,10 +241,10 @@ func (n *Node) start(now time.Time) {
 		Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &n.health,
 		Jobs: jobs{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
 		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: batchers{n},
-		CatchingUp: func(now time.Time) bool { return n.catchUp.Progressing(now) },
-		Congested:  n.congested,
-		TrueTime:   n.TrueTime,
-		Changed:    func(time.Time) { n.starved, n.news = false, true },
+		CatchingUp:  func(now time.Time) bool { return n.catchUp.Progressing(now) },
+		MayDispatch: n.replica.MayDispatch,
+		TrueTime:    n.TrueTime,
+		Changed:     func(time.Time) { n.starved, n.news = false, true },
 	}, now)
 	n.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: n.self, Seed: n.seedFor("catch-up"), Health: &n.health,
@@ -256,13 +254,6 @@ func (n *Node) start(now time.Time) {
 	})
 	n.applyRoster(now)
 	n.startFollowing()
-}
-
-func (n *Node) congested() stake.Set {
-	if n.config.Congested == nil {
-		return nil
-	}
-	return n.config.Congested()
 }
 
 // seedFor derives a seed for one part of the node. That seed reveals nothing about the other parts' seeds.

@@ -50,6 +50,7 @@ const loadRatio = 4
 
 func (o Options) parameters(old genesis.Parameters) genesis.Parameters {
 	old.Observers, old.MaxBlockBytes = o.Observers, min(loadRatio*old.MaxBlockBytes, genesis.MaxBlockBytesLimit)
+	old.MaxBlockBatches = min(loadRatio*old.MaxBlockBatches, genesis.MaxBlockBatchesLimit) // Each relay now has two lanes of places.
 	return old
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"sync/atomic"
 
@@ -20,7 +21,9 @@ type Wiring struct {
 	Network *chain.Network
 	Self    stake.Index
 	Signer  chain.Signer
-	Log     *slog.Logger
+	// NetworkKey is the one that the validator started with.
+	NetworkKey ed25519.PrivateKey
+	Log        *slog.Logger
 
 	// A test may set these. Tap sees the messages of both the validator and the ledger node. The rest apply only to the
 	// ledger node.
@@ -50,7 +53,7 @@ func (w *Wiring) attach(transport *peer.Transport) {
 }
 
 func (v *validator) wire() {
-	v.wiring = &Wiring{Network: v.network, Self: v.self, Signer: v.keys[0].Signer, Log: v.log, validator: v.transport}
+	v.wiring = &Wiring{Network: v.network, Self: v.self, Signer: v.keys[0].Signer, NetworkKey: v.keys[0].Network, Log: v.log, validator: v.transport}
 	if v.Rewire != nil {
 		v.Rewire(v.wiring)
 	}

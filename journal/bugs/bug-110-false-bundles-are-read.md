@@ -1,6 +1,8 @@
 # Bug 110: a relay that poses as a forwarder is read far beyond its lane
 
-**Known issue.** Faulty relays can make transfers late on machines with little to spare. Each can have every other relay read about 4.5 MB in vain, and as much again after 90 s. With 29% of stake doing so, or just flooding with replays, on full cores that the attackers shared, transfers waited up to 19 s in the simulator and 22 s on real processes. No answer is wrong. The operators can take those relays' stake away.
+**Ended by [lanes](../lanes.md):** all that is read in vain counts against one meter for the link. The test is `TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain`. What follows is about the mempool of `96af0dd7`.
+
+**It was a known issue.** Faulty relays can make transfers late on machines with little to spare. Each can have every other relay read about 4.5 MB in vain, and as much again after 90 s. With 29% of stake doing so, or just flooding with replays, on full cores that the attackers shared, transfers waited up to 19 s in the simulator and 22 s on real processes. No answer is wrong. The operators can take those relays' stake away.
 
 **Found by.** A developer, during the work on bug 74.
 

@@ -1,6 +1,8 @@
 # Bug 113: a censor with several members' keys can use up a batcher's claims
 
-**Known issue.** An attacker who has several members' keys, and proposes about eight blocks of transfers in a row, can leave other members' transfers out until an honest validator proposes. No answer is wrong. The operators can suspend the members whose transfers fill those blocks.
+**Ended by [lanes](../lanes.md):** there are no claims to use up, and every block owes the express lanes all that they hold. The test is `TestNoBlockThatACensorFillsMayLeaveOutAQuietMember`. What follows is about the mempool of `96af0dd7`.
+
+**It was a known issue.** An attacker who has several members' keys, and proposes about eight blocks of transfers in a row, can leave other members' transfers out until an honest validator proposes. No answer is wrong. The operators can suspend the members whose transfers fill those blocks.
 
 **Found by.** A review of the fix for bug 76.
 

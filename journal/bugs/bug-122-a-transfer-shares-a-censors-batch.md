@@ -1,6 +1,8 @@
 # Bug 122: a transfer that shares a batch with a censor's own is owed nothing
 
-**Known issue.** A faulty proposer with a member's key can leave out of one more block the transfers that a quiet relay has batched with that member's. With two members' keys, faulty proposers in a row can go on doing so. No answer is wrong, and the first honest block takes them. The operators can suspend the members whose transfers fill those blocks.
+**Ended by [lanes](../lanes.md):** a block owes an express batch a place whoever else is in it. The test is `TestNoBlockThatACensorFillsMayLeaveOutAQuietMember`. What follows is about the mempool of `96af0dd7`.
+
+**It was a known issue.** A faulty proposer with a member's key can leave out of one more block the transfers that a quiet relay has batched with that member's. With two members' keys, faulty proposers in a row can go on doing so. No answer is wrong, and the first honest block takes them. The operators can suspend the members whose transfers fill those blocks.
 
 **Found by.** A review of the fix for bug 75.
 

@@ -1,6 +1,8 @@
 # Bug 139: a proposer reads and checks the replays that it is offered
 
-**Known issue.** A faulty relay can make each proposer fetch and check 4 MB of replays, and old batches besides, whatever the limits on replays say. On machines with little to spare, that can make transfers late. No answer is wrong. The operators can take that relay's stake away.
+**Ended by [lanes](../lanes.md):** what is offered enters by its lane, where replays have only the express credit. The test is `TestAProposerReadsLittleOfTheReplaysThatALiarOffers`. What follows is about the mempool of `96af0dd7`.
+
+**It was a known issue.** A faulty relay can make each proposer fetch and check 4 MB of replays, and old batches besides, whatever the limits on replays say. On machines with little to spare, that can make transfers late. No answer is wrong. The operators can take that relay's stake away.
 
 **Found by.** A developer, during the work on [bug 110](bug-110-false-bundles-are-read.md).
 

@@ -1,6 +1,8 @@
 # Bug 212: junk raises every relay's odds, and one round of submissions then overruns the window
 
-**Known issue.** If someone first sends all relays what they must refuse, members that then send every relay a large submission at once get many of them taken. Other members waited up to 13 s on a small network, and a large one may fare worse. No answer is wrong. The operators can suspend those members.
+**Ended by [lanes](../lanes.md):** there are no odds to raise, and quiet members go in the express lanes. The test is `TestAFloodThatBeginsEverywhereAtOnceDelaysNoQuietMember`. What follows is about the mempool of `96af0dd7`.
+
+**It was a known issue.** If someone first sends all relays what they must refuse, members that then send every relay a large submission at once get many of them taken. Other members waited up to 13 s on a small network, and a large one may fare worse. No answer is wrong. The operators can suspend those members.
 
 **Found by.** A tester of the fix for [bug 77](bug-77-collapse-on-crowded-machines.md), which caused it, on real processes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A relay holds every waiting batch against a proposer, but its answer to a canvass lists only a block's worth. A faulty relay may have thousands waiting at each other relay, so no proposer can learn of them all, and each refusal costs an iteration.
 
-**Fix.** A block owes a place only to a batch with a [claim](../../docs/network.md#claims), of which each relay has 32. A liar that shows more than that, to all relays together, has signed two with one number, and a block that holds those two owes it nothing. Nor does any other, for a minute.
+**Fix.** A block owes a place only to a batch with a [claim](../lanes.md), of which each relay has 32. A liar that shows more than that, to all relays together, has signed two with one number, and a block that holds those two owes it nothing. Nor does any other, for a minute.
 The old attack's batches have no claims, so `outlast-with-claims` plays it with a claim on each. [Rationing by sender](../rationing.md#what-a-block-owes) has the figures, and what is argued but not played.
 
 The first fix let a censor with one member's key take every honest batcher's claims away. That member's batches, which blocks full of its transfers never owe a place, held all 32 numbers. Or one of them expired, its number was used again, and the censor showed both as a double.

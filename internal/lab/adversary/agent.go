@@ -26,6 +26,8 @@ type Agent struct {
 	self      stake.Index
 	validator Validator
 	attack    *Attack
+	// slotsUsed counts the batches that it has made up.
+	slotsUsed int
 }
 
 // NewAgent returns an agent for a validator.

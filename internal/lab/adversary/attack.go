@@ -24,7 +24,7 @@ type Plot struct {
 	// Sides, if not nil, returns the sides of the partition that there is just now.
 	Sides func() [][]int
 	// NewTransfer returns a new transfer, signed by a member who is in the plot. Only some of the simulator's
-	// strategies need it, or SignAs.
+	// strategies need it.
 	NewTransfer func() []byte
 	// SignAs signs with an accomplice's network key.
 	SignAs func(accomplice stake.Index, message []byte) []byte
@@ -53,6 +53,7 @@ type Attack struct {
 	listeners []func(agent *Agent, from stake.Index, arrived packet) (keep bool)
 	// Each of onProposing returns the candidate that is to go to every relay in place of an agent's own, or nil.
 	onProposing []func(agent *Agent, candidate *overlay.Candidate) (instead *overlay.Candidate)
+	gifts       map[chain.Hash]*gift
 	hostLies
 	dropsSubmissions, forgesReceipts bool
 }
@@ -76,6 +77,7 @@ func (c *Coalition) Launch(plot Plot, agents []*Agent, tactics ...Tactic) *Attac
 			c.keyholders = append(c.keyholders, agent)
 		}
 	}
+	serveGifts(a)
 	for _, install := range tactics {
 		install(a)
 	}

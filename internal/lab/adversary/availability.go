@@ -61,9 +61,9 @@ func (a *Attack) rareBatches(agent *Agent, count int, instruction []byte, to []s
 	for range count {
 		batch := agent.batchOf(instruction)
 		batches, digests = append(batches, batch), append(digests, digestOf(batch))
-		agent.validator.Send(peer.Batch, batch, to...)
+		agent.give(batch, to...)
 		for i, relay := range a.relays {
-			a.relays[(i+1)%len(a.relays)].validator.Send(peer.Batch, batch, relay.self)
+			a.relays[(i+1)%len(a.relays)].give(batch, relay.self)
 		}
 	}
 	return batches, digests
@@ -145,7 +145,7 @@ func SlowEveryStep(a *Attack) {
 
 // PlantPrivateBatches gives each honest relay batches that no other relay has. An honest proposer then names its
 // private batches in its block. The attackers send the other relays one of those batches whenever they are about to
-// ask elsewhere. It takes a member's key, since a proposer names no batch of replays.
+// ask elsewhere. It takes a member's key.
 func PlantPrivateBatches(a *Attack) {
 	const each, gap, plantsLast = 32, 150 * time.Millisecond, 30 * time.Second
 	planted, unsent := map[stake.Index]time.Time{}, map[chain.Hash][]byte{}

@@ -45,38 +45,100 @@ func (h *hoard) isEmpty() bool { return len(h.instructions) == 0 }
 
 func (h *hoard) oldest() []byte { return h.instructions[0] }
 
-// draw returns enough envelopes to fill a batch.
-func (h *hoard) draw(random *rand.Rand) (drawn [][]byte) {
-	var envelopes []instruction.Sealed
-	for load := 0; load < mempool.MaxSize; {
+// draw returns enough envelopes to make up a load, or one.
+func (h *hoard) draw(random *rand.Rand, room int) (drawn [][]byte) {
+	const framing = 64
+	for {
 		one := pick(random, h.instructions...)
 		e, _ := instruction.ReadSealed(one) // Can't fail: it comes from a batch.
-		drawn, envelopes, load = append(drawn, one), append(envelopes, e), load+e.Load()
+		if room -= e.Load() + framing; room < 2*framing && len(drawn) > 0 {
+			return drawn
+		}
+		drawn = append(drawn, one)
 	}
-	return drawn[:mempool.Fitting(envelopes)]
+}
+
+// nextSlot goes round the slots of one of the agent's lanes, from the end that its own engine uses last.
+func (a *Agent) nextSlot(isBulk bool) mempool.Slot {
+	slots, round := mempool.SlotsPerLane(a.network()), uint64(0)
+	if a.tip != nil {
+		round = mempool.RoundAfter(a.tip.Height)
+	}
+	a.slotsUsed++
+	return mempool.NewSlot(round, a.self, isBulk, slots-1-a.slotsUsed%slots)
+}
+
+// batchIn returns the push of a new batch that the agent's own engine knows nothing of.
+func (a *Agent) batchIn(slot mempool.Slot, instructions ...[]byte) []byte {
+	batch := mempool.Encode(a.self, slot.Serial(), instructions)
+	if signAs := a.attack.SignAs; signAs != nil {
+		batch = mempool.WithSignature(batch, a.network().ID, func(message []byte) []byte { return signAs(a.self, message) })
+	}
+	return mempool.PushOf(nil, batch)
+}
+
+// batchOf is batchIn for the express lane. Once that has no credit, relays take the batch only if a block names it.
+func (a *Agent) batchOf(instructions ...[]byte) []byte {
+	push := a.batchIn(a.nextSlot(false), instructions...)
+	for a.attack.gifts[digestOf(push)] != nil { // The same contents in a slot of a later round are still a new batch.
+		push = a.batchIn(mempool.NewSlot(1<<32+a.random.Uint64N(1<<32), a.self, false, 0), instructions...)
+	}
+	a.attack.remember(push)
+	return push
+}
+
+// A gift is a batch that attackers have made, and the relays that are meant to have it.
+type gift struct {
+	push []byte
+	to   stake.Set
+}
+
+func (a *Attack) remember(push []byte) {
+	if len(a.gifts) >= maxHoard || a.gifts == nil {
+		a.gifts = map[chain.Hash]*gift{}
+	}
+	a.gifts[digestOf(push)] = &gift{push: push}
+}
+
+// give pushes a batch to some relays. They may turn it away, and so they get it again if they ask any attacker.
+func (a *Agent) give(push []byte, to ...stake.Index) {
+	if given := a.attack.gifts[digestOf(push)]; given != nil {
+		given.to.AddAll(stake.SetOf(to...))
+	}
+	a.validator.Send(peer.Batch, push, to...)
+}
+
+// serveGifts is part of every attack.
+func serveGifts(a *Attack) {
+	a.onPackets(func(agent *Agent, from stake.Index, arrived packet) {
+		if len(a.gifts) == 0 {
+			return
+		}
+		for _, digest := range arrived.peek().Digests {
+			if given := a.gifts[digest]; given != nil && given.to.Has(from) {
+				agent.validator.Send(peer.Batch, mempool.AnswerOf(mempool.PeekAt(given.push).Batches[0]), from)
+			}
+		}
+	})
 }
 
 // plant gives a new batch to some relays, and returns its digest.
 func (a *Agent) plant(to []stake.Index, instructions ...[]byte) chain.Hash {
 	batch := a.batchOf(instructions...)
-	a.validator.Send(peer.Batch, batch, to...)
+	a.give(batch, to...)
 	return digestOf(batch)
 }
 
-// plantClaimed gives one relay a new transfer, in a batch with a claim that has this number. It returns the digest.
-func (a *Attack) plantClaimed(agent *Agent, number int, to stake.Index) chain.Hash {
-	sign := func(message []byte) []byte { return a.SignAs(agent.self, message) }
-	claimed := mempool.WithClaim(agent.batchOf(a.NewTransfer())[1:], uint8(number%mempool.MaxClaims), a.network().ID, sign)
-	batch := append([]byte{batchItself}, claimed...)
-	agent.validator.Send(peer.Batch, batch, to)
-	return digestOf(batch)
+// plantIn gives one relay a new transfer, in a slot of the express lane.
+func (a *Agent) plantIn(slot mempool.Slot, to stake.Index) {
+	a.validator.Send(peer.Batch, a.batchIn(slot, a.attack.NewTransfer()), to)
 }
 
-// serveNoBatches gives nobody a batch that they have missed. Forwarders acknowledge bundles, and pass none on.
+// serveNoBatches gives nobody a batch that they have missed. Forwarders acknowledge what they are to pass on, and don't.
 func serveNoBatches(a *Attack) {
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool { return !arrived.asksForBatches() })
-	a.filters = append(a.filters, func(_ *Agent, _ stake.Index, sent packet) []byte {
-		if sent.isBundle() {
+	a.filters = append(a.filters, func(agent *Agent, _ stake.Index, sent packet) []byte {
+		if sent.peek().IsPush && sent.batcher() != agent.self {
 			return nil
 		}
 		return sent.payload
@@ -109,7 +171,10 @@ func replay(a *Attack) {
 	a.every(max(time.Second*time.Duration(a.Accomplices.Len())/replayedBatches, floodTick/4), func() {
 		for _, agent := range a.agents {
 			if !hoard.isEmpty() {
-				agent.plant(a.network().Relays(), hoard.draw(a.random)...)
+				// The first is all that the express lane takes. The bulk lane takes none of the second.
+				for isBulk, load := range []int{mempool.MaxExpressLoad(a.network()), mempool.MaxSize} {
+					agent.validator.Send(peer.Batch, agent.batchIn(agent.nextSlot(isBulk == 1), hoard.draw(a.random, min(load, mempool.MaxSize))...), a.network().Relays()...)
+				}
 				agent.played("replayed a batch")
 			}
 		}

@@ -22,33 +22,35 @@ func DropBundles(a *Attack) { serveNoBatches(a) }
 // none. This needs a member's key.
 func FrameProposers(a *Attack) {
 	const remembered = 128
-	var planted []chain.Hash
+	var planted []mempool.Slot
 	turn := 0
 	if len(a.relays) == 0 {
 		return
 	}
 	a.every(a.network().Parameters.BlockInterval.Duration(), func() {
 		for _, relay := range a.honestRelays {
-			turn++ // The attackers take turns, so that none uses a number twice.
-			planted = append(planted, a.plantClaimed(a.relays[turn%len(a.relays)], turn/len(a.relays), relay))
+			turn++ // The attackers take turns, so that none uses a slot twice.
+			agent := a.relays[turn%len(a.relays)]
+			planted = append(planted, agent.nextSlot(false))
+			agent.plantIn(planted[len(planted)-1], relay)
 		}
 		planted = planted[max(0, len(planted)-max(remembered, len(a.honestRelays))):]
 		a.relays[0].played("planted transfers")
 	})
 	a.onPackets(func(agent *Agent, from stake.Index, arrived packet) {
-		if final, is := arrived.canvassesAt(); is && !a.Accomplices.Has(from) {
+		if arrived.peek().IsCanvass && !a.Accomplices.Has(from) {
 			agent.played("offered what it won't send")
-			agent.validator.Send(peer.Batch, offerOf(final, planted), from)
+			agent.validator.Send(peer.Batch, mempool.OfferOf(slices.Clone(planted)), from)
 		}
 	})
 	serveNoBatches(a)
 }
 
 // OutlastCanvass has relays refuse honest candidates even after a canvass. It gives each relay more transfers
-// of its own, one to a batch, than an offer has room for. They are too few to fill a block, so every candidate owes them all a place.
+// of its own, one to a batch, than a lane has slots.
 // It takes a member's key.
 func OutlastCanvass(a *Attack) {
-	const period, offers = 2 * time.Second, 2
+	const period, lanes = 2 * time.Second, 2
 	if len(a.relays) == 0 {
 		return
 	}
@@ -56,7 +58,7 @@ func OutlastCanvass(a *Attack) {
 		for _, relay := range a.honestRelays {
 			agent := pick(a.random, a.relays...)
 			agent.played("outlasted the canvass")
-			for range offers * a.network().Parameters.MaxBlockBatches {
+			for range lanes * mempool.SlotsPerLane(a.network()) {
 				agent.plant([]stake.Index{relay}, a.NewTransfer())
 			}
 		}
@@ -64,28 +66,27 @@ func OutlastCanvass(a *Attack) {
 	serveNoBatches(a)
 }
 
-// OutlastWithClaims is OutlastCanvass with a claim on every batch. Half of the attackers show each relay an eighth of their
-// numbers at a time, so that only the proposer's canvass can bring a double to light. The others use each number once in
-// two intervals, so that the proposer must fetch all that they have shown.
-func OutlastWithClaims(a *Attack) {
-	const some, half = mempool.MaxClaims / 8, mempool.MaxClaims / 2
-	turn := 0
+// OutlastWithForks has each attacker fill its express lane at every relay, with other batches at each. Half of them use
+// other slots at each too, from as many rounds as are still open, so that a proposer is offered far more than a lane holds.
+func OutlastWithForks(a *Attack) {
+	const each, rounds = 8, 12
 	a.every(a.network().Parameters.BlockInterval.Duration(), func() {
 		for index, agent := range a.relays {
-			agent.played("outlasted the canvass")
-			if index%2 == 1 {
-				for count := range half {
-					a.plantClaimed(agent, turn*half+count, pick(a.random, a.honestRelays...))
-				}
-				continue
+			if a.tip == nil {
+				return
 			}
-			for place, relay := range a.honestRelays {
-				for count := range some {
-					a.plantClaimed(agent, turn*some+place+count, relay)
+			agent.played("outlasted the canvass")
+			latest, slots := mempool.RoundAfter(a.tip.Height), mempool.SlotsPerLane(a.network())
+			for _, relay := range a.honestRelays {
+				for count := range min(each, slots) {
+					slot := mempool.NewSlot(latest, agent.self, false, slots-1-count)
+					if index%2 == 1 {
+						slot = mempool.NewSlot(latest-a.random.Uint64N(min(latest, rounds)+1), agent.self, false, a.random.IntN(slots))
+					}
+					agent.plantIn(slot, relay)
 				}
 			}
 		}
-		turn++
 	})
 	serveNoBatches(a)
 }

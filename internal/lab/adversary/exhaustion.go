@@ -164,7 +164,7 @@ func KeepAsking(a *Attack) { a.repeatTo(a.honestRelays, a.relays, a.timeout(), s
 func DrainRelays(a *Attack) {
 	hoard, groups, turn := a.hoard(), a.victimGroups(), 0
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool {
-		return !arrived.is(peer.Batch, batchFetched) || len(arrived.payload) < mempool.MaxSize/2
+		return !arrived.peek().IsAnswer || len(arrived.payload) < mempool.MaxSize/2
 	})
 	a.every(turnLength, func() {
 		if hoard.isEmpty() || len(a.relays) == 0 {
@@ -172,8 +172,8 @@ func DrainRelays(a *Attack) {
 		}
 		victims := groups[turn%len(groups)]
 		turn++
-		large := a.relays[0].plant(victims, hoard.draw(a.random)...)
-		request := requestForBatches(slices.Repeat([]chain.Hash{large}, int(a.network().Parameters.MaxBlockBytes)/mempool.MaxSize)...)
+		large := a.relays[0].plant(victims, hoard.draw(a.random, min(2*mempool.MaxExpressLoad(a.network()), mempool.MaxSize))...)
+		request := mempool.RequestOf(slices.Repeat([]chain.Hash{large}, int(a.network().Parameters.MaxBlockBytes)/mempool.MaxSize)...)
 		for _, relay := range a.relays {
 			relay.played("asked for a block's worth")
 			a.after(2*longestTrip, func() { relay.validator.Send(peer.Batch, request, victims...) })

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -24,7 +25,7 @@ func flood(a *Attack) {
 	var lastBatch []byte
 	a.onPackets(func(_ *Agent, _ stake.Index, arrived packet) {
 		if arrived.isBatch() {
-			lastBatch = append([]byte{batchItself}, arrived.batches()[0]...)
+			lastBatch = mempool.PushOf(nil, arrived.batches()[0])
 		}
 	})
 	signatures := map[*Agent]bls.Signature{}
@@ -39,7 +40,7 @@ func flood(a *Attack) {
 			}
 			if lastBatch != nil { // The victim has it, and is asked for it back.
 				agent.validator.Send(peer.Batch, lastBatch, victim)
-				agent.validator.Send(peer.Batch, requestForBatches(digestOf(lastBatch)), victim)
+				agent.validator.Send(peer.Batch, mempool.RequestOf(digestOf(lastBatch)), victim)
 			}
 		}
 	})

@@ -184,10 +184,9 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 	}
 }
 
-// These are the first bytes of the mempool's and catch-up's messages, whose packages don't export their formats.
+// These are the first bytes of catch-up's messages, whose package doesn't export their formats.
 const (
-	batchItself, batchInventory, batchRequest, batchBundle, batchCanvass, batchOffer, batchFetched = 1, 2, 3, 5, 7, 8, 12
-	catchUpAskBatches, catchUpAnswer                                                               = 3, 8
+	catchUpAskBatches, catchUpAnswer = 3, 8
 	// An answer's header is followed by five numbers, which say what its sender holds.
 	catchUpHeaderSize, catchUpHoldings = 9, 5
 )
@@ -196,19 +195,20 @@ func (p packet) is(channel peer.Channel, kind byte) bool {
 	return p.channel == channel && len(p.payload) > 0 && p.payload[0] == kind
 }
 
-func (p packet) isBundle() bool { return p.is(peer.Batch, batchBundle) }
-
-// batches returns those that the packet carries, alone or in a bundle.
-func (p packet) batches() [][]byte {
+// peek reads a message of the mempool's. For any other it gives the zero value.
+func (p packet) peek() mempool.Peek {
 	if p.channel != peer.Batch {
-		return nil
+		return mempool.Peek{}
 	}
-	return mempool.BatchesIn(p.payload)
+	return mempool.PeekAt(p.payload)
 }
+
+// batches returns those that the packet carries.
+func (p packet) batches() [][]byte { return p.peek().Batches }
 
 func (p packet) isBatch() bool { return len(p.batches()) > 0 }
 
-func (p packet) asksForBatches() bool { return p.is(peer.Batch, batchRequest) }
+func (p packet) asksForBatches() bool { return p.peek().IsRequest }
 
 func (p packet) isHistory() bool { return p.is(peer.CatchUp, catchUpAnswer) }
 
@@ -235,33 +235,8 @@ func (p packet) batcher() stake.Index {
 
 func digestOfFirst(p packet) chain.Hash { return sha256.Sum256(mempool.Unsigned(p.batches()[0])) }
 
-// batchOf returns the payload of a new batch that the agent's own engine knows nothing of.
-func (a *Agent) batchOf(instructions ...[]byte) []byte {
-	return append([]byte{batchItself}, mempool.Encode(a.self, a.random.Uint64(), instructions)...)
-}
-
-func digestOf(batch []byte) chain.Hash { return sha256.Sum256(mempool.Unsigned(batch[1:])) }
-
-func requestForBatches(digests ...chain.Hash) []byte {
-	return wire.AppendBool(chain.AppendHashes([]byte{batchRequest}, digests), false)
-}
-
-// canvassesAt returns the final height of a relay that is canvassing.
-func (p packet) canvassesAt() (final uint64, is bool) {
-	if !p.is(peer.Batch, batchCanvass) {
-		return 0, false
-	}
-	r := wire.NewReader(p.payload[1:])
-	_, final = r.Uvarint(), r.Uvarint()
-	return final, true
-}
-
-func offerOf(final uint64, digests []chain.Hash) []byte {
-	return chain.AppendHashes(binary.AppendUvarint([]byte{batchOffer, 0}, final), digests)
-}
-
-func inventoryOf(final uint64, digests []chain.Hash) []byte {
-	return chain.AppendHashes(binary.AppendUvarint([]byte{batchInventory, 0}, final), digests)
+func digestOf(push []byte) chain.Hash {
+	return digestOfFirst(packet{channel: peer.Batch, payload: push})
 }
 
 // requestForHistory asks, in a few bytes, for a whole final block's batches.

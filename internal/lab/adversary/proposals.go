@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
-	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
@@ -111,7 +110,7 @@ func ProposeAtLastMoment(a *Attack) {
 		late := agent.batchOf(hoard.oldest())
 		a.after(wait-longestTrip, func() {
 			agent.played("completed a block late")
-			agent.validator.Send(peer.Batch, late, a.network().Relays()...)
+			agent.give(late, a.network().Relays()...)
 		})
 		return agent.revise(candidate, func(block *chain.Block) { block.Batches = append(slices.Clip(block.Batches), digestOf(late)) })
 	})

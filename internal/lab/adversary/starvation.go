@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -14,26 +15,28 @@ import (
 
 // Tactics against the way that batches travel, and against the shares of a block.
 
-// WasteRequests has one attacker keep listing batches that nobody has. Asking for those batches uses up each relay's
-// limit on repeated requests (see mempool/requests.go). Unless a fetch has earned repeats of its own, whatever a
-// faulty relay withholds is then asked for again only once a second.
+// WasteRequests has one attacker keep listing the honest relays' slots, filled or not, and send none. So it is the first
+// to be asked for whatever a relay misses.
 func WasteRequests(a *Attack) {
-	const gap, listed = 25 * time.Millisecond, 8
-	madeUp := make([]chain.Hash, listed)
-	for i := range madeUp {
-		madeUp[i] = chain.Hash{0xfe, byte(i)}
-	}
+	const gap, each = 100 * time.Millisecond, 4
 	a.every(gap, func() {
-		if a.tip != nil && len(a.relays) > 0 {
-			a.relays[0].played("wasted the ration of requests")
-			a.relays[0].validator.Send(peer.Batch, inventoryOf(a.tip.Height-min(a.tip.Height, 2), madeUp), a.honestRelays...)
+		if a.tip == nil || len(a.relays) == 0 {
+			return
 		}
+		var slots []mempool.Slot
+		for _, relay := range a.honestRelays {
+			for index := range 2 * each {
+				slots = append(slots, mempool.NewSlot(mempool.RoundAfter(a.tip.Height), relay, index >= each, index%each))
+			}
+		}
+		a.relays[0].played("wasted requests")
+		a.relays[0].validator.Send(peer.Batch, mempool.ListingOf(slots), a.honestRelays...)
 	})
 }
 
 // KeepPrivateBatches gives each honest relay batches that no other relay has, so every honest candidate names some
 // batches that all the others must fetch. A relay gets new batches once it has proposed, or is about to forget the
-// old ones. It takes a member's key, since a proposer names no batch of replays.
+// old ones. It takes a member's key.
 func KeepPrivateBatches(a *Attack) {
 	const each, plantsLast = 48, 20 * time.Second
 	plantedAt, named := map[stake.Index]time.Time{}, map[chain.Hash]bool{}
@@ -68,9 +71,8 @@ type burial struct {
 }
 
 // BuryTransfers keeps one transfer out of all the attackers' blocks. When enough attackers are forwarders of the
-// transfer's batch, they pass on a copy instead, in a batch that is mostly replays. A relay that gets the copy first
-// takes the honest batch for replays too. Neither batch is then within a fair share, so a block that is stuffed with
-// junk may leave both out.
+// transfer's batch, they pass on a copy instead, in a batch that is mostly replays. They then leave both out of a block that
+// is stuffed with junk.
 func BuryTransfers(a *Attack) {
 	const replays, enoughForwarders = 32, 3
 	hoard, adopt := a.hoard(), a.sponsor()
@@ -80,7 +82,7 @@ func BuryTransfers(a *Attack) {
 			return
 		}
 		digest, contents := digestOfFirst(arrived), arrived.envelopes()
-		if b.victim == nil && arrived.isBundle() && arrived.batcher() == from {
+		if b.victim == nil && arrived.peek().IsToForward && arrived.batcher() == from {
 			if b.forwarders[digest]++; b.forwarders[digest] == enoughForwarders {
 				b.victim = contents[0]
 				agent.played("front-ran a batch")

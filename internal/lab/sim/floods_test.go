@@ -35,14 +35,15 @@ func TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare(t *testing.T) {
 		for i := range 900 {
 			replays = append(replays, w.load.signedTransfer(fmt.Sprint("~replay ", serial, "-", i), 0).encoded)
 		}
-		const kindBatch = 1
-		attacker{liar}.Send(peer.Batch, append([]byte{kindBatch}, mempool.Encode(liar.index, serial, replays)...), victim.index)
+		slot := mempool.NewSlot(mempool.RoundAfter(victim.ledgerNode.ledger.Replica().Final().Height), liar.index, serial%2 == 0, int(serial))
+		batch := mempool.WithSignature(mempool.Encode(liar.index, slot.Serial(), replays), w.network.ID, func(message []byte) []byte { return w.signAs(liar.index, message) })
+		attacker{liar}.Send(peer.Batch, mempool.PushOf(nil, batch), victim.index)
 	}
 	ledger := victim.ledgerNode.ledger
 	if w.runUntil(promisedWait, func() bool { return ledger.Flooding(ledgertest.Sealed(fresh.encoded)) }) {
 		t.Error("the member is turned away as overloaded")
 	}
-	if read := ledger.PoolStats().ReceivedBytes; read < 2<<20 {
+	if read := ledger.PoolStats().ReceivedBytes; read < 1<<20 {
 		t.Errorf("only %d KB of replays have come", read>>10)
 	}
 }

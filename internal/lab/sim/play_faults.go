@@ -145,7 +145,7 @@ func (m *machine) misbehave(fault workload.Fault) {
 	p := m.world.play
 	p.reform(m)
 	m.world.liars.corrupt(m)
-	plot := adversary.Plot{Sides: func() [][]int { return p.sides }}
+	plot := adversary.Plot{Sides: func() [][]int { return p.sides }, SignAs: m.world.signAs}
 	for _, accomplice := range fault.Validators {
 		plot.Accomplices.Add(stake.Index(accomplice))
 	}

@@ -116,7 +116,7 @@ var strategies = []strategy{
 	{"lie-and-flood", first(smallestRelays), adversary.Behaviours[workload.LieAndFlood], nil},
 	{"forge", coming(adversary.FirstProposer), adversary.Behaviours[workload.Forge], nil},
 
-	{outlastWithClaims, first(smallestRelays), tactics{adversary.WithholdVotes, adversary.ProposeNothing, adversary.OutlastWithClaims, adversary.SeizeExcusedHeights}, nil},
+	{outlastWithForks, first(smallestRelays), tactics{adversary.WithholdVotes, adversary.ProposeNothing, adversary.OutlastWithForks, adversary.SeizeExcusedHeights}, nil},
 }
 
 // first takes validators in the order of a ranking.

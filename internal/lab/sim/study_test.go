@@ -60,7 +60,7 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 		"hide-and-strand": "stranded leaves", "strand-then-spoil": "hid a rival's batches",
 		"distract-relays": "distracted relays", "distract-and-mute": "distracted relays",
 		"skip-first-wave": "attested early", "veto-blocks": "jumped the queue",
-		"starve-fetches": "wasted the ration of requests", "starve-closing": "named rare batches", "bury-transfers": "front-ran a batch",
+		"starve-fetches": "wasted requests", "starve-closing": "named rare batches", "bury-transfers": "front-ran a batch",
 		"late-then-spoil": "completed a block late",
 		"last-moment":     "completed a block late", "split-tickets": "split a ticket", "capture-uplinks": "told leaves first",
 		"split-vote": "showed a secret block", "emergency-loop": "closed a rival", "late-seal": "sealed late",

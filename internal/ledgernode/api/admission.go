@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 )
 
@@ -171,12 +172,30 @@ func (s *Server) unwatch(sent *submission) {
 	s.waiting.remove(all, func(uint32) bool { return false })
 }
 
+// checkRoom rejects an envelope that only a bulk lane has room for, unless it is addressed to this relay.
+func (s *Server) checkRoom(e *instruction.Envelope) error {
+	if s.backend.ObserverOf != nil || e.Sending().Relay == uint32(s.backend.Self) {
+		return nil
+	}
+	network, err := s.backend.Network.For(s.backend.Ledger.Final().ChildElectorate())
+	if err != nil {
+		network = s.backend.Network
+	}
+	if load, most := mempool.ExpressForm(e).Load(), mempool.MaxExpressLoad(network); load > most {
+		return instruction.Malformed.At("dispatch", "an envelope with a load of %d needs one that is addressed to this relay, validator %d: without, the most is %d", load, s.backend.Self, most)
+	}
+	return nil
+}
+
 // judge looks a verified envelope's doubtful instructions up in the ledger, which may read old blocks.
 func (s *Server) judge(sent *submission, a *arrival) {
 	ledger, verdicts := s.backend.Ledger, sent.verdicts[a.first:][:len(a.sealed.Bodies)]
 	now := max(s.backend.Now().UnixMilli(), int64(ledger.Final().Time))
-	isAhead := a.envelope.SignedAt-now > ledger.Succession().Epoch.Parameters.ClockTolerance.Duration().Milliseconds()
-	if isAhead {
+	unfit := s.checkRoom(a.envelope)
+	if a.envelope.SignedAt-now > ledger.Succession().Epoch.Parameters.ClockTolerance.Duration().Milliseconds() {
+		unfit = instruction.ErrSignedAhead
+	}
+	if unfit != nil {
 		a.doubtAll()
 	}
 	var in instruction.Instruction
@@ -191,8 +210,8 @@ func (s *Server) judge(sent *submission, a *arrival) {
 		} else if !ledger.IsDoneWith(&in) {
 			refusable = append(refusable, i)
 		}
-		if isAhead && isPending(verdicts[i]) { // What has had an outcome is not rejected, whatever this node's clock makes of it.
-			verdicts[i].Rejection = instruction.ErrSignedAhead
+		if unfit != nil && isPending(verdicts[i]) { // What has had an outcome is not rejected, whatever this node's clock makes of it.
+			verdicts[i].Rejection = unfit
 		}
 	}
 	// An envelope can't be cut. So if it goes ahead for the others' sake, these get their refusals from the ledger.

@@ -20,9 +20,7 @@ const (
 	// MaxSize bounds a batch's load, and with that its size, so that checking one takes about 20 ms.
 	MaxSize = 512 << 10
 	// headerRoom is the most that a batch takes beside its envelopes.
-	headerRoom = 64 + claimSize
-	// claimSize is that of a claim's number and signature: see claims.go.
-	claimSize = 1 + ed25519.SignatureSize
+	headerRoom = 64 + ed25519.SignatureSize
 	// framingLoad is the most that a batch adds to an envelope's load, for the lengths of its contents and its seal.
 	framingLoad = 3 + 3*instruction.SealWeight
 	// minContentsSize keeps the decoded form of a hostile batch from being many times larger than its bytes.
@@ -46,15 +44,16 @@ type Batch struct {
 	// Load is the measure, in bytes, by which blocks are limited and shared out. It is that of its envelopes, and
 	// a little for their framing.
 	Load int
-	// Batcher is the relay that made the batch. It is only its word, unless that relay sent it.
+	// Batcher is the relay that made the batch. That is only the batch's own word.
 	Batcher stake.Index
 	// Envelopes have no seals if the batch is unsigned. Count is the number of their instructions.
 	Envelopes []instruction.Sealed
 	Count     int
 
-	// claim is noClaim if it has none. Decode doesn't check its signature.
-	claim   claim
-	encoded []byte
+	// serial and isSigned give its slot. Decode doesn't check its batcher's signature.
+	serial   uint64
+	isSigned bool
+	encoded  []byte
 }
 
 // Encode makes a signed batch of encoded envelopes. If any is malformed, so is the batch.
@@ -69,8 +68,8 @@ func Encode(batcher stake.Index, serial uint64, encoded [][]byte) []byte {
 	return EncodeSealed(batcher, serial, envelopes)
 }
 
-// EncodeSealed makes a signed batch. The batcher and serial serve to give the same
-// envelopes a new digest when they are batched again.
+// EncodeSealed makes a signed batch. The batcher and serial give its Slot, once it has
+// been through WithSignature.
 func EncodeSealed(batcher stake.Index, serial uint64, envelopes []instruction.Sealed) []byte {
 	var seals []byte
 	size := headerRoom
@@ -114,13 +113,10 @@ func Decode(data []byte) (*Batch, error) {
 		return nil, fmt.Errorf("a batch is cut short, or over the limit of %d bytes", MaxSize)
 	}
 	b := &Batch{Data: unsigned, Size: int(unsignedSize + signaturesSize), Batcher: stake.Index(r.Uint32()), encoded: data}
-	r.Uint64()
-	b.claim, b.Load = noClaim, len(unsigned)+instruction.SealWeight*int(signaturesSize)
+	b.serial, b.Load = r.Uint64(), len(unsigned)+instruction.SealWeight*int(signaturesSize)
 	b.readEnvelopes(r)
-	if r.Remaining() == claimSize {
-		if b.claim = (claim{b.Batcher, r.Take(claimSize)[0]}); b.claim.number >= MaxClaims {
-			r.Fail("its claim's number is too high")
-		}
+	if b.isSigned = r.Remaining() == ed25519.SignatureSize; b.isSigned {
+		r.Take(ed25519.SignatureSize)
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("batch: %w", err)
@@ -174,7 +170,13 @@ func (b *Batch) Signed() []byte {
 func (b *Batch) signatures() []byte { return b.encoded[len(b.Data):] }
 
 // Signatures returns about how many signatures a batch has to check.
-func (b *Batch) Signatures() int { return (b.Size - len(b.Data)) / ed25519.SignatureSize }
+func (b *Batch) Signatures() int {
+	size := b.Size - len(b.Data)
+	for _, e := range b.Envelopes {
+		size += len(e.Dispatch)
+	}
+	return size / ed25519.SignatureSize
+}
 
 // Open reads a signed batch's envelopes. An error means that the batch is bad.
 func (b *Batch) Open() (opened []*instruction.Envelope, err error) {

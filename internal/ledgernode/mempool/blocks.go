@@ -1,63 +1,57 @@
 package mempool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// maxRetired bounds the final batches that are remembered, so that a late copy isn't taken for new.
-const maxRetired = 1 << 14
+// finalHeights is how long a final batch stays in memory, for relays that lag.
+const finalHeights = 2
 
 var (
 	errTooLarge = errors.New("the block is over the limit")
 	errRepeated = errors.New("the block names a batch twice")
 )
 
-// chainView is what a pool knows of the chain.
+// chainView is what a pool knows of the chain, beyond its final height.
 type chainView struct {
-	// final is the final height, which it became at finalAt. finalTime is that block's own time.
-	final, finalTime uint64
-	finalAt          time.Time
-	round            uint64
-	roundAt          time.Time
-	// ratified is the blocks above final, in order. ordered has their batches.
+	// ratified is the blocks above the final one, in order. tip is the highest height that has been ratified, which it was
+	// at tipAt. wasFull is about the last block of transfers.
 	ratified []*chain.Block
-	ordered  map[chain.Hash]bool
-	// tip is the highest height that has been ratified, which it was at tipAt.
-	tip   uint64
-	tipAt time.Time
-	// retired has the batches of recent final blocks, and retirements the same, oldest first.
-	retired     map[chain.Hash]bool
-	retirements []chain.Hash
-	// forgotten is the height up to which the pool doesn't know which batches are final, after a restart
-	// or a jump.
-	forgotten uint64
-	// missedBatch says that a batch has become final in this round without having been held here: see verdicts.go.
-	missedBatch bool
-	alarmed     bool
-	// inspections counts the calls of inspect. Each call marks the batches that it meets with its number, and so
-	// finds a repeated batch without building a set. Calls are frequent while a dozen candidates wait for their
-	// checks.
+	tip      uint64
+	tipAt    time.Time
+	wasFull  bool
+	// ordered and retired have the height of each batch in a ratified block, and in a recent final one.
+	ordered, retired map[chain.Hash]uint64
+	// knownRound and knownTime are those of the last final block whose batches this relay has not seen, as before a
+	// restart. It insists on nothing older, which that block may have had.
+	knownRound uint64
+	knownTime  int64
+
+	alarmed bool
+	// inspections counts the calls of inspect. Each marks the batches that it meets, and so finds one that is repeated
+	// without building a set.
 	inspections uint64
 }
 
-func (c *chainView) stageOf(digest chain.Hash) stage {
-	switch {
-	case c.retired[digest]:
-		return final
-	case c.ordered[digest]:
-		return ordered
-	default:
-		return pending
-	}
+func (c *chainView) forgetUpTo(height, time uint64, l limits) {
+	c.knownRound, c.knownTime = RoundAfter(height), int64(time)+l.clockTolerance.Milliseconds()+1
 }
 
-// Holds reports whether a block's batches are all here and checked, or some are missing, or the block is invalid.
-// Those of its batches that are here are then kept until its height is final.
+// names reports whether a ratified or recent final block names a batch.
+func (c *chainView) names(digest chain.Hash) bool {
+	return c.ordered[digest] > 0 || c.retired[digest] > 0
+}
+
+// Holds reports whether a block's batches are all here and checked, or some are missing, or the block is invalid. Lanes
+// have no say in that. Those of its batches that are here are then kept until its height is final.
 func (p *Pool) Holds(block *chain.Block) chain.Availability {
 	holding, _ := p.inspect(block)
 	return holding
@@ -72,18 +66,18 @@ func (p *Pool) inspect(block *chain.Block) (chain.Availability, error) {
 	p.chain.inspections++
 	holding, load, absent := chain.Held, 0, map[chain.Hash]bool{}
 	for _, digest := range block.Batches {
-		h := p.held.byDigest[digest]
+		h := p.shelf.byDigest[digest]
 		switch {
 		case h != nil && h.inspection == p.chain.inspections, h == nil && absent[digest]:
 			return chain.Invalid, errRepeated
 		case h != nil:
 			h.inspection, h.namedAt, load = p.chain.inspections, max(h.namedAt, block.Height), load+h.Load
-		case p.intake.bad[digest] != nil:
-			return chain.Invalid, fmt.Errorf("batch %v: %w", digest, p.intake.bad[digest])
+		case p.faults.bad[digest] != nil:
+			return chain.Invalid, fmt.Errorf("batch %v: %w", digest, p.faults.bad[digest])
 		default:
 			absent[digest] = true
 		}
-		if h == nil || h.stage == checking {
+		if h == nil || !h.isChecked() {
 			holding = chain.Missing
 		}
 	}
@@ -93,20 +87,11 @@ func (p *Pool) inspect(block *chain.Block) (chain.Availability, error) {
 	return holding, nil
 }
 
-// knownLoad adds up the load of those of a block's batches that have arrived.
-func (p *Pool) knownLoad(block *chain.Block) (load int) {
-	for _, digest := range block.Batches {
-		if h := p.held.byDigest[digest]; h != nil {
-			load += h.Load
-		}
+// Fetch gets those of a block's batches that are missing, until its height is final. from has shown the block.
+func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
+	if p.now = now; block.Height > p.Config.Final && p.Holds(block) == chain.Missing {
+		p.fetcher.add(block, from)
 	}
-	return load
-}
-
-// Full reports whether a block that is held may have had no room for one more batch.
-func (p *Pool) Full(block *chain.Block) bool {
-	limits := p.limitsIn(block.Electorate)
-	return len(block.Batches) >= limits.blockBatches || p.knownLoad(block)+MaxSize > limits.block
 }
 
 // Ratified tells the pool of the ratified blocks up to the tip. The pool fetches any of their batches that it lacks.
@@ -114,14 +99,6 @@ func (p *Pool) Ratified(now time.Time, branch []*chain.Block) {
 	p.now = now
 	p.follow(branch)
 	for _, block := range p.chain.ratified {
-		if block.Height > p.chain.tip {
-			p.countPasses(block)
-			p.expectAfter(block)
-			if !chain.IsClosing(block.Height) {
-				p.changeForwarders()
-			}
-			p.chain.tip, p.chain.tipAt = block.Height, now
-		}
 		p.Fetch(now, block, nobody)
 	}
 	p.alarmIfForged()
@@ -136,37 +113,74 @@ func (p *Pool) follow(branch []*chain.Block) {
 	}
 	below := slices.DeleteFunc(c.ratified, func(block *chain.Block) bool { return block.Height >= branch[0].Height })
 	c.ratified = append(below, branch...)
+	round, busy := p.lanes.round, p.lanes.busyRelays()
 	p.restage()
+	for _, block := range c.ratified {
+		if block.Height > c.tip {
+			if !chain.IsClosing(block.Height) {
+				c.wasFull = p.Full(block)
+			}
+			p.timetable.noteRatified(block.Height, c.wasFull, c.tipAt)
+			c.tip, c.tipAt = block.Height, p.now
+		}
+	}
+	if p.lanes.round > round {
+		p.wereBusy = busy
+		p.rescue()
+	}
+	p.reviewSubmissions()
+	p.replanCut()
 }
 
-// restage brings every batch's stage into line with the chain.
+// restage works out afresh which batches wait in the lanes. One whose block has been replaced waits again.
 func (p *Pool) restage() {
-	c := &p.chain
-	c.ratified = slices.DeleteFunc(c.ratified, func(block *chain.Block) bool { return block.Height <= c.final })
-	c.ordered = map[chain.Hash]bool{}
+	c, final := &p.chain, p.Config.Final
+	c.ratified = slices.DeleteFunc(c.ratified, func(block *chain.Block) bool { return block.Height <= final })
+	waited := slices.DeleteFunc(slices.Clone(p.shelf.inOrder), func(h *heldBatch) bool { return !p.lanes.holds(h) && c.ordered[h.Digest] == 0 })
+	tip := final
+	clear(c.ordered)
 	for _, block := range c.ratified {
 		for _, digest := range block.Batches {
-			c.ordered[digest] = true
+			c.ordered[digest] = block.Height
+		}
+		tip = block.Height
+	}
+	p.lanes.restart(max(p.lanes.round, RoundAfter(tip)))
+	for _, h := range p.shelf.inOrder {
+		if height := c.ordered[h.Digest]; height > 0 {
+			p.noteOrdered(h, height, false)
 		}
 	}
-	for _, h := range p.held.inOrder {
-		h.spentBelow = 0
-		stage := c.stageOf(h.Digest)
-		if h.stage == final || h.stage == stage {
-			continue
+	for _, h := range waited {
+		if !c.names(h.Digest) && p.lanes.isOpen(h.slot) && p.lanes.waiting[h.slot] == nil {
+			p.lanes.add(h)
 		}
-		p.setStage(h, stage)
-		h.replicated = true
-		p.reviewSubmissions(h)
 	}
 	p.planAnnouncement()
+}
+
+func (p *Pool) noteOrdered(h *heldBatch, height uint64, isFinal bool) {
+	h.namedAt = max(h.namedAt, height)
+	p.lanes.take(h.slot, RoundAfter(height), isFinal)
+	if h.own != nil {
+		h.own.isReplicated = true
+	}
+	if !h.wasOrdered {
+		h.wasOrdered = true
+		p.dispatches.spend(h)
+		p.shelf.prefer(h)
+	}
+}
+
+func (p *Pool) isRatified(hash chain.Hash) bool {
+	return slices.ContainsFunc(p.chain.ratified, func(block *chain.Block) bool { return block.Hash() == hash })
 }
 
 func (p *Pool) alarmIfForged() {
 	for _, block := range p.chain.ratified {
 		if _, fault := p.inspect(block); fault != nil && !p.chain.alarmed {
 			p.chain.alarmed = true
-			p.config.Forged(block, fault)
+			p.Forged(block, fault)
 		}
 	}
 }
@@ -175,54 +189,57 @@ func (p *Pool) alarmIfForged() {
 func (p *Pool) Final(now time.Time, block *chain.Block) {
 	p.now = now
 	c := &p.chain
-	if block.Height <= c.final {
+	if block.Height <= p.Config.Final {
 		return
 	}
-	skipped := block.Height > c.final+1
-	if skipped {
-		c.forgotten = block.Height - 1
-	}
-	p.noteDoubles(block)
-	requeue := p.takeBackSkipped(block)
-	c.final, c.finalTime, c.finalAt = block.Height, block.Time, now
-	clear(p.intake.barred)
-	clear(p.intake.premature)
+	skipped := block.Height > p.Config.Final+1
+	isKnown := !skipped
+	p.Config.Final, p.FinalTime, c.tip = block.Height, block.Time, max(c.tip, block.Height)
 	for _, digest := range block.Batches {
-		c.retire(digest)
-		c.missedBatch = c.missedBatch || p.isUnchecked(digest)
-		if h := p.held.byDigest[digest]; h != nil {
-			h.namedAt = max(h.namedAt, block.Height)
+		h := p.shelf.byDigest[digest]
+		if c.retired[digest], isKnown = block.Height, isKnown && h != nil; h != nil {
+			p.noteOrdered(h, block.Height, true)
+			p.carriedOut(h, block)
 		}
 	}
+	if !isKnown {
+		c.forgetUpTo(block.Height, block.Time, p.limits)
+	}
+	if !chain.IsClosing(block.Height) || skipped {
+		maps.DeleteFunc(c.retired, func(_ chain.Hash, height uint64) bool { return height+2*lifetime < block.Height })
+	}
+	p.dispatches.advance(block.Time)
+	p.faults.advance(block.Height)
+	p.fetcher.advance()
 	p.restage()
-	requeue()
-	if now.Sub(c.roundAt) >= roundTime {
-		p.endRound()
-	}
-	// After a skip the pool can't tell which batches have become final, so it forgets all that no later block names.
-	p.forget(func(h *heldBatch) bool { return skipped || p.hasExpired(h) })
-	p.fetches = slices.DeleteFunc(p.fetches, func(f *fetch) bool { return f.block.Height <= c.final })
-	p.held.giveBackRoom(block.Height)
-	p.dropUnchecked(skipped)
-	p.planCutIfQueued() // What was overdue may no longer be.
+	maps.DeleteFunc(p.pulls, func(slot Slot, _ pull) bool { return !p.lanes.isOpen(slot) })
+	p.forget(func(h *heldBatch) bool { return p.isDoneWith(h, skipped) })
+	p.reviewSubmissions()
 }
 
-func (p *Pool) endRound() {
-	c := &p.chain
-	if c.missedBatch {
-		p.sampleWaiting()
+// isDoneWith reports whether to forget a batch. After a skip the pool can't tell which older ones have become final.
+func (p *Pool) isDoneWith(h *heldBatch, skipped bool) bool {
+	switch height := p.chain.retired[h.Digest]; {
+	case h.namedAt > p.Config.Final:
+		return false
+	case height > 0:
+		return !h.isChecked() || p.Config.Final >= height+finalHeights
 	}
-	c.round, c.roundAt, c.missedBatch = c.round+1, p.now, false
+	return !p.lanes.holds(h) || skipped && h.slot.round() < p.chain.knownRound
 }
 
-func (c *chainView) retire(digest chain.Hash) {
-	if c.retired[digest] {
-		return
+// turns numbers the batches that votes wait for, from 1: those of ratified blocks, and then each candidate's, from the
+// lowest iteration. Working on all candidates at once would finish none in time.
+func (p *Pool) turns() map[chain.Hash]int {
+	blocks := slices.Concat(p.chain.ratified, p.fetcher.blocksAbove(p.chain.tip))
+	slices.SortStableFunc(blocks, func(a, b *chain.Block) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Iteration, b.Iteration))
+	})
+	turns := map[chain.Hash]int{}
+	for index, block := range slices.Backward(blocks) {
+		for _, digest := range block.Batches {
+			turns[digest] = index + 1
+		}
 	}
-	c.retired[digest] = true
-	c.retirements = append(c.retirements, digest)
-	if len(c.retirements) > maxRetired {
-		delete(c.retired, c.retirements[0])
-		c.retirements = c.retirements[1:]
-	}
+	return turns
 }

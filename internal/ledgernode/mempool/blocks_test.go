@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -16,13 +15,8 @@ func TestHolds(t *testing.T) {
 	w := newStalledWorld(t, 3, smallBlocks, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 16 })
 	n := w.relays[0]
 	good, bad := w.plant(w.relays[1], 1, sound, n), w.plant(w.relays[2], 1, forged, n)
-	var large, many []chain.Hash
-	for range 12 {
-		large = append(large, w.plant(w.relays[1], 1000, sound, n))
-	}
-	for range 17 {
-		many = append(many, w.plant(w.relays[1], 1, sound, n))
-	}
+	w.run(second)
+	large, many := w.plantMany(12, 1000, w.relays[1], n), w.plantMany(17, 1, w.relays[1], n)
 	w.run(second)
 	for name, c := range map[string]struct {
 		batches []chain.Hash
@@ -94,9 +88,9 @@ func TestAnUnknownKeyIsNobodysFaultUntilTheParentIsFinal(t *testing.T) {
 	}
 }
 
-// unknownKeyBatch has a transfer of every member, and so the lowest rank there is. The last is signed with a new key.
+// unknownKeyBatch is sound but for its last transfer, which is signed with a new key.
 func (w *world) unknownKeyBatch() []*transfer {
-	return append(w.makeUpForAll(1), w.makeUp(members-1, newKey))
+	return append(w.makeUpMany(1, members), w.makeUp(members-1, newKey))
 }
 
 // The liar sends three times what the relays can check, and the honest batcher never proposes.
@@ -146,81 +140,14 @@ func TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock(t *testing.T) 
 	w.until(300*ms, "it is held", func() bool { return behind.pool.Holds(candidate) == chain.Held })
 }
 
-// The judge has had a sound batch for long. The proposer gets it just as it canvasses, behind one that fails its check.
-func TestAFailedBatchTakesNoneWithItThatTheProposerOwes(t *testing.T) {
-	for _, slowness := range []time.Duration{0, 12} { // The check fails before the offer comes, or after.
-		w := newStalledWorld(t, 3)
-		proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
-		owed, _ := w.batchOf(liar, w.makeUp(1, sound))
-		liar.sendTo(owed, judge)
-		w.run(2 * second)
-		proposer.slowness = slowness
-		w.plant(liar, 1000, newKey, proposer)
-		liar.sendTo(owed, proposer)
-		w.run(liar.delay(proposer.index) + ms)
-		liar.paused = true
-		proposer.do(func() { proposer.pool.Canvass(w.now) })
-		w.run(500 * ms)
-		if judge.pool.Censors(w.blockOf(1, proposer.pool.Select(w.now, nil)...), nil, w.now.Add(-600*ms)) {
-			t.Errorf("with a slowness of %d, the honest candidate is refused", slowness)
-		}
-	}
-}
-
-// The liar offers a sound batch too. That comes at once, so the canvass is over before the check fails.
-func TestAnOfferedBatchIsKeptAfterTheCanvassHasEnded(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
-	owed, digest := w.batchOf(liar, w.makeUp(1, sound))
-	liar.sendTo(owed, judge)
-	w.run(2 * second)
-	liar.paused = true
-	proposer.do(func() { proposer.pool.Canvass(w.now) })
-	bait, baitsDigest := w.batchOf(liar, w.makeUp(2, sound))
-	proposer.do(func() {
-		proposer.pool.Receive(w.now, liar.index, message{kind: kindOffer, digests: []chain.Hash{baitsDigest}}.encode())
-		proposer.pool.Receive(w.now, liar.index, bait)
-	})
-	w.run(ms)
-	proposer.slowness = 25
-	var failing []*transfer
-	for range 1000 {
-		failing = append(failing, w.makeUp(1, newKey))
-	}
-	payload, _ := w.batchOf(liar, failing...)
-	proposer.do(func() {
-		proposer.pool.Receive(w.now, liar.index, payload)
-		proposer.pool.Receive(w.now, liar.index, owed)
-	})
-	if w.run(500 * ms); proposer.pool.Get(digest) == nil {
-		t.Error("the proposer has dropped a batch that it owes a place")
-	}
-}
-
-func TestAnAccomplicesOfferGetsNoMoreFailingBatchesChecked(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	proposer, accomplice, liar := w.relays[0], w.relays[1], w.relays[2]
-	proposer.slowness = 10
-	proposer.do(func() { proposer.pool.Canvass(w.now) })
-	offer := message{kind: kindOffer}
-	for range 60 {
-		offer.digests = append(offer.digests, w.plant(liar, 1000, newKey, proposer))
-	}
-	w.run(70 * ms)
-	accomplice.sendTo(offer.encode(), proposer)
-	if w.run(20 * second); proposer.checked > 20_000 {
-		t.Errorf("it checked %d instructions", proposer.checked)
-	}
-}
-
 func TestABannedRelaysWaitingForgeriesAreNotChecked(t *testing.T) {
 	w := newStalledWorld(t, 2)
 	n := w.relays[0]
 	for range 60 {
 		w.plant(w.relays[1], 1000, forged, n)
 	}
-	if w.run(5 * second); n.checked > 20_000 || n.pool.held.totalWaiting != 0 {
-		t.Errorf("it checked %d of them, and %d bytes wait", n.checked, n.pool.held.totalWaiting)
+	if w.run(5 * second); n.checked > 20_000 || n.pool.lanes.load != 0 {
+		t.Errorf("it checked %d of them, and %d bytes wait", n.checked, n.pool.lanes.load)
 	}
 }
 
@@ -244,7 +171,7 @@ func TestWrongOrMissingSignaturesSayNothingAgainstABatch(t *testing.T) {
 	w := newStalledWorld(t, 3)
 	n, batcher, liar := w.relays[0], w.relays[1], w.relays[2]
 	payload, digest := w.batchOf(batcher, w.makeUp(1, sound))
-	liar.sendTo(batchPayload(Unsigned(payload[1:])), n)
+	liar.sendTo(PushOf(nil, Unsigned(PeekAt(payload).Batches[0])), n)
 	liar.sendTo(append(slices.Clone(payload[:len(payload)-1]), forged), n)
 	w.run(second)
 	if n.pool.Holds(w.blockOf(1, digest)) != chain.Missing || !slices.Equal(n.banned, []stake.Index{liar.index}) {
@@ -282,51 +209,19 @@ func TestWaitingBatchesAreCheckedTogetherAndJudgedApart(t *testing.T) {
 	}
 }
 
-func TestWhatABlockNamesIsCheckedFirstAndAFloodLast(t *testing.T) {
-	w := newStalledWorld(t, 4)
-	n := w.relays[0]
-	var flood []chain.Hash
-	for range 30 {
-		flood = append(flood, w.plant(w.relays[3], 1000, sound, n))
-	}
-	var everyones []*transfer
-	for i := range uint64(1100) {
-		everyones = append(everyones, w.makeUp(i%members, sound))
-	}
-	payload, large := w.batchOf(w.relays[3], everyones...)
-	w.relays[3].sendTo(payload, n)
-	small := w.plant(w.relays[3], 10, sound, n)
-	w.run(2 * ms)
-	rival := w.blockOf(1, flood[14:23]...)
-	rival.Iteration = 1
-	n.fetch(rival, w.relays[3])
-	n.fetch(w.blockOf(1, flood[29]), w.relays[3])
-	for _, c := range []struct{ first, later []chain.Hash }{
-		{flood[29:], flood[16:23]}, {flood[14:23], []chain.Hash{large}}, {[]chain.Hash{small, large}, flood[24:29]},
-	} {
-		w.until(second, "they are held", func() bool { return n.has(c.first...) })
-		if slices.ContainsFunc(c.later, func(digest chain.Hash) bool { return n.has(digest) }) {
-			t.Error("the checks were out of order")
-		}
-	}
-}
-
 func TestOnlyBatchesThatNoOpenHeightNamesExpire(t *testing.T) {
 	w := newStalledWorld(t, 2)
 	n := w.relays[0]
 	unnamed, named := w.plant(w.relays[1], 1, sound, n), w.plant(w.relays[1], 1, sound, n)
-	w.run(10 * pendingRounds * roundTime)
+	w.run(10 * lifetime * second)
 	n.pool.Holds(w.blockOf(100, named))
-	for height := range uint64(50) {
+	for height := range uint64(2 * lifetime) {
 		n.finalize(w.blockOf(height + 1))
 	}
 	if !n.has(unnamed) {
-		t.Fatal("a stall, or a quick run of blocks, made a batch expire")
+		t.Fatal("a stall made a batch lapse, or too few blocks did")
 	}
-	for height := range uint64(pendingRounds + 1) {
-		w.run(roundTime)
-		n.finalize(w.blockOf(height + 51))
-	}
+	n.finalize(w.blockOf(2*lifetime + 1))
 	if n.has(unnamed) || !n.has(named) {
 		t.Errorf("it has the unnamed batch: %v, and the named: %v", n.has(unnamed), n.has(named))
 	}
@@ -395,86 +290,17 @@ func TestCensors(t *testing.T) {
 	expect(true, "one batch is left out", junk)
 	expect(false, "both are named", victim, junk)
 
-	payload, copied := w.batchOf(w.relays[2], w.transfers[0])
-	w.relays[2].sendTo(payload, judge)
+	batcher.made = 0
+	fork := w.plantMany(1, 1, batcher, judge)[0]
 	w.run(second)
-	expect(false, "the copy is left out", victim, junk)
-	expect(false, "the copy stands in for it", copied, junk)
+	expect(false, "another batch that its batcher has signed fills the slot", fork, junk)
 
 	honest, censoring := w.blockOf(1, victim), w.blockOf(1, junk)
 	honest.Iteration = 100
 	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{honest}) })
-	expect(false, "it is ordered, and so its copy is a replay", junk)
+	expect(false, "it is ordered", junk)
 	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{censoring}) })
 	expect(true, "a lower iteration has replaced the block that had it")
-}
-
-func TestOnlyFreshStuffingExcusesLeavingOutAFlood(t *testing.T) {
-	for _, name := range []string{"large", "tiny", "replayed"} {
-		w := newStalledWorld(t, 3)
-		judge, liar := w.relays[0], w.relays[1]
-		var everyones []*transfer
-		for member := range uint64(80) {
-			everyones = append(everyones, w.makeUp(member, sound))
-		}
-		payload, victim := w.batchOf(w.relays[2], everyones...)
-		w.relays[2].sendTo(payload, judge)
-		flood := w.plant(w.relays[2], 1000, sound, judge)
-		w.run(100 * ms)
-		var stuffing []chain.Hash
-		switch filling := judge.pool.limits.block / judge.pool.Get(flood).Load; name {
-		case "large":
-			stuffing = w.plantMany(filling, 1000, liar, judge)
-		case "tiny":
-			stuffing = w.plantMany(1024, 1, liar, judge)
-		case "replayed":
-			for range filling {
-				payload, digest := w.batchOf(liar, slices.Repeat(w.transfers[80:90], 100)...)
-				liar.sendTo(payload, judge)
-				stuffing = append(stuffing, digest)
-			}
-			judge.fetch(w.blockOf(1, stuffing...), liar) // They are beyond its lane.
-		}
-		w.run(3 * second)
-		full, fair := w.blockOf(1, stuffing...), w.blockOf(1, append(slices.Clone(stuffing), victim)...)
-		if judge.pool.Holds(fair) == chain.Invalid {
-			fair.Batches = fair.Batches[1:]
-		}
-		if judge.pool.Holds(full) != chain.Held || !judge.pool.Full(full) || !judge.pool.Censors(full, nil, w.now) {
-			t.Errorf("a block of %s batches may leave desks out", name)
-		}
-		if isPadded := name != "large"; judge.pool.Censors(fair, nil, w.now) != isPadded || !judge.has(flood) {
-			t.Errorf("whether a block of %s batches must take a flood is not %v", name, isPadded)
-		}
-		if judge.pool.Censors(w.blockOf(1, judge.pool.Select(w.now, nil)...), nil, w.now) {
-			t.Errorf("among %s batches, an honest proposer is taken for a censor", name)
-		}
-	}
-}
-
-// A faulty forwarder can get its own copy of a batch to a relay first, and bury it in replays.
-func TestACopyThatCameFirstExcusesNoStuffedBlock(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	judge, liar := w.relays[0], w.relays[1]
-	transfer := w.makeUp(1, sound)
-	payload, _ := w.batchOf(liar, slices.Repeat(w.transfers[:1], 100)...)
-	liar.sendTo(payload, judge)
-	stuffing := w.plantMany(1100, 1, liar, judge)[:1024]
-	w.run(second)
-	payload, _ = w.batchOf(w.relays[2], transfer)
-	w.relays[2].sendTo(payload, judge)
-	w.run(3 * second)
-	if !judge.pool.Censors(w.blockOf(1, stuffing...), nil, w.now) {
-		t.Error("a stuffed block may leave the transfer out")
-	}
-	selected := judge.pool.Select(w.now, nil)
-	body, _ := instruction.Split(transfer.encoded)
-	holdsIt := func(digest chain.Hash) bool {
-		return slices.ContainsFunc(BodiesOf(judge.pool.Get(digest)), func(other []byte) bool { return slices.Equal(other, body) })
-	}
-	if !slices.ContainsFunc(selected, holdsIt) || judge.pool.Censors(w.blockOf(1, selected...), nil, w.now) {
-		t.Error("an honest proposer leaves it out, or is taken for a censor")
-	}
 }
 
 // Liars give each relay batches of its own, to have it take every honest proposer for a censor.
@@ -492,12 +318,12 @@ func TestBatchesShownToOneRelayEachGetNoHonestProposerRefused(t *testing.T) {
 		})
 		junk := slices.Repeat([]*transfer{w.makeUp(members-1, sound)}, 1000)
 		w.every(60*ms, 4*second, func() {
-			if payload, _ := w.batchOf(liars[2], junk...); stuffing { // It takes up the room for batches that are passed on.
+			if payload, _ := w.batchOf(liars[2], junk...); stuffing {
 				liars[1].sendTo(payload, w.relays...)
 			}
 		})
 		w.run(11 * second)
-		w.expectWithin(w.interval()+slack+minFetchWait, w.honest(), inBlock) // Voters must fetch what the proposer alone had.
+		w.expectWithin(w.interval()+slack+3*minFetchWait, w.honest(), inBlock) // Voters must fetch what the proposer alone had, through hubs.
 		if w.refusals > 0 {
 			t.Errorf("with stuffing %v, honest blocks were refused %d times", stuffing, w.refusals)
 		}

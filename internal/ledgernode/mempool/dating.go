@@ -1,9 +1,8 @@
 package mempool
 
 import (
-	"bytes"
+	"slices"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -20,8 +19,8 @@ import (
 func (p *Pool) NeededTime(block *chain.Block) uint64 {
 	var latest int64
 	for _, digest := range block.Batches {
-		if h := p.held.checked(digest); h != nil {
-			latest = max(latest, p.lastSignedAt(h))
+		if h := p.shelf.checked(digest); h != nil {
+			latest = max(latest, slices.Max(h.signedAt))
 		}
 	}
 	return uint64(max(0, latest-p.limitsIn(block.Electorate).clockTolerance.Milliseconds()))
@@ -34,64 +33,35 @@ func (p *Pool) IsDatedTooEarly(candidate *chain.Block, parentsTime uint64) bool 
 	return candidate.Time < min(p.NeededTime(candidate), onTimetable)
 }
 
-// lastSignedAt returns the latest time in any of a batch's signatures. Checking a batch notes it, so it is worked out here
-// only for this relay's own batches.
-func (p *Pool) lastSignedAt(h *heldBatch) int64 {
-	if h.signedAt == nil {
-		h.signedAt = new(int64)
-		for index := range h.Envelopes {
-			*h.signedAt = max(*h.signedAt, p.signedAt(h, index))
-		}
-	}
-	return *h.signedAt
-}
-
-// signedAt is lastSignedAt for one of a batch's envelopes.
-func (p *Pool) signedAt(h *heldBatch, index int) (latest int64) {
-	if s := p.submissions.outstanding[h.keys[index]]; s != nil && bytes.Equal(s.Dispatch, h.Envelopes[index].Dispatch) {
-		return s.signedAt
-	}
-	var in instruction.Instruction
-	latest = h.Envelopes[index].Sending().SentAt
-	for _, body := range h.Envelopes[index].Bodies {
-		if in.ParseBody(body) == nil {
-			latest = max(latest, in.SignedAt())
-		}
-	}
-	return latest
-}
-
-// takeBackSkipped takes a block that is about to be final. It returns a function to call once the block's batches count
-// as final, which makes the envelopes of which it skipped any part new to the pool, and queues those that were submitted here.
-func (p *Pool) takeBackSkipped(block *chain.Block) (requeue func()) {
+// carriedOut ends the submissions in a batch of a final block. An envelope of which the block has skipped any part is new
+// to the pool again, and waits at its relay until the next block will probably carry it out.
+func (p *Pool) carriedOut(h *heldBatch, block *chain.Block) {
 	limits := p.limitsIn(block.Electorate)
-	var skipped []key
-	var again []submission
-	for _, digest := range block.Batches {
-		h := p.held.checked(digest)
-		if h == nil || p.lastSignedAt(h)-int64(block.Time) <= limits.clockTolerance.Milliseconds() {
+	for i, k := range h.keys {
+		s, signedAt := p.submissions.byKey[k], h.Envelopes[i].Sending().SentAt
+		if h.isChecked() {
+			signedAt = h.signedAt[i]
+		} else if s != nil {
+			signedAt = max(signedAt, s.SignedAt)
+		}
+		if signedAt-int64(block.Time) <= limits.clockTolerance.Milliseconds() {
+			p.submissions.end(s)
 			continue
 		}
-		for index, k := range h.keys {
-			if p.signedAt(h, index)-int64(block.Time) <= limits.clockTolerance.Milliseconds() {
-				continue
-			}
-			skipped = append(skipped, k)
-			if s := p.submissions.outstanding[k]; s != nil {
-				again = append(again, submission{submitted: s.submitted, heldUntil: s.signedAt - (limits.clockTolerance + limits.interval).Milliseconds()})
-			}
-		}
-	}
-	return func() {
-		for _, k := range skipped {
-			delete(p.held.index, k)
-		}
-		for _, s := range again {
-			p.enter(s.submitted).heldUntil = s.heldUntil
+		delete(p.shelf.byEnvelope, k)
+		p.dispatches.refundOne(keyOf(h.Envelopes[i].Dispatch), h.slot)
+		if s != nil {
+			s.batch, s.heldUntil = nil, s.SignedAt-(limits.clockTolerance+limits.interval).Milliseconds()
 		}
 	}
 }
 
-// isEarly reports whether the next block would probably skip a submission again. While the chain's time lags, it would
-// otherwise be batched for every block.
-func (p *Pool) isEarly(s *submission) bool { return int64(p.chain.finalTime) < s.heldUntil }
+// isHeldBack reports whether a submission must wait for a later final block.
+//
+// It must if the next block would probably skip it again. And it must if a deadline in it has passed by this relay's
+// clock, but not yet by the chain's time, which can lag by minutes: its signatures may be too old to keep such a block
+// from carrying it out.
+func (p *Pool) isHeldBack(s *submission) bool {
+	final, now := int64(p.FinalTime), p.TrueTime(p.now).UnixMilli()
+	return final < s.heldUntil || slices.ContainsFunc(s.Deadlines, func(deadline int64) bool { return final <= deadline && deadline < now })
+}

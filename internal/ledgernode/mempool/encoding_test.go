@@ -63,12 +63,12 @@ func FuzzDecode(f *testing.F) {
 		}
 		respelled := binary.AppendUvarint(slices.Clone(data[:len(Unsigned(Encode(0, 0, nil)))-1]), uint64(len(b.Envelopes)))
 		for _, e := range b.Envelopes {
-			respelled = wire.AppendBytes(respelled, e.Contents)
+			respelled = wire.AppendBytes(respelled, slices.Concat(e.Dispatch, e.Contents))
 		}
 		if opened, err := b.Open(); err == nil && len(opened) != len(b.Envelopes) {
 			t.Errorf("%x has %d envelopes opened of %d", data, len(opened), len(b.Envelopes))
 		}
-		if !bytes.Equal(respelled, b.Data) {
+		if !bytes.HasPrefix(b.Data, respelled) || b.isSigned != (len(b.Data) > len(respelled)) {
 			t.Errorf("%x has a second spelling", data)
 		}
 	})
@@ -76,21 +76,21 @@ func FuzzDecode(f *testing.F) {
 
 // FuzzMessage hands a relay any payload, from a relay and from a leaf.
 func FuzzMessage(f *testing.F) {
-	for k := kindInventory; k < kindCount; k++ {
-		f.Add(message{kind: k, stamp: 1 << 63, final: 1<<64 - 1, digests: []chain.Hash{{1}}}.encode())
+	for k := kindPush; k < kindCount; k++ {
+		f.Add(message{kind: k, stamp: 1 << 63, slots: []Slot{1, 1 << 30, noSlot}, digests: []chain.Hash{{1}}}.encode())
 	}
 	in := shortest(instruction.Cancel)
 	signed := Encode(1, 0, [][]byte{in.Encode()})
-	f.Add(message{kind: kindBundle, bundle: bundle{group: stake.SetOf(0, 1, 9), batcher: 1, batches: [][]byte{signed}}}.encode())
-	f.Add(batchPayload(signed))
-	f.Add(batchPayload(withSignatures(signed, nil)))
+	f.Add(PushOf(stake.SetOf(0, 1, 9), WithSignature(signed, chain.Hash{}, func(m []byte) []byte { return signatureOf(1, m) })))
+	f.Add(AnswerOf(signed))
+	f.Add(AnswerOf(withSignatures(signed, nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if m, err := decodeMessage(payload); err == nil && !m.kind.isBatch() && !bytes.Equal(m.encode(), payload) {
+		if m, err := decodeMessage(payload); err == nil && !bytes.Equal(m.encode(), payload) {
 			t.Errorf("%x has a second spelling", payload)
 		}
 		w := newStalledWorld(t, 2)
 		n := w.relays[0]
-		n.pool.config.Answered = func(*instruction.Instruction) bool { return false }
+		n.pool.Answered = func(*instruction.Instruction) bool { return false }
 		n.do(func() { n.pool.Receive(w.now, 1, payload) })
 		n.do(func() { n.pool.Receive(w.now, 2, payload) })
 		w.run(second)

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,16 +10,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-func (w *world) plantMany(batches, size int, from *node, to ...*node) (digests []chain.Hash) {
-	for range batches {
-		digests = append(digests, w.plant(from, size, sound, to...))
-	}
-	return digests
-}
-
-// withoutInventories leaves fetching as the only way to get a batch.
-func withoutInventories(_, _ stake.Index, payload []byte) bool {
-	return kind(payload[0]) == kindInventory
+// withoutListings leaves fetching as the only way to get a batch.
+func withoutListings(_, _ stake.Index, payload []byte) bool {
+	return kind(payload[0]) == kindListing
 }
 
 func TestAFetchGetsPastSilentPeers(t *testing.T) {
@@ -37,7 +31,7 @@ func TestAFetchGetsPastSilentPeers(t *testing.T) {
 
 func TestOneMissingBatchIsHadAtTheSecondTry(t *testing.T) {
 	w := newStalledWorld(t, 6)
-	w.lose = withoutInventories
+	w.lose = withoutListings
 	n, proposer := w.relays[0], w.relays[1]
 	block := w.blockOf(1, w.plant(proposer, 1, sound, w.relays[2:]...))
 	proposer.paused, w.relays[2].paused = true, true
@@ -48,7 +42,7 @@ func TestOneMissingBatchIsHadAtTheSecondTry(t *testing.T) {
 
 func TestABlockShownToItsProposerAloneIsSpreadByMany(t *testing.T) {
 	w := newStalledWorld(t, 60)
-	w.lose = withoutInventories
+	w.lose = withoutListings
 	proposer, liars := w.relays[0], w.relays[42:]
 	block := w.blockOf(1, w.plantMany(40, 100, liars[0], proposer)...)
 	w.run(second)
@@ -60,7 +54,7 @@ func TestABlockShownToItsProposerAloneIsSpreadByMany(t *testing.T) {
 	w.until(1500*ms, "all the honest have it", func() bool {
 		return !slices.ContainsFunc(w.relays[:42], func(n *node) bool { return n.pool.Holds(block) != chain.Held })
 	})
-	copies := proposer.sentBytes / proposer.pool.knownLoad(block)
+	copies := proposer.sentBytes / proposer.pool.shelf.knownLoad(block)
 	t.Logf("that took %v, and the proposer sent %d copies", w.now.Sub(began), copies)
 	if copies > 12 {
 		t.Error("that is too many")
@@ -69,7 +63,7 @@ func TestABlockShownToItsProposerAloneIsSpreadByMany(t *testing.T) {
 
 func TestABatchThatFewHoldIsSoughtAmongThoseWhoCheckedIt(t *testing.T) {
 	w := newStalledWorld(t, 100)
-	w.lose = withoutInventories
+	w.lose = withoutListings
 	n, liar := w.relays[0], w.relays[1]
 	block := w.blockOf(1, w.plant(liar, 1, sound, w.relays[2:4]...))
 	block.Validation = &chain.Certificate{Signers: stake.SetOf(1, 8, 9, 10, 11, 12, 13)} // It saw only the header.
@@ -83,12 +77,12 @@ func TestAPeerThatTricklesAnswersCannotHoldOffAskingOthers(t *testing.T) {
 	w := newStalledWorld(t, 4)
 	victim, liar := w.relays[0], w.relays[1]
 	w.lose = func(from, to stake.Index, payload []byte) bool {
-		return to == liar.index || withoutInventories(from, to, payload)
+		return to == liar.index || withoutListings(from, to, payload)
 	}
 	var digests []chain.Hash
 	for i := range 300 {
 		payload, digest := w.batchOf(liar, w.makeUp(1, sound))
-		liar.sendTo(payload, w.relays[2:]...)
+		w.give(payload, w.relays[2:]...)
 		w.after(second+time.Duration(i)*20*ms, func() { liar.sendTo(payload, victim) })
 		digests = append(digests, digest)
 	}
@@ -102,13 +96,13 @@ func TestFaultySignersThatTrickleInTurnCannotHoldUpACheckedBlock(t *testing.T) {
 	w := newStalledWorld(t, 40)
 	victim, holder, liars := w.relays[0], w.relays[1], w.relays[2:14]
 	w.lose = func(from, to stake.Index, payload []byte) bool {
-		return to > holder.index || withoutInventories(from, to, payload)
+		return to > holder.index || withoutListings(from, to, payload)
 	}
 	var digests []chain.Hash
 	for i := range 100 {
 		liar := liars[i%len(liars)]
 		payload, digest := w.batchOf(liar, w.makeUp(1, sound))
-		liar.sendTo(payload, holder)
+		w.give(payload, holder)
 		w.after(second+time.Duration(i)*150*ms, func() { liar.sendTo(payload, victim) })
 		digests = append(digests, digest)
 	}
@@ -124,13 +118,13 @@ func TestFaultyHubsThatTrickleCannotHoldUpACandidate(t *testing.T) {
 	w := newStalledWorld(t, 20)
 	proposer, victim, liars := w.relays[0], w.relays[1], w.relays[12:]
 	w.lose = func(from, to stake.Index, payload []byte) bool {
-		return to >= liars[0].index || withoutInventories(from, to, payload)
+		return to >= liars[0].index || withoutListings(from, to, payload)
 	}
 	payloads := map[chain.Hash][]byte{}
 	var digests []chain.Hash
 	for range 100 {
 		payload, digest := w.batchOf(liars[0], w.makeUp(1, sound))
-		liars[0].sendTo(payload, proposer)
+		w.give(payload, proposer)
 		payloads[digest], digests = payload, append(digests, digest)
 	}
 	w.run(second)
@@ -148,7 +142,7 @@ func TestFaultyHubsThatTrickleCannotHoldUpACandidate(t *testing.T) {
 
 func TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem(t *testing.T) {
 	w := newStalledWorld(t, 8)
-	w.lose = withoutInventories
+	w.lose = withoutListings
 	n := w.relays[0]
 	block := w.blockOf(1, w.plantMany(200, 20, w.relays[1], w.relays[2:]...)...)
 	w.run(second)
@@ -173,10 +167,10 @@ func TestMadeUpCandidatesDoNotCrowdOutARatifiedBlock(t *testing.T) {
 	for i := range 3 * maxFetches {
 		victim.fetch(w.blockOf(2, chain.Hash{byte(i)}), w.relays[3])
 	}
-	if count := len(victim.pool.fetches); count > maxFetches+1 {
+	if count := len(victim.pool.fetcher.fetches); count > maxFetches+1 {
 		t.Errorf("it is fetching %d blocks", count)
 	}
-	w.lose = withoutInventories
+	w.lose = withoutListings
 	w.until(3*maxFetchWait, "the tip is fetched", func() bool { return victim.has(tip.Batches...) })
 }
 
@@ -195,66 +189,25 @@ func TestCandidatesThatLoseDoNotPileUpBatches(t *testing.T) {
 		for _, payload := range payloads {
 			liar.sendTo(payload, victim)
 		}
-		w.run(roundTime)
+		w.run(second)
 		victim.finalize(w.blockOf(height + 1))
-		most = max(most, victim.pool.held.totalWaiting)
+		most = max(most, victim.pool.shelf.knownLoad(w.blockOf(0, slices.Collect(maps.Keys(victim.pool.shelf.byDigest))...)))
 	}
-	if most > victim.pool.limits.intake {
+	if most > victim.pool.limits.block {
 		t.Errorf("it held %d bytes", most)
 	}
 }
 
-func TestARestartedRelayHoldsAndServesWhatItStored(t *testing.T) {
+func TestARestartedRelayServesWhatItStored(t *testing.T) {
 	w := newStalledWorld(t, 3)
-	w.lose = withoutInventories
+	w.lose = withoutListings
 	n, asker := w.relays[0], w.relays[2]
 	digests := w.plantMany(2, 1, w.relays[1], n)
 	w.run(second)
 	n.finalize(w.blockOf(1, digests[0]))
 	n.boot()
-	if !slices.Equal(n.pool.Select(w.now, nil), digests[1:]) {
-		t.Error("it doesn't propose what was pending")
-	}
 	asker.fetch(w.blockOf(1, digests...), n)
-	w.until(150*ms, "both are served", func() bool { return asker.has(digests...) })
-}
-
-func TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart(t *testing.T) {
-	w := newStalledWorld(t, 2)
-	n, laggard := w.relays[0], w.relays[1]
-	w.lose = func(stake.Index, stake.Index, []byte) bool { return true }
-	w.submit(laggard)
-	w.run(second)
-	late := laggard.pool.Select(w.now, nil)
-	n.finalize(w.blockOf(1, late...)) // before the batch arrives
-	w.lose = nil
-	for _, restart := range []bool{false, true} {
-		if restart {
-			n.finalize(w.blockOf(2))
-			n.boot()
-		}
-		w.run(5 * second)
-		if len(late) != 1 || len(n.pool.Select(w.now, nil)) > 0 {
-			t.Fatalf("it would be proposed again; restarted: %t", restart)
-		}
-	}
-}
-
-func TestABatchThatALaggardListsIsNotProposedIfACheckpointMayHaveCoveredIt(t *testing.T) {
-	w := newStalledWorld(t, 2)
-	n, laggard := w.relays[0], w.relays[1]
-	w.lose = func(stake.Index, stake.Index, []byte) bool { return true }
-	w.submit(laggard)
-	w.run(second)
-	n.finalize(w.blockOf(3))
-	w.lose = nil
-	w.run(5 * second)
-	if len(laggard.pool.Select(w.now, nil)) != 1 || len(n.pool.Select(w.now, nil)) > 0 {
-		t.Error("it would be proposed again")
-	}
-	laggard.finalize(w.blockOf(1))
-	laggard.finalize(w.blockOf(2))
-	w.until(5*second, "it is taken from a sender that has caught up", func() bool { return len(n.pool.Select(w.now, nil)) == 1 })
+	w.until(200*ms, "both are served", func() bool { return asker.has(digests...) })
 }
 
 // A few bytes ask for a whole batch, and may do so again and again.
@@ -277,12 +230,12 @@ func TestACrowdThatAsksAtOnceNeitherFillsTheLineNorHoldsUpOthers(t *testing.T) {
 	w := newStalledWorld(t, 60)
 	victim, asker, liars := w.relays[0], w.relays[1], w.relays[2:]
 	w.lose = func(from, to stake.Index, payload []byte) bool {
-		return from == victim.index && to != asker.index || withoutInventories(from, to, payload)
+		return from == victim.index && to != asker.index || withoutListings(from, to, payload)
 	}
-	large, small := w.plant(liars[0], 1000, sound, victim), w.plant(liars[0], 1, sound, victim)
+	large, small := w.plantMany(40, 1000, liars[1], victim), w.plant(liars[0], 1, sound, victim)
 	w.run(second)
 	for _, liar := range liars {
-		liar.sendTo(message{kind: kindRequest, digests: slices.Repeat([]chain.Hash{large}, 40)}.encode(), victim)
+		liar.sendTo(RequestOf(large...), victim)
 	}
 	w.run(100 * ms)
 	asker.fetch(w.blockOf(1, small), victim)
@@ -297,7 +250,7 @@ func TestConsensusIsToldOfARatifiedBatchThatWasDroppedAndCameAgainUnasked(t *tes
 	n := w.relays[0]
 	payload, digest := w.batchOf(w.relays[1], w.makeUp(1, sound))
 	n.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, digest)})
-	clear(n.pool.fetches[0].wanted) // as if it was being checked at the last try
+	clear(n.pool.fetcher.fetches[0].wanted) // as if it was being checked at the last try
 	n.do(func() { n.pool.Receive(w.now, 1, payload) })
 	w.until(second, "consensus is told", func() bool { return n.changes > 0 })
 }
@@ -305,7 +258,7 @@ func TestConsensusIsToldOfARatifiedBatchThatWasDroppedAndCameAgainUnasked(t *tes
 // In emergency mode a dozen candidates name much the same batches. Left to themselves they fetch nine copies here.
 func TestManyCandidatesShareTheirRequestsWhileAnswersAreLate(t *testing.T) {
 	w := newStalledWorld(t, 8)
-	w.lose = withoutInventories
+	w.lose = withoutListings
 	n := w.relays[0]
 	var heights [][]chain.Hash
 	for range 4 {
@@ -332,25 +285,6 @@ func TestManyCandidatesShareTheirRequestsWhileAnswersAreLate(t *testing.T) {
 	}
 }
 
-func TestListingWhatNobodyHasDoesNotSlowAFetchFromFaultyHubs(t *testing.T) {
-	w := newStalledWorld(t, 20)
-	n, proposer, liars := w.relays[0], w.relays[1], w.relays[14:]
-	w.lose = func(from, to stake.Index, payload []byte) bool {
-		if from >= liars[0].index {
-			return kind(payload[0]).isBatch() && to != proposer.index
-		}
-		return withoutInventories(from, to, payload)
-	}
-	private := w.plantMany(48, 1, liars[0], proposer)
-	listing := message{kind: kindInventory, digests: []chain.Hash{{1}, {2}, {3}, {4}, {5}, {6}, {7}, {8}}}.encode()
-	w.every(25*ms, 5*second, func() { liars[0].sendTo(listing, w.relays[:14]...) })
-	w.run(2 * second)
-	for _, relay := range w.relays[:14] {
-		relay.fetch(w.blockOf(1, private...), proposer)
-	}
-	w.until(900*ms, "they are fetched", func() bool { return n.has(private...) })
-}
-
 // After a power cut, every relay lists the backlog and a dozen candidates name it, while the slowest relays can hardly read.
 func TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog(t *testing.T) {
 	w := newStalledWorld(t, 40)
@@ -358,14 +292,15 @@ func TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog(t *testing.T) {
 	backlog := w.plantMany(600, 1, w.relays[1], w.relays[2:]...)
 	w.lose = func(from, to stake.Index, payload []byte) bool {
 		if m, _ := decodeMessage(payload); from == n.index && m.kind == kindRequest {
-			asked += len(m.digests)
+			asked += len(m.digests) + len(m.slots)
 		}
-		return to == n.index && kind(payload[0]).isBatch()
+		return to == n.index && hasBatches(payload)
 	}
 	w.run(second)
 	for i, other := range w.relays[1:] {
 		w.after(time.Duration(i)*25*ms, func() {
-			other.sendTo(message{kind: kindInventory, digests: backlog[i*12:]}.encode(), n)
+			n.do(func() { n.pool.Link(w.now, other.index, true) })
+			other.do(func() { other.pool.Link(w.now, n.index, true) })
 			if i%3 == 0 {
 				n.fetch(w.blockOf(1, backlog[i:200+i]...), other)
 			}

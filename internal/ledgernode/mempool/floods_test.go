@@ -3,159 +3,182 @@ package mempool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
-// Two relays of seven send as fast as others take it. A machine that just carries a block in each interval can't bear more.
-func TestReplaysCostOtherRelaysAtMostABlockInEachInterval(t *testing.T) {
-	const intervals = 10
-	w := newWorld(t, 7, smallBlocks)
-	honest, junk := w.relays[:5], w.settled(1)
-	w.every(100*ms, intervals*w.interval(), func() {
-		for _, liar := range w.relays[5:] {
-			payload, _ := w.batchOf(liar, junk...)
-			liar.absent = true
-			liar.sendTo(payload, honest...)
+// flooders are members that submit does not use.
+var flooders = []uint64{170, 171, 172, 173, 174, 175, 176, 177, 178, 179}
+
+func (w *world) honest() []*transfer {
+	return slices.DeleteFunc(slices.Clone(w.transfers), func(t *transfer) bool { return t.member >= flooders[0] })
+}
+
+// flood has each member offer each relay an envelope of so many transfers, four times a second. A refused one is offered again.
+func (w *world) flood(by []uint64, size int, duration time.Duration, to ...*node) {
+	for _, member := range by {
+		for _, n := range to {
+			var next *transfer
+			w.every(250*ms, duration, func() {
+				if next == nil || !next.refused {
+					next = w.enclose(w.makeUpMany(member, size)...)
+				}
+				n.submit(next)
+			})
 		}
-	})
-	w.run(intervals * w.interval())
-	limits := honest[0].pool.limits
-	if blocks := honest[0].checked * len(junk[0].encoded) / limits.block; blocks > intervals+limits.intake/limits.block {
-		t.Errorf("in %d intervals a relay checked %d blocks' worth of replays, and the chain made %d blocks", intervals, blocks, len(w.blocks))
 	}
 }
 
-// A busy member has a second's worth waiting, at 1,000 a second. The censor gives it a tenth, and fills the block with
-// the transfers of a member whose key it has.
-func TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	judge, liar, honest := w.relays[0], w.relays[1], w.relays[2]
-	var waiting []chain.Hash
-	for range 10 {
-		var some []*transfer
-		for range 100 {
-			some = append(some, w.makeUp(1, sound))
+func (w *world) countOrdered(member uint64) (count int) {
+	for _, t := range w.transfers {
+		if t.member == member && !t.ordered.IsZero() {
+			count++
 		}
-		payload, digest := w.batchOf(honest, some...)
-		honest.sendTo(payload, judge)
-		waiting = append(waiting, digest)
 	}
-	flood := w.plantMany(35, 1000, liar, judge)
-	w.run(3 * second)
-	block := w.blockOf(1, append(flood, waiting[0])...)
-	if judge.pool.Holds(block) != chain.Held {
-		t.Fatal("the censor's batches have not arrived")
-	}
-	if !judge.pool.Censors(block, nil, w.now) {
-		t.Error("a block may give a member 100 of its 1,000 waiting transfers, and another 35,000")
+	return count
+}
+
+func (w *world) expectNoRefusalsOrCopies() {
+	w.Helper()
+	if w.refusals > 0 || w.copies > 0 {
+		w.Errorf("honest blocks were refused %d times, and had %d copies", w.refusals, w.copies)
 	}
 }
 
-// This is the simulator's attack outlast-canvass, for one height. Each refusal costs the height an iteration.
-func TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused(t *testing.T) {
+func TestTenMembersThatFloodEveryRelayDelayOnlyThemselves(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, smallBlocks)
+	w.load(300, 8*second, w.relays...)
+	w.flood(flooders, 500, 8*second, w.relays...)
+	w.run(14 * second)
+	w.expectWithin(w.interval()+slack, w.honest(), inBlock)
+	w.expectNoRefusalsOrCopies()
+	if flooded := w.countOrdered(flooders[0]); flooded < 15_000 {
+		t.Errorf("a flooder had only %d ordered", flooded)
+	}
+	if stats := w.relays[0].pool.Stats(); stats.DuplicateBytes > 0 {
+		t.Errorf("the backlog made more work: %+v", stats)
+	}
+	w.expectDrained()
+}
+
+func TestMembersThatWantMoreShareALaneByWeightAndByLoad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[len(f.Members)-9].Weight = 3 })
+	w.makeTradesWait(flooders[2])
+	for range 24 { // Each offers more than any can have.
+		w.flood(flooders[:3], 400, 6*second, w.relays...)
+	}
+	w.run(6 * second)
+	plain, heavy, waiting := w.countOrdered(flooders[0]), w.countOrdered(flooders[1]), w.countOrdered(flooders[2])
+	if heavy < 3*plain/2 || plain < 5*waiting/4 {
+		t.Errorf("a member had %d ordered, one with three times its weight %d, and one whose trades wait %d", plain, heavy, waiting)
+	}
+}
+
+func TestAMemberAloneMayFillBlocksThroughOneRelay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, smallBlocks)
+	for range 8 {
+		w.flood(flooders[:1], 1000, 8*second, w.relays[0])
+	}
+	w.run(8 * second)
+	if ordered := w.countOrdered(flooders[0]); ordered < 60_000 {
+		t.Errorf("it had %d ordered", ordered)
+	}
+}
+
+// The peak day's: one member goes from nothing to 13,000 a second, on its 16 relays.
+func TestASuddenPeakFromOneMemberMissesNoBlock(t *testing.T) {
 	testkit.Slow(t)
-	for name, number := range map[string]func(judge, batch int) int{
-		"no claims":                      func(int, int) int { return MaxClaims },
-		"a claim on each":                func(_, batch int) int { return batch % MaxClaims },
-		"all the numbers for each relay": func(_, batch int) int { return batch },
-		"other numbers for each relay":   func(judge, batch int) int { return judge + 8*batch },
-		"claims behind those with none":  func(_, batch int) int { return 2*genesis.MinBlockBatches - 1 - batch },
-	} {
-		t.Run(name, func(t *testing.T) { outlastCanvass(t, number) })
-	}
+	t.Parallel()
+	w := newWorld(t, 200)
+	w.makeTradesWait(flooders[0])
+	w.load(400, 6*second, w.relays...)
+	w.run(2300 * ms)
+	w.flood(flooders[:1], 250, 3*second, w.relays[:16]...)
+	w.run(7 * second)
+	w.expectWithin(w.interval()+slack+80*ms, w.transfers, inBlock)
+	w.expectNoRefusalsOrCopies()
 }
 
-func outlastCanvass(t *testing.T, number func(judge, batch int) int) {
-	w := newStalledWorld(t, 13, func(f *genesis.File) { f.Parameters.MaxBlockBatches = genesis.MinBlockBatches })
-	proposer, judges, liars := w.relays[0], w.relays[1:9], w.relays[9:]
-	for index, judge := range judges {
-		for batch := range 2 * genesis.MinBlockBatches * len(liars) {
-			liar := liars[batch%len(liars)]
-			payload, _ := w.numberedBatchOf(liar, number(index, batch/len(liars)), w.makeUp(members-1, sound))
-			liar.sendTo(payload, judge)
+// Bug 212. Relays can't see each other's queues, so all take a flood that begins everywhere at once.
+func TestAFloodThatBeginsEverywhereAtOnceDelaysNoQuietMember(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	w := newWorld(t, 33, smallBlocks)
+	for _, n := range w.relays {
+		n.slowness = 4
+	}
+	junk := w.enclose(w.makeUpMany(flooders[0], 3000)...)
+	w.every(250*ms, 4*second, func() { w.everywhere(func(n *node) { n.pool.Flooding(sealedOf(n.dispatched(junk, n.index))) }) })
+	w.run(4 * second)
+	w.flood(flooders, 1024, 250*ms, w.relays...)
+	w.load(20, 6*second, w.relays...)
+	w.run(second)
+	if waiting := w.relays[0].pool.lanes.load; waiting > crowdedBlocks*w.relays[0].pool.limits.block {
+		t.Errorf("%d KB wait", waiting>>10)
+	}
+	w.run(12 * second)
+	w.expectWithin(w.interval()+slack, w.honest(), inBlock)
+}
+
+func TestAStallKeepsMemoryAndTrafficFlat(t *testing.T) {
+	const long = 4 * time.Minute
+	w := newWorld(t, 5)
+	w.stalled = true
+	w.load(50, 2*time.Minute+long, w.relays...)
+	w.run(2 * time.Minute)
+	before, sent := w.relays[0].pool.Stats(), w.relays[0].sentMessages
+	w.run(long)
+	if after := w.relays[0].pool.Stats(); after != before || w.relays[0].sentMessages-sent > 4*int(long/second) {
+		t.Errorf("%+v became %+v, in %d messages", before, after, w.relays[0].sentMessages-sent)
+	}
+	w.stalled = false
+	w.expectDrained()
+	for _, transfer := range w.transfers {
+		if transfer.refused != transfer.ordered.IsZero() || transfer.refused && transfer.submitted.Sub(epoch) < 30*second {
+			t.Fatalf("%+v", transfer)
 		}
 	}
-	w.run(2 * second)
-	proposer.do(func() { proposer.pool.Canvass(w.now) })
-	w.run(500 * ms)
-	opening, block := w.now, w.blockOf(1, proposer.pool.Select(w.now, nil)...)
-	for _, judge := range judges {
-		judge.fetch(block, proposer)
-	}
-	w.run(2 * second)
-	refusing := slices.DeleteFunc(slices.Clone(judges), func(n *node) bool {
-		return n.pool.Holds(block) == chain.Held && !n.pool.Censors(block, nil, opening.Add(-600*ms))
-	})
-	if len(refusing) > 0 {
-		t.Errorf("%d of %d relays refuse the honest candidate", len(refusing), len(judges))
+}
+
+func TestARelayThatIsCutOffOrCatchingUpTakesNothing(t *testing.T) {
+	w := newWorld(t, 5)
+	w.relays[1].catchingUp = true
+	w.relays[2].egress = 1
+	first := w.submit(w.relays[2])
+	w.run(1600 * ms)
+	if first.refused || !w.submit(w.relays[1]).refused || !w.submit(w.relays[2]).refused || w.submit(w.relays[0]).refused {
+		t.Error("the wrong relays refuse")
 	}
 }
 
-// Each relay's line can carry its part of 1,000 transfers a second to all the others, and desks offer three times that.
-func TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry(t *testing.T) {
-	const relays, carried, transferSize, seconds = 10, 1000, 110, 30
-	w := newWorld(t, relays)
-	for _, n := range w.relays {
-		n.egress = carried / relays * (relays - 1) * transferSize
+func TestEnvelopesWithoutDispatchesGoThroughTheExpressLaneInTurn(t *testing.T) {
+	w := newWorld(t, 30, smallBlocks)
+	sent := w.makeUpMany(1, 400)
+	for _, one := range sent {
+		one.isBare = true
 	}
-	w.offer(3*carried, seconds*second)
-	w.run(seconds * second)
-	if rate := countInBlocks(w.transfers) / seconds; rate < carried/2 {
-		t.Errorf("%d a second got into blocks, and %.0f%% of the batches that arrived were copies", rate, 100*w.wasted())
-	}
+	w.relays[3].insist(sent, func(*transfer) {})
+	w.run(20 * second)
+	w.waits(sent, inBlock)
+	w.expectNoRefusalsOrCopies()
 }
 
-// A member's transfers reach the judge just before a final block replaces their key, and the proposer after it. A
-// liar's replays fill the proposer's block.
-func TestWhatAFinalBlockHasMadeVoidIsNotHeldAgainstAProposer(t *testing.T) {
-	w := newStalledWorld(t, 3, smallBlocks)
-	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
-	void, junk := w.makeUpForAll(1), w.settled(1)
-	payload, _ := w.batchOf(liar, void...)
-	liar.sendTo(payload, judge)
-	w.run(second)
-	for _, one := range void {
-		one.final = true
-	}
-	w.everywhere(func(n *node) { n.finalize(w.blockOf(1)) })
-	for range 20 {
-		payload, _ := w.batchOf(judge, junk...)
-		liar.sendTo(payload, proposer, judge)
-	}
-	w.run(2 * second)
-	proposer.do(func() { proposer.pool.Canvass(w.now) })
-	w.run(500 * ms)
-	block := w.blockOf(2, proposer.pool.Select(w.now, nil)...)
-	if judge.pool.Holds(block) != chain.Held {
-		t.Fatal("the candidate's batches have not arrived")
-	}
-	if judge.pool.Censors(block, nil, w.now.Add(-600*ms)) {
-		t.Error("the judge refuses the honest candidate")
-	}
-}
-
-// The other way round: the proposer has a block's worth that it takes for fresh, and the judge knows to be void.
-func TestAProposerDoesNotFillItsBlockWithWhatAFinalBlockHasMadeVoid(t *testing.T) {
-	w := newStalledWorld(t, 3, smallBlocks)
-	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
-	for range 12 {
-		payload, _ := w.batchOf(liar, w.makeUpForAll(5)...)
-		liar.sendTo(payload, proposer)
+// Its relay's lane is full for a moment, as when that has seen a block which this one has not.
+func TestALaneTakesWhatIsAheadOfThisRelayBesideWhatIsDue(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n, slots := w.relays[0], w.relays[0].pool.limits.slots
+	for round := range uint64(3) {
+		for index := range slots {
+			w.relays[1].sendTo(PushOf(nil, w.signedBatch(NewSlot(round, 1, false, index), w.makeUp(1, sound).encoded)), n)
+		}
 	}
 	w.run(second)
-	for _, one := range w.transfers {
-		one.final = true
-	}
-	w.everywhere(func(n *node) { n.finalize(w.blockOf(1)) })
-	w.plantMany(3, 1000, liar, proposer, judge)
-	w.run(second)
-	block := w.blockOf(2, proposer.pool.Select(w.now, nil)...)
-	judge.fetch(block, proposer)
-	w.until(2*second, "the judge holds the block", func() bool { return judge.pool.Holds(block) == chain.Held })
-	if judge.pool.Censors(block, nil, w.now.Add(-600*ms)) {
-		t.Error("the judge refuses the honest candidate")
+	if held, due := n.pool.Stats().PendingBatches, len(n.pool.Select(w.now, nil)); held != 2*slots || due != slots {
+		t.Errorf("it holds %d, and would propose %d, of a lane of %d", held, due, slots)
 	}
 }

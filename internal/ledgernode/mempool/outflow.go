@@ -10,26 +10,24 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// Each relay may ask this one for a block's worth of batches at once, and to forward much more than that. If 150
-// faulty relays did so together, a gigabyte would wait in memory, and on the network link that the validator's votes
-// leave by. So answers go at no more than answeringRate, and bundles at servingRate. When more is asked for, each rate is
-// shared out by the askers' stake. Bundles have their own queue, since each that is late makes a whole group ask.
+// Each relay may ask this one for a block's worth of batches at once. If 150 faulty relays did so together, a gigabyte
+// would wait on the network link that the validator's votes leave by. So answers leave at a fixed rate, which is shared
+// out by the askers' stake.
 const (
-	// outflowBurst may leave at once. It takes a line of 1 Gbit/s 67 ms.
-	outflowBurst = 8 << 20
-	// answeringRate is about what a small machine can send and still keep up with the chain. An answer that no block
-	// waits for counts listedWeight times, since every relay that is announced a late batch asks its one batcher.
-	answeringRate, listedWeight = 16 << 20, 4
+	// answeringRate is about what a small machine can send and still keep up with the chain. outflowBurst may leave at
+	// once, and takes a line of 1 Gbit/s 67 ms.
+	answeringRate, outflowBurst = 16 << 20, 8 << 20
 	// outflowTick is how soon to go on when the rate has been reached.
 	outflowTick = 5 * time.Millisecond
-	// maxParcels bounds the parcels that wait to be sent for one requester.
+	// maxParcels bounds the answers that wait for one relay.
 	maxParcels = 2 * maxEarlyRequests
 )
 
-// outflow is a weighted fair queue. Each requester has a virtual time, which advances by the bytes sent for it
-// divided by its stake. The requester goes next for which that would then be lowest. One that was idle starts from
-// clock, the virtual time of the last that was served.
+// outflow is a weighted fair queue. Each asker has a virtual time, which advances by the bytes sent to it divided by its
+// stake. The asker goes next for which that would then be lowest. One that was idle starts from clock, the virtual time of
+// the last that was served.
 type outflow struct {
+	*surroundings
 	limiter *rate.Limiter
 	waiting []*backlog
 	clock   float64
@@ -37,60 +35,48 @@ type outflow struct {
 	resumeAt time.Time
 }
 
-// A backlog is the parcels that wait in one outflow for one requester.
+// A backlog is the answers that wait for one asker.
 type backlog struct {
-	asker              *requester
+	to                 stake.Index
 	parcels            []parcel
 	share, virtualTime float64
 }
 
-func (b *backlog) nextEnd() float64 { return b.virtualTime + float64(b.parcels[0].size)/b.share }
-
-// A parcel is a message that waits in the outflow. A bundle has its payload. A single batch is copied into one only as it
-// leaves.
 type parcel struct {
-	to       stake.Index
-	kind     kind
-	batches  []*Batch
-	payload  []byte
-	size     int
+	*Batch
 	queuedAt time.Time
 }
 
-// sendFor queues a parcel that r asked for, and sends it now or when r's turn comes.
-func (p *Pool) sendFor(r *requester, added parcel) {
-	o, b := &p.outflow, &r.answers
-	switch added.kind {
-	case kindBundle:
-		o, b = &p.forwarding, &r.bundles
-	case kindAnswer:
-		added.size *= listedWeight
-	}
-	if len(b.parcels) >= maxParcels {
-		return
-	}
+func (b *backlog) has(batch *Batch) bool {
+	return slices.ContainsFunc(b.parcels, func(queued parcel) bool { return queued.Batch == batch })
+}
+
+func (b *backlog) nextEnd() float64 { return b.virtualTime + float64(b.parcels[0].Size)/b.share }
+
+// add queues an answer. Call flow next.
+func (o *outflow) add(b *backlog, batch *Batch) {
 	if len(b.parcels) == 0 {
-		b.asker, b.share = r, p.stakeShare(r.relay)
-		b.virtualTime, o.waiting = max(b.virtualTime, o.clock), append(o.waiting, b)
+		b.share, b.virtualTime, o.waiting = o.stakeShare(b.to), max(b.virtualTime, o.clock), append(o.waiting, b)
 	}
-	added.queuedAt = p.now
-	if b.parcels = append(b.parcels, added); o.resumeAt.IsZero() {
-		p.sendParcels(o)
+	if len(b.parcels) < maxParcels {
+		b.parcels = append(b.parcels, parcel{batch, o.now})
 	}
 }
 
-// sendParcels sends waiting parcels in turn, until the rate is reached. It drops any that has waited so long that its
-// requester has asked elsewhere.
-func (p *Pool) sendParcels(o *outflow) {
+// flow sends waiting answers in turn, until the rate is reached. It drops any whose asker has gone elsewhere by now.
+func (o *outflow) flow() {
+	if o.now.Before(o.resumeAt) {
+		return
+	}
 	for o.resumeAt = (time.Time{}); len(o.waiting) > 0; {
 		b := slices.MinFunc(o.waiting, func(a, b *backlog) int { return cmp.Compare(a.nextEnd(), b.nextEnd()) })
 		next := b.parcels[0]
-		if p.now.Sub(next.queuedAt) < requestLifetime {
-			if !o.limiter.AllowN(p.now, next.size) {
-				o.resumeAt = p.now.Add(outflowTick)
+		if o.now.Sub(next.queuedAt) < requestLifetime {
+			if !o.limiter.AllowN(o.now, next.Size) {
+				o.resumeAt = o.now.Add(outflowTick)
 				return
 			}
-			p.dispatch(b.asker, next)
+			o.Peers.Send(b.to, AnswerOf(next.Signed()))
 			o.clock, b.virtualTime = max(o.clock, b.virtualTime), b.nextEnd()
 		}
 		if b.parcels = b.parcels[1:]; len(b.parcels) == 0 {
@@ -99,28 +85,10 @@ func (p *Pool) sendParcels(o *outflow) {
 	}
 }
 
-// dispatch sends a parcel whose turn has come. If the tab has no room, an answer waits for the next statement. A bundle's
-// batches are only listed, and are asked for if they are missing.
-func (p *Pool) dispatch(r *requester, next parcel) {
-	switch batch := next.batches[0]; next.kind {
-	case kindFetched:
-		p.config.Peers.Send(next.to, next.kind.payload(batch.Signed()))
-	case kindAnswer:
-		sent := p.sendOnTab(next.to, next.kind.payload(batch.Signed()), p.errandOf(answering, batch), batch)
-		if t := p.tab(next.to); !sent {
-			t.waiting = append(t.waiting[max(len(t.waiting)-maxRequests+1, 0):], waitingAnswer{batch.Digest, p.now})
-		}
-	default:
-		if !p.sendOnTab(next.to, next.payload, passingOn, next.batches...) && !p.lane(quota{source: r.relay}).isWasteful() {
-			p.sendInventory(digestsOf(next.batches), next.to)
-		}
-	}
-}
-
 // stakeShare is a relay's part of all stake, and a little more, since one that is about to join has none yet.
-func (p *Pool) stakeShare(relay stake.Index) float64 {
+func (o *outflow) stakeShare(relay stake.Index) float64 {
 	const least = 1e-4
-	table := p.config.Network.Table
+	table := o.Network.Table
 	if !table.Has(relay) {
 		return least
 	}

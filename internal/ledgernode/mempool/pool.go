@@ -1,42 +1,30 @@
 // Package mempool replicates envelopes of instructions among the relays, ahead of the blocks that order them.
 //
-// The relay that takes an envelope from a desk puts it in a batch, and sends the batch
-// to the next proposer, and through forwarders to every other relay. Each checks the signatures and stores it. A block then
-// only names batches by digest, so a proposal is small, parallel iterations cost almost
-// nothing, and a dead proposer loses nothing. No relay stands between a desk's node and
-// the proposer, so there is none to fail over from.
+// The relay that takes an envelope from a desk puts it in a batch, in one of its two lanes, and sends the batch through
+// forwarders to every other relay. Each checks the signatures and stores it. A block then only names batches by digest,
+// so a proposal is small, parallel iterations cost almost nothing, and a dead proposer loses nothing.
 //
-// A Pool is a state machine. It has no goroutines, clock or I/O of its own, and the same
-// calls with the same seed send the same messages. In the order in which an envelope
-// meets them, the files are:
+// A Pool is a state machine. It has no goroutines, clock or I/O of its own, and the same calls with the same seed send the
+// same messages. In the order in which an envelope meets them, the files are:
 //
-//	admission  whether there is room for it
-//	submit     what desks gave this relay, which it sees into a final block
-//	cut        when to make a batch
-//	pace       cutting no more than the links carry
-//	shares     whose instructions go into which batch, and which batches into a block
-//	forward    getting a batch to every relay
-//	lanes      limiting the replays that each relay may send
-//	tabs       limiting what it may send in vain, under any name
-//	intake     checking the batches of other relays
-//	behind     putting those checks off while the relay catches up
-//	held       the batches in memory, and when they are forgotten
-//	stored     reading batches back from the disk
-//	inventory  learning that a batch has arrived, and sending it again if not
-//	announce   making sure that relays and the proposer hold the same batches
-//	canvass    the proposer's part in that
-//	requests   asking for a batch, and rationing the repeats
-//	blocks     answering consensus about a block's contents
-//	selection  choosing a block's batches, and repacking small ones
-//	claims     bounding the batches that a block can owe a place
-//	verdicts   asking again what is a replay
-//	censorship refusing a candidate that leaves desks waiting
-//	fetch      asking for the batches that a block names
-//	serve      answering such requests
-//	outflow    limiting what is sent at other relays' asking
+//	submit, submissions   whether there is room for it, and seeing it into a final block
+//	speed                 how much all relays together let wait
+//	timetable, cut        when to make a batch, and which lane it goes in
+//	slot, lanes           a batch's place, and each relay's credit
+//	dispatches            what a bulk lane may hold
+//	routes, spread        getting a batch to a forwarder in each group
+//	forward               passing it on
+//	intake, checks, held  taking other relays' batches
+//	waste                 limiting what a link may bring in vain
+//	listings, canvass     mending gaps, and making sure that the proposer has none
+//	selection             choosing a block's batches, and refusing a candidate that leaves desks waiting
+//	blocks, dating        answering consensus about a block's contents
+//	fetch, repeats        asking for the batches that a block names
+//	requests, serve       asking, and answering within a rate: see outflow
 package mempool
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -63,6 +51,14 @@ type Peers interface {
 	Pause(peer stake.Index, length time.Duration)
 }
 
+// Roster knows relays' regions and network keys.
+type Roster interface {
+	// Region is empty if it is not known.
+	Region(relay stake.Index) string
+	Sign(message []byte) []byte
+	Verify(signer stake.Index, message, signature []byte) bool
+}
+
 // Verifier is the part of *instruction.Verifier that a pool uses. Jobs call it concurrently.
 type Verifier interface {
 	VerifyEnvelopes(all ...*instruction.Envelope) error
@@ -72,8 +68,6 @@ type Verifier interface {
 type Store interface {
 	PutBatch(digest chain.Hash, data []byte) error
 	Batch(digest chain.Hash) ([]byte, error)
-	// PendingBatches are those that no stored block names, oldest first.
-	PendingBatches() []chain.Hash
 }
 
 // Config is what a pool is made from. Only a relay has one.
@@ -91,12 +85,12 @@ type Config struct {
 	Peers    Peers
 	Roster   Roster
 	Verifier Verifier
-	// Answered reports whether an instruction has a final outcome, or can get none. Jobs call it concurrently.
+	// Answered reports whether an instruction has a final outcome, or can get none.
 	Answered func(*instruction.Instruction) bool
+	// MayDispatch is false for a key that has been replaced or revoked, or whose member is suspended.
+	MayDispatch func(member, version uint64) bool
 	// CatchingUp reports whether the relay is fetching final blocks in bulk, and making progress.
 	CatchingUp func(now time.Time) bool
-	// Congested returns the relays on whose links packets are being queued or lost.
-	Congested func() stake.Set
 	// TrueTime corrects a reading of the clock, so that it can be compared with a deadline or a block's time.
 	TrueTime func(now time.Time) time.Time
 	Store    Store
@@ -120,87 +114,103 @@ type Stats struct {
 	ReceivedBytes, DuplicateBytes uint64
 }
 
-// A Pool is a relay's batches and its part in replicating them. It is not safe for concurrent use.
-type Pool struct {
-	config Config
+// surroundings is what all the parts of a pool share. The pool keeps the network and the final block in Config up to date.
+type surroundings struct {
+	Config
 	limits limits
 	random *rand.Rand
 	// others are the other relays, and mesh is all of them.
-	others  []stake.Index
-	regions []*region
-	mesh    stake.Set
-	// excusedUntil is when each relay that has been away or behind is a forwarder again.
-	excusedUntil map[stake.Index]time.Time
+	others []stake.Index
+	mesh   stake.Set
 	// now is the time of the event that is being handled, or else of the last event.
-	now time.Time
-
-	submissions submissions
-	cutter      cutter
-	pace        pace
-	congestion  congestion
-	shares      shares
-	lanes       map[quota]*lane
-	tabs        map[stake.Index]*tab
-	// voidUntil has the final height up to which each batcher's claims are void.
-	voidUntil map[stake.Index]uint64
-	// warnings has when each relay last warned this one.
-	warnings map[stake.Index]time.Time
-	// stoppedUntil has the time until which each relay wants batches only announced.
-	stoppedUntil map[stake.Index]time.Time
-	intake       intake
-	held         heldBatches
-	chain        chainView
-	inventory    inventory
-	canvass      canvass
-	requests     requests
-	fetches      []*fetch
-	requesters   map[stake.Index]*requester
-	// outflow has the answers, and forwarding the bundles.
-	outflow, forwarding outflow
-
-	checking, executing speedometer
-	// turnaround is a moving average of the time from queueing a batch's write to hearing that it is done. The write
-	// is next to no work, so a long turnaround shows that the relay is short of processor time: see lag.
+	now, startedAt time.Time
+	// turnaround is a moving average of the time that a trivial job takes.
 	turnaround time.Duration
 }
 
-// New makes a pool, and loads the newest pending batches that the store kept.
+// A Pool is a relay's batches and its part in replicating them. It is not safe for concurrent use.
+type Pool struct {
+	*surroundings
+	shelf      shelf
+	lanes      lanes
+	dispatches dispatches
+	chain      chainView
+	faults     faults
+	checker    checker
+	executing  speedometer
+	stats      Stats
+
+	submissions submissions
+	weights     map[uint64]uint32
+	// batched is what waits in this relay's own batches, and lastBulk what its last cut put in the bulk lane.
+	batched   lines
+	lastBulk  int
+	timetable timetable
+	// cutAt is zero while nothing is queued. aimedAt is the opening that that cut is meant for.
+	cutAt, aimedAt, announceAt time.Time
+	// acknowledgedAt is when the last acknowledgement came, and replicatedCutAt when the newest replicated batch was cut.
+	acknowledgedAt, replicatedCutAt time.Time
+	// wereBusy is how many relays had batches waiting when the last round ended.
+	wereBusy int
+
+	routes    routes
+	spreader  spreader
+	forwarder forwarder
+	waste     wasteMeter
+	pulls     map[Slot]pull
+	canvass   canvass
+	requests  requests
+	fetcher   fetcher
+	server    server
+}
+
+// New makes a pool with nothing in it. Desks send again what a relay had when it stopped, and its peers list the rest.
 func New(config Config, now time.Time) *Pool {
+	s := &surroundings{Config: config, now: now, startedAt: now, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))}
 	p := &Pool{
-		config: config, now: now,
-		random:       rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		submissions:  submissions{outstanding: map[key]*submission{}, queued: newLines()},
-		cutter:       cutter{opening: now, proposer: config.Self, closingTook: 2 * longestRoundTrip},
-		shares:       newShares(config.Network.Genesis),
-		voidUntil:    map[stake.Index]uint64{},
-		lanes:        map[quota]*lane{},
-		tabs:         map[stake.Index]*tab{},
-		warnings:     map[stake.Index]time.Time{},
-		stoppedUntil: map[stake.Index]time.Time{},
-		intake:       newIntake(),
-		held:         newHeldBatches(),
-		chain:        chainView{final: config.Final, finalTime: config.FinalTime, forgotten: config.Final, finalAt: now, retired: map[chain.Hash]bool{}},
-		inventory:    inventory{epoch: now},
-		requests:     newRequests(),
-		requesters:   map[stake.Index]*requester{},
-		outflow:      outflow{limiter: rate.NewLimiter(answeringRate, outflowBurst)},
-		forwarding:   outflow{limiter: rate.NewLimiter(servingRate, outflowBurst)},
+		surroundings: s, shelf: newShelf(), lanes: newLanes(RoundAfter(config.Final)), dispatches: newDispatches(s), waste: newWasteMeter(s),
+		chain:       chainView{tip: config.Final, tipAt: now, ordered: map[chain.Hash]uint64{}, retired: map[chain.Hash]uint64{}},
+		faults:      faults{map[chain.Hash]error{}, map[chain.Hash]bool{}, map[stake.Index]uint64{}},
+		submissions: submissions{byKey: map[key]*submission{}},
+		weights:     map[uint64]uint32{},
+		timetable:   timetable{surroundings: s, opening: now, proposer: config.Self, closingTook: 2 * longestRoundTrip},
+		routes:      routes{surroundings: s, excusedUntil: map[stake.Index]time.Time{}},
+		pulls:       map[Slot]pull{},
+		canvass:     canvass{answeredAt: map[stake.Index]time.Time{}},
+		requests:    requests{surroundings: s},
+	}
+	p.forwarder = forwarder{surroundings: s, waste: &p.waste, shelf: &p.shelf, limiter: rate.NewLimiter(forwardingRate, forwardingBurst)}
+	p.spreader = spreader{surroundings: s, routes: &p.routes, forwarder: &p.forwarder, waste: &p.waste}
+	p.fetcher = fetcher{surroundings: s, blocks: p, shelf: &p.shelf, requests: &p.requests, repeats: newRepeats()}
+	p.server = newServer(s, &p.shelf, &p.lanes)
+	for _, member := range config.Network.Genesis.Members {
+		p.weights[member.ID] = member.Weight
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
-	p.checking, p.executing = newSpeedometer(p.limits.block/4), newSpeedometer(4*p.limits.block)
-	p.restore()
+	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, speed: newSpeedometer(p.limits.block / 2)}
+	p.executing = newSpeedometer(4 * p.limits.block)
+	if config.Final > config.Network.Origin.Height {
+		p.chain.forgetUpTo(config.Final, config.FinalTime, p.limits)
+	}
 	return p
 }
 
 // Follow tells the pool which electorate is in force, and which relays get batches: that electorate's relays, and any
-// that are about to be relays or just were. A relay that is new to the list is sent an inventory, since it may have
-// missed the batches that are waiting.
+// that are about to be relays or just were. A relay that is new to the list is told what waits.
 func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
 	before := p.mesh
-	p.now, p.config.Network, p.limits, p.mesh = now, network, newLimits(network), stake.SetOf(relays...)
-	p.others = slices.DeleteFunc(slices.Clone(relays), func(relay stake.Index) bool { return relay == p.config.Self })
-	p.regions = p.drawRegions()
-	p.sendInventory(p.listing(), slices.DeleteFunc(slices.Clone(p.others), before.Has)...)
+	p.now, p.Network, p.limits, p.mesh = now, network, newLimits(network), stake.SetOf(relays...)
+	p.others = slices.DeleteFunc(slices.Clone(relays), func(relay stake.Index) bool { return relay == p.Self })
+	p.routes.redraw()
+	p.spreader.flights = nil // Their groups are no more.
+	p.list(slices.DeleteFunc(slices.Clone(p.others), before.Has)...)
+}
+
+// list tells some relays all that waits here.
+func (p *Pool) list(to ...stake.Index) {
+	if slots := slotsOf(p.waitingSince(p.now)); len(slots) > 0 {
+		p.tell(to, message{kind: kindListing, slots: slots})
+	}
 }
 
 // Receive takes a peer's message, and keeps the payload.
@@ -211,104 +221,107 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 	}
 	m, err := decodeMessage(payload)
 	if err != nil {
-		p.config.Peers.Ban(from, err.Error())
+		p.Peers.Ban(from, err.Error())
 		return
 	}
+	overhead := messageCost + len(payload)
+	if m.kind == kindPush || m.kind == kindAnswer {
+		for _, batch := range m.batches {
+			overhead -= len(batch) + messageCost/len(m.batches)
+		}
+	}
+	p.waste.charge(from, overhead)
 	switch m.kind {
-	case kindBatch, kindAnswer, kindFetched:
-		p.receiveSingle(from, m.kind, payload[1:])
-	case kindBundle:
-		p.receiveBundle(from, m)
-	case kindInventory:
-		p.receiveInventory(from, m)
+	case kindPush:
+		p.receivePush(from, m)
 	case kindAcknowledgement:
 		p.receiveAcknowledgement(from, m)
-		if m.final+maxLead < p.chain.final {
-			p.excuse(from)
-		}
-	case kindAnnouncement:
-		p.receiveAnnouncement(from, m)
+	case kindListing:
+		p.receiveListing(from, m)
 	case kindCanvass:
 		p.receiveCanvass(from, m)
 	case kindOffer:
 		p.receiveOffer(from, m)
-	case kindWarning:
-		p.warnings[from] = now
+	case kindRequest, kindSmallRequest:
+		p.server.serve(from, m)
+	case kindAnswer:
+		p.receiveAnswer(from, m)
 	case kindStop:
-		p.stoppedUntil[from] = now.Add(time.Duration(m.stamp) * time.Microsecond)
-	case kindQuery:
-		p.state(from, m.stamp)
-	case kindStatement:
-		p.receiveStatement(from, m)
-	case kindRequest:
-		p.serve(from, m)
+		p.waste.stop(from)
 	}
 }
 
 // Link tells the pool that a connection is up or down. A relay that has reconnected may have missed batches, so it is
-// sent an inventory, and is spared from forwarding for a while.
+// told what waits, and is spared from forwarding for a while.
 func (p *Pool) Link(now time.Time, peer stake.Index, up bool) {
-	p.now = now
-	if up && p.mesh.Has(peer) {
-		p.excuse(peer)
-		p.reopenTab(peer)
-		p.sendInventory(p.listing(), peer)
+	if p.now = now; up && p.mesh.Has(peer) {
+		p.routes.excuse(peer, returnExcuse)
+		p.list(peer)
 	}
 }
 
 // Tick does whatever is due. It may be called early.
 func (p *Pool) Tick(now time.Time) {
 	p.now = now
-	if timer.HasPassed(p.cutter.cutAt, p.now) {
+	if timer.HasPassed(p.cutAt, now) {
 		p.cut()
 	}
-	if timer.HasPassed(p.inventory.sendAt, p.now) {
-		p.advertise()
+	if timer.HasPassed(p.forwarder.flushAt, now) {
+		p.forwarder.flush()
 	}
-	if timer.HasPassed(p.inventory.announceAt, p.now) {
+	if timer.HasPassed(p.announceAt, now) {
 		p.announce()
 	}
-	if p.AwaitsOffers() && timer.HasPassed(p.canvass.askAgainAt, p.now) {
+	if p.AwaitsOffers() && timer.HasPassed(p.canvass.askAgainAt, now) {
 		p.askAgainForOffers()
 	}
-	if p.AwaitsOffers() && timer.HasPassed(p.canvass.endsAt, p.now) {
-		p.endCanvass()
+	if timer.HasPassed(p.checker.resumeAt, now) {
+		p.checker.start()
 	}
-	if timer.HasPassed(timer.FirstDeadline(p.intake.resumeAt, p.intake.gatherUntil), p.now) {
-		p.startChecks()
-	}
-	for _, o := range []*outflow{&p.forwarding, &p.outflow} {
-		if timer.HasPassed(o.resumeAt, p.now) {
-			p.sendParcels(o)
-		}
-	}
-	p.askIfDue()
+	p.reviewCanvass()
+	p.spreader.tick()
+	p.server.outflow.flow()
+	p.fetcher.tick()
 }
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.inventory.announceAt, p.intake.gatherUntil, p.intake.resumeAt, p.outflow.resumeAt, p.forwarding.resumeAt)
+	deadline := timer.FirstDeadline(p.cutAt, p.forwarder.flushAt, p.announceAt, p.checker.resumeAt, p.server.outflow.resumeAt)
 	if p.AwaitsOffers() {
 		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
 	}
-	for _, f := range p.fetches {
-		deadline = timer.FirstDeadline(deadline, f.askAt)
-	}
-	return deadline
+	return timer.FirstDeadline(deadline, p.spreader.deadline(), p.fetcher.deadline())
 }
 
 // Stats returns the current counts.
 func (p *Pool) Stats() Stats {
-	stats := Stats{
-		Outstanding:   p.submissions.instructions,
-		ReceivedBytes: p.intake.receivedBytes, DuplicateBytes: p.intake.duplicateBytes,
-	}
-	for _, h := range p.held.inOrder {
-		if h.stage != final {
+	stats := p.stats
+	stats.Outstanding = p.submissions.instructions
+	for h := range maps.Values(p.shelf.byDigest) {
+		if h.isChecked() && p.chain.retired[h.Digest] == 0 {
 			stats.PendingBatches++
 		}
 	}
 	return stats
 }
 
-func (p *Pool) isUsable(peer stake.Index) bool { return p.config.Health.State(peer, p.now).Usable() }
+func (s *surroundings) isUsable(peer stake.Index) bool { return s.Health.State(peer, s.now).Usable() }
+
+func (s *surroundings) send(to stake.Index, m message) { s.Peers.Send(to, m.encode()) }
+
+func (s *surroundings) tell(to []stake.Index, m message) {
+	payload := m.encode()
+	for _, relay := range to {
+		s.Peers.Send(relay, payload)
+	}
+}
+
+// stamp is the time as a message gives it. It is never 0.
+func (s *surroundings) stamp() uint64 { return uint64(s.now.Sub(s.startedAt).Microseconds()) + 1 }
+
+// lag is the extra time to wait for what may be on its way. It is zero unless this relay is short of processor time. Such a
+// relay reads a block before the batches that arrived ahead of it, and its neighbours are probably just as slow.
+func (s *surroundings) lag() time.Duration {
+	const quickTurnaround = 20 * time.Millisecond
+	return min(2*max(s.turnaround-quickTurnaround, 0), time.Second)
+}

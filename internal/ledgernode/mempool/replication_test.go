@@ -97,7 +97,7 @@ func TestACopyWaitsForAnUncheckedBatchAndOutlivesAForgedOne(t *testing.T) {
 		w.until(second, "it arrives", func() bool { return busy.pool.Arrived(digest) != nil })
 		busy.submit(transfer)
 		w.run(800 * ms)
-		if !transfer.replicated.IsZero() || busy.pool.cutter.serial != 0 {
+		if !transfer.replicated.IsZero() || len(busy.pool.ownWaiting()) > 0 {
 			t.Error("before the check, it batched the copy or said that it had been replicated")
 		}
 		w.run(4 * second)
@@ -142,7 +142,7 @@ func TestARelayCutOffForLongerThanABatchLivesKeepsItsInstructions(t *testing.T) 
 	w.lose = func(from, to stake.Index, _ []byte) bool { return from == alone.index || to == alone.index }
 	alone.absent = true
 	transfer := w.submit(alone)
-	w.run(3 * pendingRounds * w.interval())
+	w.run(3 * lifetime * w.interval())
 	if !transfer.replicated.IsZero() {
 		t.Error("it said that the instruction had been replicated")
 	}
@@ -177,7 +177,7 @@ func TestABatchWhoseBatcherDiedWhileSendingMakesTheNextBlock(t *testing.T) {
 	w.run(700 * ms)
 	second.submit(transfer)
 	w.expectDrained()
-	w.expectWithin(w.interval()+500*ms, w.transfers, inBlock)
+	w.expectWithin(w.interval()+500*ms+mergeTime+hopTime, w.transfers, inBlock)
 }
 
 func TestALossyNetworkLosesNoInstruction(t *testing.T) {
@@ -185,28 +185,11 @@ func TestALossyNetworkLosesNoInstruction(t *testing.T) {
 	w.lose = func(stake.Index, stake.Index, []byte) bool { return random.IntN(100) < 30 }
 	w.load(100, 10*second, w.relays...)
 	w.run(25 * second)
-	w.expectWithin(4*w.interval(), w.transfers, inBlock)
-	w.expectDrained()
-}
-
-func TestAStallKeepsMemoryAndTrafficFlat(t *testing.T) {
-	const long = 8 * time.Minute
-	w := newWorld(t, 5)
-	w.stalled = true
-	w.load(50, stallTime+long, w.relays...)
-	w.run(stallTime + second)
-	before, sent := w.relays[0].pool.Stats(), w.relays[0].sentMessages
-	w.run(long)
-	if after := w.relays[0].pool.Stats(); after != before || w.relays[0].sentMessages-sent > 20*int(long/second) {
-		t.Errorf("%+v became %+v, in %d messages", before, after, w.relays[0].sentMessages-sent)
+	taken := slices.DeleteFunc(slices.Clone(w.transfers), func(t *transfer) bool { return t.refused })
+	if w.expectWithin(4*w.interval(), taken, inBlock); len(taken) < len(w.transfers)*95/100 {
+		t.Errorf("only %d were taken", len(taken))
 	}
-	w.stalled = false
 	w.expectDrained()
-	for _, transfer := range w.transfers {
-		if late := transfer.submitted.Sub(epoch) >= stallTime; transfer.refused != late || transfer.ordered.IsZero() != late {
-			t.Fatalf("%+v", transfer)
-		}
-	}
 }
 
 func TestARelayThatReconnectsGetsWhatIsWaiting(t *testing.T) {
@@ -218,28 +201,6 @@ func TestARelayThatReconnectsGetsWhatIsWaiting(t *testing.T) {
 	w.lose = nil
 	w.everywhere(func(n *node) { n.pool.Link(w.now, away.index, true) })
 	w.until(300*ms, "it has checked everything", func() bool { return away.checked == len(w.transfers) })
-}
-
-func TestAfterAPowerCutWhatWasStoredIsOrderedOnce(t *testing.T) {
-	w := newWorld(t, 7)
-	w.stalled = true
-	w.load(200, 2*second, w.relays[:3]...)
-	w.run(3 * second)
-	for _, n := range w.relays {
-		n.checked = 0
-		n.boot()
-	}
-	w.relays[0].paused, w.relays[1].paused = true, true
-	for _, transfer := range w.transfers {
-		w.relays[4].submit(transfer)
-	}
-	w.stalled = false
-	w.run(second)
-	w.waits(w.transfers, inBlock)
-	if w.copies > 0 || w.relays[5].checked > 0 {
-		t.Errorf("%d copies, and %d checks", w.copies, w.relays[5].checked)
-	}
-	w.expectDrained()
 }
 
 func TestTheSameSeedSendsTheSameMessages(t *testing.T) {

@@ -12,124 +12,164 @@ import (
 )
 
 const (
-	// A request of a few bytes asks for a whole batch, so answers are limited. servingRate, in bytes a second, is
-	// shared out evenly among the other relays, though each gets minServingRate at least. A relay that has asked for
-	// nothing lately may have a whole block at once. A relay that gets no answer asks others.
-	servingRate    = 64 << 20
-	minServingRate = 512 << 10
-	// forwardingBurst is how many bytes a relay will forward for one batcher at once. Over time, forwarding is held
-	// to forwardingRatio times the rate of answers. But a forwarder does a long time's work in its short turn, and this covers a turn
-	// for a batcher that takes 15,000 transfers a second, among 440 relays.
-	forwardingBurst, forwardingRatio = 128 << 20, 4
+	// A request of a few bytes asks for a whole batch, so each relay's answers are limited. It may have a block at once, and
+	// then its even share of servingRate, in bytes a second, or minServingRate. A relay that gets no answer asks others.
+	servingRate, minServingRate = 64 << 20, 512 << 10
 	// maxEarlyRequests bounds one peer's requests for batches that have not arrived here.
 	maxEarlyRequests = 1024
+	// requestLifetime is how long a request waits to be answered. The asker has gone elsewhere by then.
+	requestLifetime = maxFetchWait
 	// maxLookups bounds the batches that one request can have read from the disk.
 	maxLookups = 64
 	// readCost is about what reading a batch takes, for the simulator.
 	readCost = 100 * time.Microsecond
 )
 
-// A requester is what is kept about a relay that has asked for batches, or to have its own passed on.
+// A server answers requests, with batches that have been checked here.
+type server struct {
+	*surroundings
+	shelf      *shelf
+	lanes      *lanes
+	requesters map[stake.Index]*requester
+	// early has the relays that have asked for batches which are yet to be held.
+	early   []*requester
+	outflow outflow
+}
+
 type requester struct {
-	relay                 stake.Index
-	allowance, forwarding *rate.Limiter
-	answers, bundles      backlog
-	// earlyRequests has the batches that the relay asked for before they were held here.
-	earlyRequests map[chain.Hash]earlyRequest
+	backlog
+	allowance *rate.Limiter
+	// early has when it asked for each batch that was not held here.
+	early        map[chain.Hash]time.Time
+	askedEarlyAt time.Time
 	// lookingUp says that the disk is being read for it.
 	lookingUp bool
-	// canvassedAt is when a canvass from the relay was last answered.
-	canvassedAt time.Time
 }
 
-type earlyRequest struct {
-	madeAt    time.Time
-	wasListed bool
+func newServer(s *surroundings, shelf *shelf, lanes *lanes) server {
+	outflow := outflow{surroundings: s, limiter: rate.NewLimiter(answeringRate, outflowBurst)}
+	return server{surroundings: s, shelf: shelf, lanes: lanes, requesters: map[stake.Index]*requester{}, outflow: outflow}
 }
 
-func (e earlyRequest) isLive(now time.Time) bool { return now.Sub(e.madeAt) < requestLifetime }
-
-func (p *Pool) requester(relay stake.Index) *requester {
-	if p.requesters[relay] == nil {
-		limit := rate.Limit(max(servingRate/max(len(p.others), 1), minServingRate))
-		p.requesters[relay] = &requester{
-			allowance: rate.NewLimiter(limit, p.limits.block), forwarding: rate.NewLimiter(forwardingRatio*limit, forwardingBurst),
-			relay: relay, earlyRequests: map[chain.Hash]earlyRequest{},
-		}
+func (s *server) requester(relay stake.Index) *requester {
+	if s.requesters[relay] == nil {
+		limit := rate.Limit(max(servingRate/max(len(s.others), 1), minServingRate))
+		s.requesters[relay] = &requester{backlog: backlog{to: relay}, allowance: rate.NewLimiter(limit, s.limits.block)}
 	}
-	return p.requesters[relay]
+	return s.requesters[relay]
 }
 
-func (p *Pool) serve(to stake.Index, m message) {
-	r := p.requester(to)
-	if len(r.earlyRequests)+len(m.digests) > maxEarlyRequests {
-		clear(r.earlyRequests)
+func (s *server) serve(to stake.Index, m message) {
+	r := s.requester(to)
+	if m.kind == kindSmallRequest {
+		s.serveSmall(r, m.digests)
+		return
+	}
+	for _, slot := range m.slots {
+		if h := s.lanes.waiting[slot]; h != nil && h.isChecked() {
+			s.answer(r, h.Batch)
+		}
 	}
 	var absent []chain.Hash
 	for _, digest := range m.digests {
-		h := p.held.byDigest[digest]
-		if h != nil && h.stage != checking {
-			p.answer(to, h.Batch, m.wasListed)
+		h := s.shelf.byDigest[digest]
+		if h != nil && h.isChecked() {
+			s.answer(r, h.Batch)
 			continue
 		}
-		before := r.earlyRequests[digest] // A block that still waits must not be put on the tab.
-		r.earlyRequests[digest] = earlyRequest{p.now, m.wasListed && (before.wasListed || !before.isLive(p.now))}
-		if h == nil && len(absent) < maxLookups {
+		if s.noteEarly(r, digest); h == nil && len(absent) < maxLookups {
 			absent = append(absent, digest)
 		}
 	}
-	p.lookUp(to, absent, m.wasListed)
+	s.outflow.flow()
+	s.lookUp(r, absent)
 }
 
-func (p *Pool) answer(to stake.Index, batch *Batch, wasListed bool) {
-	kind := kindFetched
-	if wasListed {
-		kind = kindAnswer
+// serveSmall answers in one message, with so little that all the relays can have as much.
+func (s *server) serveSmall(r *requester, digests []chain.Hash) {
+	var small []*heldBatch
+	room := outflowBurst / 2 / max(len(s.others), 2*maxDirect)
+	for _, digest := range digests {
+		if h := s.shelf.checked(digest); h != nil && h.Size <= room && len(small) < maxPushed && r.allowance.AllowN(s.now, h.Size) && s.outflow.limiter.AllowN(s.now, h.Size) {
+			small, room = append(small, h), room-h.Size
+		}
 	}
-	r := p.requesters[to]
-	isQueued := slices.ContainsFunc(r.answers.parcels, func(queued parcel) bool { return queued.kind == kind && queued.batches[0] == batch })
-	if size := 1 + batch.Size; !isQueued && r.allowance.AllowN(p.now, size) {
-		p.sendFor(r, parcel{to: to, kind: kind, batches: []*Batch{batch}, size: size})
+	if len(small) > 0 {
+		s.send(r.to, message{kind: kindAnswer, batches: signedOf(small)})
 	}
 }
 
-// lookUp serves batches that have been final for a while, and are only on disk.
-func (p *Pool) lookUp(to stake.Index, digests []chain.Hash, wasListed bool) {
-	r := p.requesters[to]
-	if len(digests) == 0 || r.lookingUp || r.allowance.TokensAt(p.now) < MaxSize {
+func (s *server) noteEarly(r *requester, digest chain.Hash) {
+	if r.early == nil {
+		r.early, s.early = map[chain.Hash]time.Time{}, append(s.early, r)
+	}
+	if len(r.early) >= maxEarlyRequests {
+		clear(r.early)
+	}
+	r.early[digest], r.askedEarlyAt = s.now, s.now
+}
+
+func (s *server) answer(r *requester, batch *Batch) {
+	if !r.has(batch) && r.allowance.AllowN(s.now, batch.Size) {
+		s.outflow.add(&r.backlog, batch)
+	}
+}
+
+// lookUp serves batches that are only on disk.
+func (s *server) lookUp(r *requester, digests []chain.Hash) {
+	if len(digests) == 0 || r.lookingUp || r.allowance.TokensAt(s.now) < MaxSize {
 		return
 	}
 	r.lookingUp = true
 	var batches []*Batch
-	p.config.Jobs.Start(job.Job{
+	store := s.Store
+	s.Jobs.Start(job.Job{
 		Lane: job.Serve, Cost: time.Duration(len(digests)) * readCost,
 		Work: func() error {
 			for _, digest := range digests {
-				if batch := load(p.config.Store, digest); batch != nil {
+				if batch := load(store, digest); batch != nil {
 					batches = append(batches, batch)
 				}
 			}
 			return nil
 		},
 		Done: func(now time.Time) {
-			p.now, r.lookingUp = now, false
+			s.now, r.lookingUp = now, false
 			for _, batch := range batches {
-				p.answer(to, batch, wasListed)
+				delete(r.early, batch.Digest)
+				s.answer(r, batch)
 			}
+			s.outflow.flow()
 		},
 	})
 }
 
-// answerEarlyRequests sends a batch that has just been held to those who asked for it too soon.
-func (p *Pool) answerEarlyRequests(h *heldBatch) {
-	for _, relay := range p.others {
-		r := p.requesters[relay]
-		if r == nil {
-			continue
+// noteHeld sends batches that have just been held to those who asked for them too soon.
+func (s *server) noteHeld(batches []*heldBatch) {
+	s.early = slices.DeleteFunc(s.early, func(r *requester) bool {
+		for _, h := range batches {
+			if s.now.Sub(r.early[h.Digest]) < requestLifetime {
+				delete(r.early, h.Digest)
+				s.answer(r, h.Batch)
+			}
 		}
-		if early := r.earlyRequests[h.Digest]; early.isLive(p.now) {
-			p.answer(relay, h.Batch, early.wasListed)
+		if s.now.Sub(r.askedEarlyAt) >= requestLifetime {
+			r.early = nil
 		}
-		delete(r.earlyRequests, h.Digest)
+		return r.early == nil
+	})
+	s.outflow.flow()
+}
+
+// load returns nil if the store has no sound, signed copy.
+func load(store Store, digest chain.Hash) *Batch {
+	data, err := store.Batch(digest)
+	if err != nil {
+		return nil
 	}
+	batch, err := Decode(data)
+	if err != nil || batch.Digest != digest || batch.Signed() == nil || batch.Count == 0 {
+		return nil
+	}
+	return batch
 }

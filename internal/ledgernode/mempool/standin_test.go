@@ -113,7 +113,7 @@ func (w *world) awaitQuorum(block *chain.Block, transfers []*transfer, full bool
 	for _, n := range w.relays {
 		if !n.paused && !w.uncounted.Has(n.index) && n.pool.Holds(block) == chain.Held {
 			holders++
-			if w.lose == nil && n.wouldRefuse(block, proposed.Add(-600*ms)) {
+			if w.lose == nil && n.pool.Censors(block, w.branch, proposed.Add(-600*ms)) {
 				w.refusals++
 			}
 		}
@@ -136,22 +136,6 @@ func (w *world) awaitQuorum(block *chain.Block, transfers []*transfer, full bool
 		next = w.now
 	}
 	w.after(step, func() { w.ratify(block, transfers, next) })
-}
-
-// wouldRefuse also holds the batches without a claim against a block, or most of a flood would count for nothing.
-func (n *node) wouldRefuse(block *chain.Block, heldBefore time.Time) bool {
-	p := n.pool
-	if p.Censors(block, n.branch, heldBefore) {
-		return true
-	}
-	owes := p.owes(block)
-	return slices.ContainsFunc(p.waitingSince(heldBefore.Add(-p.backlogAllowance())), func(h *heldBatch) bool {
-		if !owes(h) {
-			return false
-		}
-		p.askAgainAbout(h)
-		return owes(h)
-	})
 }
 
 func (w *world) ratify(block *chain.Block, transfers []*transfer, next time.Time) {

@@ -1,60 +1,30 @@
 package mempool
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// submitted is what a relay keeps of an envelope that a desk gave it.
-type submitted struct {
-	instruction.Sealed
-	sender uint64
-	load   int
-	// signedAt and deadlines are as in instruction.Envelope.
-	signedAt  int64
-	deadlines []int64
-}
+// A relay takes a submission only if its next cut will have room for it. Any other is refused before its signatures are
+// looked at. So a backlog waits at the desks, where it costs nothing and keeps its order.
+const (
+	// unacknowledgedTime is how long a batch may go without being replicated before it is late: see isStuck.
+	unacknowledgedTime = time.Second
+	// firstBulk is what a bulk lane takes for a cut, however little its last had. Relays can't see each other's queues,
+	// so this bounds how far a flood that begins everywhere at once overshoots the window.
+	firstBulk = MaxSize
+	// deskRelays is how many relays a busy desk uses. Each reckons that the others have queued as much as itself.
+	deskRelays = 16
+)
 
-// A submission is such an envelope on its way into a final block.
-type submission struct {
-	submitted
-	key  key
-	cost int
-	// heldUntil keeps it in the queue until a final block has that time: see isEarly.
-	heldUntil int64
-	// batch is the batch that is expected to carry the envelope into a block. It may be another relay's.
-	batch *heldBatch
-	// letDown says that this relay once gave up on a batch that had the envelope. From then on it relies only on
-	// its own batches for this envelope.
-	letDown bool
-	// wronged says that it is queued because a block has left it out: see wrongedBy.
-	wronged  bool
-	isQueued bool
-	waiters  []*waiter
-}
-
-// A waiter is one call of Submit that wants to hear when its envelopes have been replicated.
-type waiter struct {
-	remaining  int
-	replicated func()
-}
-
-// submissions are the envelopes that this relay has promised to see into a final block.
-type submissions struct {
-	outstanding map[key]*submission
-	// outstandingBytes is their memory, and instructions counts what is in them.
-	outstandingBytes, instructions int
-	// queue is the submissions that wait for the next cut, oldest first, and queued is their load. The queue may
-	// still list some that have since turned up in another relay's batch.
-	queue   []*submission
-	queued  lines
-	lottery lottery
-}
+// ErrOverloaded means that the relay can't take more instructions for now.
+var ErrOverloaded = errors.New("too many instructions are waiting for a block")
 
 // Submit takes envelopes that have passed the admission check, all or none, and sees
-// them into a final block. It keeps the slices. If replicated is not nil, it is called once,
+// them into a final block. It keeps them. If replicated is not nil, it is called once,
 // when other relays hold them all, and must not block.
 func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicated func()) error {
 	p.now = now
@@ -67,142 +37,158 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 	}
 	w := &waiter{remaining: 1, replicated: replicated} // The count starts at 1 until the loop below has ended.
 	for _, e := range envelopes {
-		s := p.enter(submitted{e.Sealed, e.Sender(), e.Load(), e.SignedAt, e.Deadlines})
-		if replicated != nil && (s.batch == nil || !s.batch.replicated) {
-			p.addWaiter(s, w)
+		k := keyOf(e.Contents)
+		if h := p.shelf.byEnvelope[k]; h != nil && p.chain.retired[h.Digest] > 0 {
+			continue
 		}
+		s := p.submissions.enter(e, k)
+		if replicated != nil {
+			p.submissions.await(s, w)
+		}
+		p.review(s)
 	}
+	p.planCut()
 	w.release()
 	return nil
 }
 
-func (p *Pool) enter(e submitted) *submission {
-	all := &p.submissions
-	k := p.held.key(e.Contents)
-	if known := all.outstanding[k]; known != nil {
-		return known
-	}
-	s := &submission{submitted: e, key: k, cost: memoryFor(e.Sealed), batch: p.batchWith(k)}
-	if s.batch != nil && s.batch.stage == final {
-		return s
-	}
-	all.outstanding[k] = s
-	all.outstandingBytes += s.cost
-	all.instructions += len(s.Bodies)
-	if s.batch == nil {
-		p.enqueue(s)
-	} else {
-		p.relyOn(s, s.batch)
-	}
-	return s
-}
-
-func (p *Pool) relyOn(s *submission, h *heldBatch) {
-	s.batch, h.watched = h, true
-	p.planInventory(p.now.Add(inventoryInterval))
-}
-
-func (p *Pool) enqueue(s *submission) {
-	p.submissions.push(s)
-	p.planCutIfQueued()
-}
-
-func (all *submissions) push(s *submission) {
-	if !s.isQueued {
-		s.isQueued, all.queue = true, append(all.queue, s)
-		all.queued.add(s.sender, s.load)
-	}
-}
-
-func (p *Pool) planCutIfQueued() {
-	if len(p.submissions.queue) > 0 && p.cutter.cutAt.IsZero() {
-		p.cutter.queuedAt = p.now
-		p.planCut()
-	}
-}
-
-// isOverdue reports whether a deadline in a submission has passed by this relay's clock, but not yet by the chain's time.
-// The chain's time can lag by minutes, and a block would then still carry the instruction out. So it stays in the queue
-// until a final block is dated after the deadline. No later block can be dated earlier, so it then gets a receipt that
-// says that it came too late.
-func (p *Pool) isOverdue(s *submission) bool {
-	now := p.config.TrueTime(p.now).UnixMilli()
-	return slices.ContainsFunc(s.deadlines, func(deadline int64) bool { return int64(p.chain.finalTime) <= deadline && deadline < now })
-}
-
-func (p *Pool) addWaiter(s *submission, w *waiter) {
-	if len(s.waiters) > 0 {
-		s.cost += submissionOverhead
-		p.submissions.outstandingBytes += submissionOverhead
-	}
-	s.waiters = append(s.waiters, w)
-	w.remaining++
-}
-
-func (s *submission) releaseWaiters() {
-	for _, w := range s.waiters {
-		w.release()
-	}
-	s.waiters = nil
-}
-
-func (w *waiter) release() {
-	w.remaining--
-	if w.remaining == 0 && w.replicated != nil {
-		w.replicated()
-	}
-}
-
-// submissionsIn yields those of this relay's submissions that a batch holds.
-func (p *Pool) submissionsIn(h *heldBatch) func(yield func(*submission) bool) {
-	return func(yield func(*submission) bool) {
-		for _, k := range h.keys {
-			if len(p.submissions.outstanding) == 0 {
-				return
-			}
-			if s := p.submissions.outstanding[k]; s != nil && !yield(s) {
-				return
-			}
+// Flooding reports whether Submit would refuse these envelopes with ErrOverloaded. It may be called before their
+// signatures are checked. An envelope that the relay has already takes no room, so a desk can always send it again to get
+// the receipt.
+func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
+	var addressed, bare lines
+	size := 0
+	for _, e := range envelopes {
+		size += memoryFor(e)
+		switch k := keyOf(e.Contents); {
+		case p.submissions.byKey[k] != nil || p.carries(p.shelf.byEnvelope[k]):
+		case p.dispatches.isUnspent(e):
+			addressed.add(payerOf(e.Sender()), e.Load()+framingLoad)
+		default:
+			bare.add(payerOf(e.Sender()), e.Load()+framingLoad)
 		}
 	}
-}
-
-// reviewSubmissions takes note that a batch has arrived, has been held, has been replicated or has become final.
-func (p *Pool) reviewSubmissions(h *heldBatch) {
-	for s := range p.submissionsIn(h) {
-		if h.owner == p.config.Self || s.batch == nil && !s.letDown {
-			p.relyOn(s, h)
-		}
-		if h.replicated {
-			s.releaseWaiters()
-		}
-		if h.stage == final {
-			p.submissions.end(s)
+	if p.submissions.bytes+size > maxOutstanding {
+		return true
+	}
+	for payer, load := range addressed.byPayer {
+		if !p.Room(payer, load) {
+			return true
 		}
 	}
+	for payer, load := range bare.byPayer {
+		// What has no other lane may take several cuts, if its payer has nothing else queued.
+		if p.isStuck() || !p.fitsExpress(payer, load) && (p.submissions.queued.byPayer[payer] > 0 || p.expressRoom() <= 0) {
+			return true
+		}
+	}
+	return false
 }
 
-func (all *submissions) end(s *submission) {
-	delete(all.outstanding, s.key)
-	all.outstandingBytes -= s.cost
-	all.instructions -= len(s.Bodies)
+// Room reports whether the relay would take so much load from a member, with dispatches that are addressed to it.
+func (p *Pool) Room(member uint64, load int) bool {
+	return !p.isStuck() && (p.fitsBulk(member) || p.fitsExpress(member, load))
 }
 
-func anyMember(uint64) bool { return true }
-
-// giveUpOn queues again the submissions that were relying on a batch, for the members for which isLetDown is true. It
-// ends those that have an outcome or can get none, since no block would take them.
-func (p *Pool) giveUpOn(h *heldBatch, isLetDown func(member uint64) bool) {
-	for s := range p.submissionsIn(h) {
-		if s.batch != h || !isLetDown(s.sender) {
+// isStuck reports whether the relay is in no state to get a batch into the next block. It is cut off if nobody has
+// acknowledged anything since a cut, and its links are full if its last two cuts have yet to be replicated.
+func (p *Pool) isStuck() bool {
+	var firstLate time.Time
+	for _, h := range p.ownWaiting() {
+		if h.own.isReplicated || p.now.Sub(h.checkedAt) <= unacknowledgedTime+p.lag() || h.checkedAt.Before(p.replicatedCutAt) {
 			continue
 		}
-		if areAnswered(s.Bodies, p.config.Answered) {
+		if h.checkedAt.After(p.acknowledgedAt) || !firstLate.IsZero() && !firstLate.Equal(h.checkedAt) {
+			return true
+		}
+		firstLate = h.checkedAt
+	}
+	return p.CatchingUp(p.now)
+}
+
+func (p *Pool) ownLane(isBulk bool) *lane { return p.lanes.lane(laneID{p.Self, isBulk}) }
+
+// expressRoom is what the next cut may put in the express lane: half of what is free, so that some is left for the cut after.
+func (p *Pool) expressRoom() int {
+	if p.lanes.freeSlot(laneID{p.Self, false}, p.limits) == noSlot {
+		return 0
+	}
+	return min((p.limits.express-p.ownLane(false).due.load)/2, MaxSize) - headerRoom
+}
+
+// fitsExpress reports whether the express lane would have room for a payer's line, behind all shorter ones.
+func (p *Pool) fitsExpress(payer uint64, more int) bool {
+	line := p.submissions.queued.byPayer[payer] + more
+	needed := line
+	for other, load := range p.submissions.queued.byPayer {
+		if other != payer && load <= line {
+			needed += load
+		}
+	}
+	return needed <= p.expressRoom()
+}
+
+// fitsBulk reports whether a payer may add to the bulk lane. It may have its weight times what is free: in the window, in the
+// lane, and in the cut. So n that flood get 1/(n+1) each, and the last part stays free for anyone else.
+func (p *Pool) fitsBulk(payer uint64) bool {
+	queued, lane, window := p.submissions.queued, p.ownLane(true).due, p.window()
+	fits := func(used, room, queues int) bool {
+		return used+queues*queued.byPayer[payer] < p.weight(payer)*(room-queues*queued.total)
+	}
+	return fits(p.lanes.byPayer[payer], window-p.lanes.load, min(len(p.others)+1, deskRelays)) &&
+		fits(p.batched.byPayer[payer], p.limits.bulk-lane.load, 1) &&
+		fits(0, min(max(firstBulk, 3*p.lastBulk, 2*window/(len(p.others)+1)), (p.limits.slots-lane.count)*MaxSize), 1)
+}
+
+func (p *Pool) weight(payer uint64) int { return int(max(p.weights[payer], 1)) }
+
+// carries reports whether a batch, which may be nil, is on its way into a final block.
+func (p *Pool) carries(h *heldBatch) bool {
+	return h != nil && p.shelf.has(h) && (p.lanes.holds(h) || p.chain.names(h.Digest))
+}
+
+// review finds the batch that carries a submission, or else queues it.
+func (p *Pool) review(s *submission) {
+	hadBatch := s.batch != nil
+	if found := p.shelf.byEnvelope[s.key]; p.carries(found) && (!p.carries(s.batch) || p.chain.names(found.Digest)) {
+		s.batch = found
+	}
+	switch {
+	case p.carries(s.batch):
+		if s.batch.isReplicated() {
 			s.releaseWaiters()
-			p.submissions.end(s)
-		} else {
-			s.batch, s.letDown = nil, true
-			p.enqueue(s)
+		}
+	case hadBatch && p.isAnswered(s):
+		p.submissions.end(s)
+	default:
+		if s.batch = nil; !p.isHeldBack(s) {
+			p.submissions.enqueue(s)
+		}
+	}
+}
+
+func (p *Pool) isAnswered(s *submission) bool {
+	var in instruction.Instruction
+	return !slices.ContainsFunc(s.Bodies, func(body []byte) bool { return in.ParseBody(body) == nil && !p.Answered(&in) })
+}
+
+// reviewSubmissions is called whenever batches may have left the lanes.
+func (p *Pool) reviewSubmissions() {
+	p.batched = lines{}
+	for _, s := range p.submissions.outstanding() {
+		if p.review(s); s.batch != nil && s.batch.own != nil && p.lanes.holds(s.batch) {
+			p.batched.add(s.payer, s.load)
+		}
+	}
+	p.planCut()
+}
+
+// rescue queues, for the express lane, what a block has left waiting in another relay's batch. That relay may have put it
+// behind a flood on purpose.
+func (p *Pool) rescue() {
+	for _, s := range p.submissions.outstanding() {
+		if h := s.batch; h != nil && h.own == nil && p.lanes.holds(h) && (!h.isChecked() || p.now.Sub(h.checkedAt) > p.limits.interval/2 || !p.lanes.isDue(h.slot)) {
+			p.submissions.enqueue(s)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -72,18 +71,5 @@ func TestARelayJudgesADeadlineByItsCorrectedClock(t *testing.T) {
 		if w.run(second); w.relays[1].holds(sent) != (slowBy < 0) {
 			t.Errorf("with a clock that is slow by %v, it is batched: %t", slowBy, w.relays[1].holds(sent))
 		}
-	}
-}
-
-func TestASlowClockThatIsCorrectedBlamesNoBlockForLeavingOutANewBatch(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	n, block := w.relays[0], w.blockOf(1)
-	n.slowBy, block.Time = time.Hour, uint64(w.now.Add(time.Hour).UnixMilli())
-	payload, digest := w.batchOf(w.relays[1], w.makeUp(1, sound))
-	w.relays[1].sendTo(payload, n)
-	w.run(second)
-	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
-	if passes := n.pool.held.byDigest[digest].passes; passes != 0 {
-		t.Errorf("a block from before the batch came counts as %d passes", passes)
 	}
 }

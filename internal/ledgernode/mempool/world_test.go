@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 const (
@@ -62,8 +63,7 @@ type world struct {
 	// shared, if not zero, is the bytes a second of one link that all messages pass through. It is busy until sharedUntil.
 	shared      int
 	sharedUntil time.Time
-	// feigning are the relays whose links seem congested in any case.
-	feigning stake.Set
+	suspended   map[uint64]bool
 
 	standIn
 	// transfers has every instruction, by the number in its ref.
@@ -75,6 +75,8 @@ type transfer struct {
 	encoded                        []byte
 	submitted, replicated, ordered time.Time
 	refused, final                 bool
+	// isBare has its desk send it with no dispatch.
+	isBare bool
 }
 
 type event struct {
@@ -242,43 +244,6 @@ func (w *world) expectWithin(limit time.Duration, transfers []*transfer, moment 
 	}
 }
 
-// expectDrained checks that nothing is left in memory once the load has stopped.
-func (w *world) expectDrained() {
-	w.Helper()
-	w.run(3 * pendingRounds * second)
-	for _, n := range w.relays {
-		p := n.pool
-		left := []int{
-			len(p.submissions.outstanding), len(p.submissions.queue), p.submissions.outstandingBytes, p.submissions.instructions, len(p.held.lines.byMember), len(p.held.ownLines.byMember),
-			len(p.held.byDigest), len(p.held.index), len(p.held.owned), p.held.totalWaiting, p.intake.uncheckedBytes, len(p.intake.unchecked), len(p.fetches), len(n.banned),
-		}
-		if !n.paused && (slices.Max(left) != 0 || slices.Min(left) != 0 || !p.Deadline().IsZero()) {
-			w.Errorf("relay %d is left with %v, and a deadline of %v", n.index, left, p.Deadline())
-		}
-	}
-}
-
-// batchOf makes a message with a batch in a relay's name. The relay's first batches get a claim, each with a number of its own.
-func (w *world) batchOf(batcher *node, transfers ...*transfer) (payload []byte, digest chain.Hash) {
-	batcher.made++
-	return w.numberedBatchOf(batcher, batcher.made-1, transfers...)
-}
-
-// numberedBatchOf gives the batch no claim if the number is too high.
-func (w *world) numberedBatchOf(batcher *node, number int, transfers ...*transfer) (payload []byte, digest chain.Hash) {
-	var instructions [][]byte
-	for _, t := range transfers {
-		instructions = append(instructions, t.encoded)
-	}
-	w.serial++
-	data := Encode(batcher.index, w.serial, instructions)
-	if number < MaxClaims {
-		data = WithClaim(data, uint8(number), w.network.ID, batcher.Sign)
-	}
-	payload = batchPayload(data)
-	return payload, sha256.Sum256(Unsigned(payload[1:]))
-}
-
 // plant has a relay send a batch of so many new instructions to some others only.
 func (w *world) plant(from *node, count int, verdict byte, to ...*node) chain.Hash {
 	var transfers []*transfer
@@ -324,15 +289,11 @@ type node struct {
 	unread map[stake.Index]time.Time
 
 	disk        map[chain.Hash][]byte
-	written     []chain.Hash
 	finals      map[chain.Hash]bool
 	finalHeight uint64
 	// slowBy is how slow a poll has shown its clock to be.
 	slowBy time.Duration
 }
-
-// blockBytes is about the size of a full block of transfers that are signed alone.
-func (n *node) blockBytes() int { return n.pool.limits.block / 4 }
 
 func (n *node) boot() {
 	n.health, n.armed, n.paused = new(health.View), time.Time{}, false
@@ -340,12 +301,12 @@ func (n *node) boot() {
 	n.pool = New(Config{
 		Network: n.network, Self: n.index, Final: n.finalHeight, FinalTime: uint64(epoch.UnixMilli()),
 		Seed: 1, Health: n.health, Jobs: n, Peers: n, Roster: n, Verifier: n, Store: n,
-		Answered:   func(in *instruction.Instruction) bool { return len(in.Ref) == 7 && n.transferOf([]byte(in.Ref)).final },
-		Changed:    func(time.Time) { n.changes++ },
-		CatchingUp: func(time.Time) bool { return n.catchingUp },
-		Congested:  n.congested,
-		TrueTime:   func(now time.Time) time.Time { return now.Add(n.slowBy) },
-		Forged:     func(_ *chain.Block, fault error) { n.alarm = fault },
+		Answered:    func(in *instruction.Instruction) bool { return len(in.Ref) == 7 && n.transferOf([]byte(in.Ref)).final },
+		Changed:     func(time.Time) { n.changes++ },
+		CatchingUp:  func(time.Time) bool { return n.catchingUp },
+		MayDispatch: func(member, _ uint64) bool { return !n.suspended[member] },
+		TrueTime:    func(now time.Time) time.Time { return now.Add(n.slowBy) },
+		Forged:      func(_ *chain.Block, fault error) { n.alarm = fault },
 	}, n.now)
 	n.do(func() {})
 }
@@ -369,7 +330,7 @@ func (n *node) do(event func()) {
 
 func (n *node) submit(t *transfer) {
 	n.do(func() {
-		err := n.pool.Submit(n.now, ledgertest.Envelopes(t.encoded), func() {
+		err := n.pool.Submit(n.now, ledgertest.Envelopes(n.dispatched(t, n.index)), func() {
 			if t.replicated.IsZero() {
 				t.replicated = n.now
 			}
@@ -439,16 +400,6 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 	return true
 }
 
-func (n *node) congested() (links stake.Set) {
-	for _, other := range n.relays {
-		queued := timer.Later(n.sharedUntil, timer.Later(n.sendingUntil, other.sendingUntil)).Sub(n.now)
-		if other != n && (queued > 100*ms || n.feigning.Has(other.index)) {
-			links.Add(other.index)
-		}
-	}
-	return links
-}
-
 func (n *node) Region(relay stake.Index) string { return string(rune('a' + relay%3)) }
 
 func (n *node) Sign(message []byte) []byte { return signatureOf(n.index, message) }
@@ -478,11 +429,6 @@ func (n *node) Start(j job.Job) {
 	})
 }
 
-func (n *node) holds(t *transfer) bool {
-	body, _ := instruction.Split(t.encoded)
-	return n.pool.held.index[n.pool.held.key(body)] != nil
-}
-
 func (n *node) VerifyEnvelopes(all ...*instruction.Envelope) error {
 	n.checked, n.verifications = n.checked+len(all), n.verifications+1
 	for _, e := range all {
@@ -496,9 +442,6 @@ func (n *node) VerifyEnvelopes(all ...*instruction.Envelope) error {
 }
 
 func (n *node) PutBatch(digest chain.Hash, data []byte) error {
-	if n.disk[digest] == nil {
-		n.written = append(n.written, digest)
-	}
 	n.disk[digest] = data
 	return nil
 }
@@ -510,6 +453,87 @@ func (n *node) Batch(digest chain.Hash) ([]byte, error) {
 	return nil, errors.New("no such batch")
 }
 
-func (n *node) PendingBatches() []chain.Hash {
-	return slices.DeleteFunc(slices.Clone(n.written), func(digest chain.Hash) bool { return n.finals[digest] })
+// dispatched returns a transfer as its desk sends it to a relay. Nobody checks the dispatch's signature.
+func (w *world) dispatched(t *transfer, relay stake.Index) []byte {
+	if t.isBare {
+		return t.encoded
+	}
+	w.serial++
+	fields := wire.AppendUvarints([]byte{0, 0}, t.member, 0, uint64(w.now.UnixMilli()), uint64(relay)+1)
+	return slices.Concat(binary.BigEndian.AppendUint64(fields, w.serial), make([]byte, 56), t.encoded)
+}
+
+// signedBatch returns a batch that a relay has signed for a slot.
+func (w *world) signedBatch(slot Slot, envelopes ...[]byte) []byte {
+	return WithSignature(Encode(slot.relay(), slot.Serial(), envelopes), w.network.ID, w.relays[slot.relay()].Sign)
+}
+
+// nextSlot goes round a relay's express lane, from the end that its own pool uses last.
+func (n *node) nextSlot() Slot {
+	n.made++
+	return NewSlot(n.pool.lanes.round, n.index, false, n.pool.limits.slots-1-(n.made-1)%n.pool.limits.slots)
+}
+
+// batchOf makes the push of a batch in a relay's express lane.
+func (w *world) batchOf(batcher *node, transfers ...*transfer) (payload []byte, digest chain.Hash) {
+	var envelopes [][]byte
+	for _, t := range transfers {
+		envelopes = append(envelopes, t.encoded)
+	}
+	batch := w.signedBatch(batcher.nextSlot(), envelopes...)
+	return PushOf(nil, batch), sha256.Sum256(Unsigned(batch))
+}
+
+// plantMany gives some relays batches whatever room their lanes have, as if a candidate had named them.
+func (w *world) plantMany(batches, size int, from *node, to ...*node) (digests []chain.Hash) {
+	for range batches {
+		transfers := w.makeUpMany(members-1, size)
+		if w.encloses {
+			transfers = []*transfer{w.enclose(transfers...)}
+		}
+		payload, digest := w.batchOf(from, transfers...)
+		w.give(payload, to...)
+		digests = append(digests, digest)
+	}
+	return digests
+}
+
+func (w *world) give(payload []byte, to ...*node) {
+	batch := must.Get(Decode(PeekAt(payload).Batches[0]))
+	for _, n := range to {
+		n.do(func() {
+			n.pool.now = w.now
+			n.pool.found([]*Batch{batch}, n.finalHeight+1)
+		})
+	}
+}
+
+func (n *node) holds(t *transfer) bool {
+	body, _ := instruction.Split(t.encoded)
+	return n.pool.shelf.byEnvelope[keyOf(body)] != nil
+}
+
+func hasBatches(payload []byte) bool { return len(PeekAt(payload).Batches) > 0 }
+
+// every calls do now, and then again and again for a while.
+func (w *world) every(period, duration time.Duration, do func()) {
+	for at := time.Duration(0); at < duration; at += period {
+		w.after(at, do)
+	}
+}
+
+// expectDrained checks that nothing is left in memory once the load has stopped.
+func (w *world) expectDrained() {
+	w.Helper()
+	w.run((lifetime + 4) * w.interval())
+	for _, n := range w.relays {
+		p := n.pool
+		left := []int{
+			len(p.submissions.byKey), len(p.submissions.queue), p.submissions.bytes, p.submissions.instructions, p.batched.total, len(p.shelf.byDigest),
+			len(p.shelf.byEnvelope), p.lanes.load, len(p.lanes.waiting), p.checker.waitingLoad, len(p.fetcher.fetches), len(p.spreader.flights), len(n.banned),
+		}
+		if !n.paused && (slices.Max(left) != 0 || slices.Min(left) != 0 || !p.Deadline().IsZero()) {
+			w.Errorf("relay %d is left with %v, and a deadline of %v", n.index, left, p.Deadline())
+		}
+	}
 }

@@ -124,6 +124,13 @@ func (r *Replica) IsDoneWith(in *instruction.Instruction) bool {
 	return view.refs.Check(nameOf(in), min(view.refs.CheckedOf(in), view.final.Height)) != nil
 }
 
+// MayDispatch is false for a key that has been replaced or revoked, or whose member is suspended. One that is not known
+// here may, since this node may be behind.
+func (r *Replica) MayDispatch(member, version uint64) bool {
+	height, ended := r.view.Load().members.StandingEnded(member, version)
+	return !ended || height == 0 // A user with only some accounts, or an expiry, never had a standing to lose.
+}
+
 // mayRead reports whether the keys that signed an instruction may read the outcomes of a body with the same terms.
 func (r *Replica) mayRead(in *instruction.Instruction, body []byte) bool {
 	var executed instruction.Instruction

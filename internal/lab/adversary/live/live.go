@@ -3,6 +3,7 @@ package live
 
 import (
 	"context"
+	"crypto/ed25519"
 	"math/bits"
 	"math/rand/v2"
 	"os"
@@ -83,6 +84,7 @@ func (h *host) followPlot() {
 	// within 4 to 7 s in 18 runs. It is off by default, because they are honest meanwhile. Set it to show that a fork
 	// would be noticed. See journal/faults.md.
 	known := adversary.Plot{Sides: func() [][]int { return h.plot().Sides }, Patient: os.Getenv("TIDEWATER_AMBUSH") != ""}
+	known.SignAs = func(_ stake.Index, message []byte) []byte { return ed25519.Sign(h.wiring.NetworkKey, message) }
 	for _, accomplice := range plot.Accomplices {
 		known.Accomplices.Add(stake.Index(accomplice))
 	}

@@ -14,7 +14,7 @@ func TestARelayAsksForNoBatchWhileItCatchesUp(t *testing.T) {
 	n.catchingUp = true
 	block := w.blockOf(1, w.plantMany(8, 1, w.relays[1], w.relays[2:]...)...)
 	w.submit(w.relays[1])
-	w.lose = func(_, to stake.Index, payload []byte) bool { return to == n.index && kind(payload[0]).isBatch() }
+	w.lose = func(_, to stake.Index, payload []byte) bool { return to == n.index && hasBatches(payload) }
 	w.run(second) // That batch is lost, and its batcher goes on listing it.
 	w.lose = nil
 	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
@@ -40,22 +40,8 @@ func TestOnlyWhatIsNotFinalIsCheckedAfterCatchingUp(t *testing.T) {
 	n.do(func() { n.pool.Final(w.now, old) })
 	n.catchingUp = false
 	w.until(second, "it holds the tip", func() bool { return n.pool.Holds(tip) == chain.Held })
-	if n.checked != 30 || n.pool.intake.uncheckedBytes != 0 || slices.ContainsFunc(old.Batches, func(digest chain.Hash) bool { return n.pool.Arrived(digest) != nil }) {
+	if n.checked != 30 || n.pool.checker.waitingLoad != 0 || slices.ContainsFunc(old.Batches, func(digest chain.Hash) bool { return n.pool.Arrived(digest) != nil }) {
 		t.Fatalf("it checked %d instructions, or kept final batches", n.checked)
-	}
-}
-
-func TestARelayAsksForNothingThatOneFarAheadLists(t *testing.T) {
-	for lead, wanted := range map[uint64]bool{maxLead: true, maxLead + 1: false} {
-		w := newStalledWorld(t, 4)
-		n, ahead := w.relays[0], w.relays[1]
-		digest := w.plant(w.relays[2], 1, sound, ahead)
-		w.run(second)
-		ahead.sendTo(message{kind: kindInventory, final: lead, digests: []chain.Hash{digest}}.encode(), n)
-		w.run(second)
-		if n.has(digest) != wanted {
-			t.Errorf("with a lead of %d heights, it should have fetched the batch: %t", lead, wanted)
-		}
 	}
 }
 
@@ -68,7 +54,24 @@ func TestAJumpDropsTheUncheckedBatches(t *testing.T) {
 	n.do(func() { n.pool.Final(w.now, w.blockOf(8)) })
 	n.catchingUp = false
 	w.run(second)
-	if offered := n.pool.Select(w.now, nil); len(offered) > 0 || n.pool.held.totalWaiting != 0 {
+	if offered := n.pool.Select(w.now, nil); len(offered) > 0 || n.pool.lanes.load != 0 {
 		t.Fatalf("it would propose %d batches that may be final", len(offered))
+	}
+}
+
+func TestARelayThatWasBehindIsSentNothingTwiceAndBlamesNobody(t *testing.T) {
+	w := newWorld(t, 30)
+	n := w.relays[7]
+	n.absent = true
+	w.load(300, 14*second, w.relays[10:]...)
+	w.run(3 * second)
+	n.isBehind, n.catchingUp = true, true
+	w.run(8 * second)
+	n.catchUp()
+	n.catchingUp = false
+	w.until(second, "it holds what waits", func() bool { return n.has(w.relays[8].pool.Select(w.now, w.branch)...) })
+	w.run(6 * second)
+	if stats := n.pool.Stats(); stats.DuplicateBytes > 0 || len(n.unread) > 0 || n.checked > len(w.transfers)*2/3 {
+		t.Errorf("it has %+v, left %d unread, and checked %d of %d", stats, len(n.unread), n.checked, len(w.transfers))
 	}
 }

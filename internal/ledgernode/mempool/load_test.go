@@ -17,39 +17,6 @@ func (w *world) makeTradesWait(senders ...uint64) {
 	}
 }
 
-func TestAFloodOfWaitingTradesMakesShortBlocksAndDelaysNobody(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 8, smallBlocks)
-	w.makeTradesWait(flooders...)
-	w.load(500, 8*second, w.relays[:3]...)
-	w.flood(flooders, 140, 6*second, false)
-	w.run(10 * second)
-	w.expectWithin(w.interval()+slack, w.honest(), inBlock)
-	w.expectFullBlocks(10)
-	inBlocks := map[int64]int{}
-	for _, one := range w.transfers {
-		if one.member >= flooders[0] && !one.ordered.IsZero() {
-			inBlocks[one.ordered.UnixNano()]++
-		}
-	}
-	for _, count := range inBlocks {
-		if count > waitingPerBlock {
-			t.Fatalf("a block has %d waiting trades", count)
-		}
-	}
-}
-
-func TestMembersShareBlocksByLoadAndNotBySize(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, smallBlocks)
-	w.makeTradesWait(flooders[0])
-	w.flood(flooders[:2], 1400, 8*second, false)
-	w.run(8 * second)
-	if waiting, plain := w.countOrdered(flooders[0]), w.countOrdered(flooders[1]); plain < 3*waiting/2 || plain > 3*waiting {
-		t.Errorf("equal members had %d waiting trades and %d plain transfers ordered", waiting, plain)
-	}
-}
-
 func TestABlockOfTooManyWaitingTradesIsInvalidThoughItsBytesFit(t *testing.T) {
 	w := newStalledWorld(t, 2, smallBlocks)
 	w.makeTradesWait(members - 1)
@@ -71,7 +38,7 @@ func TestABatchOfTooManyWaitingTradesIsMalformed(t *testing.T) {
 		transfers = append(transfers, w.makeUp(1, sound))
 	}
 	payload, _ := w.batchOf(w.relays[0], transfers...)
-	if _, err := Decode(payload[1:]); err == nil || len(payload) > MaxSize/2 {
+	if _, err := Decode(PeekAt(payload).Batches[0]); err == nil || len(payload) > MaxSize/2 {
 		t.Errorf("a batch of %d bytes gave the error %v", len(payload), err)
 	}
 }

@@ -1,0 +1,136 @@
+package mempool
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+const (
+	// verificationSize is the load of waiting batches that is checked together. Signatures are cheaper in bulk, so a
+	// relay that has fallen behind checks faster than one that keeps up.
+	verificationSize = MaxSize
+	// maxVerifications bounds the checks under way, and so how long a batch that a vote needs waits behind others.
+	maxVerifications = 4
+	// checkCost is about what one signature takes, for the simulator.
+	checkCost = 15 * time.Microsecond
+)
+
+// A checker checks the signatures in other relays' batches. None is held until that has been done here, whoever has voted
+// for it.
+//
+// It checks nothing while the relay is catching up. Nearly all that arrives meanwhile is final before the relay has caught
+// up, and checking it would cost several times as much as replaying it.
+type checker struct {
+	*surroundings
+	// turns numbers the batches that votes wait for, from 1. done gets the results, and the final height from before the
+	// check.
+	turns func() map[chain.Hash]int
+	done  func(results []*check, finalBefore uint64)
+
+	waiting       []*check
+	waitingLoad   int
+	verifications int
+	// resumeAt is when to see again whether the relay is catching up, or zero if no batch waits for that.
+	resumeAt time.Time
+	speed    speedometer
+	// timedUpTo is the time up to which checking has been counted in speed.
+	timedUpTo time.Time
+}
+
+// A check is one batch's. The job sets signedAt and fault.
+type check struct {
+	*heldBatch
+	// depth is the load that was ahead of it in its lane, so that a flood is checked last.
+	depth    int
+	signedAt []int64
+	fault    error
+}
+
+func (c *checker) add(h *heldBatch, depth int) {
+	c.waiting, c.waitingLoad = append(c.waiting, &check{heldBatch: h, depth: depth}), c.waitingLoad+h.Load
+}
+
+// drop forgets the batches that doomed picks, among those whose checks have not begun.
+func (c *checker) drop(doomed func(*heldBatch) bool) {
+	c.waiting = slices.DeleteFunc(c.waiting, func(waiting *check) bool {
+		if !doomed(waiting.heldBatch) {
+			return false
+		}
+		c.waitingLoad -= waiting.Load
+		return true
+	})
+}
+
+// start begins as many checks as it may.
+func (c *checker) start() {
+	if c.resumeAt = (time.Time{}); len(c.waiting) > 0 && c.CatchingUp(c.now) {
+		c.resumeAt = c.now.Add(catchUpPoll)
+		return
+	}
+	if c.waitingLoad > verificationSize && c.verifications < maxVerifications {
+		turns := c.turns()
+		slices.SortStableFunc(c.waiting, func(a, b *check) int {
+			return cmp.Or(cmp.Compare(cmp.Or(turns[a.Digest], math.MaxInt), cmp.Or(turns[b.Digest], math.MaxInt)), cmp.Compare(a.depth, b.depth))
+		})
+	}
+	// A small check can grow while another is under way.
+	for len(c.waiting) > 0 && (c.verifications == 0 || c.verifications < maxVerifications && c.waitingLoad >= verificationSize) {
+		count, load := 0, 0
+		for ; count < len(c.waiting) && load < verificationSize; count++ {
+			load += c.waiting[count].Load
+		}
+		checks := slices.Clone(c.waiting[:count])
+		c.waiting, c.waitingLoad = slices.Delete(c.waiting, 0, count), c.waitingLoad-load
+		c.verify(checks, load)
+	}
+}
+
+func (c *checker) verify(checks []*check, load int) {
+	signatures, finalBefore, verifier := 0, c.Final, c.Verifier
+	for _, each := range checks {
+		signatures += each.Signatures()
+	}
+	if c.verifications++; c.verifications == 1 {
+		c.timedUpTo = c.now
+	}
+	c.Jobs.Start(job.Job{
+		Lane: job.Check, Cost: time.Duration(signatures) * checkCost,
+		Work: func() error {
+			verifyTogether(checks, verifier)
+			return nil
+		},
+		Done: func(now time.Time) {
+			c.speed.add(load, now.Sub(c.timedUpTo))
+			c.now, c.timedUpTo, c.verifications = now, now, c.verifications-1
+			c.done(checks, finalBefore)
+			c.start()
+		},
+	})
+}
+
+// verifyTogether runs off the loop. If the joint check fails, each batch gets a check of its own.
+func verifyTogether(checks []*check, verifier Verifier) {
+	var readable []*check
+	var toCheck [][]*instruction.Envelope
+	for _, c := range checks {
+		opened, err := c.Open()
+		if c.fault = err; err == nil {
+			readable, toCheck = append(readable, c), append(toCheck, opened)
+		}
+		for _, e := range opened {
+			c.signedAt = append(c.signedAt, e.SignedAt)
+		}
+	}
+	if len(toCheck) > 1 && verifier.VerifyEnvelopes(slices.Concat(toCheck...)...) == nil {
+		return
+	}
+	for i, c := range readable {
+		c.fault = verifier.VerifyEnvelopes(toCheck[i]...)
+	}
+}

@@ -1,0 +1,169 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A push can be lost, and a forwarder can lie. So relays list the slots that they hold, and whoever lacks one pulls it.
+//
+//   - Each push from a batcher lists all that should have spread by then. That costs no packet, and mends nearly every gap,
+//     but a liar can list what it won't send.
+//   - A batcher whose batch has missed its block announces its own slots to every relay. Nobody can come between the two,
+//     so every honest relay has the batch in time to insist on it for the next block.
+const (
+	// settleTime is ample for a batch to reach every relay, even by way of a second forwarder.
+	settleTime = 450 * time.Millisecond
+	// maxPulled bounds the slots that one listing gets asked for, so that a relay that lacks many asks several peers.
+	maxPulled = 64
+	// maxHints is how many relays besides its batcher are asked for a slot.
+	maxHints = 3
+	// witnesses is how many relays must have a batch before its desks are told that it is replicated.
+	witnesses = 3
+)
+
+// A pull is what has been asked for one slot.
+type pull struct {
+	hints                    int
+	hintedAt, askedBatcherAt time.Time
+}
+
+// waitingSince returns the batches that have been held since some time, and that the next block may name, as they came.
+func (p *Pool) waitingSince(since time.Time) (batches []*heldBatch) {
+	for _, h := range p.shelf.inOrder {
+		if timer.HasPassed(h.checkedAt, since) && p.lanes.holds(h) && p.lanes.isDue(h.slot) {
+			batches = append(batches, h)
+		}
+	}
+	return batches
+}
+
+// settled returns the slots that every relay should have by now.
+func (p *Pool) settled() []Slot { return slotsOf(p.waitingSince(p.now.Add(-settleTime - p.lag()))) }
+
+func (p *Pool) receiveListing(from stake.Index, m message) {
+	var theirs []Slot
+	for _, slot := range m.slots {
+		h := p.lanes.waiting[slot]
+		if _, isTaken := p.lanes.taken[slot]; slot.relay() == from && (h != nil || isTaken) {
+			theirs = append(theirs, slot)
+		}
+		if slot.relay() == from && h != nil && h.toldAt.IsZero() {
+			h.toldAt = p.now
+		}
+	}
+	if m.stamp != 0 {
+		p.send(from, message{kind: kindAcknowledgement, stamp: m.stamp, slots: theirs})
+	}
+	p.pull(from, m.slots, true)
+}
+
+// pull asks a relay for what it has listed, and is missing here. A relay that is short of time may have the batches in
+// its queue already, so it heeds only their batchers, and only if they have taken the trouble to announce them.
+func (p *Pool) pull(from stake.Index, slots []Slot, isAnnouncement bool) {
+	if len(slots) == 0 || p.CatchingUp(p.now) || !isAnnouncement && p.lag() > settleTime/2 {
+		return
+	}
+	var wanted []Slot
+	gap := settleTime + 2*p.lag()
+	for _, slot := range slots {
+		if len(wanted) == maxPulled || !p.lacks(slot) {
+			continue
+		}
+		_, isBarred := p.faults.barredUntil[slot.relay()]
+		switch asked := p.pulls[slot]; {
+		case isBarred:
+		case slot.relay() == from && p.now.Sub(asked.askedBatcherAt) >= gap:
+			asked.askedBatcherAt, asked.hintedAt = p.now, p.now
+			p.pulls[slot], wanted = asked, append(wanted, slot)
+		case asked.hints < maxHints && p.now.Sub(asked.hintedAt) >= gap:
+			asked.hints, asked.hintedAt = asked.hints+1, p.now
+			p.pulls[slot], wanted = asked, append(wanted, slot)
+		}
+	}
+	p.requests.askForSlots(from, wanted)
+}
+
+// lacks reports whether this relay would take a batch for a slot.
+func (p *Pool) lacks(slot Slot) bool {
+	return p.lanes.waiting[slot] == nil && p.mesh.Has(slot.relay()) && slot.round() <= p.lanes.round+1 && p.lanes.hasRoom(slot, p.limits, false)
+}
+
+func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
+	p.Health.Measured(from, time.Duration(p.stamp()-m.stamp)*time.Microsecond)
+	p.acknowledgedAt = p.now
+	p.spreader.acknowledged(from, m.stamp, m.slots)
+	for _, slot := range m.slots {
+		if h := p.lanes.waiting[slot]; h != nil && h.own != nil && !h.own.isReplicated {
+			h.own.witnesses.Add(from)
+			p.reviewWitnesses(h)
+			p.planAnnouncement()
+		}
+	}
+}
+
+// reviewWitnesses counts a batch as replicated once a few relays have it, or enough to check a block with this one.
+func (p *Pool) reviewWitnesses(h *heldBatch) {
+	holders := stake.SetOf(p.Self)
+	holders.AddAll(h.own.witnesses)
+	if h.own.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) ||
+		p.Network.Certifies(chain.Statement{Kind: chain.Check, Electorate: p.Network.Electorate}, holders) {
+		h.own.isReplicated, p.replicatedCutAt = true, timer.Later(p.replicatedCutAt, h.checkedAt)
+		h.own.announceAt = h.own.missedAt
+		p.submissions.noteReplicated(h)
+	}
+}
+
+// ownWaiting returns the batches in this relay's lanes that it has made since it started.
+func (p *Pool) ownWaiting() []*heldBatch {
+	batches := slices.Concat(p.lanes.lane(laneID{p.Self, false}).batches, p.lanes.lane(laneID{p.Self, true}).batches)
+	return slices.DeleteFunc(batches, func(h *heldBatch) bool { return h.own == nil })
+}
+
+// missedAt returns when to announce a batch that is cut now, unless a candidate names it. While few relays are busy there
+// are few pushes to mend gaps, and announcements cost little, so they come sooner.
+func (p *Pool) missedAt() time.Time {
+	missedAt := p.aimedAt.Add(p.limits.timeout)
+	if max(p.wereBusy, p.lanes.busyRelays()) <= len(p.routes.groups) && p.routes.groups != nil {
+		return timer.Earlier(missedAt, p.now.Add(p.limits.interval/3))
+	}
+	return missedAt
+}
+
+// announce lists this relay's slots to all the others, if any has missed its block, or has yet to be replicated. One that a candidate names, or that
+// waits its turn in a backlog, has not.
+func (p *Pool) announce() {
+	own, isMissed, stamp := p.ownWaiting(), false, uint64(0)
+	for _, h := range own {
+		if !timer.HasPassed(h.own.announceAt, p.now) {
+			continue
+		}
+		h.own.announceAt = p.now.Add(p.limits.timeout)
+		if !h.own.isReplicated {
+			isMissed, stamp = true, p.stamp()
+		}
+		isMissed = isMissed || h.namedAt <= p.chain.tip && !(h.slot.isBulk() && p.chain.wasFull)
+	}
+	if isMissed {
+		own = slices.DeleteFunc(own, func(h *heldBatch) bool { return p.now.Sub(h.checkedAt) < min(settleTime/2, p.limits.interval/4) }) // Those are on their way.
+		p.tell(p.others, message{kind: kindListing, stamp: stamp, slots: slotsOf(own)})
+		for _, h := range own {
+			h.own.missedAt, h.toldAt = timer.Later(h.own.missedAt, p.now.Add(p.limits.interval)), timer.FirstDeadline(h.toldAt, p.now)
+			if h.own.announceAt = h.own.missedAt; !h.own.isReplicated {
+				h.own.announceAt = p.now.Add(settleTime)
+			}
+		}
+	}
+	p.planAnnouncement()
+}
+
+func (p *Pool) planAnnouncement() {
+	p.announceAt = time.Time{}
+	for _, h := range p.ownWaiting() {
+		p.announceAt = timer.FirstDeadline(p.announceAt, h.own.announceAt)
+	}
+}

@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// If each of 200 relays sent each of its cuts to all the others, every relay would handle 200 packets for a round of cuts,
+// and a busy one would send each byte 200 times. So the relays stand in a grid: about as many groups as each group has
+// members, and each group within one region. A batcher sends its cut to one forwarder in each group.
+//
+// All the members of one group choose the same forwarders, and cut at the same moments. So a forwarder passes on a whole
+// group's batches in one message, and a round of cuts costs each relay about 30 packets. Each sends what it receives.
+const (
+	// maxDirect is the most relays that send each other batches directly.
+	maxDirect = 25
+	// returnExcuse is how long a relay that has just connected is a forwarder only if no other can be. It is short of time
+	// and of links. lateExcuse is the same for one that has been late with an acknowledgement.
+	returnExcuse, lateExcuse = 30 * time.Second, 6 * time.Second
+)
+
+type group struct {
+	region  string
+	members []stake.Index
+}
+
+// routes says through whom this relay reaches the others. Relays need not agree on the groups, since a push names its own.
+type routes struct {
+	*surroundings
+	// groups is nil if batches are sent directly. own is the number of this relay's.
+	groups       []group
+	own          int
+	groupOf      map[stake.Index]int
+	excusedUntil map[stake.Index]time.Time
+}
+
+// redraw deals each region's relays out in turn, so that the largest, which most desks use, are in different groups.
+// Regions that are too small for a group count as one.
+func (r *routes) redraw() {
+	r.groups, r.groupOf = nil, map[stake.Index]int{}
+	relays := slices.Collect(r.mesh.All())
+	if len(relays) <= maxDirect {
+		return
+	}
+	size, named := int(math.Ceil(math.Sqrt(float64(len(relays))))), map[string][]stake.Index{}
+	for _, relay := range relays {
+		named[r.Roster.Region(relay)] = append(named[r.Roster.Region(relay)], relay)
+	}
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		if name != "" && 2*len(named[name]) < size {
+			named[""] = append(named[""], named[name]...)
+			delete(named, name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		first, count := len(r.groups), (len(named[name])+size-1)/size
+		r.groups = append(r.groups, slices.Repeat([]group{{region: name}}, count)...)
+		for i, relay := range named[name] {
+			number := first + i%count
+			r.groups[number].members, r.groupOf[relay] = append(r.groups[number].members, relay), number
+		}
+	}
+	r.own = r.groupOf[r.Self]
+}
+
+// inTurn returns a group's member that is so many steps from this relay's first choice. That differs from group to group,
+// so that an outage of the largest relays takes only some of each batcher's forwarders.
+func (r *routes) inTurn(number, steps int) stake.Index {
+	members := r.groups[number].members
+	return members[(r.own+number+steps)%len(members)]
+}
+
+// forwarder returns the first member of a group that seems fit. It stays the same until it fails, since to take turns would
+// be to try every relay that is away.
+func (r *routes) forwarder(number int, isUnfit func(stake.Index) bool) stake.Index {
+	members := r.groups[number].members
+	for _, mayBeExcused := range []bool{false, true} {
+		for step := range members {
+			relay := r.inTurn(number, step)
+			if relay == r.Self || r.isUsable(relay) && !isUnfit(relay) && (mayBeExcused || !r.now.Before(r.excusedUntil[relay])) {
+				return relay
+			}
+		}
+	}
+	return members[r.random.IntN(len(members))] // The fault may be this relay's own.
+}
+
+func (r *routes) excuse(relay stake.Index, length time.Duration) {
+	if until := r.now.Add(length); until.After(r.excusedUntil[relay]) {
+		r.excusedUntil[relay] = until
+	}
+}
+
+// longestGroup bounds whom a forwarder may be asked to serve.
+func (r *routes) longestGroup() (longest int) {
+	for _, g := range r.groups {
+		longest = max(longest, len(g.members))
+	}
+	return longest
+}
+
+// timeTo returns how long a batch takes to reach a relay. One that is nobody may be anywhere.
+func (r *routes) timeTo(relay stake.Index) time.Duration {
+	first, extra := relay, time.Duration(0)
+	if number, known := r.groupOf[relay]; known {
+		first, extra = r.forwarder(number, func(stake.Index) bool { return false }), mergeTime+hopTime
+	}
+	if first == r.Self {
+		return extra
+	}
+	roundTrip, _ := r.Health.RoundTrip(first)
+	return roundTrip/2 + extra
+}

@@ -1,0 +1,55 @@
+package mempool
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// windowTime is how much work relays let wait for a block. It must cover a block interval and the time to ratify the
+	// block, or the window would hold back relays that can keep up.
+	windowTime = 5 * time.Second
+	// speedHalfLife is how much of some work it takes for a measurement of its speed to count half.
+	speedHalfLife = 500 * time.Millisecond
+	// maxMeasured is the longest that one job is believed to have taken. The process may have been paused.
+	maxMeasured = 2 * time.Second
+)
+
+// A speedometer measures how long one kind of work takes for each byte of load. It goes by the clock, and so counts
+// whatever else is competing for the processors. Time in which there is no such work doesn't count.
+type speedometer struct {
+	// load is the bytes that were dealt with, and seconds is how long they took. Both fade, so that recent work counts most.
+	load, seconds float64
+}
+
+// newSpeedometer starts from a guess of the load in a second, which the first measurements outweigh.
+func newSpeedometer(guess int) speedometer {
+	const seconds = 0.05
+	return speedometer{load: float64(guess) * seconds, seconds: seconds}
+}
+
+func (s *speedometer) add(load int, took time.Duration) {
+	seconds := min(took, maxMeasured).Seconds()
+	fade := math.Exp2(-seconds / speedHalfLife.Seconds())
+	s.load, s.seconds = s.load*fade+float64(load), s.seconds*fade+seconds
+}
+
+func (s *speedometer) secondsPerByte() float64 { return s.seconds / s.load }
+
+// Executed tells the pool how long the ledger took to execute a block with these batches.
+func (p *Pool) Executed(batches []*Batch, took time.Duration) {
+	load := 0
+	for _, batch := range batches {
+		load += batch.Load
+	}
+	if load >= MaxSize { // The time of a smaller block says little about that of each instruction.
+		p.executing.add(load, took)
+	}
+}
+
+// window is the load that honest relays together let wait in their bulk lanes: what this one can check and execute in
+// windowTime, from a sixteenth of a block to three. The rest of a backlog waits at the desks, where it costs nothing.
+func (p *Pool) window() int {
+	speed := 1 / (p.checker.speed.secondsPerByte() + p.executing.secondsPerByte())
+	return max(int(min(windowTime.Seconds()*speed, float64(3*p.limits.block))), p.limits.block/16, MaxSize)
+}
