@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -16,11 +17,15 @@ import (
 //   - No block that is dated more than the clocks' tolerance before that time carries the envelope out.
 //   - Only that relay may put it in its bulk lane, so no other can fill blocks with copies of it.
 //
-// A dispatch authorises nothing, so any of the sender's keys will do, even one that may only read.
+// A dispatch authorises nothing, so any of the sender's keys will do, even one that may only read, and so will that
+// of an observer which has its permit.
 const (
 	dispatchDomain = "tidewater dispatch 2\x00"
-	// dispatchMark would otherwise begin an envelope of no instructions.
-	dispatchMark = "\x00\x00"
+	permitDomain   = "tidewater permit 1\x00"
+	// dispatchMark and permitMark would otherwise begin an envelope of no instructions, and of one.
+	dispatchMark, permitMark = "\x00\x00", "\x00\x01"
+	// permitSize is that of a permit in a dispatch: its expiry, the observer's key, and the member's signature.
+	permitSize = 8 + len(Key{}) + ed25519.SignatureSize
 
 	// AnyRelay is the Relay of a dispatch that only gives the time.
 	AnyRelay = ^uint32(0)
@@ -48,9 +53,27 @@ func (s Signer) SendingLater() Signer {
 	return s
 }
 
+// PermitMessage returns what a member signs to say that an observer is its own.
+func PermitMessage(chainID [32]byte, member, keyVersion uint64, expiry int64, observer Key) []byte {
+	out := binary.BigEndian.AppendUint64(append([]byte(permitDomain), chainID[:]...), member)
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, keyVersion), uint64(expiry)), observer[:]...)
+}
+
+// WithPermit returns a signer that can only dispatch. Its Secret is an observer's, and its Member and KeyVersion are those
+// that have signed the permit.
+func (s Signer) WithPermit(expiry int64, signature []byte) Signer {
+	observer := s.Public()
+	s.permit = string(slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(expiry)), observer[:], signature))
+	return s
+}
+
 // Dispatch returns an encoded envelope, which must have no dispatch, behind one that this key signs. It fails as Sign does.
 func (s Signer) Dispatch(chainID [32]byte, envelope []byte, sentAt int64, relay uint32) ([]byte, error) {
-	fields := wire.AppendUvarints([]byte(dispatchMark), s.Member, s.KeyVersion, uint64(sentAt), uint64(relay+1))
+	mark := dispatchMark
+	if s.permit != "" {
+		mark = permitMark
+	}
+	fields := append(wire.AppendUvarints([]byte(mark), s.Member, s.KeyVersion, uint64(sentAt), uint64(relay+1)), s.permit...)
 	signature, err := s.SignMessage(appendDispatchMessage(nil, chainID, fields, envelope))
 	if err != nil {
 		return nil, err
@@ -68,11 +91,16 @@ func appendDispatchMessage(b []byte, chainID [32]byte, fields []byte, envelope .
 
 // cutDispatch parts encoded bytes into their dispatch, which is nil if there is none, and the rest.
 func cutDispatch(data []byte) (dispatch, rest []byte, err error) {
-	if !bytes.HasPrefix(data, []byte(dispatchMark)) {
+	hasPermit := bytes.HasPrefix(data, []byte(permitMark))
+	if !hasPermit && !bytes.HasPrefix(data, []byte(dispatchMark)) {
 		return nil, data, nil
 	}
 	r := wire.NewReader(data[len(dispatchMark):])
-	readDispatch(r)
+	if sending := readDispatch(r); hasPermit && sending.SentAt > int64(r.Uint64()) {
+		return nil, nil, invalid("dispatch", "its permit has expired")
+	} else if hasPermit {
+		r.Take(permitSize - 8)
+	}
 	if r.Take(ed25519.SignatureSize); r.Err() != nil {
 		return nil, nil, invalid("dispatch", "is malformed")
 	}
@@ -127,5 +155,14 @@ func (c jointCheck) addDispatch(e *Envelope) error {
 	}
 	sending, fields := e.Sending(), e.Dispatch[:len(e.Dispatch)-ed25519.SignatureSize]
 	message := appendDispatchMessage(make([]byte, 0, 128), c.verifier.chainID, fields, e.Contents, e.Seal)
-	return c.add(signerName{sending.Member, sending.KeyVersion}, nil, e.Dispatch[len(fields):], message)
+	signer, observer := signerName{sending.Member, sending.KeyVersion}, (*Key)(nil)
+	if bytes.HasPrefix(fields, []byte(permitMark)) {
+		permit := wire.NewReader(fields[len(fields)-permitSize:])
+		expiry := int64(permit.Uint64())
+		observer = new(Key(permit.Take(len(Key{}))))
+		if err := c.add(signer, nil, permit.Take(ed25519.SignatureSize), PermitMessage(c.verifier.chainID, signer.member, signer.keyVersion, expiry, *observer)); err != nil {
+			return err
+		}
+	}
+	return c.add(signer, observer, e.Dispatch[len(fields):], message)
 }

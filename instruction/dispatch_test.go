@@ -30,6 +30,28 @@ func TestADispatchCoversTheEnvelopeItsTimeAndItsRelay(t *testing.T) {
 	}
 }
 
+func TestAnObserverMayDispatchWhileItsPermitLasts(t *testing.T) {
+	const expiry = 1000
+	bare, observer := seal(draftsOf(3, 2)...).Encode(), Signer{Member: 5, Secret: signerOf(9).Secret}
+	for _, c := range []struct {
+		signedBy uint64
+		sentAt   int64
+		may      bool
+	}{{5, expiry, true}, {5, expiry + 1, false}, {2, expiry, false}} {
+		permit := must.Get(signerOf(c.signedBy).SignMessage(PermitMessage(testChain, 5, 0, expiry, observer.Public())))
+		sent := must.Get(observer.WithPermit(expiry, permit[:]).Dispatch(testChain, bare, c.sentAt, 3))
+		if err := NewVerifier(testChain, testKeys).verifyEncoded(sent); (err == nil) != c.may {
+			t.Errorf("%+v: %v", c, err)
+		}
+		for at := range len(sent) - len(bare) {
+			changed := bytes.Clone(sent)
+			if changed[at] ^= 1; NewVerifier(testChain, testKeys).verifyEncoded(changed) == nil {
+				t.Errorf("byte %d can be changed", at)
+			}
+		}
+	}
+}
+
 func TestOnlyTheSenderOrALoneInstructionsCosignerMayDispatch(t *testing.T) {
 	for _, c := range []struct {
 		count  int

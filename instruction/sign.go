@@ -25,6 +25,8 @@ type Signer struct {
 	Secret crypto.Signer
 
 	signedAt int64
+	// permit is as a dispatch has it: see WithPermit.
+	permit string
 }
 
 // ErrCannotSign wraps the error of a key that failed to sign, such as one in an HSM that is out of reach.

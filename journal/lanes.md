@@ -32,7 +32,7 @@ RESULTS
 ## What it costs
 
 - A bulk envelope has one more signature, and each batch one. In an express lane the dispatch is left off.
-- A caller with no key gets only the express lanes.
+- A caller with no key gets only the express lanes. An observer was such a caller, so its dispatches now carry its permit.
 - With members' keys, faulty proposers can hold a busy member to its part of the express lanes. The old rule gave it a third of what the block gave others.
 - Announcing every batch after a second would nearly double the packets. So while many relays are busy, faulty forwarders can cost a transfer 1.7 s more.
 - Replays in express lanes get into blocks, up to half of a block if every relay is faulty. The old proposers left them out.

@@ -172,9 +172,10 @@ func (s *Server) unwatch(sent *submission) {
 	s.waiting.remove(all, func(uint32) bool { return false })
 }
 
-// checkRoom rejects an envelope that only a bulk lane has room for, unless it is addressed to this relay.
+// checkRoom rejects an envelope that only a bulk lane has room for, unless it is addressed to this relay. An observer
+// addresses its own member's itself.
 func (s *Server) checkRoom(e *instruction.Envelope) error {
-	if s.backend.ObserverOf != nil || e.Sending().Relay == uint32(s.backend.Self) {
+	if of := s.backend.ObserverOf; of != nil && *of == e.Sender() || of == nil && e.Sending().Relay == uint32(s.backend.Self) {
 		return nil
 	}
 	network, err := s.backend.Network.For(s.backend.Ledger.Final().ChildElectorate())
@@ -182,7 +183,7 @@ func (s *Server) checkRoom(e *instruction.Envelope) error {
 		network = s.backend.Network
 	}
 	if load, most := mempool.ExpressForm(e).Load(), mempool.MaxExpressLoad(network); load > most {
-		return instruction.Malformed.At("dispatch", "an envelope with a load of %d needs one that is addressed to this relay, validator %d: without, the most is %d", load, s.backend.Self, most)
+		return instruction.Malformed.At("dispatch", "an envelope with a load of %d needs one that is addressed to the relay which takes it: without, the most is %d", load, most)
 	}
 	return nil
 }

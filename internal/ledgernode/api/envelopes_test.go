@@ -3,12 +3,14 @@ package api_test
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -27,6 +29,23 @@ func (d *desk) seal(all ...*instruction.Instruction) []byte {
 func (d *desk) openShared(final *v1.FinalReceipts) (*receipt.Proven, error) {
 	block, proof := must.Get(must.Get(receipt.NewVerifier(d.Genesis)).VerifyBlock(final.Finality)), final.Shared
 	return block.OpenShared(receipt.SharedProof{Count: proof.Count, Places: proof.Places, Leaves: proof.Leaves, Hashes: proof.Hashes})
+}
+
+func TestAnEnvelopeThatIsTooLargeForTheExpressLaneNeedsADispatchForItsRelay(t *testing.T) {
+	d := newDesk(t, func(f *genesis.File) { f.Parameters.MaxBlockBytes = 1 << 20 })
+	d.Run(10 * time.Millisecond)
+	var all []*instruction.Instruction
+	for i := range 1500 {
+		all = append(all, d.Transfer(fmt.Sprint("T-", i), 1))
+	}
+	bare := d.seal(all...)
+	addressed := func(relay uint32) []byte { return must.Get(ledgertest.Signer(1, 0).Dispatch(d.ID, bare, 5, relay)) }
+	for i, sent := range [][]byte{bare, addressed(1), addressed(0)} {
+		status := must.Get(d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{sent}})).Statuses[0]
+		if isRejected := status.Rejection.GetField() == "dispatch"; isRejected != (i < 2) {
+			t.Errorf("copy %d: %v", i, status)
+		}
+	}
 }
 
 func TestEachInstructionOfAnEnvelopeGetsItsOwnAnswer(t *testing.T) {

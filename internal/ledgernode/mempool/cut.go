@@ -148,7 +148,7 @@ func (p *Pool) makeBatch(slot Slot, contents []*submission) *heldBatch {
 	}
 	// This can't fail, since Submit took only envelopes that fit.
 	batch, _ := Decode(WithSignature(EncodeSealed(p.Self, slot.Serial(), envelopes), p.Network.ID, p.Roster.Sign))
-	batch.opened.Store(true) // Its envelopes were opened at the door.
+	batch.opened.Store(true)            // Its envelopes were opened at the door.
 	h := p.shelf.byDigest[batch.Digest] // A relay that has restarted may make one that a block has named already.
 	if h == nil {
 		h = newHeldBatch(batch, slot, p.Self)

@@ -18,6 +18,8 @@ const (
 	maxBad = 4096
 	// forgersBar is for how many heights a relay's lanes are shut once it has signed a bad batch.
 	forgersBar = 32
+	// forgeryCost is what finding a batcher's signature wrong counts for, in load.
+	forgeryCost = 16 << 10
 	// writeCost is about what writing a batch takes, for the simulator.
 	writeCost = 30 * time.Microsecond
 )
@@ -93,16 +95,21 @@ func (p *Pool) receiveBatch(from stake.Index, data []byte, isAnswer bool) (_ *he
 		}
 		return h, b.Load
 	}
-	h := newHeldBatch(b, p.provenSlot(b), from)
+	h := newHeldBatch(b, b.claimedSlot(), from)
 	h.namedAt, h.isOffered = max(p.fetcher.arrived(from, b), p.chain.ordered[b.Digest]), isAnswer && p.canvass.wasOffered(from, h.slot)
-	if waits := p.mayWait(h); waits || h.namedAt > 0 {
-		p.keep(h, waits)
-		return h, 0
-	}
-	if wasAsked && !p.lanes.isOpen(h.slot) {
+	waits := p.mayWait(h)
+	switch {
+	case waits || h.namedAt > 0:
+	case wasAsked && !p.lanes.isOpen(h.slot):
 		return nil, 0
+	default:
+		return nil, b.Load
 	}
-	return nil, b.Load
+	if h.slot = p.provenSlot(b); h.slot == noSlot && h.namedAt == 0 {
+		return nil, b.Load + forgeryCost
+	}
+	p.keep(h, waits && h.slot != noSlot)
+	return h, 0
 }
 
 // decode returns nil unless the data is a well-formed batch with its desks' signatures.

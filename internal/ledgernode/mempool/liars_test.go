@@ -55,6 +55,20 @@ func TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain(t *testing.T) 
 	}
 }
 
+func TestNobodyCanFillAnothersSlot(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n, slot := w.relays[0], NewSlot(0, 1, false, 0)
+	forged := WithSignature(Encode(1, slot.Serial(), [][]byte{w.makeUp(1, sound).encoded}), w.network.ID, w.relays[2].Sign)
+	w.relays[2].sendTo(PushOf(nil, slices.Repeat([][]byte{forged}, maxPushed)...), n)
+	w.run(second)
+	if n.pool.Arrived(digestOf(forged)) != nil || n.unread[2].IsZero() {
+		t.Error("it took the batch, or goes on checking such signatures")
+	}
+	if w.give(PushOf(nil, forged), n); len(n.pool.lanes.waiting) > 0 {
+		t.Error("a batch that a block names has filled the slot")
+	}
+}
+
 func TestABulkLaneTakesADispatchOnceAndOnlyWhileItIsGood(t *testing.T) {
 	w := newWorld(t, 4)
 	n, liar, index := w.relays[0], w.relays[1], 0

@@ -2,7 +2,6 @@ package observer
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"sync"
 	"sync/atomic"
@@ -24,15 +23,15 @@ const maxOutstanding = 1 << 19
 // back serve only to stop the client from sending again. Desks get their receipts from the observer's own ledger.
 type forwarder struct {
 	client *client.Client
-	// dispatcher returns the observer's own key, if a member has made that one of its users.
-	dispatcher func(member uint64) []instruction.Signer
-	forwarding sync.Mutex
+	// dispatchers has the observer's own key, with the permit that its streams last used.
+	dispatchers atomic.Pointer[[]instruction.Signer]
+	forwarding  sync.Mutex
 	// outstanding has the hashes of the envelopes that are on their way, and count their instructions.
 	outstanding map[chain.Hash]bool
 	count       int
 }
 
-func newForwarder(network *chain.Network, known *roster.Roster, key ed25519.PrivateKey, keys instruction.KeySource) (*forwarder, error) {
+func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, error) {
 	options := client.Options{Genesis: network.Genesis}
 	for index, validator := range known.Latest.Validators {
 		if api := known.Addresses(stake.Index(index))[0].API; client.CheckValidatorAddress(api) == nil {
@@ -40,15 +39,7 @@ func newForwarder(network *chain.Network, known *roster.Roster, key ed25519.Priv
 		}
 	}
 	c, err := client.New(options)
-	dispatcher := func(member uint64) []instruction.Signer {
-		own := instruction.Signer{Member: member, Secret: key}
-		own.KeyVersion = own.Public().UserNumber()
-		if listed, _ := keys(member, own.KeyVersion); listed != own.Public() {
-			return nil
-		}
-		return []instruction.Signer{own}
-	}
-	return &forwarder{client: c, dispatcher: dispatcher, outstanding: map[chain.Hash]bool{}}, err
+	return &forwarder{client: c, outstanding: map[chain.Hash]bool{}}, err
 }
 
 // Submit implements api.Pool. It calls replicated at once, since the desk need not try another node: if a relay fails,
@@ -58,6 +49,10 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 	if !room {
 		return mempool.ErrOverloaded
 	}
+	var dispatchers []instruction.Signer
+	if known := f.dispatchers.Load(); known != nil {
+		dispatchers = *known
+	}
 	for _, e := range fresh {
 		var answered atomic.Int64
 		done := func(int, *receipt.Receipt, error) {
@@ -65,7 +60,7 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 				f.leave(e)
 			}
 		}
-		if f.client.Forward(context.Background(), e, done, f.dispatcher(e.Sender())...) != nil {
+		if f.client.Forward(context.Background(), e, done, dispatchers...) != nil {
 			f.leave(e) // It fails only when stopping.
 		}
 	}

@@ -99,7 +99,7 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	o.replica = o.node.Replica()
 	o.proven, o.checks.verifier, o.checks.byDigest = o.replica.Final(), o.replica.Verifier(), map[chain.Hash]*signatureCheck{}
 	if err = o.followRoster(); err == nil {
-		o.forwarder, err = newForwarder(o.history.First(), o.relays.roster(), config.Key, o.replica.Key)
+		o.forwarder, err = newForwarder(o.history.First(), o.relays.roster())
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.node.Close())

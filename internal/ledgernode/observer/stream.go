@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
@@ -113,6 +114,7 @@ func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.Fo
 	if err != nil {
 		return nil, err
 	}
+	s.dispatchers.Store(&[]instruction.Signer{permit.Dispatcher(s.config.Key)})
 	caller := newCaller(func(key genesis.Key) error {
 		if !s.relays.roster().HasKey(s.relay.number, key) {
 			return errOtherKey

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	permitDomain     = "tidewater permit 1\x00"
 	credentialDomain = "tidewater observer 1\x00"
 	observerBit      = 1 << 31
 )
@@ -78,7 +77,12 @@ func (p Permit) Check(key instruction.Key, now time.Time) error {
 }
 
 func (p Permit) message() []byte {
-	return p.appendClaims(append([]byte(permitDomain), p.ChainID[:]...))
+	return instruction.PermitMessage(p.ChainID, p.Member, p.KeyVersion, p.Expiry.UnixMilli(), instruction.Key(p.Observer))
+}
+
+// Dispatcher returns the signer with which the observer addresses its member's envelopes to relays.
+func (p Permit) Dispatcher(observer ed25519.PrivateKey) instruction.Signer {
+	return instruction.Signer{Member: p.Member, KeyVersion: p.KeyVersion, Secret: observer}.WithPermit(p.Expiry.UnixMilli(), p.Signature)
 }
 
 func (p Permit) proofFor(relay stake.Index) []byte {
