@@ -18,7 +18,7 @@ import (
 const (
 	// maxDirect is the most relays that send each other batches directly.
 	maxDirect = 25
-	// returnExcuse is how long a relay that has just connected is a forwarder only if no other can be. It is short of time
+	// returnExcuse is how long a relay that has been away is a forwarder only if no other can be. It is short of time
 	// and of links. lateExcuse is the same for one that has been late with an acknowledgement.
 	returnExcuse, lateExcuse = 30 * time.Second, 6 * time.Second
 )
@@ -81,6 +81,9 @@ func (r *routes) forwarder(number int, isUnfit func(stake.Index) bool) stake.Ind
 	for _, mayBeExcused := range []bool{false, true} {
 		for step := range members {
 			relay := r.inTurn(number, step)
+			if relay != r.Self && !r.isUsable(relay) {
+				r.excuse(relay, returnExcuse) // One that was only paused comes back on the same link.
+			}
 			if relay == r.Self || r.isUsable(relay) && !isUnfit(relay) && (mayBeExcused || !r.now.Before(r.excusedUntil[relay])) {
 				return relay
 			}

@@ -136,6 +136,20 @@ func TestARelayThatHasJustConnectedIsAForwarderOfLastResort(t *testing.T) {
 	}
 }
 
+func TestARelayThatWasPausedIsAForwarderOfLastResort(t *testing.T) {
+	w := newWorld(t, 60)
+	n, anyone := w.relays[0], func(stake.Index) bool { return false }
+	usual := w.relays[n.pool.routes.forwarder(5, anyone)]
+	usual.paused = true
+	w.load(20, 15*second, n)
+	w.run(12 * second)
+	usual.paused = false
+	n.health.Heard(usual.index, w.now)
+	if w.run(2 * second); n.pool.routes.forwarder(5, anyone) == usual.index {
+		t.Error("it is used as soon as it is heard from")
+	}
+}
+
 // Liars have the same batches passed on by several forwarders.
 func TestAnHonestForwarderThatIsMadeToSendCopiesStopsAndIsNotLeftUnread(t *testing.T) {
 	w := newStalledWorld(t, 60)
