@@ -102,6 +102,7 @@ func (p *Pool) Ratified(now time.Time, branch []*chain.Block) {
 		p.Fetch(now, block, nobody)
 	}
 	p.alarmIfForged()
+	p.resumeChecks()
 }
 
 // follow makes branch the pool's view of the ratified chain. It keeps the blocks that it knew below the branch:
@@ -161,7 +162,9 @@ func (p *Pool) restage() {
 
 func (p *Pool) noteOrdered(h *heldBatch, height uint64, isFinal bool) {
 	h.namedAt = max(h.namedAt, height)
-	p.lanes.take(h.slot, RoundAfter(height), isFinal)
+	if p.lanes.remove(h); !h.isUnproven {
+		p.lanes.take(h.slot, RoundAfter(height), isFinal)
+	}
 	if h.own != nil {
 		h.own.isReplicated = true
 	}
@@ -197,7 +200,7 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 	p.Config.Final, p.FinalTime, c.tip = block.Height, block.Time, max(c.tip, block.Height)
 	for _, digest := range block.Batches {
 		h := p.shelf.byDigest[digest]
-		if c.retired[digest], isKnown = block.Height, isKnown && h != nil; h != nil {
+		if c.retired[digest], isKnown = block.Height, isKnown && h != nil && !h.isUnproven; h != nil {
 			p.noteOrdered(h, block.Height, true)
 			p.carriedOut(h, block)
 		}

@@ -59,6 +59,24 @@ func TestAJumpDropsTheUncheckedBatches(t *testing.T) {
 	}
 }
 
+// As when it thaws, and reads what its sockets hold before it hears of any block.
+func TestARelayChecksNothingThatIsFarAheadOfItUntilItGetsThere(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	n, slot := w.relays[0], NewSlot(3, 1, false, 0)
+	genuine := w.signedBatch(slot, w.makeUp(1, sound).encoded)
+	forged := WithSignature(Encode(1, (slot+1).Serial(), [][]byte{w.makeUp(1, sound).encoded}), w.network.ID, w.relays[2].Sign)
+	w.relays[2].sendTo(PushOf(nil, genuine, forged), n)
+	if w.run(second); n.checked > 0 || n.pool.Arrived(digestOf(genuine)) == nil {
+		t.Fatal("it has checked them, or not kept them")
+	}
+	for height := range uint64(6) {
+		n.do(func() { n.finalize(w.blockOf(height + 1)) })
+	}
+	if w.run(second); !slices.Equal(n.pool.Select(w.now, nil), []chain.Hash{digestOf(genuine)}) {
+		t.Errorf("it would propose %d", len(n.pool.Select(w.now, nil)))
+	}
+}
+
 func TestARelayThatWasBehindIsSentNothingTwiceAndBlamesNobody(t *testing.T) {
 	w := newWorld(t, 30)
 	n := w.relays[7]

@@ -119,6 +119,11 @@ func (fr *fetcher) add(block *chain.Block, from stake.Index) {
 }
 
 func (fr *fetcher) tick() {
+	if timer.HasPassed(fr.deadline(), fr.now) && fr.CatchingUp(fr.now) { // That fetches the batches, without their signatures.
+		for _, f := range fr.fetches {
+			f.askAt = fr.now.Add(catchUpPoll)
+		}
+	}
 	fr.fetches = slices.DeleteFunc(fr.fetches, func(f *fetch) bool {
 		return timer.HasPassed(f.askAt, fr.now) && fr.blocks.Holds(f.block) != chain.Missing
 	})
@@ -193,9 +198,9 @@ func (fr *fetcher) makeRoomToFetch() {
 	fr.fetches = slices.DeleteFunc(fr.fetches, func(f *fetch) bool { return f == hopeless })
 }
 
-// ask makes one try, unless the relay is catching up or lacks a key that the block needs.
+// ask makes one try, unless the relay lacks a key that the block needs.
 func (fr *fetcher) ask(f *fetch) {
-	if fr.CatchingUp(fr.now) || fr.blocks.awaitsKey(f.block) {
+	if fr.blocks.awaitsKey(f.block) {
 		f.askAt = fr.now.Add(catchUpPoll)
 		return
 	}

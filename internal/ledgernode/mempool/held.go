@@ -18,6 +18,8 @@ type heldBatch struct {
 	// source is the relay that sent it. isOffered says that this relay asked for it in order to propose.
 	source    stake.Index
 	isOffered bool
+	// isUnproven says that its batcher's signature has yet to be checked, so its slot is only its own word.
+	isUnproven bool
 	// checkedAt is zero until its signatures have been found right. Only then does it count as held, and have signedAt,
 	// which is the time of each envelope's latest signature.
 	checkedAt time.Time

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -105,6 +106,10 @@ func (p *Pool) receiveBatch(from stake.Index, data []byte, isAnswer bool) (_ *he
 	default:
 		return nil, b.Load
 	}
+	if h.isUnproven = waits && h.namedAt == 0 && from != h.Batcher && p.isFarAhead(h.slot); h.isUnproven {
+		p.keep(h, waits)
+		return h, 0
+	}
 	if h.slot = p.provenSlot(b); h.slot == noSlot && h.namedAt == 0 {
 		return nil, b.Load + forgeryCost
 	}
@@ -156,7 +161,40 @@ func (p *Pool) keep(h *heldBatch, waits bool) {
 	} else if height, isOrdered := p.chain.ordered[h.Digest]; isOrdered {
 		p.noteOrdered(h, height, false)
 	}
-	p.checker.add(h, depth)
+	if h.isUnproven {
+		p.putOff, p.putOffUntil = append(p.putOff, h), timer.FirstDeadline(p.putOffUntil, p.now.Add(catchUpPoll))
+	} else {
+		p.checker.add(h, depth)
+	}
+}
+
+// isFarAhead reports whether a slot is so far ahead of this relay that its batch will probably be final before the relay
+// gets there, as after a pause. Catching up can use such a batch as it is, so none of its signatures is checked yet.
+func (p *Pool) isFarAhead(slot Slot) bool {
+	return slot.round() > p.lanes.round+1 || p.CatchingUp(p.now) && slot.round() > p.lanes.round
+}
+
+// resumeChecks takes up the batches that were put off, once the relay has reached them or a block names them.
+func (p *Pool) resumeChecks() {
+	if p.putOffUntil = (time.Time{}); len(p.putOff) == 0 {
+		return
+	}
+	if p.putOffUntil = p.now.Add(catchUpPoll); p.CatchingUp(p.now) {
+		return
+	}
+	p.putOff = slices.DeleteFunc(p.putOff, func(h *heldBatch) bool {
+		if p.isFarAhead(h.slot) && h.namedAt <= p.Config.Final {
+			return false
+		}
+		if h.isUnproven = false; p.provenSlot(h.Batch) == noSlot {
+			p.lanes.remove(h)
+			p.dispatches.refund(h)
+			h.slot = noSlot
+		}
+		p.checker.add(h, 0)
+		return true
+	})
+	p.checker.start()
 }
 
 func (p *Pool) found(batches []*Batch, height uint64) {
@@ -274,6 +312,7 @@ func (p *Pool) forget(doomed func(*heldBatch) bool) {
 		}
 	}
 	if len(gone) > 0 {
+		p.putOff = slices.DeleteFunc(p.putOff, func(h *heldBatch) bool { return !p.shelf.has(h) })
 		p.checker.drop(func(h *heldBatch) bool { return !p.shelf.has(h) })
 		p.reviewSubmissions()
 	}

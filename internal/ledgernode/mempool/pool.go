@@ -137,8 +137,11 @@ type Pool struct {
 	chain      chainView
 	faults     faults
 	checker    checker
-	executing  speedometer
-	stats      Stats
+	// putOff are batches whose checks have not been queued. They are looked at again at putOffUntil.
+	putOff      []*heldBatch
+	putOffUntil time.Time
+	executing   speedometer
+	stats       Stats
 
 	submissions submissions
 	weights     map[uint64]uint32
@@ -278,6 +281,9 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(p.checker.resumeAt, now) {
 		p.checker.start()
 	}
+	if timer.HasPassed(p.putOffUntil, now) {
+		p.resumeChecks()
+	}
 	p.reviewCanvass()
 	p.spreader.tick()
 	p.server.outflow.flow()
@@ -290,7 +296,7 @@ func (p *Pool) Deadline() time.Time {
 	if p.AwaitsOffers() {
 		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
 	}
-	return timer.FirstDeadline(deadline, p.spreader.deadline(), p.fetcher.deadline())
+	return timer.FirstDeadline(deadline, p.putOffUntil, p.spreader.deadline(), p.fetcher.deadline())
 }
 
 // Stats returns the current counts.
