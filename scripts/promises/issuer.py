@@ -58,6 +58,8 @@ class Issuer:
             self.instruct("accounts", "settled", 0, "appoint", "--member", ISSUER, "--role", role)
         self.instruct("accounts", "settled", ISSUER, "open", "--account", TREASURY)
         self.book(self.instruct("accounts", "settled", ISSUER, "issue", "--to", TREASURY, "--isin", BOND, "--quantity", SUPPLY), (ISSUER, "treasury", BOND, SUPPLY))
+        self.pay_coupon("unknown currency")
+        self.instruct("accounts", "settled", ISSUER, "register", "--currency", CURRENCY)
         self.pay_coupon("short of cash")
         funded = self.instruct("accounts", "settled", ISSUER, "fund", "--to", TREASURY, "--currency", CURRENCY, "--amount", CASH // 100)
         self.book(funded, (ISSUER, "treasury", CURRENCY, CASH))
