@@ -47,7 +47,7 @@ func TestBenchPlaysANightThroughGreyFaults(t *testing.T) {
 	for _, verdict := range summary.Audit.Verdicts {
 		checked[verdict.Name] = verdict.Checked
 	}
-	if clients := must.Get(record.Read(filepath.Join(dir, "out"))).Runs[0].Clients; checked["expected"] != 400 || checked["both-sides"] < 100 || clients != 5 {
+	if clients := must.Get(record.Read(filepath.Join(dir, "out"))).Runs[0].Clients; checked["expected"] != 440 || checked["both-sides"] < 100 || clients != 5 {
 		t.Errorf("%d clients, and the audit checked %v", clients, checked)
 	}
 }
