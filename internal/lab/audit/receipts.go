@@ -114,6 +114,9 @@ func (r *run) hasTermsOf(in *instruction.Instruction, row *workload.Transfer) bo
 	if in.Kind == instruction.Deliver {
 		terms.Kind = workload.Matched
 	}
+	if repo := in.Schedule.Repo; repo.Amount != 0 && terms.Due == 0 {
+		terms.Due, terms.ClosingAmount = r.onWorkloadsClock(repo.Due), repo.Amount
+	}
 	if !row.Waits() && !in.Schedule.Wait {
 		terms.GiveUp = row.GiveUp
 	}
