@@ -80,7 +80,7 @@ func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment 
 
 func newDesks(w *world) desks {
 	source := ledgertest.NewSource(w.random.Uint64())
-	source.Schedules, source.Payouts = w.Schedules, w.Schedules
+	source.Schedules, source.Payouts, source.Collateral = w.Schedules, w.Schedules, w.Collateral
 	source.Unordered = w.Forgetful
 	return desks{world: w, source: source, signed: map[string]bool{}, history: usedRefs{uses: map[instruction.RefKey]firstUse{}}}
 }

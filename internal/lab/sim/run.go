@@ -52,6 +52,8 @@ type Options struct {
 	Changes bool
 	// Schedules has desks send payouts, and trades that have dates or wait, on a calendar whose days are a second long.
 	Schedules bool
+	// Collateral adds links, repos and pledges to Schedules.
+	Collateral bool
 	// Forgetful makes the ledger remember few refs, and has desks send refs in no order, voids and reservations. It is
 	// off by default, as Changes is. Turn it on after work on refs. See journal/refs-once.md.
 	Forgetful bool

@@ -53,6 +53,11 @@ func TestTradesThatWaitThroughTheFaultsBreakNoPromise(t *testing.T) {
 	must.Succeed(t, err)
 }
 
+func TestLinksReposAndPledgesAmongTheFaultsBreakNoPromise(t *testing.T) {
+	_, err := Each(0, 20, Options{Schedules: true, Collateral: true}.Run)
+	must.Succeed(t, err)
+}
+
 func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
 	results, err := Each(0, 30, Options{Forgetful: true, Schedules: true}.Run)
 	must.Succeed(t, err)
