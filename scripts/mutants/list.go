@@ -762,7 +762,7 @@ var mutants = []mutant{
 	{"a fetched block's proof is not verified", catchup + "/blocks.go",
 		`block.Final.Verify(network); err != nil`, `block.Final.Verify(network); false`, []string{catchup}},
 	{"a relay on a slow link fetches one checkpoint after another", catchup + "/snapshot_sync.go",
-		`share*float64(s.snapshotTook)`, `share*0`, []string{catchup}},
+		`fullAnswer, s.snapshotTook`, `fullAnswer, 0`, []string{catchup}},
 	{"a fetched batch need not be the block's", catchup + "/blocks.go",
 		` || batch.Digest != digests[i]`, ``, []string{catchup}},
 	{"a manifest's witness is not verified", replica + "/exchange.go",

@@ -118,10 +118,8 @@ type syncSession struct {
 	weighed uint64
 	// unstored is the last height that was sought in the store in vain.
 	unstored uint64
-	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded, and snapshotSize how many bytes it
-	// was to fetch: see costOfSnapshotSync.
+	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded: see costOfSnapshotSync.
 	snapshotTook time.Duration
-	snapshotSize int
 	// whole says to fetch all that the next checkpoint needs, since the changes that would have done could not be had.
 	whole bool
 }
@@ -262,7 +260,7 @@ func (s *syncSession) advance(now time.Time) {
 	}
 	s.advanceSnapshotSync(now)
 	switch {
-	case s.expectsManifest():
+	case s.expectsManifest(), s.isOvertaken():
 	case s.hasNextStored():
 		s.replayStored()
 	default:

@@ -320,20 +320,23 @@ func TestFetchesNoBlockThatSnapshotSyncSkips(t *testing.T) {
 	must.Succeed(t, c.catchUp(c.nodes[3]))
 }
 
-func TestASlowSnapshotSyncIsFinishedAndNotRepeated(t *testing.T) {
-	c := newCluster(t, 4, store.Options{KeepHeights: 1, KeepCheckpoints: 8, SegmentSize: 8 << 10})
-	returning := c.nodes[3]
-	c.nodes[1].stop() // A crowd would not fetch another checkpoint in any case.
-	c.nodes[2].stop()
-	c.follow(70, c.nodes[0])
-	refuse(busy, func(request message) bool { return request.kind == askState }, c.nodes[0])
-	c.reach(returning)
-	c.run(stuckAfter / 2)
-	c.follow(126, c.nodes[0])
-	c.nodes[0].conduct = nil
-	must.Succeed(t, c.catchUp(returning))
-	if !slices.Equal(returning.applied, heights(64, 126)) {
-		t.Fatalf("applied %v", returning.applied)
+// The chain moves on while the first is fetched. By 126 the changes will do, and by 222 they won't.
+func TestASlowSnapshotSyncIsFinishedAndOnlyTheChangesFollow(t *testing.T) {
+	for tip, want := range map[int][]uint64{126: append([]uint64{64}, heights(120, 126)...), 222: heights(64, 222)} {
+		c := newCluster(t, 4, store.Options{KeepHeights: 1, KeepCheckpoints: 32, SegmentSize: 8 << 10})
+		returning := c.nodes[3]
+		c.nodes[1].stop() // A crowd would not fetch another checkpoint in any case.
+		c.nodes[2].stop()
+		c.follow(70, c.nodes[0])
+		refuse(busy, func(request message) bool { return request.kind == askState }, c.nodes[0])
+		c.reach(returning)
+		c.run(stuckAfter / 2)
+		c.follow(tip, c.nodes[0])
+		c.nodes[0].conduct = nil
+		must.Succeed(t, c.catchUp(returning))
+		if applied := returning.applied; !slices.Equal(applied, want) {
+			t.Fatalf("with the chain at %d, it applied %v", tip, applied)
+		}
 	}
 }
 

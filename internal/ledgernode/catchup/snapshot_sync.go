@@ -93,10 +93,20 @@ func (s *syncSession) withdrawRequests(snapshot *snapshotSync) {
 	}
 }
 
+// newestVouched returns the height of the newest checkpoint that a final block should vouch for.
+func (s *syncSession) newestVouched() uint64 {
+	return (max(s.goal, s.interval/2) - s.interval/2) / s.interval * s.interval
+}
+
+// isOvertaken reports whether there is a newer checkpoint than the one that is being fetched. The blocks between the two
+// will probably be skipped too, so they are not fetched yet.
+func (s *syncSession) isOvertaken() bool {
+	return s.snapshot != nil && s.snapshot.manifest != nil && s.newestVouched() > s.snapshot.manifest.Height
+}
+
 // considerSnapshotSync asks for a manifest, once for each checkpoint that is far enough ahead.
 func (s *syncSession) considerSnapshotSync(now time.Time, stuck bool) {
-	interval := s.interval
-	newest := (max(s.goal, interval/2) - interval/2) / interval * interval
+	interval, newest := s.interval, s.newestVouched()
 	if newest <= s.height() && (stuck || s.nextBlockIsGone()) && s.fetcher.claim(offersCheckpoint(s.height()+1)) {
 		newest = s.height() + 1 // The checkpoint that is offered was taken under another interval.
 	}
@@ -160,7 +170,7 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 		return
 	}
 	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(errand.Lacking), "bytes", errand.Fetched, "whole", errand.Whole)
-	snapshot.manifest, snapshot.errand, s.goal, s.snapshotSize = manifest, errand, max(s.goal, manifest.Height), errand.Fetched
+	snapshot.manifest, snapshot.errand, s.goal = manifest, errand, max(s.goal, manifest.Height)
 	s.skipTo(now, manifest.Height+1)
 	s.watchForFork()
 	s.findWantedPieces(snapshot)
@@ -198,16 +208,15 @@ func (s *syncSession) transferTime(manifest *replica.Manifest) time.Duration {
 	return pieceTransfer * time.Duration(crowd+1) / time.Duration(max(serving, 1))
 }
 
-// costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. The estimate is never less than the
-// last snapshot sync really took, for as many bytes. Otherwise, on a slow link, each snapshot sync could leave the relay so
-// far behind that another looks worthwhile.
+// costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. For a whole one that is never less
+// than the last snapshot sync really took. Otherwise, on a slow link, each could leave the relay so far behind that another
+// looks worthwhile. Changes are smaller than their blocks, and so worthwhile on any link.
 func (s *syncSession) costOfSnapshotSync(manifest *replica.Manifest, errand replica.Errand) time.Duration {
-	fetched, loaded := errand.Fetched, errand.Loaded
+	fetched, loaded, least := errand.Fetched, errand.Loaded, time.Duration(0)
 	if errand.Whole {
-		fetched, loaded = fetched+s.ExtraPieces*fullAnswer, loaded+s.ExtraPieces*fullAnswer
+		fetched, loaded, least = fetched+s.ExtraPieces*fullAnswer, loaded+s.ExtraPieces*fullAnswer, s.snapshotTook
 	}
-	share := min(float64(errand.Fetched)/float64(max(s.snapshotSize, 1)), 1)
-	return max(snapshotOverhead+forBytes(loaded, pieceCost)+forBytes(fetched, s.transferTime(manifest)), time.Duration(share*float64(s.snapshotTook)))
+	return max(snapshotOverhead+forBytes(loaded, pieceCost)+forBytes(fetched, s.transferTime(manifest)), least)
 }
 
 // forBytes returns what so many bytes take, given the time for a full piece.
