@@ -19,7 +19,7 @@ const (
 	busySlack = 256 << 20
 	// Garbage may take the heap up to roomyHeap. Beyond that, memory is scarcer than time, and garbage may be only one part in
 	// tightParts of what is live.
-	roomyHeap, tightParts = 2100 << 20, 6
+	roomyHeap, tightParts = 2100 << 20, 8
 	// leastSlackPercent is the least garbage that is allowed, as a percentage of the live memory. It keeps collections
 	// rare however large the positions grow.
 	leastSlackPercent = 10

@@ -108,6 +108,7 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 	if r.upkeeping {
 		return
 	}
+	saved := false
 	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost, Work: r.nextIndexWork()}
 	if taken := r.uncut.Swap(nil); taken != nil { // A block will soon need its root.
 		upkeep.Cost, upkeep.Work = cutCost, func() error { taken.cut(); return nil }
@@ -116,14 +117,19 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 	} else if books := r.dueBooks.next(); books != nil { // These go before a checkpoint, since no start replays what is before that.
 		upkeep.Cost, upkeep.Work = booksCost, func() error { return books.save(r.shelves.books) }
 		r.indexTurns = indexTurnsPerCheckpoint
-	} else if due := r.due.Swap(nil); due != nil {
-		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return errors.Join(due.save(r.store), r.shelves.prune(r.store)) }
-		r.indexTurns = indexTurnsPerCheckpoint
+	} else if r.saving != nil || r.due.Load() != nil {
+		if r.saving == nil {
+			r.saving = r.due.Swap(nil)
+		}
+		due := r.saving
+		upkeep.Cost, upkeep.Work = checkpointCost, func() (err error) { saved, err = r.saveSome(due); return err }
 	} else if upkeep.Work == nil {
 		return
 	}
 	upkeep.Done = func(time.Time) {
-		r.upkeeping = false
+		if r.upkeeping = false; saved {
+			r.saving, r.indexTurns = nil, indexTurnsPerCheckpoint
+		}
 		r.StartUpkeep(jobs)
 	}
 	r.upkeeping = true
@@ -152,9 +158,9 @@ func (r *Replica) nextIndexWork() func() error {
 	return func() error { r.indexJobs.Add(1); return work() }
 }
 
-// How long it takes to save a day's books of three million positions, to cut and to save a checkpoint at 3,000 transfers a
-// second, and to do one job for a ref index.
-const booksCost, cutCost, checkpointCost, compactionCost = 250 * time.Millisecond, 40 * time.Millisecond, 10 * time.Millisecond, 4 * time.Millisecond
+// How long it takes to save a day's books of three million positions, to cut a checkpoint at 3,000 transfers a second,
+// to do one step of saving it, and to do one job for a ref index.
+const booksCost, cutCost, checkpointCost, compactionCost = 250 * time.Millisecond, 40 * time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond
 
 // abandon is for a checkpoint whose block is being undone. It waits for a job that is cutting it.
 func (c *checkpoint) abandon() {
@@ -191,13 +197,27 @@ func (c *checkpoint) cut() map[chain.Hash][]byte {
 	return c.fresh
 }
 
+func (c *checkpoint) stored() store.Checkpoint {
+	return checkpointFile{c.description, c.final, false}.stored()
+}
+
+// saveSome does one step of saving a final checkpoint. On a slow disk all of them take seconds. The next checkpoint must be
+// cut meanwhile, and the validator's ping answered.
+func (r *Replica) saveSome(c *checkpoint) (saved bool, _ error) {
+	fresh := c.cut()
+	if ready, err := r.store.PrepareCheckpoint(c.stored(), fresh); err != nil || !ready {
+		return false, err
+	}
+	return true, errors.Join(c.save(r.store), r.shelves.prune(r.store))
+}
+
 // save doesn't hold the mutex while it waits for the disk, so a block which needs the root never waits for a sync.
 func (c *checkpoint) save(into *store.Store) error {
 	fresh := c.cut()
 	if fresh == nil || c.final.Finality == nil {
 		return nil
 	}
-	if err := (checkpointFile{c.description, c.final, false}).write(into, fresh); err != nil {
+	if err := into.WriteCheckpoint(c.stored(), fresh); err != nil {
 		return err
 	}
 	c.mutex.Lock()

@@ -81,9 +81,9 @@ type checkpointFile struct {
 	imported bool
 }
 
-func (f checkpointFile) write(into *store.Store, fresh map[chain.Hash][]byte) error {
+func (f checkpointFile) stored() store.Checkpoint {
 	needs, contents := f.needs(f.state.Whole()), f.append(wire.AppendBool(f.final.Append(nil), f.imported))
-	return into.WriteCheckpoint(store.Checkpoint{Height: f.final.Height, Needs: hashesOf(needs), Spares: hashesOf(without(f.pieces(), needs)), Contents: contents}, fresh)
+	return store.Checkpoint{Height: f.final.Height, Needs: hashesOf(needs), Spares: hashesOf(without(f.pieces(), needs)), Contents: contents}
 }
 
 // readCheckpoint removes a file that has a wrong checksum. One that the disk could not read stays, since that may pass.

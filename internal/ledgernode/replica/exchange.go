@@ -143,7 +143,7 @@ func (r *Replica) Import(m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	if err := r.fail(m.file.write(r.store, fresh)); err != nil {
+	if err := r.fail(r.store.WriteCheckpoint(m.file.stored(), fresh)); err != nil {
 		return err
 	}
 	return r.fail(r.adopt(start))

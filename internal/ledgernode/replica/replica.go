@@ -85,6 +85,8 @@ type Replica struct {
 	uncut, due atomic.Pointer[checkpoint]
 	// upkeeping says that a job of upkeep is running. Only the node's loop may use it.
 	upkeeping bool
+	// saving is the checkpoint that those jobs have begun to save. Only the loop may use it.
+	saving *checkpoint
 	// indexTurns is how many more jobs for the ref indexes may run before a checkpoint that is due is saved.
 	indexTurns int
 	// indexJobs counts the jobs for the indexes that have run.

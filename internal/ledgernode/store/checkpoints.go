@@ -98,6 +98,31 @@ func (s *Store) ReadCheckpoint(height uint64) (Checkpoint, error) {
 	return c, nil
 }
 
+// A step of PrepareCheckpoint writes or syncs so many pieces, which takes about a second on a disk that is very slow.
+const writtenAtOnce, syncedAtOnce = 16, 3
+
+// PrepareCheckpoint does a bounded part of what WriteCheckpoint would do for a checkpoint's pieces. It reports true once
+// nothing of that is left.
+func (s *Store) PrepareCheckpoint(c Checkpoint, fresh map[chain.Hash][]byte) (ready bool, _ error) {
+	var unwritten, written []chain.Hash
+	for _, hash := range c.pieces() {
+		if state := s.pieces.state(hash); state == unsynced {
+			written = append(written, hash)
+		} else if state != synced && fresh[hash] != nil {
+			unwritten = append(unwritten, hash)
+		}
+	}
+	for _, hash := range unwritten[:min(len(unwritten), writtenAtOnce)] {
+		if err := s.PutPiece(hash, fresh[hash]); err != nil {
+			return false, err
+		}
+	}
+	if err := s.Err(); err != nil || len(unwritten) > 0 || len(written) == 0 {
+		return len(unwritten) == 0, err
+	}
+	return false, s.fail(s.pieces.sync(written[:min(len(written), syncedAtOnce)]))
+}
+
 // WriteCheckpoint durably writes a checkpoint, after those of its pieces that are in fresh. It then removes old
 // checkpoints, and prunes old blocks.
 func (s *Store) WriteCheckpoint(c Checkpoint, fresh map[chain.Hash][]byte) error {
@@ -114,6 +139,8 @@ func (s *Store) WriteCheckpoint(c Checkpoint, fresh map[chain.Hash][]byte) error
 		}
 	}
 	if err := s.fail(s.pieces.sync(c.pieces())); err != nil {
+		return err
+	} else if err := s.fail(s.fs.SyncDirectory(s.pieces.directory)); err != nil {
 		return err
 	}
 	err := s.writePaged(s.path(checkpointFolder, c.Height), func(out io.Writer) error {

@@ -151,7 +151,7 @@ func (p *pieceShelf) mend(hash chain.Hash, path string, data []byte) error {
 	return disk.WriteFile(p.fs, path, data)
 }
 
-// sync makes those of some pieces durable that the shelf has.
+// sync makes the contents of some pieces durable, but not their names.
 func (p *pieceShelf) sync(hashes []chain.Hash) error {
 	for _, hash := range hashes {
 		if p.state(hash) != unsynced {
@@ -167,9 +167,13 @@ func (p *pieceShelf) sync(hashes []chain.Hash) error {
 				return err
 			}
 		}
-		p.set(hash, state)
+		p.mutex.Lock()
+		if p.states[hash] == unsynced { // It may have been tidied away meanwhile.
+			p.states[hash] = state
+		}
+		p.mutex.Unlock()
 	}
-	return p.fs.SyncDirectory(p.directory)
+	return nil
 }
 
 // tidy removes the pieces that are neither listed nor wanted. That needs no sync: one that comes back is a leftover.

@@ -110,3 +110,24 @@ func TestAMirroredPieceIsMendedFromItsOtherFile(t *testing.T) {
 		t.Errorf("%d files are left", len(names))
 	}
 }
+
+// A validator takes a ledger node for hung if one job keeps it asleep for seconds.
+func TestEachStepOfPreparingACheckpointSyncsOnlyAFewPieces(t *testing.T) {
+	const letters = "abcdefgh"
+	s, fresh := open(t, disk.NewMemory(), small), map[chain.Hash][]byte{}
+	c := Checkpoint{Height: 1, Needs: hashesOf(letters)}
+	for i, hash := range c.Needs {
+		fresh[hash] = []byte{letters[i]}
+	}
+	left := len(letters)
+	for !must.Get(s.PrepareCheckpoint(c, fresh)) {
+		before := left
+		if left = len(slices.DeleteFunc(hashesOf(letters), func(hash chain.Hash) bool { return s.pieces.state(hash) == synced })); before-left > syncedAtOnce {
+			t.Fatalf("one step synced %d pieces", before-left)
+		}
+	}
+	if must.Succeed(t, s.WriteCheckpoint(c, nil)); left > 0 {
+		t.Errorf("%d pieces were left", left)
+	}
+	expectLetters(t, s, letters, 1)
+}
