@@ -22,7 +22,7 @@ import (
 const holdRequest, cancelRequest = "hold.sese.030.xml", "cancel.sese.020.xml"
 
 // patience only keeps a broken test from hanging.
-const patience = 3 * time.Minute
+const patience = 45 * time.Second
 
 var recentMonday = time.Now().UTC().AddDate(0, 0, -2).Truncate(7 * 24 * time.Hour).Format(time.DateOnly)
 
@@ -61,23 +61,28 @@ func waitFor(t *testing.T, done func() bool, complaint func() string) {
 	}
 }
 
-// openCustodians starts a devnet, and the gateways of its members 1 and 2.
-func openCustodians(t *testing.T, flags ...string) (first, second *custodian) {
-	dir := t.TempDir()
+func startDevnetForCustodians(t *testing.T, flags ...string) (dir string) {
+	dir = t.TempDir()
 	startProcess(t, dir, "devnet.log", "devnet --validators 4 --block-interval 500ms --round-trips 0s --parameter checkpoint_interval=8 "+strings.Join(flags, " "))
 	status := func() bool {
 		output, _ := clitest.Self.Command(t, dir, "status", "--genesis", "devnet/genesis.json").Output()
 		return bytes.Contains(output, []byte("healthy"))
 	}
 	waitFor(t, status, func() string { return string(must.Get(os.ReadFile(dir + "/devnet.log"))) })
-	var both []*custodian
-	for member, name := range []string{"alder", "birch"} {
-		c := &custodian{T: t, dir: dir, name: name, member: member + 1, seen: map[string]bool{}}
-		must.Do(os.MkdirAll(filepath.Join(dir, name, "inbox"), 0o700))
-		c.start()
-		both = append(both, c)
-	}
-	return both[0], both[1]
+	return dir
+}
+
+// openCustodians starts a devnet, and the gateways of its members 1 and 2.
+func openCustodians(t *testing.T, flags ...string) (first, second *custodian) {
+	dir := startDevnetForCustodians(t, flags...)
+	return openCustodian(t, dir, "alder", 1, ""), openCustodian(t, dir, "birch", 2, "")
+}
+
+func openCustodian(t *testing.T, dir, name string, member int, flags string) *custodian {
+	c := &custodian{T: t, dir: dir, name: name, member: member, flags: flags, seen: map[string]bool{}}
+	must.Do(os.MkdirAll(filepath.Join(dir, name, "inbox"), 0o700))
+	c.start()
+	return c
 }
 
 func (c *custodian) start() {

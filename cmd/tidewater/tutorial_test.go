@@ -19,7 +19,7 @@ import (
 
 var fencedBlock = regexp.MustCompile("(?s)```(\\w*)\n(.*?)```")
 
-func TestTutorial(t *testing.T) { followGuide(t, "tutorial.md", 10) }
+func TestTutorial(t *testing.T) { followGuide(t, "tutorial.md", 18) }
 
 func TestOperatorsGuide(t *testing.T) {
 	port, claim, err := devnet.ReservePorts()
