@@ -226,9 +226,9 @@ func TestACorrectedTradeSettlesOnceAndOnlyForItsOwnClient(t *testing.T) {
 		return []string{"</DlvrgSttlmPties>", "$0<RcvgSttlmPties><Pty2><Id><AnyBIC>" + bic + "</AnyBIC></Id></Pty2></RcvgSttlmPties>"}
 	}
 	birch.instruct("RECE", "OTHER-CLIENT", 5, forClient("ELSEZZ22")...)
-	birch.expect("sese.024", "OTHER-CLIENT", "CMIS")
+	birch.expect("sese.024", "OTHER-CLIENT", "ICUS", "SALE-1")
 	birch.instruct("RECE", "OTHER-DEAL", 5, "</Pmt>", "$0<CmonId>DEAL-78</CmonId>")
-	birch.expect("sese.024", "OTHER-DEAL", "CMIS")
+	birch.expect("sese.024", "OTHER-DEAL", "IIND", "SALE-1")
 	alder.killAndRestart()
 	birch.instruct("RECE", "PURCHASE-1", 5, forClient("FUNDZZ22")...)
 	birch.expect("sese.025", "PURCHASE-1")

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -40,9 +41,9 @@ Check the terms against your own record before you match them.`,
 					return err
 				}
 				if d.json {
-					return cli.PrintJSON(command.OutOrStdout(), describeTrades(open))
+					return cli.PrintJSON(command.OutOrStdout(), describeTrades(open, nearMisses(c, open)))
 				}
-				return printTrades(command.OutOrStdout(), signer.Member, open)
+				return printTrades(command.OutOrStdout(), signer.Member, open, nearMisses(c, open))
 			})
 		},
 	}
@@ -51,16 +52,35 @@ Check the terms against your own record before you match them.`,
 	return command
 }
 
-func describeTrades(open client.OpenTrades) map[string]any {
+// nearMisses has, for each unmatched trade of the list, the other side that comes nearest to it, if any does.
+func nearMisses(c *client.Client, open client.OpenTrades) []*nearmiss.Miss {
+	index, misses := nearmiss.NewIndex(c.Verifier().Genesis().Settlement), make([]*nearmiss.Miss, len(open.Trades))
+	for i, t := range open.Trades {
+		if t.Step == instruction.Unmatched {
+			index.Add(&open.Trades[i].Instruction)
+		}
+	}
+	for i, t := range open.Trades {
+		if t.Step == instruction.Unmatched {
+			misses[i] = index.Nearest(&t.Instruction)
+		}
+	}
+	return misses
+}
+
+func describeTrades(open client.OpenTrades, misses []*nearmiss.Miss) map[string]any {
 	trades := []map[string]string{}
-	for _, t := range open.Trades {
+	for i, t := range open.Trades {
 		standing := []receipt.Field{{Name: "step", Value: t.Step.String()}, {Name: "lapses", Value: formatTime(t.Lapse)}}
+		if miss := misses[i]; miss != nil {
+			standing = append(standing, receipt.Field{Name: "nearest", Value: miss.Ref}, receipt.Field{Name: "differs", Value: miss.Terms()})
+		}
 		trades = append(trades, asObject(slices.Concat(standing, receipt.Describe(&t.Instruction), receipt.DescribeProgress(t.Progress))))
 	}
 	return map[string]any{"final_height": open.Height, "trades": trades}
 }
 
-func printTrades(output io.Writer, member uint64, open client.OpenTrades) error {
+func printTrades(output io.Writer, member uint64, open client.OpenTrades, misses []*nearmiss.Miss) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%d open at final height %d\n", len(open.Trades), open.Height)
 	for i, t := range open.Trades {
@@ -76,6 +96,11 @@ func printTrades(output io.Writer, member uint64, open client.OpenTrades) error 
 		}
 		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(member, t), printable(in.Ref),
 			accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, formatTime(t.Lapse))
+	}
+	for i, miss := range misses {
+		if in := &open.Trades[i].Instruction; miss != nil && in.Sender() == member {
+			fmt.Fprintf(table, "%s nearly matches %s, which has another %s.\n", printable(in.Ref), printable(miss.Ref), miss.Terms())
+		}
 	}
 	return table.Flush()
 }

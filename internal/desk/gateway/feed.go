@@ -59,7 +59,7 @@ func (g *Gateway) begin(ctx context.Context, final *receipt.Block) (trouble erro
 	}
 	for _, trade := range open.Trades {
 		if in := &trade.Instruction; g.isOwn(in) {
-			e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil)}
+			e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil), Held: trade.Progress.Held}
 			g.setEntry(in.Ref, e)
 			g.advance(e, trade.Step)
 		}

@@ -410,10 +410,12 @@ func TestTradesForDifferentClientsDoNotMatchAndTheAllegementSaysWhose(t *testing
 	o.expect(`
 		sese.024.a CMIS
 		sese.028
+		sese.024.a IIND
 		sese.028
+		sese.024.a IIND
 		sese.024.a Mtchd
 		sese.025.a 500`)
-	first, second := o.received[1].data, o.received[2].data
+	first, second := o.received[1].data, o.received[3].data
 	if lacks := messagetest.Lacks(first, "<CmonId>DEAL-78<", "<AnyBIC>FUNDZZ22XXX<") + messagetest.Lacks(second, "<Issr>ECLR<", "<Nm>Any text"); lacks != "" {
 		t.Errorf("the allegements lack %s:\n%s\n%s", lacks, first, second)
 	}
@@ -535,5 +537,34 @@ func TestACancellationDoesNotOvertakeAnInstructionThatAListingHasMissed(t *testi
 		if got := o.summary(); !strings.Contains(got, "sese.027.b") || strings.Contains(got, "NRGN") {
 			t.Errorf("after %d listings it has replied\n%s", before, got)
 		}
+	}
+}
+
+func TestAnUnmatchedTradeNamesItsNearestCandidateAndWhatDiffers(t *testing.T) {
+	o := inMemory(t)
+	o.offer(o.purchase("P", 600))
+	o.settle()
+	o.restart()
+	o.sendAndSettle("a", o.sale("S"))
+	later := o.purchase("LATER", 500)
+	later.Amount++
+	o.offer(later)
+	o.sendAndSettle("b", o.sale("OTHER", "500.00", "7", "501.25", "7.00"))
+	o.expect("sese.028\nsese.024.a DQUA\nsese.028\nsese.024.a DMON\nsese.024.b CMIS")
+	o.expectIn(2, "instruction is P, which has another quantity")
+	o.expectIn(4, "instruction is LATER, which has another amount")
+	o.validate()
+}
+
+func TestAUserWithOnlySomeAccountsIsToldSoAndNothingIsSent(t *testing.T) {
+	o := inMemory(t)
+	key := ledgertest.Key(9, 0)
+	o.users = []client.User{{Key: key, Rights: instruction.Rights{Accounts: []string{"1"}}}}
+	o.restart()
+	o.gateway.Signer.KeyVersion = key.UserNumber()
+	o.send("a", o.sale("S"))
+	o.run(3)
+	if err := o.gateway.Health(); err == nil || !strings.Contains(err.Error(), "only some accounts") || len(o.terms) > 0 {
+		t.Errorf("it has sent %v, and its health is %v", o.terms, err)
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -17,14 +19,31 @@ func (g *Gateway) introduce() (trouble error) {
 	if g.desk != nil {
 		return nil
 	}
+	if err := g.checkUser(); err != nil {
+		return err
+	}
 	owner, err := g.find(iso20022.Party{Member: g.Signer.Member})
 	if err != nil {
 		return fmt.Errorf("looking for the admission of member %d: %w", g.Signer.Member, err)
 	}
 	_, notFounder := iso20022.Founders(g.Genesis)(owner)
 	unproven := notFounder != nil && g.Admitted.rows[owner.Member] == nil
-	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, OwnerUnproven: unproven, Find: g.find, Settings: g.Settings}
+	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, OwnerUnproven: unproven, Find: g.find, Unmatched: g.indexUnmatched(), Settings: g.Settings}
 	return nil
+}
+
+// checkUser keeps a gateway from sending what it could never report on. Only a member's whole history can be proven complete.
+func (g *Gateway) checkUser() error {
+	if g.Signer.KeyVersion < instruction.FirstUser {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(g.running, networkTimeout)
+	defer cancel()
+	all, err := g.Network.Users(ctx, g.Signer)
+	if slices.ContainsFunc(all.Users, func(u client.User) bool { return u.Key.UserNumber() == g.Signer.KeyVersion && len(u.Accounts) > 0 }) {
+		return errors.New("the key is that of a user with only some accounts, and a gateway needs one with all")
+	}
+	return err
 }
 
 // find completes a party: it finds the member with a BIC, or the BIC of a member. It believes only the genesis file and

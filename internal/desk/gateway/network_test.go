@@ -46,6 +46,7 @@ type network struct {
 	noArchive bool
 	// unlisted are left out of the open trades, so that they get no entry.
 	unlisted []string
+	users    []client.User
 	// histories has each member's outcomes.
 	histories map[uint64][]receipt.FeedOutcome
 }
@@ -203,4 +204,8 @@ func (n *network) admission(fits func(*instruction.Instruction) bool) (*receipt.
 		return r, nil
 	}
 	return nil, client.ErrNotAdmitted
+}
+
+func (n *network) Users(context.Context, instruction.Signer) (client.Users, error) {
+	return client.Users{Users: n.users}, nil
 }

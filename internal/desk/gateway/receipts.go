@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -20,6 +21,11 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	own, isTrade := g.isOwn(in), in.Kind.IsTrade() && in.ISIN != ""
 	if own {
 		e = g.entryOf(r)
+	}
+	if r.Outcome == instruction.Unmatched {
+		g.desk.Unmatched.Add(new(*in))
+	} else if in.Kind.OneSided() {
+		g.desk.Unmatched.Remove(in)
 	}
 	source := e.source()
 	switch {
@@ -35,6 +41,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	if own && (stops(in.Kind) || in.Kind == instruction.Release || in.Kind == instruction.Modify) && !r.Outcome.Refused() {
 		g.noteRequest(in)
 	}
+	e.Held = r.Progress.Held
 	g.advance(e, r.Outcome)
 }
 
@@ -105,7 +112,35 @@ func (g *Gateway) noteAllegement(r *receipt.Receipt) {
 	case r.Outcome != instruction.Unmatched:
 		g.Alleged.set(name, nil)
 	case g.Alleged.rows[name] == nil:
-		g.Alleged.set(name, &struct{}{})
+		g.Alleged.set(name, &allegement{r.Instruction.AppendBody(nil)})
 		g.reply("", g.desk.Allege(r))
+		g.adviseOfNearMiss(r)
 	}
+}
+
+// adviseOfNearMiss writes a new status for the member's own instruction, if there is one that an allegement nearly matches.
+func (g *Gateway) adviseOfNearMiss(alleged *receipt.Receipt) {
+	miss := g.desk.Unmatched.Nearest(&alleged.Instruction)
+	if miss == nil {
+		return
+	}
+	if e := g.Entries.rows[g.nameOf(miss.Ref)]; e != nil {
+		own := &receipt.Receipt{Block: alleged.Block, Instruction: *miss.Instruction, Outcome: instruction.Unmatched, Progress: instruction.Progress{Held: e.Held}}
+		g.reply(e.Label, g.desk.Report(g.underTxID(own), e.source(), e.Outcome)...)
+	}
+}
+
+func (g *Gateway) indexUnmatched() *nearmiss.Index {
+	index := nearmiss.NewIndex(g.Genesis.Settlement)
+	for _, e := range g.Entries.rows {
+		if e.Outcome == instruction.Unmatched {
+			index.Add(e.instruction())
+		}
+	}
+	for _, alleged := range g.Alleged.rows {
+		if in, err := instruction.DecodeBody(alleged.Body); err == nil {
+			index.Add(&in)
+		}
+	}
+	return index
 }

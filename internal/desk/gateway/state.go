@@ -22,7 +22,7 @@ type state struct {
 	// Waiting are the numbers, up to Progress.Read, of the messages that have yet to be acted on.
 	Waiting table[uint64, struct{}] `json:",omitzero"`
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
-	Alleged table[string, struct{}] `json:",omitzero"`
+	Alleged table[string, allegement] `json:",omitzero"`
 	// Postings are the movements of bonds since the last day's statement. Queries are the statements that are still to
 	// be written.
 	Postings table[uint64, posting] `json:",omitzero"`
@@ -58,6 +58,11 @@ type progress struct {
 	HalfMatched string `json:",omitzero"`
 }
 
+// An allegement has the other member's encoded instruction, unless a gateway of format 1 noted it.
+type allegement struct {
+	Body []byte `json:",omitzero"`
+}
+
 // An entry is one of the member's instructions.
 type entry struct {
 	Serial uint64
@@ -72,6 +77,7 @@ type entry struct {
 	Ref string `json:",omitzero"`
 	// Outcome is the instruction's latest outcome.
 	Outcome instruction.Outcome
+	Held    instruction.Sides `json:",omitzero"`
 	// Target is the TxId that a request is about.
 	Target string `json:",omitzero"`
 	// Requests are the marks of those about a trade, and Released says that it may have been released.

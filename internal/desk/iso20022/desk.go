@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
 )
 
 // memberScheme is the issuer of a proprietary id that is a member's number.
@@ -63,6 +64,8 @@ type Desk struct {
 	// OwnerUnproven means that the owner may have a BIC, of which no proof can be had.
 	OwnerUnproven bool
 	Find          Directory
+	// Unmatched, unless it is nil, has the sides that wait for a match: the owner's, and others' against it.
+	Unmatched *nearmiss.Index
 	Settings
 }
 

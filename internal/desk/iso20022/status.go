@@ -44,8 +44,7 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 	case r.Outcome == instruction.PartlySettled:
 		return []Reply{t.confirm(r), t.advise(r, accepted, matched(), t.pending(r))}
 	case r.Outcome == instruction.Unmatched:
-		unmatched := reasons("MtchgSts/Umtchd", Fault{"CMIS", "The other side has no instruction with the same terms."})
-		return []Reply{t.advise(r, accepted, unmatched, t.pending(r))}
+		return []Reply{t.advise(r, accepted, reasons("MtchgSts/Umtchd", d.whyUnmatched(&r.Instruction)...), t.pending(r))}
 	case r.Outcome != instruction.Settled && r.Outcome != instruction.RepoOpened:
 		return []Reply{t.advise(r, cmp.Or(t.cancelling(r), accepted), matched(), t.pending(r))}
 	case r.Instruction.Sender() == d.Owner.Member && (previous == 0 || previous == instruction.Unmatched):

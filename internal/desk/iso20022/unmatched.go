@@ -1,0 +1,27 @@
+package iso20022
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
+)
+
+var mismatchCodes = map[nearmiss.Term]string{
+	nearmiss.Payment: "FRAP", nearmiss.FromAccount: "SAFE", nearmiss.ToAccount: "SAFE", nearmiss.Bond: "DSEC", nearmiss.Quantity: "DQUA",
+	nearmiss.Currency: "NCRR", nearmiss.Amount: "DMON", nearmiss.TradeDate: "DTRD", nearmiss.SettlementDate: "DDAT",
+	nearmiss.CommonRef: "IIND", nearmiss.Client: "ICUS",
+}
+
+// whyUnmatched gives a reason for each term in which the other side's nearest instruction differs.
+func (d *Desk) whyUnmatched(in *instruction.Instruction) (why Faults) {
+	var miss *nearmiss.Miss
+	if d.Unmatched != nil {
+		miss = d.Unmatched.Nearest(in)
+	}
+	if miss == nil {
+		return fault("CMIS", "The other side has no instruction with the same terms.")
+	}
+	for _, term := range miss.Differs {
+		why = append(why, fault(mismatchCodes[term], "The other side's nearest instruction is %s, which has another %s.", miss.Ref, term)...)
+	}
+	return why
+}

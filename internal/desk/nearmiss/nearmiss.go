@@ -1,0 +1,145 @@
+// Package nearmiss says why one side of a trade is unmatched. It finds the counterparty's instruction that comes nearest
+// to it, and the terms in which the two differ. That is only advice: nothing is ever matched by it.
+package nearmiss
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A Term is one on which two sides must agree.
+type Term string
+
+// The terms, as a desk would name them.
+const (
+	Payment        Term = "payment"
+	FromAccount    Term = "delivering account"
+	ToAccount      Term = "receiving account"
+	Bond           Term = "bond"
+	Quantity       Term = "quantity"
+	Currency       Term = "currency"
+	Amount         Term = "amount"
+	TradeDate      Term = "trade date"
+	SettlementDate Term = "settlement date"
+	CommonRef      Term = "common ref"
+	Client         Term = "client"
+)
+
+const (
+	// maxDifferences is how many terms may differ before two instructions are taken for different trades.
+	maxDifferences = 2
+	// maxCompared bounds the candidates that are looked at under each key, so that a flood of like instructions costs little.
+	maxCompared = 32
+)
+
+// A Miss is an instruction that nearly matches another.
+type Miss struct {
+	*instruction.Instruction
+	Differs []Term
+}
+
+// An Index holds unmatched sides. Two that differ in one term agree in two of bond, quantity and amount, so each is kept
+// under every pair of those.
+type Index struct {
+	settlement genesis.Settlement
+	sides      map[key]map[name]*instruction.Instruction
+}
+
+type key struct {
+	from, to         uint64
+	receives         bool
+	isin             string
+	quantity, amount uint64
+}
+
+type name struct {
+	sender uint64
+	ref    string
+}
+
+// NewIndex takes the rules that give the tolerances.
+func NewIndex(settlement genesis.Settlement) *Index {
+	return &Index{settlement, map[key]map[name]*instruction.Instruction{}}
+}
+
+func keysOf(in *instruction.Instruction, receives bool) [3]key {
+	from, to := in.From.Member, in.To.Member
+	return [3]key{{from, to, receives, in.ISIN, in.Quantity, 0}, {from, to, receives, in.ISIN, 0, in.Amount}, {from, to, receives, "", in.Quantity, in.Amount}}
+}
+
+// Add enters a side that is unmatched.
+func (x *Index) Add(in *instruction.Instruction) {
+	for _, k := range keysOf(in, in.Kind.Receives()) {
+		if x.sides[k] == nil {
+			x.sides[k] = map[name]*instruction.Instruction{}
+		}
+		if len(x.sides[k]) < maxCompared {
+			x.sides[k][name{in.Sender(), in.Ref}] = in
+		}
+	}
+}
+
+// Remove forgets a side, if it is there.
+func (x *Index) Remove(in *instruction.Instruction) {
+	for _, k := range keysOf(in, in.Kind.Receives()) {
+		if delete(x.sides[k], name{in.Sender(), in.Ref}); len(x.sides[k]) == 0 {
+			delete(x.sides, k)
+		}
+	}
+}
+
+// Nearest returns the other side that differs from an instruction in the fewest terms, or nil if none comes near.
+func (x *Index) Nearest(in *instruction.Instruction) (nearest *Miss) {
+	for _, k := range keysOf(in, !in.Kind.Receives()) {
+		for _, other := range x.sides[k] {
+			if miss := (&Miss{other, x.differences(in, other)}); len(miss.Differs) > 0 && len(miss.Differs) <= maxDifferences && miss.isNearerThan(nearest) {
+				nearest = miss
+			}
+		}
+	}
+	return nearest
+}
+
+func (m *Miss) isNearerThan(other *Miss) bool {
+	return other == nil || len(m.Differs) < len(other.Differs) || len(m.Differs) == len(other.Differs) && m.Ref < other.Ref
+}
+
+func (x *Index) differences(seller, buyer *instruction.Instruction) (differs []Term) {
+	if seller.Kind.Receives() {
+		seller, buyer = buyer, seller
+	}
+	note := func(term Term, isDifferent bool) {
+		if isDifferent && !slices.Contains(differs, term) {
+			differs = append(differs, term)
+		}
+	}
+	a, b, arePaid := seller.Schedule, buyer.Schedule, seller.Amount > 0 && buyer.Amount > 0
+	isTolerated := a.Dated() && x.settlement.Tolerance(seller.Currency).Allows(seller.Amount, buyer.Amount)
+	note(Payment, (seller.Amount > 0) != (buyer.Amount > 0))
+	note(FromAccount, seller.From != buyer.From)
+	note(ToAccount, seller.To != buyer.To)
+	note(Bond, seller.ISIN != buyer.ISIN)
+	note(Quantity, seller.Quantity != buyer.Quantity)
+	note(Currency, arePaid && seller.Currency != buyer.Currency)
+	note(Amount, arePaid && seller.Amount != buyer.Amount && !isTolerated)
+	note(TradeDate, a.Traded != b.Traded)
+	note(SettlementDate, a.Due != b.Due)
+	for i, term := range []Term{CommonRef, Client, Client} {
+		ours, theirs := a.Matching.Terms()[i], b.Matching.Terms()[i]
+		note(term, ours != "" && theirs != "" && ours != theirs)
+	}
+	return differs
+}
+
+// Terms names what differs, as in "amount and trade date".
+func (m *Miss) Terms() (text string) {
+	for i, term := range m.Differs {
+		if i > 0 {
+			text += " and "
+		}
+		text += string(term)
+	}
+	return text
+}
