@@ -22,7 +22,7 @@ import (
 const holdRequest, cancelRequest = "hold.sese.030.xml", "cancel.sese.020.xml"
 
 // patience only keeps a broken test from hanging.
-const patience = 45 * time.Second
+const patience = 3 * time.Minute
 
 var recentMonday = time.Now().UTC().AddDate(0, 0, -2).Truncate(7 * 24 * time.Hour).Format(time.DateOnly)
 

@@ -64,7 +64,7 @@ func TestTheTutorialsDayInISO20022(t *testing.T) {
 	alder.expect("sese.025", ">sale-1<")
 	birch.expect("sese.025", ">purchase-1<")
 	birch.expect("camt.054", ">CASH<", ">248750.00<.*DBIT", "purchase-1")
-	run(1, "redeem --key devnet/members/11.key --ref redeem-1 --from 11/1 --quantity 500"+bond)
+	run(11, "redeem --key devnet/members/1.key --ref redeem-1 --from 11/1 --quantity 500"+bond)
 
 	margin := []string{"XS0000000017", isin, ">300<", ">200<", "2026-12-31", day(0), "M001", "ALDR", "M002", "BRCH"}
 	link := "<Lnkgs><PrcgPos><Cd>WITH</Cd></PrcgPos><Ref><SctiesSttlmTxId>REPO-1</SctiesSttlmTxId></Ref></Lnkgs>"

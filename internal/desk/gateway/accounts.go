@@ -19,9 +19,12 @@ type openedAccounts struct {
 	next  receipt.Cursor
 }
 
-func (o *openedAccounts) has(ctx context.Context, network Network, signer instruction.Signer, account string) (bool, error) {
+func (o *openedAccounts) has(ctx context.Context, network Network, signer instruction.Signer, isFounder bool, account string) (bool, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.known == nil && !isFounder { // It has no opening books.
+		o.known = map[string]bool{}
+	}
 	if o.known == nil {
 		opening, err := network.Books(ctx, signer, 0, math.MaxUint64)
 		if err != nil {

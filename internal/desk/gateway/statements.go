@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -164,7 +165,8 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) bool {
 		exists, err = g.openings.answer(g, wanted.Account, func(ctx context.Context, account string) (bool, error) {
 			ctx, cancel := context.WithTimeout(ctx, maxSilence) // Other statements wait. A later query reads on from here.
 			defer cancel()
-			return g.accounts.has(ctx, g.Network, g.Signer, account)
+			isFounder := slices.ContainsFunc(g.Genesis.Members, func(m genesis.Member) bool { return m.ID == g.Signer.Member })
+			return g.accounts.has(ctx, g.Network, g.Signer, isFounder, account)
 		})
 	}
 	switch a := (arrival{Message: source, label: owed.Label}); {

@@ -23,6 +23,7 @@ const (
 	Amount         Term = "amount"
 	TradeDate      Term = "trade date"
 	SettlementDate Term = "settlement date"
+	ClosingLeg     Term = "closing leg"
 	CommonRef      Term = "common ref"
 	Client         Term = "client"
 )
@@ -126,6 +127,7 @@ func (x *Index) differences(seller, buyer *instruction.Instruction) (differs []T
 	note(Amount, arePaid && seller.Amount != buyer.Amount && !isTolerated)
 	note(TradeDate, a.Traded != b.Traded)
 	note(SettlementDate, a.Due != b.Due)
+	note(ClosingLeg, a.Repo != b.Repo)
 	for i, term := range []Term{CommonRef, Client, Client} {
 		ours, theirs := a.Matching.Terms()[i], b.Matching.Terms()[i]
 		note(term, ours != "" && theirs != "" && ours != theirs)

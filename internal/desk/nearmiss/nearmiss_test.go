@@ -22,6 +22,7 @@ func TestTheNearestSideIsFoundAmongManyWithWhatDiffers(t *testing.T) {
 		"quantity":              func(in *terms) { in.Quantity++ },
 		"bond":                  func(in *terms) { in.ISIN = "XS0000000025" },
 		"settlement date":       func(in *terms) { in.Schedule.Due++; in.Amount += 1_00 },
+		"closing leg":           func(in *terms) { in.Schedule.Repo.Due = 9 },
 		"payment":               func(in *terms) { in.Kind, in.Currency, in.Amount = instruction.ReceiveFree, "", 0 },
 		"receiving account":     func(in *terms) { in.To.ID, in.Schedule.Matching.CommonRef = "C", "" },
 		"amount and common ref": func(in *terms) { in.Amount, in.Schedule.Matching.CommonRef = 7, "other" },
