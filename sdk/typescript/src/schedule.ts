@@ -50,8 +50,15 @@ export const dayMs = 86_400_000;
 export const maxTime = 253_402_300_799_999n;
 export const maxDay = maxTime / BigInt(dayMs);
 
+const daysIn400Years = 146_097;
+
 /** dateOf and dayOf convert between a date and its number of days since 1970. */
-export const dateOf = (day: number): string => new Date(day * dayMs).toJSON().slice(0, 10);
+export function dateOf(day: number): string {
+  // A test network's short days can go beyond any Date, and the calendar repeats every 400 years.
+  const within = new Date((day % daysIn400Years) * dayMs);
+  const year = within.getUTCFullYear() + 400 * Math.trunc(day / daysIn400Years);
+  return `${year < 0 ? "-" : ""}${String(Math.abs(year)).padStart(4, "0")}${within.toJSON().slice(4, 10)}`;
+}
 
 export function dayOf(date: string): number {
   const day = Date.parse(date) / dayMs;

@@ -157,7 +157,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "#page .banner", "Verified: short of securities");
     await search(page, "never sent");
     await shows(page, "#page p", "knows no instruction of yours");
-    devnet.run("deliver", ..."--key members/1.key --ref 7 --from 1/1 --to 3/1 --isin XS0000000017 --quantity 9 --no-wait".split(" "));
+    devnet.run("deliver", ..."--key members/1.key --ref 7 --from 1/1 --to 3/1 --isin XS0000000017 --quantity 9 --free --no-wait".split(" "));
     devnet.run("cancel", ..."--key members/1.key --ref 8 --target 7".split(" "));
     for (const [ref, verdict] of [["7", /^Verified: cancelled/], ["8", /^Verified: the trade is cancelled/]] as const) {
       await page.fill("#ref", ref);

@@ -149,7 +149,7 @@ export async function refPage(view, ref) {
   if (!token) return signIn(`to look for the ref “${ref}”, give your token`);
   const { statuses: [status] = [], message } = await call("GetStatus", token, { refs: [ref] }).catch((error) => error);
   if (!status) return signIn(message);
-  const proof = status.receipt ?? status.stepReceipt;
+  const proof = status.receipt || status.stepReceipt;
   const found = proof ? await verdictOn(view, "this node’s answer", Uint8Array.from(atob(proof), (letter) => letter.charCodeAt(0))) : [html("p", {}, withoutReceipt(status))];
   return [html("h2", {}, `Ref ${ref}`, html("nav", {}, findRef(ref))), card("Its newest receipt", ...found)];
 }
