@@ -102,6 +102,7 @@ type Engine struct {
 	// ledger is nil while there is no link to a ledger node.
 	ledger   *ledgerNode
 	stagger  stagger
+	thaw     thaw
 	evidence *evidence
 	closers  []io.Closer
 
@@ -177,7 +178,13 @@ func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, 
 		}
 		return
 	}
-	e.receiveConsensus(now, from, payload)
+	if e.isThawing(now) {
+		e.thaw.hold(from, payload)
+		return
+	}
+	if !e.halted() {
+		e.receiveConsensus(now, from, payload)
+	}
 	e.settle(now)
 }
 
@@ -206,6 +213,9 @@ func (e *Engine) Tick(now time.Time) {
 		e.settle(now)
 		return
 	}
+	if e.isThawing(now) {
+		return
+	}
 	e.absences.catchUp(now, e.logAbsence)
 	e.stale = e.stale || timer.HasPassed(e.router.Deadline(), now)
 	e.settle(now)
@@ -231,6 +241,8 @@ func (e *Engine) Deadline() time.Time {
 		return time.Time{}
 	case e.idle || e.halted():
 		return timer.FirstDeadline(e.introductions.askAt, e.stagger.deadline())
+	case !e.thaw.until.IsZero():
+		return e.thaw.until
 	}
 	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline())
 }
