@@ -116,6 +116,7 @@ func (c *Client) onFindings(s *submission, it *item, q *inquiry, failure error) 
 		it.dispute.deadEnd = errNeedsSigners
 	default:
 		c.signAgain(s, it).checked = q.checked
+		c.recheckTailed(s.tail, c.now())
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ type tail struct {
 	works bool
 	// barredUntil is when a tail that has broken off may start afresh.
 	barredUntil time.Time
+	recheckedAt time.Time
 
 	// behindSince is when the tail first lacked a block, or last had a page since. It is zero if it lacks none.
 	behindSince time.Time
@@ -164,6 +165,20 @@ func (it *item) leaveTail() {
 		delete(t.waiting, ref)
 	}
 	it.tailedIn, it.sameRef = nil, nil
+}
+
+// recheckTailed is called when a ref has needed the history. The ledger may have begun to forget while others were on
+// their way to a block. Those get no outcome, and no relay watches them to say so. So relays are asked about them again.
+func (c *Client) recheckTailed(t *tail, now time.Time) {
+	if t == nil || now.Sub(t.recheckedAt) < recheckTime {
+		return
+	}
+	t.recheckedAt = now
+	for _, s := range c.queue {
+		for i := 0; s.tail == t && s.disputed == 0 && i < len(s.copies); i++ {
+			s.askAgain(s.copies[i].link, now)
+		}
+	}
 }
 
 func (c *Client) reviewTails(now time.Time) {

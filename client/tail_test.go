@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
@@ -174,6 +175,35 @@ func TestARetryThatIsShownAnOldStepStillGetsItsEnding(t *testing.T) {
 		time.Sleep(3 * testInterval)
 		shows.Store(true)
 		expectEndings(t, retry())
+	})
+}
+
+// A relay takes an instruction just before the ledger forgets, and so the block gives it no outcome.
+func TestWhatWasOnItsWayWhenTheLedgerBeganToForgetIsSoonSignedAgain(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChainWithArchives(t, 1, 1, func(file *genesis.File) { file.Parameters.RefsKept = 0 })
+		var loses atomic.Bool
+		node := startLiar(t, chain, 0, lie{request: func(request *v1.SettleRequest) {
+			if len(request.Instructions) > 0 && loses.Swap(false) {
+				request.Unwanted = []byte{1}
+			}
+		}})
+		settleDirectly(chain, chain.Transfer("~old", 1))
+		chain.Run(time.Second)
+		d := busyDesk{warmClient(t, chain, []Node{node}), t, chain}
+		must.Get(d.Final(testContext(t)))
+		loses.Store(true)
+		lost := d.send(chain.Transfer("~lost", 1))
+		for loses.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		d.settle(chain.Transfer("~next", 1))
+		select {
+		case got := <-lost:
+			must.Do(got.err)
+		case <-time.After(2500 * time.Millisecond):
+			t.Error("it still has no answer")
+		}
 	})
 }
 

@@ -81,6 +81,8 @@ const (
 	inquiryTime = 500 * time.Millisecond
 	// earlyTime is how long the client goes on sending an instruction that is ahead of the relays' clocks or chain.
 	earlyTime = 30 * time.Second
+	// recheckTime keeps a relay that lies about refs from having all that is pending sent again and again.
+	recheckTime = time.Minute
 	// followTime is how long the client follows a member's keys after it last needed them.
 	followTime = 10 * time.Minute
 	// replaceInterval is the least time between two replacements of relays that are connected but doing badly. In a

@@ -55,3 +55,6 @@ With 180 members the time goes to what is done for each envelope and each block,
 In calm blocks from 99 s on, the oldest 1% of rows were 4 to 5.5 s old, for 2.2 s before. No fault explains that, but the count does: by then the day has used 2,097,152 refs, and the ledger begins to forget.
 Each member with UUIDs is turned away once, at its own moment, and then downloads its keys while its rows wait. Such a desk will need the keys sooner or later, so it now starts to read them after its sixteenth UUID.
 We didn't do so for every ref that fails to rise: two series in turn look like that too, and would download for nothing.
+
+We then reproduced it: four validators, 24 members with UUIDs, 3,000 rows a second, and 30,000 refs kept. The worst wait was 16.2 and 15.9 s, and is 2.4 and 2.4 s with the early read.
+The 16 s were a fault of tails. What a relay took just before the ledger forgot gets no outcome, and no watch was left to say so. So after a ref has needed the history, the client asks again about all that is pending. That alone gives 4.3 s (one run), and is what a desk with other unordered refs gets, once.
