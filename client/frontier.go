@@ -89,7 +89,7 @@ func (c *Client) findPassedOver(now time.Time) {
 	}
 	c.frontier.backlog = time.Hour // With no relay to compare them with, none is passed over.
 	for _, l := range c.links {
-		if l.working && !l.overloaded && !l.isWitness() {
+		if l.working && !l.overloaded && !l.pressure.isRecent(now) && !l.isWitness() {
 			c.frontier.backlog = min(c.frontier.backlog, c.frontier.madeAt.Sub(l.clearedTo))
 		}
 	}

@@ -60,6 +60,8 @@ const (
 	nearMargin = 25 * time.Millisecond
 	// suspicionTime is how long a relay is a last resort after failing to get a submission through.
 	suspicionTime = time.Minute
+	// A relay that is full is asked each roomInterval whether it has room, and counts as nearly full for pressureMemory.
+	roomInterval, pressureMemory = 250 * time.Millisecond, 5 * time.Second
 	// An overloaded relay is left alone for as long as it asks, within these bounds.
 	minPause, maxPause = 50 * time.Millisecond, 2 * time.Second
 

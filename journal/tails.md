@@ -58,3 +58,9 @@ We didn't do so for every ref that fails to rise: two series in turn look like t
 
 We then reproduced it: four validators, 24 members with UUIDs, 3,000 rows a second, and 30,000 refs kept. The worst wait was 16.2 and 15.9 s, and is 2.4 and 2.4 s with the early read.
 The 16 s were a fault of tails. What a relay took just before the ledger forgot gets no outcome, and no watch was left to say so. So after a ref has needed the history, the client asks again about all that is pending. That alone gives 4.3 s (one run), and is what a desk with other unordered refs gets, once.
+
+## Asking for room
+
+Offered far more than fits, a relay read as many envelopes that it refused as that it took. Now a client that has been refused asks first, in a few bytes.
+With four nodes on one core, 24 members and 44,000 rows offered a second, they settled about 12,000 a second during the overload without the question, and 14,200 with it, against 15,700 once it had ended. Those are single runs.
+Refusals still outnumber acceptances, since several desks are told of the same room. Credit that is reserved for the asker would end that.

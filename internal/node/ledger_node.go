@@ -214,6 +214,11 @@ func (l *ledgerNode) Submit(envelopes []*instruction.Envelope, replicated func()
 	return err
 }
 
+func (l *ledgerNode) Room(member uint64, load int) (has bool) {
+	l.loop.inTurn(func(time.Time) { has = l.node.Room(member, load) })
+	return has
+}
+
 func (l *ledgerNode) Flooding(envelopes []instruction.Sealed) (flooding bool) {
 	l.loop.inTurn(func(time.Time) { flooding = l.node.Flooding(envelopes) })
 	return flooding

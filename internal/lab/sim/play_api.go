@@ -277,3 +277,6 @@ func (f *front) Submit(envelopes []*instruction.Envelope, replicated func()) err
 
 // Flooding implements api.Pool.
 func (f *front) Flooding(envelopes []instruction.Sealed) bool { return f.ledger.Flooding(envelopes) }
+
+// Room implements api.Pool.
+func (f *front) Room(member uint64, load int) bool { return f.ledger.Room(member, load) }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 var errFlooding = errors.New("more is waiting for a block than the relays can check in time, or more than a sender's share")
@@ -72,13 +73,18 @@ func (s *Server) hasNoRoomForNew(ctx context.Context, sent *submission) bool {
 	return len(fresh) == len(sent.sound()) || s.isFlooding(ctx, fresh)
 }
 
-// isFlooding and submit are the only ways to the pool, since each call of it must wait its turn.
+// isFlooding, hasRoom and submit are the only ways to the pool, since each call of it must wait its turn.
 func (s *Server) isFlooding(ctx context.Context, arrivals []*arrival) (flooding bool) {
 	sealed := make([]instruction.Sealed, len(arrivals))
 	for i, a := range arrivals {
 		sealed[i] = a.sealed
 	}
 	return s.inTurn(ctx, usingPool, func() { flooding = s.backend.Pool.Flooding(sealed) }) != nil || flooding
+}
+
+func (s *Server) hasRoom(ctx context.Context, asked *v1.RoomRequest) (has bool) {
+	connectionOf(ctx).account.charge(repeatPrice)
+	return s.inTurn(ctx, usingPool, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Bytes)) }) == nil && has
 }
 
 func (s *Server) submit(ctx context.Context, envelopes []*instruction.Envelope, replicated func()) (err error) {

@@ -84,6 +84,8 @@ type Pool interface {
 	Submit(envelopes []*instruction.Envelope, replicated func()) error
 	// Flooding reports whether Submit would turn these instructions away for want of room.
 	Flooding(envelopes []instruction.Sealed) bool
+	// Room reports whether Submit would take so much load from a member.
+	Room(member uint64, load int) bool
 }
 
 // Backend is the rest of the node.

@@ -179,6 +179,9 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 			return err
 		}
 	}
+	if request.Room != nil {
+		acknowledgement.Full = acknowledgement.Retry != nil || !s.hasRoom(desk.ctx, request.Room)
+	}
 	return desk.send(&v1.SettleResponse{Event: &v1.SettleResponse_Acknowledgement{Acknowledgement: acknowledgement}})
 }
 

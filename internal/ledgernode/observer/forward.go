@@ -96,3 +96,6 @@ func (f *forwarder) leave(e *instruction.Envelope) {
 // Flooding implements api.Pool. It never turns instructions away, since the API's own limit for each member is enough
 // here.
 func (f *forwarder) Flooding([]instruction.Sealed) bool { return false }
+
+// Room implements api.Pool.
+func (f *forwarder) Room(uint64, int) bool { return true }

@@ -798,7 +798,9 @@ type SettleRequest struct {
 	// The caller reads the outcomes of the blocks above this height for itself, with `tail`, so the node need not send them.
 	TailsAfterHeight *uint64 `protobuf:"varint,6,opt,name=tails_after_height,json=tailsAfterHeight,proto3,oneof" json:"tails_after_height,omitempty"`
 	// Asks for a member's newest outcomes. The request is acknowledged like any other, and the pages follow.
-	Tail          *TailRequest `protobuf:"bytes,7,opt,name=tail,proto3" json:"tail,omitempty"`
+	Tail *TailRequest `protobuf:"bytes,7,opt,name=tail,proto3" json:"tail,omitempty"`
+	// Asks whether the node, after taking this request's instructions if it has any, has room for more.
+	Room          *RoomRequest `protobuf:"bytes,8,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +884,66 @@ func (x *SettleRequest) GetTail() *TailRequest {
 	return nil
 }
 
+func (x *SettleRequest) GetRoom() *RoomRequest {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+type RoomRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender of the next submission, and about its size.
+	Member        uint64 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Bytes         uint32 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomRequest) Reset() {
+	*x = RoomRequest{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomRequest) ProtoMessage() {}
+
+func (x *RoomRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomRequest.ProtoReflect.Descriptor instead.
+func (*RoomRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RoomRequest) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *RoomRequest) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's own number, which the pages repeat.
@@ -897,7 +959,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +971,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +984,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TailRequest) GetTail() uint64 {
@@ -976,7 +1038,7 @@ type TailPage struct {
 
 func (x *TailPage) Reset() {
 	*x = TailPage{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1050,7 @@ func (x *TailPage) String() string {
 func (*TailPage) ProtoMessage() {}
 
 func (x *TailPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1063,7 @@ func (x *TailPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailPage.ProtoReflect.Descriptor instead.
 func (*TailPage) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TailPage) GetTail() uint64 {
@@ -1074,7 +1136,7 @@ type SentProof struct {
 
 func (x *SentProof) Reset() {
 	*x = SentProof{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1148,7 @@ func (x *SentProof) String() string {
 func (*SentProof) ProtoMessage() {}
 
 func (x *SentProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1161,7 @@ func (x *SentProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentProof.ProtoReflect.Descriptor instead.
 func (*SentProof) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SentProof) GetFinality() []byte {
@@ -1147,7 +1209,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1221,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1234,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettleResponse) GetEvent() isSettleResponse_Event {
@@ -1300,14 +1362,16 @@ type Acknowledgement struct {
 	// current enough to turn them away, or it has taken them and has no room to note who is owed their receipts.
 	AskAgain []uint32 `protobuf:"varint,8,rep,packed,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// By index in the submission, as `first_use` in InstructionStatus. The token is that of the stream, while it lasts.
-	FirstUses     map[uint32][]byte `protobuf:"bytes,9,rep,name=first_uses,json=firstUses,proto3" json:"first_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	FirstUses map[uint32][]byte `protobuf:"bytes,9,rep,name=first_uses,json=firstUses,proto3" json:"first_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Answers `room`: the node would refuse that submission. Ask again in a moment, which costs far less than to send it.
+	Full          bool `protobuf:"varint,10,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1383,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1396,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Acknowledgement) GetSubmission() uint64 {
@@ -1384,6 +1448,13 @@ func (x *Acknowledgement) GetFirstUses() map[uint32][]byte {
 	return nil
 }
 
+func (x *Acknowledgement) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 // FinalReceipts holds receipts that share one final block, and so one proof.
 type FinalReceipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1400,7 +1471,7 @@ type FinalReceipts struct {
 
 func (x *FinalReceipts) Reset() {
 	*x = FinalReceipts{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1483,7 @@ func (x *FinalReceipts) String() string {
 func (*FinalReceipts) ProtoMessage() {}
 
 func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1496,7 @@ func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReceipts.ProtoReflect.Descriptor instead.
 func (*FinalReceipts) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinalReceipts) GetFinality() []byte {
@@ -1477,7 +1548,7 @@ type SharedProof struct {
 
 func (x *SharedProof) Reset() {
 	*x = SharedProof{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1560,7 @@ func (x *SharedProof) String() string {
 func (*SharedProof) ProtoMessage() {}
 
 func (x *SharedProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1573,7 @@ func (x *SharedProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedProof.ProtoReflect.Descriptor instead.
 func (*SharedProof) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SharedProof) GetSubmissions() []uint64 {
@@ -1561,7 +1632,7 @@ type SubmissionReceipt struct {
 
 func (x *SubmissionReceipt) Reset() {
 	*x = SubmissionReceipt{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1644,7 @@ func (x *SubmissionReceipt) String() string {
 func (*SubmissionReceipt) ProtoMessage() {}
 
 func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1657,7 @@ func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReceipt.ProtoReflect.Descriptor instead.
 func (*SubmissionReceipt) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmissionReceipt) GetSubmission() uint64 {
@@ -1631,7 +1702,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1714,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1727,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusRequest) GetRefs() []string {
@@ -1692,7 +1763,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1775,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1788,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatusResponse) GetStatuses() []*InstructionStatus {
@@ -1745,7 +1816,7 @@ type GetAuthorisationRequest struct {
 
 func (x *GetAuthorisationRequest) Reset() {
 	*x = GetAuthorisationRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1828,7 @@ func (x *GetAuthorisationRequest) String() string {
 func (*GetAuthorisationRequest) ProtoMessage() {}
 
 func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1841,7 @@ func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationRequest.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetAuthorisationRequest) GetSender() uint64 {
@@ -1800,7 +1871,7 @@ type GetAuthorisationResponse struct {
 
 func (x *GetAuthorisationResponse) Reset() {
 	*x = GetAuthorisationResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1883,7 @@ func (x *GetAuthorisationResponse) String() string {
 func (*GetAuthorisationResponse) ProtoMessage() {}
 
 func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1896,7 @@ func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationResponse.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAuthorisationResponse) GetAuthorisation() []byte {
@@ -1853,7 +1924,7 @@ type GetAdmissionRequest struct {
 
 func (x *GetAdmissionRequest) Reset() {
 	*x = GetAdmissionRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1936,7 @@ func (x *GetAdmissionRequest) String() string {
 func (*GetAdmissionRequest) ProtoMessage() {}
 
 func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1949,7 @@ func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionRequest.ProtoReflect.Descriptor instead.
 func (*GetAdmissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAdmissionRequest) GetBic() string {
@@ -1909,7 +1980,7 @@ type GetAdmissionResponse struct {
 
 func (x *GetAdmissionResponse) Reset() {
 	*x = GetAdmissionResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1992,7 @@ func (x *GetAdmissionResponse) String() string {
 func (*GetAdmissionResponse) ProtoMessage() {}
 
 func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2005,7 @@ func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionResponse.ProtoReflect.Descriptor instead.
 func (*GetAdmissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAdmissionResponse) GetReceipt() []byte {
@@ -1972,7 +2043,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2055,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2068,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchOutcomesRequest) GetFromHeight() uint64 {
@@ -2039,7 +2110,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2122,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2135,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchOutcomesResponse) GetBlock() *Block {
@@ -2120,7 +2191,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2203,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2216,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetFields() map[string]string {
@@ -2169,7 +2240,7 @@ type ListPositionsRequest struct {
 
 func (x *ListPositionsRequest) Reset() {
 	*x = ListPositionsRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2252,7 @@ func (x *ListPositionsRequest) String() string {
 func (*ListPositionsRequest) ProtoMessage() {}
 
 func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2265,7 @@ func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPositionsRequest) GetAccount() string {
@@ -2234,7 +2305,7 @@ type ListPositionsResponse struct {
 
 func (x *ListPositionsResponse) Reset() {
 	*x = ListPositionsResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2317,7 @@ func (x *ListPositionsResponse) String() string {
 func (*ListPositionsResponse) ProtoMessage() {}
 
 func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2330,7 @@ func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPositionsResponse) GetStage() Stage {
@@ -2302,7 +2373,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2385,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2398,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatementRequest) GetHeight() uint64 {
@@ -2361,7 +2432,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2444,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2457,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStatementResponse) GetHeight() uint64 {
@@ -2432,7 +2503,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2515,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2528,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Position) GetAccount() string {
@@ -2498,7 +2569,7 @@ type ListUsersRequest struct {
 
 func (x *ListUsersRequest) Reset() {
 	*x = ListUsersRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2581,7 @@ func (x *ListUsersRequest) String() string {
 func (*ListUsersRequest) ProtoMessage() {}
 
 func (x *ListUsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2594,7 @@ func (x *ListUsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsersRequest.ProtoReflect.Descriptor instead.
 func (*ListUsersRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListUsersRequest) GetFromNumber() uint64 {
@@ -2552,7 +2623,7 @@ type ListUsersResponse struct {
 
 func (x *ListUsersResponse) Reset() {
 	*x = ListUsersResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2635,7 @@ func (x *ListUsersResponse) String() string {
 func (*ListUsersResponse) ProtoMessage() {}
 
 func (x *ListUsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2648,7 @@ func (x *ListUsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsersResponse.ProtoReflect.Descriptor instead.
 func (*ListUsersResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListUsersResponse) GetHeight() uint64 {
@@ -2636,7 +2707,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2719,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2732,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *User) GetNumber() uint64 {
@@ -2704,7 +2775,7 @@ type ListOpenTradesRequest struct {
 
 func (x *ListOpenTradesRequest) Reset() {
 	*x = ListOpenTradesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2787,7 @@ func (x *ListOpenTradesRequest) String() string {
 func (*ListOpenTradesRequest) ProtoMessage() {}
 
 func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2800,7 @@ func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
@@ -2762,7 +2833,7 @@ type ListOpenTradesResponse struct {
 
 func (x *ListOpenTradesResponse) Reset() {
 	*x = ListOpenTradesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2845,7 @@ func (x *ListOpenTradesResponse) String() string {
 func (*ListOpenTradesResponse) ProtoMessage() {}
 
 func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2858,7 @@ func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListOpenTradesResponse) GetStage() Stage {
@@ -2842,7 +2913,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2925,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2938,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OpenTrade) GetBody() []byte {
@@ -2947,7 +3018,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3030,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3043,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -3007,7 +3078,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3090,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3103,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -3053,7 +3124,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3136,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3149,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -3105,7 +3176,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3188,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3201,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -3152,7 +3223,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3235,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3248,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -3210,7 +3281,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3293,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3306,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -3274,7 +3345,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3357,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3370,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -3314,7 +3385,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3397,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3410,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -3357,7 +3428,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3440,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3453,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
 }
 
 type GetNetworkResponse struct {
@@ -3429,7 +3500,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3512,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3525,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -3612,7 +3683,7 @@ type SettlementClock struct {
 
 func (x *SettlementClock) Reset() {
 	*x = SettlementClock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3695,7 @@ func (x *SettlementClock) String() string {
 func (*SettlementClock) ProtoMessage() {}
 
 func (x *SettlementClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3708,7 @@ func (x *SettlementClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
 func (*SettlementClock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SettlementClock) GetTime() uint64 {
@@ -3679,7 +3750,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3762,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3775,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -3761,7 +3832,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3844,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3857,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -3813,7 +3884,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +3896,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[48]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +3909,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{48}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -3860,7 +3931,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3943,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[49]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3956,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{49}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3917,7 +3988,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +4000,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[50]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4013,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{50}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -4019,7 +4090,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x123\n" +
-	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\xbb\x02\n" +
+	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\xea\x02\n" +
 	"\rSettleRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -4029,8 +4100,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\x12,\n" +
 	"\x12steps_after_height\x18\x05 \x01(\x04R\x10stepsAfterHeight\x121\n" +
 	"\x12tails_after_height\x18\x06 \x01(\x04H\x00R\x10tailsAfterHeight\x88\x01\x01\x12-\n" +
-	"\x04tail\x18\a \x01(\v2\x19.tidewater.v1.TailRequestR\x04tailB\x15\n" +
-	"\x13_tails_after_height\"y\n" +
+	"\x04tail\x18\a \x01(\v2\x19.tidewater.v1.TailRequestR\x04tail\x12-\n" +
+	"\x04room\x18\b \x01(\v2\x19.tidewater.v1.RoomRequestR\x04roomB\x15\n" +
+	"\x13_tails_after_height\";\n" +
+	"\vRoomRequest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"y\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1f\n" +
@@ -4062,7 +4137,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgain\x12,\n" +
 	"\x04tail\x18\x05 \x01(\v2\x16.tidewater.v1.TailPageH\x00R\x04tail\x12\x14\n" +
 	"\x04busy\x18\x06 \x01(\bH\x00R\x04busyB\a\n" +
-	"\x05event\"\xf4\x03\n" +
+	"\x05event\"\x88\x04\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -4075,7 +4150,9 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\ffinal_height\x18\a \x01(\x04R\vfinalHeight\x12\x1b\n" +
 	"\task_again\x18\b \x03(\rR\baskAgain\x12K\n" +
 	"\n" +
-	"first_uses\x18\t \x03(\v2,.tidewater.v1.Acknowledgement.FirstUsesEntryR\tfirstUses\x1aW\n" +
+	"first_uses\x18\t \x03(\v2,.tidewater.v1.Acknowledgement.FirstUsesEntryR\tfirstUses\x12\x12\n" +
+	"\x04full\x18\n" +
+	" \x01(\bR\x04full\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\x1a<\n" +
@@ -4372,7 +4449,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
@@ -4385,165 +4462,167 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 8: tidewater.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 9: tidewater.v1.SubmitResponse
 	(*SettleRequest)(nil),            // 10: tidewater.v1.SettleRequest
-	(*TailRequest)(nil),              // 11: tidewater.v1.TailRequest
-	(*TailPage)(nil),                 // 12: tidewater.v1.TailPage
-	(*SentProof)(nil),                // 13: tidewater.v1.SentProof
-	(*SettleResponse)(nil),           // 14: tidewater.v1.SettleResponse
-	(*Acknowledgement)(nil),          // 15: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),            // 16: tidewater.v1.FinalReceipts
-	(*SharedProof)(nil),              // 17: tidewater.v1.SharedProof
-	(*SubmissionReceipt)(nil),        // 18: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 19: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 20: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 21: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 22: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 23: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 24: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 25: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 26: tidewater.v1.WatchOutcomesResponse
-	(*Outcome)(nil),                  // 27: tidewater.v1.Outcome
-	(*ListPositionsRequest)(nil),     // 28: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 29: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 30: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 31: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 32: tidewater.v1.Position
-	(*ListUsersRequest)(nil),         // 33: tidewater.v1.ListUsersRequest
-	(*ListUsersResponse)(nil),        // 34: tidewater.v1.ListUsersResponse
-	(*User)(nil),                     // 35: tidewater.v1.User
-	(*ListOpenTradesRequest)(nil),    // 36: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 37: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 38: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 39: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 40: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 41: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 42: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 43: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 44: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 45: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 46: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 47: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 48: tidewater.v1.GetNetworkResponse
-	(*SettlementClock)(nil),          // 49: tidewater.v1.SettlementClock
-	(*Proposal)(nil),                 // 50: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 51: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 52: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 53: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 54: tidewater.v1.Evidence
-	nil,                              // 55: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 56: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 57: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 58: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 59: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 60: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 61: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 62: tidewater.v1.User.FieldsEntry
-	nil,                              // 63: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 64: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 65: tidewater.v1.GetBooksRequest
-	(*ListAssetsRequest)(nil),        // 66: tidewater.v1.ListAssetsRequest
-	(*ListMembersRequest)(nil),       // 67: tidewater.v1.ListMembersRequest
-	(*ListHolidaysRequest)(nil),      // 68: tidewater.v1.ListHolidaysRequest
-	(*GetGovernanceRequest)(nil),     // 69: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 70: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 71: tidewater.v1.GetBooksResponse
-	(*ListAssetsResponse)(nil),       // 72: tidewater.v1.ListAssetsResponse
-	(*ListMembersResponse)(nil),      // 73: tidewater.v1.ListMembersResponse
-	(*ListHolidaysResponse)(nil),     // 74: tidewater.v1.ListHolidaysResponse
-	(*GetGovernanceResponse)(nil),    // 75: tidewater.v1.GetGovernanceResponse
+	(*RoomRequest)(nil),              // 11: tidewater.v1.RoomRequest
+	(*TailRequest)(nil),              // 12: tidewater.v1.TailRequest
+	(*TailPage)(nil),                 // 13: tidewater.v1.TailPage
+	(*SentProof)(nil),                // 14: tidewater.v1.SentProof
+	(*SettleResponse)(nil),           // 15: tidewater.v1.SettleResponse
+	(*Acknowledgement)(nil),          // 16: tidewater.v1.Acknowledgement
+	(*FinalReceipts)(nil),            // 17: tidewater.v1.FinalReceipts
+	(*SharedProof)(nil),              // 18: tidewater.v1.SharedProof
+	(*SubmissionReceipt)(nil),        // 19: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 20: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 21: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 22: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 23: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 24: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 25: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 26: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 27: tidewater.v1.WatchOutcomesResponse
+	(*Outcome)(nil),                  // 28: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 29: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 30: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 31: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 32: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 33: tidewater.v1.Position
+	(*ListUsersRequest)(nil),         // 34: tidewater.v1.ListUsersRequest
+	(*ListUsersResponse)(nil),        // 35: tidewater.v1.ListUsersResponse
+	(*User)(nil),                     // 36: tidewater.v1.User
+	(*ListOpenTradesRequest)(nil),    // 37: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 38: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 39: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 40: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 41: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 42: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 43: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 44: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 45: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 46: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 47: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 48: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 49: tidewater.v1.GetNetworkResponse
+	(*SettlementClock)(nil),          // 50: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 51: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 52: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 53: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 54: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 55: tidewater.v1.Evidence
+	nil,                              // 56: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 57: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 58: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 59: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 60: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 61: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 62: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 63: tidewater.v1.User.FieldsEntry
+	nil,                              // 64: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 65: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 66: tidewater.v1.GetBooksRequest
+	(*ListAssetsRequest)(nil),        // 67: tidewater.v1.ListAssetsRequest
+	(*ListMembersRequest)(nil),       // 68: tidewater.v1.ListMembersRequest
+	(*ListHolidaysRequest)(nil),      // 69: tidewater.v1.ListHolidaysRequest
+	(*GetGovernanceRequest)(nil),     // 70: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 71: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 72: tidewater.v1.GetBooksResponse
+	(*ListAssetsResponse)(nil),       // 73: tidewater.v1.ListAssetsResponse
+	(*ListMembersResponse)(nil),      // 74: tidewater.v1.ListMembersResponse
+	(*ListHolidaysResponse)(nil),     // 75: tidewater.v1.ListHolidaysResponse
+	(*GetGovernanceResponse)(nil),    // 76: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
 	6,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	55, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	56, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
 	1,  // 4: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
 	5,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	16, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
-	11, // 7: tidewater.v1.SettleRequest.tail:type_name -> tidewater.v1.TailRequest
-	13, // 8: tidewater.v1.TailPage.proofs:type_name -> tidewater.v1.SentProof
-	15, // 9: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	16, // 10: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	12, // 11: tidewater.v1.SettleResponse.tail:type_name -> tidewater.v1.TailPage
-	7,  // 12: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	56, // 13: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	57, // 14: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
-	18, // 15: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	17, // 16: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
-	58, // 17: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
-	5,  // 18: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	59, // 19: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	60, // 20: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
-	4,  // 21: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	27, // 22: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	61, // 23: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
-	0,  // 24: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	32, // 25: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	35, // 26: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
-	62, // 27: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
-	0,  // 28: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	38, // 29: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	2,  // 30: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	2,  // 31: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	63, // 32: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	41, // 33: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	4,  // 34: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	44, // 35: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	4,  // 36: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	3,  // 37: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	4,  // 38: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	4,  // 39: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	51, // 40: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	50, // 41: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	49, // 42: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
-	54, // 43: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	6,  // 44: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	8,  // 45: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	10, // 46: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	19, // 47: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	21, // 48: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	23, // 49: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	64, // 50: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	65, // 51: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	25, // 52: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	28, // 53: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	30, // 54: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	36, // 55: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	33, // 56: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
-	66, // 57: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
-	67, // 58: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
-	68, // 59: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
-	39, // 60: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	42, // 61: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	45, // 62: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	47, // 63: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	52, // 64: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	69, // 65: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	9,  // 66: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	14, // 67: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	20, // 68: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	22, // 69: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	24, // 70: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	70, // 71: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	71, // 72: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	26, // 73: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	29, // 74: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	31, // 75: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	37, // 76: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	34, // 77: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
-	72, // 78: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
-	73, // 79: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
-	74, // 80: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
-	40, // 81: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	43, // 82: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	46, // 83: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	48, // 84: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	53, // 85: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	75, // 86: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	66, // [66:87] is the sub-list for method output_type
-	45, // [45:66] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	17, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
+	12, // 7: tidewater.v1.SettleRequest.tail:type_name -> tidewater.v1.TailRequest
+	11, // 8: tidewater.v1.SettleRequest.room:type_name -> tidewater.v1.RoomRequest
+	14, // 9: tidewater.v1.TailPage.proofs:type_name -> tidewater.v1.SentProof
+	16, // 10: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	17, // 11: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	13, // 12: tidewater.v1.SettleResponse.tail:type_name -> tidewater.v1.TailPage
+	7,  // 13: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	57, // 14: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	58, // 15: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	19, // 16: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	18, // 17: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
+	59, // 18: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	5,  // 19: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	60, // 20: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	61, // 21: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	4,  // 22: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	28, // 23: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	62, // 24: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	0,  // 25: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
+	33, // 26: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	36, // 27: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
+	63, // 28: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
+	0,  // 29: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	39, // 30: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	2,  // 31: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	2,  // 32: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	64, // 33: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	42, // 34: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	4,  // 35: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	45, // 36: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	4,  // 37: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	3,  // 38: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	4,  // 39: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	4,  // 40: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	52, // 41: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	51, // 42: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	50, // 43: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	55, // 44: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	6,  // 45: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	8,  // 46: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	10, // 47: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	20, // 48: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	22, // 49: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	24, // 50: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	65, // 51: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	66, // 52: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	26, // 53: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	29, // 54: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	31, // 55: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	37, // 56: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	34, // 57: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
+	67, // 58: tidewater.v1.DeskService.ListAssets:input_type -> tidewater.v1.ListAssetsRequest
+	68, // 59: tidewater.v1.DeskService.ListMembers:input_type -> tidewater.v1.ListMembersRequest
+	69, // 60: tidewater.v1.DeskService.ListHolidays:input_type -> tidewater.v1.ListHolidaysRequest
+	40, // 61: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	43, // 62: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	46, // 63: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	48, // 64: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	53, // 65: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	70, // 66: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	9,  // 67: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	15, // 68: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	21, // 69: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	23, // 70: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	25, // 71: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	71, // 72: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	72, // 73: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	27, // 74: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	30, // 75: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	32, // 76: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	38, // 77: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	35, // 78: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	73, // 79: tidewater.v1.DeskService.ListAssets:output_type -> tidewater.v1.ListAssetsResponse
+	74, // 80: tidewater.v1.DeskService.ListMembers:output_type -> tidewater.v1.ListMembersResponse
+	75, // 81: tidewater.v1.DeskService.ListHolidays:output_type -> tidewater.v1.ListHolidaysResponse
+	41, // 82: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	44, // 83: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	47, // 84: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	49, // 85: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	54, // 86: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	76, // 87: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	67, // [67:88] is the sub-list for method output_type
+	46, // [46:67] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -4556,7 +4635,7 @@ func file_tidewater_v1_desk_proto_init() {
 	file_tidewater_v1_register_proto_init()
 	file_tidewater_v1_desk_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[10].OneofWrappers = []any{
+	file_tidewater_v1_desk_proto_msgTypes[11].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),
 		(*SettleResponse_Replicated)(nil),
 		(*SettleResponse_Final)(nil),
@@ -4564,17 +4643,17 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Tail)(nil),
 		(*SettleResponse_Busy)(nil),
 	}
-	file_tidewater_v1_desk_proto_msgTypes[15].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[28].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[32].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -196,6 +196,9 @@ func (n *Node) Flooding(envelopes []instruction.Sealed) bool {
 	return n.fault.Load() == Overloaded && slices.ContainsFunc(encoded, func(one []byte) bool { return len(one) > 0 })
 }
 
+// Room implements api.Pool.
+func (n *Node) Room(uint64, int) bool { return n.fault.Load() != Overloaded }
+
 func (n *Node) step(block *chain.Block, batches []*mempool.Batch, final chain.FinalBlock) {
 	if n.fault.Load() == CutOff {
 		return
