@@ -67,6 +67,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [checkpoint-log](checkpoint-log.md), [checkpoints](checkpoints.md) | Checkpoints and returns that cost what has changed; the first design, which wrote the whole state |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
+| [bucket](bucket.md) | Old history in an object store: volumes, their index, and whether it holds at 4 billion |
 | [histories](histories.md) | Proving that a member has missed nothing |
 | [migration](migration.md) | Why format 2 starts from a new genesis |
 | [performance](performance.md) | The measurements of format 1, with [earlier ones](performance/earlier.md), [CometBFT](performance/one-machine.md) and [the fault trials](performance/faults.md) |

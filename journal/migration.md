@@ -15,4 +15,4 @@ We took the last. An archive reads format 1's checkpoint and stored outcomes, an
 - **It can be killed at any step.** It first shuts the old build out of every directory, and replaces the genesis file last. A test cuts it short at each step in turn.
 - A copy of a bundle that lacked one file would have lost old history without a word. It now lists its files.
 
-**What is left.** Peers don't serve the old chain's outcomes to each other, so an archive that joins later, or loses its disk, needs the bundle. The tests migrate a devnet of four validators. Nothing larger has been tried.
+**What is left.** Peers [now serve](bucket.md#the-history-from-before-a-migration-and-the-days-books) the old chain's outcomes. The tests migrate a devnet of four validators. Nothing larger has been tried.
