@@ -98,29 +98,28 @@ func (s *Store) ReadCheckpoint(height uint64) (Checkpoint, error) {
 	return c, nil
 }
 
-// A step of PrepareCheckpoint writes or syncs so many pieces, which takes about a second on a disk that is very slow.
-const writtenAtOnce, syncedAtOnce = 16, 3
+// syncedAtOnce is how many pieces a step of PrepareCheckpoint writes and syncs. That takes under a second on a disk that is very
+// slow, and leaves little in front of the sync that a vote waits for.
+const syncedAtOnce = 3
 
 // PrepareCheckpoint does a bounded part of what WriteCheckpoint would do for a checkpoint's pieces. It reports true once
 // nothing of that is left.
 func (s *Store) PrepareCheckpoint(c Checkpoint, fresh map[chain.Hash][]byte) (ready bool, _ error) {
-	var unwritten, written []chain.Hash
+	var some []chain.Hash
 	for _, hash := range c.pieces() {
-		if state := s.pieces.state(hash); state == unsynced {
-			written = append(written, hash)
-		} else if state != synced && fresh[hash] != nil {
-			unwritten = append(unwritten, hash)
+		if state := s.pieces.state(hash); len(some) < syncedAtOnce && (state == unsynced || state != synced && fresh[hash] != nil) {
+			some = append(some, hash)
 		}
 	}
-	for _, hash := range unwritten[:min(len(unwritten), writtenAtOnce)] {
-		if err := s.PutPiece(hash, fresh[hash]); err != nil {
-			return false, err
+	for _, hash := range some {
+		if data := fresh[hash]; data != nil {
+			_ = s.PutPiece(hash, data) // A failure is the store's, and is returned below.
 		}
 	}
-	if err := s.Err(); err != nil || len(unwritten) > 0 || len(written) == 0 {
-		return len(unwritten) == 0, err
+	if err := s.Err(); err != nil {
+		return false, err
 	}
-	return false, s.fail(s.pieces.sync(written[:min(len(written), syncedAtOnce)]))
+	return len(some) == 0, s.fail(s.pieces.sync(some))
 }
 
 // WriteCheckpoint durably writes a checkpoint, after those of its pieces that are in fresh. It then removes old
