@@ -1,5 +1,7 @@
 # Batches take two hops
 
+**[Lanes](lanes.md) have since replaced much of this.**
+
 **The problem.** A batcher sent every batch to every relay, so what it sent grew with their number. At `62eb38a` the busiest relay sent 18 MB/s with about 230 relays, and 21 MB/s with 443.
 With 443 its links timed out and were dialled again, and the network settled 250 transfers a second with no fault at all. Most relays sent next to nothing meanwhile, since desks use only a few.
 

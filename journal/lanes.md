@@ -1,7 +1,7 @@
 # Two lanes for each relay
 
 **The problem.** The mempool rationed whatever anyone passed on, and so had to guess whose fault a copy was. It had twelve limits (claims, doubles, ranks, tiers, waste, trust, tabs, quotas, odds and more) in 5,900 lines, and bugs 110, 113, 122, 139 and 212 were each a hole between two of them.
-On 2,000 validators it also cost each relay 500 packets a second each way, and a first peak day collapsed in a storm of repacked batches. That mempool is at `96af0dd7`.
+It also sent every small cut and announcement to every relay, and on 2,000 validators a first peak day collapsed in a storm of repacked batches. That mempool is at `96af0dd7`.
 
 ## The design that we began with, and what we kept
 
@@ -20,7 +20,25 @@ The plan was a chain of batches for each relay, with credit that every block sha
 **The grid.** All of a group choose the same forwarders and cut together, so one message carries a whole group's batches. Forwarders no longer take turns: after a drop, each turn would find new ones that are away.
 Nothing goes to the proposer directly either, so it names only what has had time to reach the voters too.
 
-RESULTS
+## What it gave
+
+One run each. The peak day on the standard deployment, on the same machines and with the same clients. The lanes played second, when the machines' memory was warm.
+
+| | Before, `593810e9` | Lanes |
+|---|---|---|
+| p99 around the worst fault | 5.26 s | 4.49 s |
+| A row's age when its block opens, at p99 | 2.5 to 2.6 s | 2.15 s, and 2.4 after the thaw |
+| A ledger node sends, for a load of about 1.6 MB/s | 2.63 MB/s | 2.34 MB/s |
+| A ledger node takes | 0.281 core | 0.279 core |
+| Heights in emergency mode, of 165 | 17 | 27 |
+| Lines, and methods of `Pool` | 5,900 and 240 | 4,400 and 90 |
+
+The floor for the age is the interval and one trip, about 2.1 s. We don't know why more heights went to emergency mode: an absent first proposer is the usual cause, and the draws differ.
+The gain by each part was not measured on real machines. In `tidelab sim play`, with 75 relays, a relay's packets fell from 179 a second to 95, and signatures checked rose from 1,090 to 1,540.
+In the package's own model 200 busy relays send under 140 messages a second each, and request nothing.
+
+**After that run** a thawed relay was found to check seconds of stale batches, to look for missing ones twenty times a second while it caught up, and to be a forwarder again at once. All three are mended, and none has been measured.
+Batchers' signatures took 4% of a ledger node then. They are checked singly, on the loop, and could join the desks' joint check.
 
 ## What we had wrong
 

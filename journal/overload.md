@@ -1,5 +1,7 @@
 # Slow, and not stopped
 
+**[Lanes](lanes.md) have since replaced much of this.**
+
 **The problem.** At `62eb38a`, 200 validators of equal stake on 8 cores settled 47,000 rows when 48,000 were offered in a minute, but only 35,000 when 180,000 were. More load gave less.
 There were two causes, and each is work that is made by being slow.
 

@@ -1,5 +1,7 @@
 # A full block is not always a busy one
 
+**[Lanes](lanes.md) have since replaced much of this.**
+
 A block that was full owed each member only its fair share, which we said was about 75 transfers. An independent review showed that it was 3. A share is counted in a block's room, and a batch takes at least one of
 1,024 places. So a censor with no member's key could copy three waiting transfers of each member, one to a batch, fill the other places with replays, and leave out the rest.
 In a test, relays accepted a block with 540 of 5,940 waiting transfers. The schedule of proposers is public, so an attacker could do that for as many heights in a row as it had bought.

@@ -1,5 +1,7 @@
 # Rationing by the relay that sent a batch
 
+**[Lanes](lanes.md) have since replaced much of this.**
+
 *How bugs [74](bugs/bug-74-replays-collapse-the-chain.md), [75](bugs/bug-75-a-censor-holds-a-member-back.md) and [76](bugs/bug-76-outlast-canvass.md) were dealt with, and notes on [77](bugs/bug-77-collapse-on-crowded-machines.md). [network.md](../docs/network.md#censorship) has the rules.*
 
 **The problem.** A batch cost its sender nothing, and all that followed was rationed by what the batch claimed to hold. Only honest batchers obeyed the window. A receiver had a fixed room of twelve blocks, and decoded even what it then dropped.

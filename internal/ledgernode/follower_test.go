@@ -51,7 +51,6 @@ func newTestFollower(t *testing.T) *testFollower {
 
 type emptyStore struct{ mempool.Store }
 
-func (emptyStore) PendingBatches() []chain.Hash { return nil }
 
 func resultsOf(block *chain.Block) chain.Results { return chain.Results{State: block.Hash()} }
 
