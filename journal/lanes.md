@@ -35,7 +35,7 @@ One run each. The peak day on the standard deployment, on the same machines and 
 
 The floor for the age is the interval and one trip, about 2.1 s. We don't know why more heights went to emergency mode: an absent first proposer is the usual cause, and the draws differ.
 The gain by each part was not measured on real machines. In `tidelab sim play`, with 75 relays, a relay's packets fell from 179 a second to 95, and signatures checked rose from 1,090 to 1,540.
-In the package's own model 200 busy relays send under 140 messages a second each, and request nothing.
+In the package's own model 200 busy relays send 108 messages a second each, and request nothing.
 
 **After that run** a thawed relay was found to check seconds of stale batches, to look for missing ones twenty times a second while it caught up, and to be a forwarder again at once. All three are mended, and none has been measured.
 Batchers' signatures took 4% of a ledger node then. They are checked singly, on the loop, and could join the desks' joint check.

@@ -51,7 +51,6 @@ func newTestFollower(t *testing.T) *testFollower {
 
 type emptyStore struct{ mempool.Store }
 
-
 func resultsOf(block *chain.Block) chain.Results { return chain.Results{State: block.Hash()} }
 
 // tell returns the reports that the notices lead to.

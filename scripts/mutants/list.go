@@ -804,7 +804,7 @@ var mutants = []mutant{
 	{"a relay that catches up checks batches that will be final first", mempool + "/checks.go",
 		`len(c.waiting) > 0 && c.CatchingUp(c.now)`, `false`, []string{mempool}},
 	{"checks that were put off are never made", mempool + "/pool.go",
-		`p.announceAt, p.checker.resumeAt,`, `p.announceAt,`, []string{mempool}},
+		`p.nextAnnouncement, p.checker.resumeAt,`, `p.nextAnnouncement,`, []string{mempool}},
 	{"a lane has no limit", mempool + "/lanes.go",
 		`return !used.fills(l, slot.isBulk()) && !isCrowded`, `return !isCrowded`, []string{mempool}},
 	{"an express lane takes a batch of any size", mempool + "/intake.go",

@@ -155,7 +155,7 @@ func (p *Pool) makeBatch(slot Slot, contents []*submission) *heldBatch {
 		h.own = new(ownBatch) // So the shelf prefers it.
 		p.shelf.add(h)
 	}
-	h.checkedAt, h.signedAt, h.own = p.now, signedAt, &ownBatch{missedAt: p.missedAt(), announceAt: p.now.Add(unacknowledgedTime*3/4 + p.lag())}
+	h.checkedAt, h.signedAt, h.own = p.now, signedAt, &ownBatch{missedAt: p.aimedAt.Add(p.limits.timeout), announceAt: p.now.Add(unacknowledgedTime*3/4 + p.lag())}
 	if p.routes.groups == nil {
 		h.toldAt = p.now
 	}

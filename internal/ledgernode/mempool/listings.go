@@ -113,7 +113,7 @@ func (p *Pool) reviewWitnesses(h *heldBatch) {
 	if h.own.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) ||
 		p.Network.Certifies(chain.Statement{Kind: chain.Check, Electorate: p.Network.Electorate}, holders) {
 		h.own.isReplicated, p.replicatedCutAt = true, timer.Later(p.replicatedCutAt, h.checkedAt)
-		h.own.announceAt = h.own.missedAt
+		h.own.announceAt = p.announceAt(h)
 		p.submissions.noteReplicated(h)
 	}
 }
@@ -124,14 +124,13 @@ func (p *Pool) ownWaiting() []*heldBatch {
 	return slices.DeleteFunc(batches, func(h *heldBatch) bool { return h.own == nil })
 }
 
-// missedAt returns when to announce a batch that is cut now, unless a candidate names it. While few relays are busy there
-// are few pushes to mend gaps, and announcements cost little, so they come sooner.
-func (p *Pool) missedAt() time.Time {
-	missedAt := p.aimedAt.Add(p.limits.timeout)
-	if max(p.wereBusy, p.lanes.busyRelays()) <= len(p.routes.groups) && p.routes.groups != nil {
-		return timer.Earlier(missedAt, p.now.Add(p.limits.interval/3))
+// announceAt returns when to announce a batch that is replicated, unless a candidate names it. While few relays are busy
+// there are few pushes to mend gaps, and announcements cost little, so the first comes sooner.
+func (p *Pool) announceAt(h *heldBatch) time.Time {
+	if h.toldAt.IsZero() && max(p.wereBusy, p.lanes.busyRelays()) <= len(p.routes.groups) {
+		return timer.Earlier(h.own.missedAt, h.checkedAt.Add(p.limits.interval/3))
 	}
-	return missedAt
+	return h.own.missedAt
 }
 
 // announce lists this relay's slots to all the others, if any has missed its block, or has yet to be replicated. One that a candidate names, or that
@@ -141,6 +140,9 @@ func (p *Pool) announce() {
 	for _, h := range own {
 		if !timer.HasPassed(h.own.announceAt, p.now) {
 			continue
+		}
+		if h.own.announceAt = p.announceAt(h); h.own.isReplicated && h.own.announceAt.After(p.now) {
+			continue // More relays have turned out to be busy.
 		}
 		h.own.announceAt = p.now.Add(p.limits.timeout)
 		if !h.own.isReplicated {
@@ -162,8 +164,8 @@ func (p *Pool) announce() {
 }
 
 func (p *Pool) planAnnouncement() {
-	p.announceAt = time.Time{}
+	p.nextAnnouncement = time.Time{}
 	for _, h := range p.ownWaiting() {
-		p.announceAt = timer.FirstDeadline(p.announceAt, h.own.announceAt)
+		p.nextAnnouncement = timer.FirstDeadline(p.nextAnnouncement, h.own.announceAt)
 	}
 }

@@ -150,7 +150,7 @@ type Pool struct {
 	lastBulk  int
 	timetable timetable
 	// cutAt is zero while nothing is queued. aimedAt is the opening that that cut is meant for.
-	cutAt, aimedAt, announceAt time.Time
+	cutAt, aimedAt, nextAnnouncement time.Time
 	// acknowledgedAt is when the last acknowledgement came, and replicatedCutAt when the newest replicated batch was cut.
 	acknowledgedAt, replicatedCutAt time.Time
 	// wereBusy is how many relays had batches waiting when the last round ended.
@@ -272,7 +272,7 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(p.forwarder.flushAt, now) {
 		p.forwarder.flush()
 	}
-	if timer.HasPassed(p.announceAt, now) {
+	if timer.HasPassed(p.nextAnnouncement, now) {
 		p.announce()
 	}
 	if p.AwaitsOffers() && timer.HasPassed(p.canvass.askAgainAt, now) {
@@ -292,7 +292,7 @@ func (p *Pool) Tick(now time.Time) {
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutAt, p.forwarder.flushAt, p.announceAt, p.checker.resumeAt, p.server.outflow.resumeAt)
+	deadline := timer.FirstDeadline(p.cutAt, p.forwarder.flushAt, p.nextAnnouncement, p.checker.resumeAt, p.server.outflow.resumeAt)
 	if p.AwaitsOffers() {
 		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
 	}
