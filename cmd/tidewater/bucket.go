@@ -50,7 +50,7 @@ func newBucketCommand() *cobra.Command {
 	var recipients []string
 	var from uint64
 	create := h.command("init", "Make a new bucket's key, and a recovery key to keep offline", func(command *cobra.Command) error { return h.create(command, recipients) })
-	create.Flags().StringArrayVar(&recipients, "also", nil, "a further age `RECIPIENT`, whose identity can recover the key too")
+	create.Flags().StringArrayVar(&recipients, "also", nil, "a further post-quantum age `RECIPIENT`, whose identity can recover the key too")
 	check := h.command("check", "Read the whole bucket, and check it against the chain's proofs", func(command *cobra.Command) error { return h.check(command, from) })
 	check.Flags().Uint64Var(&from, "from", 0, "the first `VOLUME`, to go on with a check that was cut short")
 	restore := h.command("recover", "Get the bucket's key back from the bucket, with the recovery key", h.restore)
@@ -101,7 +101,7 @@ func (h *bucketHome) load() error {
 func (h *bucketHome) create(command *cobra.Command, others []string) error {
 	var recipients []age.Recipient
 	for _, text := range others {
-		recipient, err := age.ParseRecipients(strings.NewReader(text))
+		recipient, err := age.ParsePostQuantumRecipients(strings.NewReader(text))
 		if err != nil {
 			return fmt.Errorf("--also: %w", err)
 		}
@@ -134,7 +134,7 @@ func (h *bucketHome) create(command *cobra.Command, others []string) error {
 }
 
 func (h *bucketHome) makeRecoveryKey() (age.Recipient, error) {
-	made, err := age.GenerateX25519Identity()
+	made, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return nil, err
 	}
@@ -146,13 +146,10 @@ func (h *bucketHome) makeRecoveryKey() (age.Recipient, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch identity := identities[0].(type) {
-	case *age.X25519Identity:
-		return identity.Recipient(), nil
-	case *age.HybridIdentity:
+	if identity, hybrid := identities[0].(*age.HybridIdentity); hybrid {
 		return identity.Recipient(), nil
 	}
-	return nil, errors.New("it is no plain age identity")
+	return nil, errors.New("it is no post-quantum age identity: name a new file, or make one with `age-keygen -pq`")
 }
 
 func (h *bucketHome) readRecoveryKey() ([]age.Identity, error) {

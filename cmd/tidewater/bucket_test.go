@@ -34,9 +34,9 @@ func TestABucketsKeyIsRecoveredWithTheRecoveryKeyAlone(t *testing.T) {
 	must.Do(home.Write(dir))
 	self.Fail(t, dir, "bucket check", "tidewater bucket init")
 
-	auditor := must.Get(age.GenerateX25519Identity())
+	auditor := must.Get(age.GenerateHybridIdentity())
 	must.Do(os.WriteFile(filepath.Join(dir, "auditor.txt"), []byte(auditor.String()+"\r\n"), 0o600))
-	must.Do(os.WriteFile(filepath.Join(dir, "stranger.txt"), []byte(must.Get(age.GenerateX25519Identity()).String()), 0o600))
+	must.Do(os.WriteFile(filepath.Join(dir, "stranger.txt"), []byte(must.Get(age.GenerateHybridIdentity()).String()), 0o600))
 	self.Succeed(t, dir, "bucket init --recovery-key offline.txt --also "+auditor.Recipient().String())
 	self.Fail(t, dir, "bucket init --recovery-key other.txt", "prepared for this chain already")
 	path := filepath.Join(dir, "bucket.key")

@@ -37,7 +37,7 @@ func (n *network) newBucket(at objects.Settings) config.Bucket {
 	settings, key := config.Bucket{Settings: at, Key: filepath.Join(n.TempDir(), "bucket.key")}, vault.NewKey()
 	n.check(os.WriteFile(settings.Key, key.Text(), 0o600))
 	network := must.Get(epoch.NewHistory(n.cluster.Genesis, chain.BLS())).First()
-	recovery := must.Get(age.GenerateX25519Identity()).Recipient()
+	recovery := must.Get(age.GenerateHybridIdentity()).Recipient()
 	n.check(bucket.Create(n.Context(), must.Get(objects.NewS3(at)), network, key, bucket.Limits{Heights: 8, Bytes: 1 << 20}, recovery))
 	return settings
 }

@@ -475,7 +475,8 @@ func TestOnARealServer(t *testing.T) {
 func survivesKills(t *testing.T, settings objects.Settings) {
 	w := newWorld(t, must.Get(objects.NewS3(settings)), 4)
 	var kill atomic.Pointer[func(*http.Request)]
-	proxy := &httputil.ReverseProxy{Director: httputil.NewSingleHostReverseProxy(must.Get(url.Parse(settings.Endpoint))).Director, ErrorHandler: func(http.ResponseWriter, *http.Request, error) {}}
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(settings.Endpoint)))
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
 	front := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, request *http.Request) {
 		if cut := kill.Load(); cut != nil && request.Method == http.MethodPut {
 			(*cut)(request)

@@ -70,7 +70,7 @@ func foundWorld(t testing.TB, opens func(hold func(instruction.Account, string, 
 	var opening bytes.Buffer
 	hash := must.Get(ledger.WriteOpening(&opening, holdings, open...))
 	w.opening, w.Network = opening.Bytes(), chaintest.New(t, []uint64{10, 1}, w.market.Found, adjust, func(file *genesis.File) { file.Opening = hash })
-	must.Do(Create(t.Context(), in, w.Network.Network, w.key, limits, must.Get(age.GenerateX25519Identity()).Recipient()))
+	must.Do(Create(t.Context(), in, w.Network.Network, w.key, limits, must.Get(age.GenerateHybridIdentity()).Recipient()))
 	return w
 }
 

@@ -40,7 +40,7 @@ func migratedWorld(t *testing.T) *world {
 			w.Keyring[bls.NewSecretKey(key.Vote).Public()] = bls.NewSecretKey(key.Vote)
 		}
 	}
-	must.Do(Create(t.Context(), w.bucket, w.Network.Network, w.key, Limits{Heights: 16, Bytes: 1 << 20}, must.Get(age.GenerateX25519Identity()).Recipient()))
+	must.Do(Create(t.Context(), w.bucket, w.Network.Network, w.key, Limits{Heights: 16, Bytes: 1 << 20}, must.Get(age.GenerateHybridIdentity()).Recipient()))
 	w.plain = &archive{world: w, files: disk.OS{}, directory: devnet + "/validators/0/ledger", options: store.Options{Archive: true, Origin: w.Origin.Height}}
 	w.plain.start()
 	t.Cleanup(func() { w.plain.stop() })

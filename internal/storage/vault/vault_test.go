@@ -92,7 +92,7 @@ func TestObjectsAreCountedPastHolesInAFewRequests(t *testing.T) {
 
 func TestOnlyARecoveryKeyRecoversTheKey(t *testing.T) {
 	store, key := new(objects.Memory), NewKey()
-	first, second, stranger := must.Get(age.GenerateX25519Identity()), must.Get(age.GenerateX25519Identity()), must.Get(age.GenerateX25519Identity())
+	first, second, stranger := must.Get(age.GenerateHybridIdentity()), must.Get(age.GenerateHybridIdentity()), must.Get(age.GenerateHybridIdentity())
 	must.Do(Escrow(t.Context(), store, "chain/", key, first.Recipient(), second.Recipient()))
 	for identity, may := range map[age.Identity]bool{first: true, second: true, stranger: false} {
 		if got, err := Recover(t.Context(), store, "chain/", identity); (got == key) != may || (err == nil) != may {
