@@ -15,6 +15,8 @@ const (
 	// verificationSize is the load of waiting batches that is checked together. Signatures are cheaper in bulk, so a
 	// relay that has fallen behind checks faster than one that keeps up.
 	verificationSize = MaxSize
+	// verificationTime makes that less on a very slow machine, whose validator must not take one long check for a hang.
+	verificationTime = 500 * time.Millisecond
 	// maxVerifications bounds the checks under way, and so how long a batch that a vote needs waits behind others.
 	maxVerifications = 4
 	// checkCost is about what one signature takes, for the simulator.
@@ -81,8 +83,8 @@ func (c *checker) start() {
 	}
 	// A small check can grow while another is under way.
 	for len(c.waiting) > 0 && (c.verifications == 0 || c.verifications < maxVerifications && c.waitingLoad >= verificationSize) {
-		count, load := 0, 0
-		for ; count < len(c.waiting) && load < verificationSize; count++ {
+		count, load, enough := 0, 0, min(verificationSize, max(verificationTime.Seconds()/c.speed.secondsPerByte(), 1))
+		for ; count < len(c.waiting) && float64(load) < enough; count++ {
 			load += c.waiting[count].Load
 		}
 		checks := slices.Clone(c.waiting[:count])
