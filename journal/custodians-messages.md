@@ -31,7 +31,7 @@ Single runs, on three cores that also ran four validators.
 
 | | 10 rows | Many rows |
 |---|---|---|
-| Gateway, 500 ms blocks | 0.59 s | 20,000 in 18.5 to 20 s, with 1.3 ms of CPU each and 300 MB |
+| Gateway, 500 ms blocks | 0.59 s | 20,000 in 18.5 to 20 s, with 1.3 ms of CPU each and 300 MB; 100,000 in 147 s, with 1.5 ms and 710 MB |
 | TypeScript client, 2 s blocks | 2.2 s | 100,000 in 18.4 s, with 17.4 s of CPU; 773 MB before the changes below |
 
 The gateway's profile is flat: a third in system calls for its files, a fifth in parsing XML. Writing XML by hand cut user time from 0.86 to 0.77 ms a message, and left the wall time as it was. Larger turns and 128 workers gained nothing, and were taken out.
