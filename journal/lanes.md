@@ -37,7 +37,11 @@ The floor for the age is the interval and one trip, about 2.1 s. We don't know w
 The gain by each part was not measured on real machines. In `tidelab sim play`, with 75 relays, a relay's packets fell from 179 a second to 95, and signatures checked rose from 1,090 to 1,540.
 In the package's own model 200 busy relays send 108 messages a second each, and request nothing.
 
-**After that run** a thawed relay was found to check seconds of stale batches, to look for missing ones twenty times a second while it caught up, and to be a forwarder again at once. All three are mended, and none has been measured.
+All 73 strategies of `tidelab sim attacks`, one seed each on 40 equal stakes, kept transfers waiting for 6.65 s at worst.
+The four older workloads ran on 36 real validators at a tenth of their rates, with no late row. `blackout` once resumed in 5.7 s where 5 are promised, while tests shared its five cores. Squeezed into 100 s, and nearly alone, it kept that promise.
+A ledger node now checks again, after a restart, the batches of a block that it had ratified, which may add to that time.
+
+**After the full-size run** a thawed relay was found to check seconds of stale batches, to look for missing ones twenty times a second while it caught up, and to be a forwarder again at once. All three are mended, and none has been measured.
 Batchers' signatures took 4% of a ledger node then. They are checked singly, on the loop, and could join the desks' joint check.
 
 ## What we had wrong
