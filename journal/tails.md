@@ -64,3 +64,8 @@ The 16 s were a fault of tails. What a relay took just before the ledger forgot 
 Offered far more than fits, a relay read as many envelopes that it refused as that it took. Now a client that has been refused asks first, in a few bytes.
 With four nodes on one core, 24 members and 44,000 rows offered a second, they settled about 12,000 a second during the overload without the question, and 14,200 with it, against 15,700 once it had ended. Those are single runs.
 Refusals still outnumber acceptances, since several desks are told of the same room. Credit that is reserved for the asker would end that.
+
+## Six million rows
+
+One validator, three members and 40,000 rows a second for 150 s, on four cores: all were answered, with a p99 of 2.43 s, and the bench's peak was 5.0 GB, report included. That is one run.
+An earlier run at 50,000 a second, before the bench had a soft limit on memory, fell behind by a million rows and reached 8.7 GB. We have not repeated that one.
