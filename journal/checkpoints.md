@@ -1,6 +1,6 @@
 # Committing to the state
 
-*Partly superseded: the ref log now has [a bound](ref-window.md), and positions have [a proof](statements.md).*
+*Superseded by [checkpoint-log](checkpoint-log.md), but for the running hash. The ref log now has [a bound](ref-window.md), and positions have [a proof](statements.md).*
 
 A validator with an empty disk must fetch three million positions and every ref ever used from peers that it can't trust. So a
 header has to commit to them. The workload and machine are those of [execution.md](execution.md).

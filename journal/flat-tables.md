@@ -38,4 +38,4 @@ An identifier of over 12 characters is still checked against its text, for about
 - **A plain transfer** takes 2.0 µs beside its parsing and its ref's hash, and not 1.5. The profile is flat.
 - **Two sides take over three times a cosigned DvP,** where we aimed at twice. Parsing two instructions, using two refs and finding the accounts twice come to 1.8 times by themselves. The rest is the first side's stay in the register: 350 bytes and its body, two trees, an index by ref, and a leaf of its own.
 - **An open trade** takes 590 bytes, or 650 on the night, where a quarter are matched. Packing its fields would save a tenth, and moving the second side out another. Neither was built.
-- **A checkpoint still costs the whole state,** and a returning node fetches all of it.
+- **A checkpoint still cost the whole state,** until [it became a log](checkpoint-log.md).
