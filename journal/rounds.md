@@ -42,3 +42,23 @@ That was not enough on 60 real validators that shared five cores: one height too
 In [bug 244](bugs/bug-244-slow-anchors-at-full-size.md)'s case at a slowness of 2.2, nine-tenths of the relays had checked a block after 1.7 s, and the one that Check needed took over 3. Meanwhile the others requested an emergency block, which needed that relay too and cost 6 s.
 A relay that Check needs is needed for the Request as well, so it now holds that back while its ledger node is at work. The worst wait fell from 15.8 to 12.6 s, and in the story `slow-contents` from 15.3 to 6.9 s.
 Eleven rivals were still proposed, each of which takes that machine about a quarter of a second. So a winner that has found four fit ones now gives up its turn.
+A late ledger node also judges all the rivals at once, and its votes once had two ratified, which cost 3 s. So late verdicts take turns. We did not measure those two rules apart.
+
+With all of that, and with lanes, at `a510ce26`. Each is one seed, with three clients:
+
+| Slowness and seed | Worst wait | Late rows, of 94,646 |
+|---|---|---|
+| 1.5 and 3 | 4.3 s | 0 |
+| 1.8 and 1 | 10.0 s | 0 |
+| 2.2 and 2 | 14.4 s | 15,749 |
+
+So 244 stays open, and 1.8 has no margin. In between, the case at 1.8 collapsed, with these changes or without. The needed relays spent up to half of their time on the API. The simulator was sending a heartbeat for each waiting request, where a real relay sends one for a stream, and we mended that.
+
+## On real machines
+
+With 30% away and no load, the real pair was sealed after about 0.64 s at `593810e9`, against 0.8 s before, in one run each. No ticket's height in that run's idle tail had a split.
+
+## A thaw
+
+When 600 frozen validators resumed, real rounds took 330 ms in place of 180. We infer that each leaf was working through 20 s of certificates in order, all of them news. A thawed leaf now reads for 200 ms, and begins with the newest.
+Simulated on 300 validators, a leaf then checks 12 signatures where it checked 47, and the median computer saves 0.8 s of a core. Dropping what is old would have been simpler, but after a stall the old messages are the ones that count. Relays still take everything in order, since their ledger nodes need the blocks.

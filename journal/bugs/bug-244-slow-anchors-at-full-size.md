@@ -1,6 +1,6 @@
 # Bug 244: on 2,000 simulated validators, the chain collapsed when the largest 100 were lost
 
-**Known issue.** At a slowness of 2.2, one of two seeds still has late rows. [work-budget](../work-budget.md) has the cause, and the fix for the rest. The rest of this entry is from before that.
+**Known issue.** At a slowness of 2.2, rows are still late. [work-budget](../work-budget.md) and [rounds](../rounds.md) have the cause, and what is mended. The rest of this entry is from before that.
 
 **Found by.** A developer, in the simulator's runs of the five workloads.
 
@@ -20,4 +20,4 @@ One seed can't tell a regression from luck at the edge.
 
 **Fix.** None. We took out [the crowded wait](bug-77-collapse-on-crowded-machines.md), and then [the larger ledger share](bug-1-receipts-for-lost-blocks.md). Both runs had the same first waits of over 11 s, so neither is the cause.
 
-**Test.** None yet. Our smallest case takes about eight minutes and several GB. In 16 runs of 30 and 60 validators on slow computers, rows were late, but no honest validator was left unread.
+**Test.** `TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull` is expected to fail. It shows only the cause that is left, and harshly. The case itself takes about eight minutes and several GB. In 16 runs of 30 and 60 validators on slow computers, rows were late, but no honest validator was left unread.
