@@ -1,5 +1,6 @@
 """Judges the desks' stories, and holds the members' statements against the books that the stories kept and against the feeds."""
 import math
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -12,6 +13,8 @@ from record import Record, Verdict
 
 TOPICS = "commands", "send-again", "void", "dates", "holds", "parts", "priority", "cancellation", "record-times", "repayments", "large-payout"
 TOPICS += "messages", "verified", "revocation", "offices", "notices", "retraction", "conviction", "users"
+TOPICS += "marks", "dispatches", "links", "repos", "pledges", "claims", "register", "modify", "shared-cash", "withdrawals", "sweeps", "proven-totals", "bucket"
+TRADES = "FOP", "DVP", "PAY", "DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE", "PLEDGE", "END_PLEDGE", "CLAIM", "SWEEP", "ASK_WITHDRAWAL"
 Positions = dict[tuple[str, str], int]
 
 
@@ -31,19 +34,22 @@ def legs(outcome: Line) -> list[tuple[str, str, int]]:
     """Each is a side, the field that names an asset, and what that side gains. Each side of a matched trade books its own instruction."""
     kind, has_progress = outcome["kind"], any(name.startswith(("moved_", "total_")) for name in outcome)
     quantity, amount = (int(outcome.get(f"moved_{name}" if has_progress or outcome.get("outcome") != "settled" else name, 0)) for name in ("quantity", "amount"))
+    if outcome.get("leg") == "closing":
+        quantity, amount = -quantity, -amount
     seller, buyer = [("from", "isin", -quantity), ("from", "currency", amount)], [("to", "isin", quantity), ("to", "currency", -amount)]
     if kind in ("COUPON", "REPAY"):
         return [("from", "currency", -amount if "step" in outcome else amount)]
-    if kind in ("PAY", "FUND", "INTEREST", "PRINCIPAL"):
+    if kind in ("PAY", "FUND", "INTEREST", "PRINCIPAL", "WITHDRAW", "ASK_WITHDRAWAL", "SWEEP", "CLAIM"):
         return [("from", "currency", -amount), ("to", "currency", amount), ("to", "isin", -quantity * (kind == "PRINCIPAL"))]
-    return {"DELIVER": seller, "RECEIVE": buyer}.get(kind, seller + buyer)
+    return {"DELIVER": seller, "DELIVER_FREE": seller, "RECEIVE": buyer, "RECEIVE_FREE": buyer, "TOTAL": []}.get(kind, seller + buyer)
 
 
 def movements(feed: Line) -> Iterator[Movement]:
     for outcome in feed["outcomes"]:
         for side, asset, quantity in legs(outcome):
             if quantity and outcome.get(f"{side}_member") == str(feed["member"]):
-                yield Movement(time_of(outcome), outcome["kind"], outcome[f"{side}_account"], outcome[asset], quantity)
+                account = asset == "currency" and outcome.get(f"{side}_cash_account") or outcome[f"{side}_account"]
+                yield Movement(time_of(outcome), outcome["kind"], account, outcome[asset], quantity)
 
 
 def total(lines: Iterable[Line]) -> Positions:
@@ -101,7 +107,7 @@ def closing(record: Record) -> list[Verdict]:
     """A story that never ended leaves its own accounts in doubt, and those that stock them."""
     verdict, feeds, closings = Verdict("books"), whole_feeds(record), {line["member"]: line for line in record.notes("closing")}
     doubtful = {str(number) for number, line in {line["number"]: line for line in record.notes("story")}.items() if not line["is_over"]}
-    doubtful |= {"0"} if doubtful else set()
+    doubtful |= {"0", "WITHDRAWALS"} if doubtful else set()
     for member in MEMBERS if record.notes("finished") else ():
         verdict.expect(member in closings and member in feeds, "member", member, "got no statements, or no feed")
         if member in closings and member in feeds:
@@ -110,7 +116,7 @@ def closing(record: Record) -> list[Verdict]:
             sources = {"closing": total(statement["closing"]), "movements": total(statement["opening"] + statement["movements"])}
             sources |= {"export": total(line for line in closings[member]["exported"] if line["entry"] == "movement"), "feed": held_before(list(movements(feeds[member])), math.inf)}
             for name, theirs in sources.items():
-                differences = sorted(entry for entry in ours.items() ^ theirs.items() if entry[0][0] not in doubtful)
+                differences = sorted(entry for entry in ours.items() ^ theirs.items() if re.split("[-~]", entry[0][0])[0] not in doubtful)
                 verdict.expect(not differences, "our books and the", name, "of member", member, "differ in", differences[:4])
     return [verdict]
 
@@ -131,7 +137,7 @@ def past_days(record: Record) -> list[Verdict]:
             ),
         }
         for name, refs in ("waiting", {ref for ref, outcome in newest.items() if "step" in outcome}), ("failed", failed):
-            listed = (entry["ref"] for entry in statement[name] if entry["sender"] == member and entry["kind"] in ("FOP", "DVP", "PAY", "DELIVER", "RECEIVE"))
+            listed = (entry["ref"] for entry in statement[name] if entry["sender"] == member and entry["kind"] in TRADES)
             comparisons[name] = dict.fromkeys(refs, 1), dict.fromkeys(listed, 1)
         for name, (true, stated) in comparisons.items():
             verdict.expect(true == stated, name, "of member", member, "for", statement["period"], "differs from the feed in", sorted(true.items() ^ stated.items())[:4])

@@ -2,6 +2,8 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+import collateral_stories
+import day_stories
 import gateway_stories
 import governance_stories
 import mishaps
@@ -12,7 +14,8 @@ from mishaps import DAY_MS, Faults, Mishap, Table, at_start, midnight, orphan
 from schedule import at
 from story import Plot
 
-STORIES = *payout_stories.PLOTS, *gateway_stories.PLOTS, *governance_stories.PLOTS, *user_stories.PLOTS, *trade_stories.PLOTS
+STORIES = *payout_stories.PLOTS, *gateway_stories.PLOTS, *governance_stories.PLOTS, *user_stories.PLOTS, *trade_stories.PLOTS, *trade_stories.OF_FORMAT_2
+MARKET = *collateral_stories.PLOTS, *day_stories.PLOTS
 
 
 @dataclass(frozen=True)
@@ -33,6 +36,7 @@ class Case:
     reuses: bool = False
     stories: Sequence[Plot] = ()
     told_once: Sequence[Plot] = ()
+    has_bucket: bool = False
     # The program that operators run can't start a chain that has gone on to the bench's made-up version.
     can_restart: bool = True
     # How it steps outside the assumptions of docs/promises.md, if it does.
@@ -54,13 +58,15 @@ DAYS, FORGETFUL = "--day 20s", " --parameter refs_kept=2000"
 PRUNING = FORGETFUL + " --keep-blocks 64 --block-interval 200ms --round-trips 0s"
 RANDOM_REFS = "--lifecycle 0.3 --random-refs 0.25 --members 20"
 CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 600ms --parameter checkpoint_interval=8", stories=STORIES)
+# The replay knows cut-offs only for plain transfers, so the load has no others.
+COLLATERAL = Case(mishaps.outages, 18, 200, workload="", network="--day 15s --dvp-cutoff 16:00 --block-interval 600ms", stories=(*day_stories.AT_CUT_OFFS, *MARKET))
 CASES = {
     # The trade SHORT waits until COVER covers it. The workload's own that wait are netted, or lapse.
     "quick": Case(
         quick, 7, 40, 54, workload="--stake equal --members 5 --accounts 50 --bonds 10 --lifecycle 0.5", network="--block-interval 400ms --day 10s",
         holdings=["0,9001,US0378331005,10"],
         rows=["10000,SHORT,FOP,0,9002,1,9003,US0378331005,10,,,,40000", "20000,COVER,FOP,0,9001,0,9002,US0378331005,10,,,,"],
-        told_once=STORIES,
+        told_once=(*MARKET, *STORIES),
     ),
     "outages": Case(mishaps.outages, network=DAYS, stories=STORIES),
     "thirds": Case(mishaps.thirds, network=DAYS, stories=STORIES),
@@ -70,8 +76,12 @@ CASES = {
     "amnesia": Case("amnesia", network=DAYS, stories=STORIES),
     "chaos": CHAOS,
     "chaos-forgotten": replace(CHAOS, workload=RANDOM_REFS, network=CHAOS.network + FORGETFUL),
+    "collateral": COLLATERAL,
+    "collateral-blackouts": replace(COLLATERAL, faults="blackouts"),
+    "collateral-chaos": replace(COLLATERAL, faults=mishaps.chaos),
     "horizon": Case("", rate=200, seconds=80, workload=RANDOM_REFS, network=FORGETFUL, reuses=True),
     "lost-archives": Case(mishaps.lost_archives, 7, 2000, 170, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES),
+    "bucket": Case(mishaps.into_a_bucket, 7, 2500, 190, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES, has_bucket=True),
     "governance": Case(mishaps.culprit, 18, 200, 120, network=DAYS, stories=governance_stories.PLOTS, told_once=[governance_stories.retraction, governance_stories.conviction]),
     "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade", can_restart=False),
     # Left alone, the bench would choose a calendar and a quota for a night, and the devnet would take it for another network.

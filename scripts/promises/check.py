@@ -12,6 +12,7 @@ import bounds
 import epochs
 import issuer
 import ledger
+import market
 import polled
 import progress
 import receipts
@@ -22,7 +23,7 @@ from record import Record
 def judges(program, genesis):
     """Each takes a record, and gives some verdicts."""
     of_the_bench = [receipts.check, partial(receipts.signatures, program=program, genesis=genesis), blocks.check, ledger.check, epochs.check, progress.check, bounds.check]
-    return [*of_the_bench, *polled.CHECKS, issuer.check, *books.CHECKS, replies.check, *afterwards.CHECKS]
+    return [*of_the_bench, *polled.CHECKS, issuer.check, *books.CHECKS, *market.CHECKS, replies.check, *afterwards.CHECKS]
 
 
 def judge(record, program, genesis):

@@ -6,8 +6,9 @@ from collections.abc import Callable
 import books
 import canaries
 import clock
+from days import Calendar
 from notes import Line
-from office import SELLER
+from office import ISSUER, SELLER
 from receipts import Reader, with_changed_signature
 from record import Record, is_quorum
 
@@ -133,5 +134,45 @@ def of_desks() -> list[tuple[str, Changes]]:
     ]
 
 
+def in_feeds(holds: Callable[[Line], object], change: Callable[[Line], object]) -> Changes:
+    """Changes each such outcome that the seller's or the issuer's feed has."""
+    return each("polls", lambda line: line["call"] == "feed" and line["member"] in (SELLER, ISSUER), lambda feed: list(map(change, filter(holds, feed["outcomes"]))))
+
+
+def shift(by_ms: int) -> Callable[[Line], None]:
+    def change(outcome: Line) -> None:
+        outcome.update(block_ms=books.time_of(outcome) + by_ms)
+        outcome.pop("as_of", None)
+
+    return change
+
+
+def of_the_market(record: Record) -> list[tuple[str, Changes]]:
+    calendar = Calendar(record.genesis)
+
+    def is_purchase(outcome: Line) -> bool:
+        return outcome["ref"].endswith("-purchase") and outcome.get("outcome") == "settled"
+
+    return [
+        ("linked-groups", in_feeds(is_purchase, setting(outcome="lapsed", moved_quantity="0", moved_amount="0"))),
+        ("linked-groups", in_feeds(is_purchase, setting(moved_quantity="1"))),
+        ("linked-groups", in_feeds(is_purchase, setting(height=10**6))),
+        ("linked-groups", in_feeds(lambda outcome: "after" in outcome, setting(moved_quantity="1"))),
+        ("repo-legs", in_feeds(lambda outcome: "leg" in outcome, shift(-10**6))),
+        ("repo-legs", in_feeds(lambda outcome: outcome.get("step") == "repo opened", setting(moved_quantity="0", moved_amount="0"))),
+        ("pledged-stays", in_feeds(lambda outcome: outcome["kind"] == "END_PLEDGE", setting(sender=str(SELLER)))),
+        ("pledged-stays", in_feeds(lambda outcome: outcome["kind"] == "END_PLEDGE", setting(kind="FOP"))),
+        ("conservation", in_feeds(lambda outcome: outcome["kind"] == "FOP" and outcome.get("quantity") == "401", setting(outcome="settled"))),
+        ("conservation", in_feeds(lambda outcome: outcome["kind"] == "TOTAL", setting(total_amount="1"))),
+        ("conservation", in_feeds(is_purchase, setting(moved_amount="1"))),
+        ("business-dates", noted("command", lambda line: line["answer"].update(business_date="2001-01-01"), lambda line: "business_date" in line["answer"])),
+        ("cut-offs", in_feeds(is_purchase, lambda outcome: shift(calendar.cut_off(books.time_of(outcome)) - books.time_of(outcome))(outcome))),
+        ("cut-offs", in_feeds(lambda outcome: outcome.get("step") == "swept", shift(-1))),
+        ("cut-offs", in_feeds(lambda outcome: outcome.get("step") == "failing for lack of securities", setting(step="failing"))),
+        ("cash-reports", reply(".camt.054", '<Amt Ccy="SEK">')),
+        ("cash-reports", reply(".camt.053", '<Amt Ccy="SEK">')),
+    ]
+
+
 def for_record(record: Record) -> list[tuple[str, Changes]]:
-    return [*in_time(record), *of_nodes(), *of_desks()]
+    return [*in_time(record), *of_nodes(), *of_desks(), *of_the_market(record)]

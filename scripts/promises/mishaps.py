@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import schedule
+from bucket import READY_SECONDS
 from governance_stories import CULPRIT
 from notes import Line
 from schedule import at, cut, three_disks
@@ -210,6 +211,13 @@ def lost_archives(t: Table) -> Faults:
     """Once the others have pruned, the largest validators with just under a third of stake lose their disks."""
     largest = t.some(33.3, t.by_size)
     return [at(125, "kill", largest), at(140, "restart_empty_disk", largest)]
+
+
+def into_a_bucket(t: Table) -> Faults:
+    """Each validator is restarted to take up the bucket. Some lose power while the store is away, and others their disks once it has history."""
+    first, second = t.some(30), t.some(30)
+    faults = [at(READY_SECONDS + 3 * place, "restart", [validator]) for place, validator in enumerate(t.all)]
+    return faults + [at(90, "kill", first, power_loss=True), at(96, "restart", first), at(140, "kill", second, power_loss=True), at(148, "restart_empty_disk", second)]
 
 
 def long_stall(t: Table) -> Faults:

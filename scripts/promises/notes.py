@@ -4,7 +4,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from datetime import datetime
+from datetime import datetime, timezone
 from typing import Any
 
 Line = dict[str, Any]
@@ -18,6 +18,11 @@ def now_ms() -> int:
 
 def ms_of(text: str) -> int:
     return round(datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() * 1000)
+
+
+def text_of(unix_ms: int) -> str:
+    """To the second."""
+    return f"{datetime.fromtimestamp(unix_ms // 1000, timezone.utc):%Y-%m-%dT%H:%M:%SZ}"
 
 
 def note(call: str, **fields: object) -> None:

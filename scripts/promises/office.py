@@ -11,11 +11,13 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterable
-from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
+from api import Api, read_addresses
+from days import Calendar
 from ledger import is_isin
 from notes import Line, note, now_ms, spawn
+from signer import Signer
 
 ISSUER, SELLER, BUYER, FORGETFUL, ISO_SELLER, ISO_BUYER = MEMBERS = (1000, 1001, 1002, 1003, 1004, 1005)
 OPERATOR, CURRENCY, ACCOUNTS = 0, "SEK", 200
@@ -57,7 +59,8 @@ class Office:
         self.processes: set[subprocess.Popen] = set()
         self.done: list[tuple[int, str, Line]] = []
         genesis = json.loads((data / "genesis.json").read_text())
-        self.first_ms, self.day_ms = genesis["time_ms"], genesis["settlement"]["day_ms"]
+        calendar = Calendar(genesis)
+        self.first_ms, self.day_ms, self.day, self.date = calendar.first_ms, calendar.day_ms, calendar.day, calendar.date
         self.furnish(OPERATOR)
         shutil.copy(data / f"members/{OPERATOR}.key", home / f"{OPERATOR}/key")
 
@@ -98,11 +101,14 @@ class Office:
         if self.stopped.wait(seconds):
             raise SystemExit
 
-    def day(self, unix_ms: int) -> int:
-        return (unix_ms - self.first_ms) // self.day_ms
+    def signer(self, member: int) -> Signer:
+        return Signer(self.home / f"{member}/key", next(answer["chain_id"] for _, _, answer in self.done))
 
-    def date(self, unix_ms: int) -> str:
-        return f"{datetime.fromtimestamp(self.first_ms / 1000, timezone.utc) + timedelta(days=self.day(unix_ms)):%Y-%m-%d}"
+    def post(self, envelope: str) -> bool:
+        """Hands every node what no command would send, and says whether one has its receipt."""
+        self.sleep(0)
+        answers = [Api(address, 0.5).call("Submit", instructions=[envelope]) for address in read_addresses(self.data).values()]
+        return any(status["receipt"] for answer in answers for status in answer.get("statuses", []))
 
     def start(self, desk: int, words: str, output: int) -> subprocess.Popen:
         """The forgetful member is on a new machine each time, with nothing but its key."""

@@ -23,6 +23,7 @@ import check
 import meddling
 import mishaps
 from api import read_addresses
+from bucket import Bucket
 from cases import CASES, Case
 from notes import note, spawn, wait_for
 from office import MEMBERS, Office
@@ -104,6 +105,9 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     data, tidewater, started, stopped = Path("data").resolve(), programs / "tidewater", Path("out/records/host0-0/run.json"), threading.Event()
     network = "--workload", "workload", "--data", data, "--seed", str(seed), *case.network.split()
     stack.callback(stopped.set)
+    bucket = Bucket(Path("bucket").resolve(), data, tidewater) if case.has_bucket else None
+    if bucket:
+        stack.callback(bucket.stop)
     probing = "polls.jsonl", "probe.log", sys.executable, SCRIPTS / "probe.py", data, "--tidewater", tidewater
     probe = stack.enter_context(running(*probing))
     bench = stack.enter_context(running("bench.log", "bench.log", programs / "tidelab", "bench", "--out", "out", f"--clients={case.clients}", *network))
@@ -112,6 +116,8 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     run = json.loads(started.read_text())
     spawn(measure_cores, stopped)
     spawn(meddling.meddle, json.loads(Path("meddling.json").read_text()), run["start_unix_ms"], data, seed)
+    if bucket:
+        spawn(bucket.serve, run["start_unix_ms"])
     clerks = None
     if case.stories or case.told_once:
         office = Office(Path("desks").resolve(), data, tidewater)
@@ -139,6 +145,8 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     nodes.read_chain()
     nodes.read_feeds(Signer(key, run["chain_id"]) for key in keys)
     nodes.find_archives(Signer(keys[0], run["chain_id"]))
+    if bucket:
+        bucket.check()
 
 
 def main() -> None:

@@ -3,11 +3,11 @@ import re
 from collections import Counter
 
 from books import Movement, held_before, movements, whole_feeds
+from days import DAY_MS, Calendar
 from notes import Line, ms_of
 from office import CURRENCY, ISO_BUYER, ISO_SELLER
 from record import Record, Verdict
 
-DAY_MS = 86_400_000
 # A day's statement may wait for a checkpoint, and for a gateway that is down.
 STATEMENT_DELAY_MS = 90_000
 
@@ -67,8 +67,34 @@ def judge_statements(verdict: Verdict, record: Record, replies: list[Line], post
             verdict.expect(counts == [1, 1], "account", account, "has", counts, "statements for day", day)
 
 
+def cents(xml: str) -> int:
+    """The first amount, with its sign."""
+    whole, _, fraction = re.findall("<Amt [^>]*>([^<]*)", xml)[0].partition(".")
+    return int(whole + fraction.ljust(2, "0")) * (1 if field(xml, "CdtDbtInd") == "CRDT" else -1)
+
+
+def judge_cash(verdict: Verdict, record: Record, replies: list[Line], postings: list[Movement]) -> None:
+    """Each movement has one notification, and a day's statement has that day's movements and balances."""
+    calendar, stated = Calendar(record.genesis), Counter()
+    notified = Counter((field(reply["xml"], "Acct"), cents(reply["xml"])) for reply in replies if ".camt.054" in reply["name"])
+    moved = Counter((posting.account, posting.quantity) for posting in postings)
+    verdict.expect(notified == moved, "the notifications and the feed differ in", sorted(notified.items() ^ moved.items())[:4])
+    for reply in (reply for reply in replies if ".camt.053" in reply["name"]):
+        xml = reply["xml"]
+        account, day = field(xml, "Acct"), ms_of(field(xml, "Stmt") + "T00:00:00Z") // DAY_MS - calendar.first_ms // DAY_MS
+        own = [(calendar.day(posting.time_ms), posting.quantity) for posting in postings if posting.account == account]
+        true = [sum(amount for when, amount in own if when < end) for end in (day, day + 1)], [amount for when, amount in own if when == day]
+        said = [cents(xml.partition(code)[2]) for code in (">OPBD<", ">CLBD<")], [cents(entry) for entry in xml.split("<Ntry>")[1:]]
+        verdict.expect(said == true, reply["name"], "has", said, "but the ledger", true)
+        stated[account, day] += 1
+    owed = max([calendar.day(record.notes("finished")[0]["unix_ms"] - STATEMENT_DELAY_MS), *(day for _, day in stated)])
+    for day in range(owed):
+        for account, _ in held_before(postings, calendar.first_ms + (day + 1) * calendar.day_ms):
+            verdict.expect(stated[account, day] == 1, "account", account, "has", stated[account, day], "cash statements for day", day)
+
+
 def check(record: Record) -> list[Verdict]:
-    advices, statements, feeds = Verdict("gateway"), Verdict("daily-statements"), whole_feeds(record)
+    advices, statements, cash, feeds = Verdict("gateway"), Verdict("daily-statements"), Verdict("cash-reports"), whole_feeds(record)
     for life in record.notes("gateway-life"):
         advices.expect(life["ended_by_itself"] is None, life)
     for member in {ISO_SELLER, ISO_BUYER} & feeds.keys() if record.notes("finished") else ():
@@ -80,4 +106,5 @@ def check(record: Record) -> list[Verdict]:
         postings = [movement for movement in movements(feeds[member]) if movement.asset != CURRENCY]
         judge_advices(advices, replies, postings)
         judge_statements(statements, record, replies, postings)
-    return [advices, statements]
+        judge_cash(cash, record, replies, [movement for movement in movements(feeds[member]) if movement.asset == CURRENCY])
+    return [advices, statements, cash]

@@ -63,8 +63,14 @@ class Signer:
         claims = struct.pack(">QQIQ", self.member if posing_as is None else posing_as, 0, validator, now_ms() + HOUR_MS)
         return base64.urlsafe_b64encode(claims + self.sign(b"tidewater token 1\0" + self.chain_id + claims)).decode().rstrip("=")
 
-    def transfer(self, ref: str, member: int, source: str, target: str, bond: str) -> str:
+    def transfer(self, ref: str, member: int, source: str, target: str, bond: str, demands_dispatch: bool = False) -> str:
         """One unit between two accounts of that member, whether or not this is its key. It is in base 64, for `Submit`."""
         terms = b"\1" + text(ref) + number(member) + text(source) + number(member) + text(target) + text(bond) + number(1)
-        signed, signer = terms + number(0) + number(now_ms() + HOUR_MS), number(member) + number(0) + number(now_ms())
+        signed, signer = terms + number(0) + number(now_ms() + HOUR_MS), number(member) + number(0) + number(1 if demands_dispatch else now_ms())
         return base64.b64encode(signed + b"\1" + signer + self.sign(b"tidewater instruction 2\0" + self.chain_id + signed + signer)).decode()
+
+    def dispatch(self, envelope: str, sent_ms: int) -> str:
+        """Both are in base 64. It names no relay."""
+        sealed, sending = base64.b64decode(envelope), number(self.member) + number(0) + number(sent_ms) + number(0)
+        signature = self.sign(b"tidewater dispatch 2\0" + self.chain_id + hashlib.sha256(sealed).digest() + sending)
+        return base64.b64encode(b"\0\0" + sending + signature + sealed).decode()

@@ -21,12 +21,17 @@ class Story:
         self.office, self.gateways, self.number, self.name = office, gateways, number, name
         self.serials, self.draw, self.today = itertools.count(), random.Random(1000 * seed + number), office.date(now_ms())
         self.trade = self.ref("trade")
+        self.bond, self.currency = BOND, CURRENCY
         self.cast(SELLER, BUYER)
 
     def cast(self, seller: int, buyer: int) -> None:
         self.seller, self.buyer = seller, buyer
         self.source, self.target = f"{seller}/{self.number}", f"{buyer}/{self.number}"
-        self.bonds = f"--from {self.source} --to {self.target} --isin {BOND} --quantity"
+        self.bonds = f"--from {self.source} --to {self.target} --isin {self.bond} --quantity"
+
+    def deal_in(self, bond: str, currency: str) -> None:
+        self.bond, self.currency = bond, currency
+        self.cast(self.seller, self.buyer)
 
     def ref(self, name: object) -> str:
         return f"S{self.number}-{name}"
@@ -49,11 +54,11 @@ class Story:
         self.do(payer, f"pay --from {payer}/0 --to {account or self.target} --currency {CURRENCY} --amount {decimal(amount)}", "settled")
 
     def book_trade(self, quantity: int = QUANTITY) -> None:
-        book(self.source, self.target, BOND, quantity)
-        book(self.target, self.source, CURRENCY, PRICE * quantity // QUANTITY)
+        book(self.source, self.target, self.bond, quantity)
+        book(self.target, self.source, self.currency, PRICE * quantity // QUANTITY)
 
     def instruct(self, member: int, flags: str = "", ref: str = "") -> Line:
-        terms = f"{self.bonds} {QUANTITY} --currency {CURRENCY} --amount {decimal(PRICE)} --settlement-date {self.today} --no-wait"
+        terms = f"{self.bonds} {QUANTITY} --currency {self.currency} --amount {decimal(PRICE)} --settlement-date {self.today} --no-wait"
         return self.do(member, f"{'deliver' if member == self.seller else 'receive'} {terms} {flags}", ref=ref or self.trade)
 
     def match(self, flags: str = "") -> None:

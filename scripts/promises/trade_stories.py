@@ -1,8 +1,7 @@
 """Stories of refs and trades, from docs/refs.md and docs/lifecycle.md."""
 import uuid
-from datetime import datetime, timezone
 
-from notes import ms_of, now_ms, spawn
+from notes import ms_of, now_ms, spawn, text_of
 from office import BOND, BUYER, CURRENCY, FORGETFUL, SELLER, book
 from story import PRICE, QUANTITY, Story
 
@@ -63,8 +62,7 @@ def dated(s: Story) -> None:
 def give_up(s: Story) -> None:
     """The bonds come at about the give-up time. The trade settles if their block is dated by then, and only then."""
     last_ms = (now_ms() // 1000 + 6) * 1000
-    last = f"{datetime.fromtimestamp(last_ms // 1000, timezone.utc):%Y-%m-%dT%H:%M:%SZ}"
-    s.do(SELLER, f"transfer {s.bonds} 10 --give-up {last} --no-wait", ref=s.trade)
+    s.do(SELLER, f"transfer {s.bonds} 10 --give-up {text_of(last_ms)} --no-wait", ref=s.trade)
     s.office.sleep(max(0, (last_ms - now_ms()) / 1000 - s.draw.uniform(0, 2.5)))
     is_in_time = ms_of(s.stock(10)["block_time"]) <= last_ms
     s.expect("dates", "it settled", is_in_time, s.ending(SELLER)["outcome"] == "settled")
@@ -132,4 +130,36 @@ def cancel_race(s: Story) -> None:
     s.book_trade(0 if second == "settled" else QUANTITY)
 
 
+def marks(s: Story) -> None:
+    """A release comes again under another ref, after a second hold."""
+    s.do(SELLER, f"transfer {s.bonds} 10 --hold --wait-if-short --no-wait", "on hold", "marks", s.trade)
+    first, again, other = (f"~{s.number}.={mark}{copy:013d}" for mark, copy in (("RELEASE1", 1), ("RELEASE1", 2), ("RELEASE2", 1)))
+    s.do(SELLER, f"release --target {s.trade}", "settled", "marks", first)
+    s.do(SELLER, f"hold --target {s.trade}", "settled", "marks")
+    s.stock(10)
+    s.do(SELLER, f"release --target {s.trade}", "repeated request", "marks", again)
+    s.reaches("marks", SELLER, step="on hold")
+    s.do(SELLER, f"release --target {s.trade}", "settled", "marks", other)
+    s.expect("marks", "once released by another mark", "settled", s.ending(SELLER)["outcome"])
+    book(s.source, s.target, BOND, 10)
+
+
+def dispatch(s: Story) -> None:
+    """Transfers that demand a dispatch are sent with none, with a stranger's, and with one that is dated ahead."""
+    s.stock(3)
+    signer, sent_ms = s.office.signer(SELLER), now_ms() + 8000
+    bare, foreign, ahead = (signer.transfer(s.ref(name), SELLER, str(s.number), "0", BOND, demands_dispatch=True) for name in ("bare", "foreign", "trade"))
+    while not s.office.post(signer.dispatch(ahead, sent_ms)):
+        s.office.post(bare)
+        s.office.post(s.office.signer(BUYER).dispatch(foreign, now_ms()))
+        s.office.sleep(1)
+    ending = s.ending(SELLER)
+    s.expect("dispatches", "it settled, and not before its sending", ["settled", True], [ending["outcome"], ms_of(ending["block_time"]) >= sent_ms - TOLERANCE_MS])
+    book(s.source, f"{SELLER}/0", BOND, 1)
+    for name in "bare", "foreign":
+        s.do(SELLER, "void", "cancelled", "dispatches", s.ref(name))
+
+
+# Release 0.1 has neither.
+OF_FORMAT_2 = dispatch, marks
 PLOTS = dated, give_up, plain, hold, file, parts, void, cancel_alone, random_refs_on_new_machines, cancel_race, priority

@@ -1,0 +1,65 @@
+"""A MinIO server on this machine, to which every validator moves its history as docs/bucket.md says. It needs `minio` on the path."""
+import os
+import secrets
+import shutil
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from notes import now_ms, wait_for
+from office import expect
+from probe import free_address
+
+# The case restarts the validators after the first of these. The store is away between the others.
+READY_SECONDS, KILLED_SECONDS, BACK_SECONDS = 10, 85, 105
+# A node that holds less than this share of what the bucket has must be reading from that.
+DROPPED = 0.8
+
+
+def size(directory: Path) -> int:
+    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+
+class Bucket:
+    def __init__(self, home: Path, data: Path, program: Path) -> None:
+        self.home, self.data, self.program, self.address = home, data, program, free_address()
+        self.secret, self.stopped = secrets.token_hex(16), threading.Event()
+        (home / "store/history").mkdir(parents=True)
+        (home / "credentials").touch(0o600)
+        (home / "credentials").write_text(f"AWS_ACCESS_KEY_ID = checker\nAWS_SECRET_ACCESS_KEY = {self.secret}\n")
+        self.server = self.start()
+
+    def start(self) -> subprocess.Popen:
+        settings = {"MINIO_ROOT_USER": "checker", "MINIO_ROOT_PASSWORD": self.secret, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
+        with open(self.home / "log", "a") as log:
+            command = [shutil.which("minio") or "minio", "server", "--address", self.address, "--certs-dir", self.home / "certs", self.home / "store"]
+            return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | settings)
+
+    def stop(self) -> None:
+        self.stopped.set()
+        self.server.kill()
+
+    def command(self, *words: str | Path) -> str:
+        """Its complaint, if it fails."""
+        done = subprocess.run([self.program, "bucket", *words, "--home", self.data / "validators/0"], capture_output=True, text=True)
+        return (done.stdout + done.stderr)[-400:] if done.returncode else ""
+
+    def serve(self, start_ms: int) -> None:
+        settings = {"endpoint": f"http://{self.address}", "name": "history", "credentials": self.home / "credentials", "key": self.home / "bucket.key"}
+        for config in self.data.glob("validators/*/config.toml"):
+            before, heading, after = config.read_text().partition("\n[bucket]\n")
+            for name, value in settings.items():
+                after = after.replace(f'\n{name} = ""', f'\n{name} = "{value}"', 1)
+            config.write_text(before + heading + after)
+        expect("bucket", "it is set up in time", True, wait_for(lambda: not self.command("init", "--recovery-key", self.home / "recovery.txt"), READY_SECONDS - 2))
+        time.sleep(max(0, start_ms - now_ms() + 1000 * KILLED_SECONDS) / 1000)
+        self.server.kill()
+        if not self.stopped.wait(BACK_SECONDS - KILLED_SECONDS):
+            self.server = self.start()
+
+    def check(self) -> None:
+        expect("bucket", "`bucket check` complains of", "", self.command("check"))
+        expect("bucket", "`bucket rehearse` complains of", "", self.command("rehearse", "--recovery-key", self.home / "recovery.txt"))
+        stored, kept = size(self.home / "store/history"), [size(chain) for chain in self.data.glob("validators/*/ledger/chain")]
+        expect("bucket", f"of nodes with {kept} bytes of blocks, some have dropped what is in the bucket's {stored}", True, min(kept) < DROPPED * stored)
