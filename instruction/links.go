@@ -23,7 +23,13 @@ const (
 	// RepoOpened means that a repo's opening leg has settled, which is what this outcome has moved. The same instruction
 	// now stands for the closing leg.
 	RepoOpened Outcome = stepBit + 12
+	// AwaitingTurn means that the settlement clock is behind, and will carry the instruction out when it reaches its block.
+	AwaitingTurn Outcome = stepBit + 15
 )
+
+// IsPreliminary reports whether a step comes before its instruction is carried out. Until then it has matched nothing,
+// and may be refused for any reason.
+func (o Outcome) IsPreliminary() bool { return o == AwaitingApproval || o == AwaitingTurn }
 
 // MaxGroup is how many trades can settle together by their links.
 const MaxGroup = 8

@@ -50,7 +50,7 @@ const Repeated Outcome = 23
 // stepBit is set in every step and in no ending.
 const stepBit = 0x80
 
-// The steps. After any of them the instruction is open. After any but Unmatched, it has been matched or needs no
+// The steps. After any of them the instruction is open. After any but Unmatched and the preliminary ones, it has been matched or needs no
 // matching.
 const (
 	// Unmatched means that one side of a trade waits for the other.
@@ -126,6 +126,7 @@ var outcomeNames = [...]string{
 	LinkFailed:      "a linked instruction failed",
 	LinksContradict: "the links contradict each other",
 	AwaitingLink:    "awaiting a linked trade",
+	AwaitingTurn:    "awaiting its turn",
 	RepoOpened:      "repo opened",
 	Standing:        "standing",
 	Swept:           "swept",

@@ -26,6 +26,20 @@ No day of those differed, nor of the next 10,000. A mixed day of 200,000 trades 
 What it doesn't show: the days keep clear of the three exceptions, so a due trade is held or cancelled only once the clock has caught up. Both ledgers share `netting.Choose`.
 The exceptions are read widely. A repayment debits every holder, so a transfer of its bond falls under the first. Reinstating a member, or putting it out of office, goes with suspending it.
 
+### Links, and instructions that await their turn
+
+Links and `MODIFY` first came with a fourth exception, since they overtook the clock like any instruction. A link then named a trade that the backlog would have lapsed, and a new priority counted in cycles from before it was sent. A hold after a cut-off that the clock had not reached skipped the day's sweep.
+
+| Option | |
+|---|---|
+| Put the past of each trade on the agenda, as for positions (argued) | Every rule about groups would need two versions of a trade |
+| Have all but immediate transfers wait while the clock is behind (argued) | One rule, but no side would be matched and no hold confirmed during a night |
+| Have a member's later instructions wait behind its first that does (argued) | That spreads to all its counterparties |
+| **Have only those wait that could meet a waiting one** | Kept. They meet by a ref, or by their terms for matching |
+
+Our first sketch had every `MODIFY` wait and reserve its target's ref. A stranger could then have kept anyone's next transfer waiting, by naming its ref. A request now waits only if its sender is a party to an open target.
+The random days now send all of these while the clock is behind.
+
 ## Large days
 
 `BenchmarkDay` gives the share of value that has settled three cycles after every trade was answered. The prototype had 128 sure places for each member and window, where we have 22 a cycle.

@@ -138,6 +138,8 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		if in.Target != "" {
 			text += " of " + printable(in.Target)
 		}
+	case t.Step == instruction.AwaitingTurn:
+		text = fmt.Sprint("the settlement clock to reach this ", in.Kind)
 	case t.Step == instruction.Unmatched && in.Kind.Receives():
 		text = who(instruction.FromSide) + " to deliver"
 	case t.Step == instruction.Unmatched:

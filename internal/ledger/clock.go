@@ -104,6 +104,11 @@ func (x *execution) reach(e state.Event) {
 	case state.TradeFrozen:
 		x.SetClock(e.Value)
 		x.trading.ReviewOne(e.Subject)
+	case state.TimeReached:
+		x.SetClock(e.Value)
+	case state.RefFailed:
+		x.Charge(state.SeekWork)
+		x.trading.NoteEnding(e.Ref(), false)
 	case state.PayoutDeferred:
 		x.SetClock(e.Value)
 		x.paying.TryDeferred(e.Subject)

@@ -62,7 +62,7 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 	if p.Kind.IsPayout() {
 		return x.paying.Announce(p, body)
 	}
-	if p.Scheduled() || p.Kind.OneSided() || x.trading.IsLinkedTo(p.OwnKey) && p.Kind.IsTrade() {
+	if p.Scheduled() || p.Kind.OneSided() || x.trading.IsNamed(p.OwnKey) && p.Kind.IsTrade() {
 		return x.trading.Enter(p, body)
 	}
 	switch p.Kind {
@@ -74,10 +74,10 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 		if x.vetting.Cancel(p) || p.TargetSender == nil && x.paying.Cancel(instruction.KeyOfRef(p.By, p.Target)) {
 			return instruction.Settled
 		}
-		return x.trading.Cancel(p, body)
-	case instruction.Hold, instruction.Release:
-		outcome := x.trading.SetHeld(p)
-		if p.Kind == instruction.Hold && outcome == instruction.Settled {
+		return x.trading.Request(p, body)
+	case instruction.Hold, instruction.Release, instruction.Modify:
+		outcome := x.trading.Request(p, body)
+		if p.Kind == instruction.Hold && (outcome == instruction.Settled || outcome == state.Reported) {
 			x.vetting.CancelReleases(p.By, x.register.Synonyms(&p.Instruction))
 		}
 		return outcome
@@ -89,8 +89,6 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 		return x.trading.EnterSweep(p, body)
 	case instruction.Total:
 		return x.Total(p, body)
-	case instruction.Modify:
-		return x.trading.Modify(p)
 	case instruction.Issue, instruction.Fund:
 		return x.Create(p)
 	case instruction.Redeem, instruction.Withdraw:

@@ -90,7 +90,7 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	t.Run("collateral", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withCollateral)) })
 	t.Run("collateral and users", func(t *testing.T) { runTrials(t, state.StandardLimits, withCollateral, withUsers) })
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
-		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended() && !outcome.IsFailing() && outcome != instruction.Standing && outcome != instruction.Swept; expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
+		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended() && !outcome.IsFailing() && outcome != instruction.Standing && outcome != instruction.Swept && outcome != instruction.AwaitingTurn; expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
 	}

@@ -65,7 +65,7 @@ func isTwoSided(in *instruction.Instruction) bool {
 }
 
 func isMatched(step instruction.Outcome) bool {
-	return step != 0 && step != instruction.AwaitingApproval && step != instruction.Unmatched
+	return step != 0 && !step.IsPreliminary() && step != instruction.Unmatched
 }
 
 // advance gives an entry its next outcome, and notes which of the member's own sides have matched each other. The outcomes

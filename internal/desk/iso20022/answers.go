@@ -59,8 +59,8 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 		return reasons("Canc", cancellations[instruction.Cancelled])
 	case outcome == instruction.Settled:
 		return &element{name: "Cmpltd"}
-	case outcome == instruction.AwaitingApproval:
-		return reasons(pick(m.Kind == CancellationRequest, "PdgCxl", "Pdg"), awaitingApproval)
+	case outcome.IsPreliminary():
+		return reasons(pick(m.Kind == CancellationRequest, "PdgCxl", "Pdg"), preliminary[outcome])
 	case outcome == instruction.CancellationRequested:
 		return reasons("PdgCxl", awaitingConsent)
 	case outcome == instruction.NotPermitted && m.Kind == ModificationRequest:

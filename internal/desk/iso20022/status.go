@@ -26,13 +26,13 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 		r = statement.AsLeg(r)
 		t = t.closingLeg(&r.Instruction)
 	}
-	if previous == instruction.AwaitingApproval {
+	if previous.IsPreliminary() {
 		previous = 0
 	}
 	accepted := when(previous == 0, leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"))
 	switch {
-	case r.Outcome == instruction.AwaitingApproval:
-		return []Reply{t.advise(r, reasons("PrcgSts/PdgPrcg", awaitingApproval))}
+	case r.Outcome.IsPreliminary():
+		return []Reply{t.advise(r, reasons("PrcgSts/PdgPrcg", preliminary[r.Outcome]))}
 	case isRejection(r, source, previous):
 		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", rejectedAs(r.Outcome)))}
 	case r.Outcome.Refused():
@@ -139,7 +139,10 @@ func (t *trade) cancelling(r *receipt.Receipt) *element {
 	return leaf("PrcgSts/CxlReqd/AddtlRsnInf", "The other side asks to cancel. The trade may settle until you cancel it too.")
 }
 
-var awaitingApproval = Fault{"OTHR", "It awaits the approval of further users, and has no effect until then."}
+var preliminary = map[instruction.Outcome]Fault{
+	instruction.AwaitingApproval: {"OTHR", "It awaits the approval of further users, and has no effect until then."},
+	instruction.AwaitingTurn:     {"OTHR", "The ledger is working off a backlog, and will then carry it out as of the time when it arrived."},
+}
 
 var awaitingConsent = Fault{"CONF", "The trade is matched, so it may settle until the other side cancels it too."}
 

@@ -75,8 +75,8 @@ func (m *Message) answerWithdrawal(outcome instruction.Outcome) Reply {
 	switch outcome {
 	case instruction.Settled:
 		return m.acknowledge("SETTLED", nil)
-	case instruction.AwaitingApproval:
-		return m.acknowledge("PENDING", Faults{awaitingApproval})
+	case instruction.AwaitingApproval, instruction.AwaitingTurn:
+		return m.acknowledge("PENDING", Faults{preliminary[outcome]})
 	case instruction.ShortOfCash:
 		return m.acknowledge("REJECTED", fault("MONY", "Your account is short of the cash. Another try needs a new EndToEndId."))
 	}

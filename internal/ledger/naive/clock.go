@@ -86,11 +86,18 @@ func (n *Ledger) moment(at occasion) {
 		n.admit()
 		n.netInPasses(at.isRegular)
 	}
-	n.drain(instruction.Normal)
+	n.drainAll()
 	for at.isCycle && n.answerFirst() {
-		n.drain(instruction.Normal)
+		n.drainAll()
 	}
 	n.dateFrom(before)
+}
+
+func (n *Ledger) drainAll() {
+	n.drain(instruction.Normal)
+	for _, t := range n.where(func(t *trade) bool { return t.queued && t.step == instruction.AwaitingLink }) {
+		n.tellWhatItLacks(t)
+	}
 }
 
 // dateFrom gives the clock's time to the leaves from one on.

@@ -49,7 +49,8 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 		instruction.UnknownBond, instruction.UnknownCurrency, instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered,
 		instruction.MissedCutOff, instruction.DayHasBegun, instruction.Failing, instruction.FailingForCash, instruction.FailingForSecurities,
 		instruction.RepoOpened, instruction.AwaitingLink, instruction.LinkFailed, instruction.LinksContradict, "closed repo", "group", "end of a pledge",
-		instruction.Swept, "claim", "shared cash", "withdrawal"} {
+		instruction.Swept, "claim", "shared cash", "withdrawal",
+		instruction.Modify, instruction.Hold, instruction.Release, instruction.Cancel, instruction.DVP, instruction.Receive, instruction.Pay} { // These have awaited their turn.
 		if _, found := seen.Load(expected); !found && *days >= quickDays {
 			t.Errorf("no day had %q", expected)
 		}
@@ -146,6 +147,11 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 		}
 		if effects.Clock < clock || slices.ContainsFunc(leaves, func(leaf naive.Leaf) bool { return leaf.Progress.AsOf(block.Time) < clock }) {
 			t.Fatalf("at a budget of %d, block %d goes back before the clock's time", budget, height+1)
+		}
+		for _, leaf := range leaves {
+			if leaf.Outcome == instruction.AwaitingTurn {
+				seen.Store(must.Get(instruction.DecodeBody([]byte(leaf.Body))).Kind, true)
+			}
 		}
 		if told.add(leaves, block.Time); effects.Behind {
 			seen.Store("behind", true)

@@ -26,7 +26,7 @@ func (d *day) addTreasury() {
 // addRequestAboutAClaim holds, releases or cancels what the last coupon may have raised on a trade.
 func (d *day) addRequestAboutAClaim() {
 	for _, trade := range d.entered {
-		if claim, _ := d.coupon.ClaimOn(&trade, 1, false); d.next.calm && trade.ISIN == d.coupon.ISIN && d.IntN(3) == 0 {
+		if claim, _ := d.coupon.ClaimOn(&trade, 1, false); trade.ISIN == d.coupon.ISIN && (d.next.calm && d.IntN(3) == 0 || d.IntN(50) == 0) {
 			d.addRequestsAbout(claim)
 		}
 	}

@@ -24,7 +24,7 @@ func (d *day) ownTrade(own instruction.Account) instruction.Instruction {
 }
 
 // addLinked adds some trades of one member's that name each other, in any order, and now and then a ref that never comes.
-// While the clock may be behind, all come in one block, and none is due yet.
+// Some come in later blocks.
 func (d *day) addLinked() {
 	own, count, first, due := pick(d, d.accounts...), pick(d, 2, 2, 2, 3, 4, 10), d.refs+1, d.schedule().Due
 	link := func(from int) string {
@@ -44,8 +44,8 @@ func (d *day) addLinked() {
 		if after := link(i); after != in.Schedule.With && d.IntN(count) == 0 {
 			in.Schedule.After = after
 		}
-		if len(d.entered) > 0 && d.next.calm && d.IntN(4) == 0 {
-			in.Schedule.With = pick(d, d.entered[max(len(d.entered)-30, 0):]...).Ref
+		if len(d.entered) > 0 && d.IntN(4) == 0 {
+			*pick(d, &in.Schedule.With, &in.Schedule.After) = d.recentRefOf(in.Sender())
 		}
 		if count == 10 && i > 0 {
 			in.Schedule.Links = instruction.Links{With: fmt.Sprint("L", first, "-", i-1)}
@@ -53,8 +53,27 @@ func (d *day) addLinked() {
 		if in.Schedule.With == in.Schedule.After {
 			in.Schedule.After = ""
 		}
-		d.addWithOtherSide(in)
+		if d.grouped[in.Ref], d.grouped[in.Ref+"-other"] = in.Schedule.With != "", in.Schedule.With != ""; in.Schedule.With != "" && d.IntN(3) == 0 {
+			in.Schedule.Due = 0
+		}
+		switch {
+		case own.Member == treasury.Member && in.Schedule.Links == instruction.Links{} && d.IntN(2) == 0:
+			d.add(payment(instruction.Instruction{Ref: in.Ref, From: treasury, To: in.To, Currency: currency, Amount: 1 + d.Uint64N(50)}))
+		case !in.Kind.OneSided() && d.IntN(5) == 0:
+			d.unsent = append(d.unsent, in)
+		default:
+			d.addWithOtherSide(in)
+		}
 	}
+}
+
+func (d *day) recentRefOf(member uint64) (ref string) {
+	for _, in := range d.entered[max(len(d.entered)-30, 0):] {
+		if in.Sender() == member && (ref == "" || d.IntN(3) == 0) {
+			ref = in.Ref
+		}
+	}
+	return ref
 }
 
 func (d *day) addWithOtherSide(in instruction.Instruction) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -27,8 +26,8 @@ const (
 var treasury, issuersTreasury = instruction.Account{Member: 0, ID: "treasury"}, instruction.Account{Member: issuer, ID: "treasury"}
 
 // A day is random blocks of trades, requests, payouts and credits. It keeps clear of the three ways in which the budget may
-// show. While the clock may be behind, an instruction debits only a position that nothing else debits, and a request is
-// only about a trade that isn't due yet. No quota is ever reached.
+// show. While the clock may be behind, an instruction debits only a position that nothing else debits, and a hold, release or
+// cancellation is only about a trade that isn't due yet, or for which it awaits its turn. No quota is ever reached.
 type day struct {
 	*rand.Rand
 	seed              uint64
@@ -43,9 +42,11 @@ type day struct {
 	next block
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
 	entered, unsent, pledges []instruction.Instruction
-	coupon                   instruction.Instruction
-	refs, payouts            int
-	isRepaying               bool
+	// grouped has the refs of the sides of trades that have a link of the kind with.
+	grouped       map[string]bool
+	coupon        instruction.Instruction
+	refs, payouts int
+	isRepaying    bool
 }
 
 type block struct {
@@ -58,7 +59,7 @@ func pick[T any](d *day, among ...T) T { return among[d.IntN(len(among))] }
 
 func newDay(seed uint64, validators []genesis.Validator) *day {
 	const pairs = 25
-	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed}
+	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, grouped: map[string]bool{}}
 	d.window, d.allowance = pick(d, 8, 16, 40, 1<<15), pick(d, 0, 1, 4, 90)
 	d.found(validators)
 	now, busy := int64(dawn), pick(d, 4, 12, 30)
@@ -181,7 +182,12 @@ func (d *day) addTrade() {
 
 // mayTouch reports whether the next block may match, hold, release or cancel a trade.
 func (d *day) mayTouch(trade instruction.Instruction) bool {
-	return d.next.calm || trade.Schedule.Due > d.next.Time && d.mayName(trade.ISIN) && !strings.HasPrefix(trade.Ref, "L")
+	return d.next.calm || (trade.Schedule.Due > d.next.Time || d.grouped[trade.Ref] || trade.Kind == instruction.Sweep) && d.mayName(trade.ISIN)
+}
+
+func (d *day) isClosedFor(trade instruction.Instruction) bool {
+	calendar, withCash := d.file.Calendar(), trade.Amount > 0
+	return calendar.HasCutOff(withCash) && d.next.Time >= calendar.CutOff(calendar.DateAt(d.next.Time), withCash)
 }
 
 func (d *day) mayName(isin string) bool {
@@ -200,13 +206,16 @@ func (d *day) addRequest() {
 	if len(d.entered) == 0 {
 		return
 	}
-	d.addRequestsAbout(pick(d, d.entered[max(len(d.entered)-12, 0):]...))
+	d.addRequestsAbout(pick(d, d.entered[max(len(d.entered)-pick(d, 12, 12, 60), 0):]...))
 }
 
 func (d *day) addRequestsAbout(target instruction.Instruction) {
-	for asked := 1 + d.IntN(3); asked > 0 && d.mayTouch(target); asked-- {
+	for asked := 1 + d.IntN(3); asked > 0; asked-- {
 		in := instruction.Instruction{Kind: pick(d, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel, instruction.Modify),
 			By: pick(d, target.From, target.To).Member, Target: target.Ref}
+		if !d.mayTouch(target) && !(d.isClosedFor(target) && d.mayName(target.ISIN)) {
+			in.Kind = instruction.Modify
+		}
 		if in.Kind == instruction.Modify {
 			in.Change = d.change()
 		}

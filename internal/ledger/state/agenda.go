@@ -1,6 +1,9 @@
 package state
 
 import (
+	"encoding/binary"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 )
@@ -23,6 +26,10 @@ const (
 	PayoutDeferred
 	// TradeFrozen says that a trade has entered while its bond was being repaid. The value is the block's time.
 	TradeFrozen
+	// TimeReached has a block's time, for a RefFailed that follows it. That says that an instruction has ended without
+	// settling as a trade, and has the two halves of its ref's key.
+	TimeReached
+	RefFailed
 	eventKinds
 )
 
@@ -30,6 +37,16 @@ type Event struct {
 	Kind    EventKind
 	Subject uint64
 	Value   int64
+}
+
+// FailureOf returns a RefFailed.
+func FailureOf(key instruction.RefKey) Event {
+	return Event{RefFailed, binary.BigEndian.Uint64(key[:]), int64(binary.BigEndian.Uint64(key[8:]))}
+}
+
+// Ref is the reverse of FailureOf.
+func (e Event) Ref() instruction.RefKey {
+	return instruction.RefKey(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.Subject), uint64(e.Value)))
 }
 
 // An agenda is the events that the clock has yet to reach. The agendas of successive blocks share an array, in which a

@@ -60,17 +60,22 @@ func (u *Update) Transfer(p *Prepared, body []byte) instruction.Outcome {
 	if refusal == Unrefused {
 		_, refusal = u.CheckTrade(p)
 	}
-	if refusal == Unrefused && u.SessionOf(0, p.Amount > 0).Due != 0 {
-		refusal = instruction.MissedCutOff
-	}
 	if refusal != Unrefused {
 		return refusal
 	}
 	if p.Quantity == 0 {
 		seller, buyer = buyer, seller
 	}
+	return u.TransferBetween(p, body, seller, buyer)
+}
+
+// TransferBetween is the rest of Transfer, once the accounts and the assets have passed their checks.
+func (u *Update) TransferBetween(p *Prepared, body []byte, seller, buyer Place) instruction.Outcome {
+	if u.SessionOf(0, p.Amount > 0).Due != 0 {
+		return instruction.MissedCutOff
+	}
 	e := Exchange{Kind: p.Kind, Seller: seller, Buyer: buyer, Bond: p.Bond, Cash: p.Cash, Movement: instruction.Movement{Quantity: p.Quantity, Amount: p.Amount}}
-	if p.Kind == instruction.DVP && u.CashAccounts.Len() > 0 {
+	if p.Kind == instruction.DVP && (u.CashAccounts.Len() > 0 || u.OnClock) {
 		e.SellersCash, e.BuyersCash = u.CashAccountOf(seller.Party()), u.CashAccountOf(buyer.Party())
 	}
 	if outcome := u.Settle(&e); outcome != instruction.Settled || e.SellersCash|e.BuyersCash == 0 {

@@ -156,7 +156,7 @@ func (d *registerDecoder) trade(number uint64) *trade {
 		d.Fail("bad marks")
 	}
 	t.due, t.cutOff, t.shown, t.since = t.askedDue+int64(d.Number()), int64(d.Number()), instruction.Outcome(d.Number()), int64(d.Number())
-	decodeExtras(d.Decoder, &t)
+	decodeExtras(d, &t)
 	if t.cancelling != 0 {
 		body := d.body()
 		sender, _ := d.members.Index(d.in.By)
@@ -182,10 +182,13 @@ func (d *registerDecoder) body() []byte {
 	return body
 }
 
-func (d *registerDecoder) side() trade {
-	body := d.body()
-	t := tradeOf(&d.in, body, state.NameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
-	t.addTaker(&d.in, d.members)
+func (d *registerDecoder) side() (t trade) {
+	if body := d.body(); isRequest(d.in.Kind) {
+		t = tradeOfRequest(&d.in, body, d.members)
+	} else {
+		t = tradeOf(&d.in, body, state.NameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
+		t.addTaker(&d.in, d.members)
+	}
 	d.place(&t.sides[0])
 	return t
 }

@@ -18,6 +18,8 @@ type extras struct {
 	claims   []instruction.RefKey
 	noClaims bool
 	marks    marks
+	// turn is nil unless it awaits its turn.
+	turn *turn
 }
 
 var noExtras extras
@@ -66,6 +68,9 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, len(x.claims) > 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4)
+	if t.awaitsTurn() {
+		e.Numbers(codec.PackFlags(x.turn.taken[:]...))
+	}
 	if t.sellersCash|t.buyersCash != 0 {
 		e.Numbers(uint64(t.sellersCash), uint64(t.buyersCash))
 	}
@@ -87,7 +92,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	}
 }
 
-func decodeExtras(d *codec.Decoder, t *trade) {
+func decodeExtras(d *registerDecoder, t *trade) {
 	var hasLot, hasLinks, closing, sharesCash, hasClaims bool
 	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims)
 	asked := d.Number()
@@ -97,11 +102,18 @@ func decodeExtras(d *codec.Decoder, t *trade) {
 	} else if closing {
 		t.turnRound()
 	}
+	if t.awaitsTurn() {
+		noted := &turn{names: namesOf(&d.in)}
+		d.Flags(&noted.taken[0], &noted.taken[1])
+		t.ownExtras().turn = noted
+	} else if isRequest(t.kind) {
+		d.Fail("a request is open as a trade")
+	}
 	if sharesCash {
 		t.sellersCash, t.buyersCash = state.CashAccount(d.Number()), state.CashAccount(d.Number())
 	}
 	if hasLot {
-		t.ownExtras().lot = state.DecodeLot(d)
+		t.ownExtras().lot = state.DecodeLot(d.Decoder)
 	}
 	if hasLinks {
 		own := t.ownExtras()

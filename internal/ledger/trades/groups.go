@@ -23,7 +23,7 @@ func (x *Run) groupOf(t *trade) (group []*trade, whole bool) {
 				continue
 			}
 			x.Charge(state.SeekWork)
-			if next, open := x.register.find(l.key); next != nil && open != next.request {
+			if next, open := x.register.findEntered(l.key); next != nil && open != next.request {
 				group = append(group, next)
 			} else {
 				whole = false
@@ -107,6 +107,22 @@ func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
 		}
 		x.reportIfNew(old, &t, t.step, t.progress())
 	}
+}
+
+// isUntried reports whether a trade carries a group that was covered when it joined its queue.
+func (t *trade) isUntried() bool { return t.step == instruction.AwaitingLink && t.lacking != 0 }
+
+// tellNextCarrier follows a drain, and tells the next such trade that others have taken what it needs. It reports false if
+// there is none.
+func (x *Run) tellNextCarrier() bool {
+	next, _, found := x.queues.untried.First()
+	if found {
+		old := x.register.trade(next[0])
+		t := *old
+		t.step = t.lacking
+		x.report(old, &t, t.step, t.progress())
+	}
+	return found
 }
 
 func (x *Run) settleGroup(group []*trade, plan *state.Plan) {

@@ -7,7 +7,8 @@ import (
 
 // Keys counts the keys in all the queues.
 func (q *Queues) Keys() int {
-	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len()
+	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
+		q.awaited.counts.Len() + q.untried.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.
@@ -20,7 +21,8 @@ func (x *Run) CheckInvariants() {
 	}
 	q, rebuilt := x.queues, QueuesOf(x.register)
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
-		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
+		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
+		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for _, t := range x.register.byNumber.All() {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)

@@ -106,29 +106,43 @@ func (index *linkIndex) first(from link) (linkKey, bool) {
 	return linkKey{}, false
 }
 
-// IsLinkedTo reports whether a link of an open trade names a ref.
-func (x *Run) IsLinkedTo(key instruction.RefKey) (named bool) {
+// isLinkedTo reports whether a link of an open trade names a ref.
+func (x *Run) isLinkedTo(key instruction.RefKey) (named bool) {
 	if index := &x.queues.links; index.keys.Len() > 0 && index.counts.Get(binary.BigEndian.Uint64(key[:])) > 0 {
 		_, named = index.first(link{key: key})
 	}
 	return named
 }
 
+// takenLinks reports whether the refs of an instruction's with and after have been used.
+func (x *Run) takenLinks(p *state.Prepared) (taken [2]bool) {
+	for i, ref := range [...]string{p.Schedule.With, p.Schedule.After} {
+		taken[i] = ref != "" && x.rest.IsTaken(p.Sender(), ref)
+	}
+	return taken
+}
+
 // takeLinks gives a new instruction's trade its own links, and those back to the trades that have named it.
-func (x *Run) takeLinks(t *trade, p *state.Prepared) instruction.Outcome {
+func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction.Outcome {
+	var taken [2]bool
+	if waiting != nil {
+		taken = waiting.extras.turn.taken
+	} else if p.Schedule.Links != (instruction.Links{}) {
+		taken = x.takenLinks(p)
+	}
 	for i, ref := range [...]string{p.Schedule.With, p.Schedule.After} {
 		if ref == "" {
 			continue
 		}
 		l := link{key: instruction.KeyOfRef(p.Sender(), ref), after: i == 1}
-		switch target, open := x.register.find(l.key); {
-		case target == nil && x.rest.IsTaken(p.Sender(), ref), target != nil && (open == target.request || target.kind == instruction.Sweep || !x.isLive(target)):
+		switch target, open := x.register.findEntered(l.key); {
+		case target == nil && taken[i], target != nil && (open == target.request || target.kind == instruction.Sweep || !x.isLive(target)):
 			return instruction.LinkNotOpen
 		case target == nil || !l.after || !target.closing:
 			t.addLink(l)
 		}
 	}
-	if t.followed = x.IsLinkedTo(p.OwnKey); t.followed {
+	if t.followed = x.isLinkedTo(p.OwnKey); t.followed {
 		for key := range x.queues.links.from(link{key: p.OwnKey}) {
 			if key[2] >= afterBit || len(t.extra().links) > 2*instruction.MaxGroup {
 				break
@@ -142,7 +156,7 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared) instruction.Outcome {
 // linkBack tells the open trades that a new trade's links name that they are followed, and brings them into its group.
 func (x *Run) linkBack(newcomer *trade) {
 	for _, l := range newcomer.extra().links {
-		old, open := x.register.find(l.key)
+		old, open := x.register.findEntered(l.key)
 		if old == nil || open == old.request {
 			continue
 		}
@@ -163,7 +177,9 @@ type notice [4]uint64
 
 // NoteEnding has the clock tell the trades whose links name a ref, if there are any.
 func (x *Run) NoteEnding(key instruction.RefKey, settled bool) {
-	if x.IsLinkedTo(key) {
+	if x.Overtaking && !settled && x.IsNamed(key) {
+		x.noteFailureLater(key)
+	} else if x.isLinkedTo(key) {
 		words := link{key: key}.keyOf(0)
 		x.register.notices.Add(notice{uint64(x.Now), words[0], words[1], codec.PackFlags(!settled)})
 	}

@@ -1,12 +1,14 @@
 package trades
 
 import (
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.OpenTrade {
+	isShared := !t.matched && (!t.awaitsTurn() || !t.kind.OneSided())
 	for _, open := range t.instructions() {
-		if open.Sender == member || !t.matched {
+		if (open.Sender == member || isShared) && t.kind != instruction.Cancel {
 			items = append(items, state.OpenTrade{Body: open.Body, Step: t.shownStep(), Progress: t.progress(), Lapse: t.lapse})
 		}
 	}

@@ -27,47 +27,62 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	if max(t.due, x.Now) > t.giveUp {
 		return instruction.Lapsed
 	}
-	if refusal := x.takeLinks(&t, p); refusal != state.Unrefused {
+	if x.Overtaking && (p.Schedule.Links != instruction.Links{} || x.IsNamed(p.OwnKey) || x.queues.awaited.hasTermsOf(&t)) {
+		return x.enterLater(p, new(t), lot)
+	}
+	return x.enter(p, &t, lot, nil)
+}
+
+// enter is the rest of Enter. If the instruction has awaited its turn, the trade takes the number and room of waiting.
+func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) instruction.Outcome {
+	if refusal := x.takeLinks(t, p, waiting); refusal != state.Unrefused {
 		return refusal
 	}
-	sender := t.sides[0].Sender
-	if p.Schedule.Hold {
-		t.held = t.sidesOf(sender)
+	other := x.matchFor(&p.Instruction, t)
+	if other != nil && x.Overtaking && x.isEntangled(other) {
+		return x.enterLater(p, new(*t), lot)
 	}
-	other := x.matchFor(&p.Instruction, &t)
-	full := other == nil && !x.findRoom(&t)
+	if p.Schedule.Hold {
+		t.held |= t.sidesOf(t.sides[0].Sender)
+	}
+	full := other == nil && waiting == nil && !x.findRoom(t)
 	switch {
 	case other != nil:
-		t = joined(&t, other)
-		t.step = 0
+		*t = joined(t, other)
+		t.step, t.borrowed = 0, other.borrowed
 	case p.Kind.OneSided():
 		t.step = instruction.Unmatched
 	}
 	t.number, t.partial = x.register.numbered+1, t.partial && !full
-	t.since = x.Now
+	if t.since = x.Now; waiting != nil {
+		t.number = waiting.number
+	}
 	if t.bond != 0 && t.cash != 0 && t.step != instruction.Unmatched {
 		t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
 	}
 	t.keepTo(lot)
-	t.revocations = x.revocationsOf(&t)
+	t.revocations = x.revocationsOf(t)
 	switch {
-	case t.hasLinks() && x.contradictsItself(new(t)):
+	case t.hasLinks() && x.contradictsItself(new(*t)):
 		return instruction.LinksContradict
 	case full && (t.hasLinks() || t.isRepo()):
 		return instruction.TooManyOpen
 	}
 	t.followed = t.followed || t.isGrouped()
-	t.setDay(x.Calendar.DateAt(max(t.due, x.Time)), x.Calendar)
-	outcome, moved := x.advance(&t)
-	if !outcome.Ended() {
-		if full {
-			return instruction.TooManyOpen
-		}
+	t.setDay(x.Calendar.DateAt(max(t.due, x.Now)), x.Calendar)
+	outcome, moved := x.advance(t)
+	switch {
+	case waiting != nil && other != nil:
+		x.replace(other, nil)
+	case waiting != nil || outcome.Ended():
+	case full:
+		return instruction.TooManyOpen
+	default:
 		x.register.numbered++
-		x.reviewLater(&t)
+		x.reviewLater(t)
 	}
-	if x.report(other, &t, outcome, moved); t.hasLinks() && !outcome.Ended() {
-		x.linkBack(new(t))
+	if x.report(cmp.Or(waiting, other), t, outcome, moved); t.hasLinks() && !outcome.Ended() {
+		x.linkBack(new(*t))
 	}
 	return state.Reported
 }
@@ -81,7 +96,7 @@ func (x *Run) findRoom(t *trade) bool {
 	switch {
 	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due):
 		lent = limits.Borrowed
-	case t.immediate && t.kind.OneSided() && !t.isRepo() && !t.hasLinks():
+	case t.immediate && t.kind.OneSided() && !t.isRepo() && !t.hasLinks() && !t.awaitsTurn():
 		lent = limits.Borrowed / state.ImmediateParts
 	}
 	t.borrowed = true // So isWelcome counts the trades in spare room.

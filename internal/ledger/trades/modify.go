@@ -34,8 +34,8 @@ func (t *trade) grantWishes() {
 	t.partial = t.wishes.parts == instruction.BothSides && t.seller != t.buyer && t.mayHaveParts()
 }
 
-// Modify changes one side's priority, or whether it allows parts.
-func (x *Run) Modify(p *state.Prepared) instruction.Outcome {
+// modify changes one side's priority, or whether it allows parts.
+func (x *Run) modify(p *state.Prepared, lot state.Lot) instruction.Outcome {
 	old, sides := x.targetSide(p)
 	switch {
 	case sides == 0:
@@ -56,7 +56,7 @@ func (x *Run) Modify(p *state.Prepared) instruction.Outcome {
 		x.replace(old, t)
 		return instruction.Settled
 	}
-	t.keepTo(x.Terms.Of(x.Assets.Index(t.bond)).Lot)
+	t.keepTo(lot)
 	x.advanceAgain(old, t)
 	return instruction.Settled
 }

@@ -118,7 +118,7 @@ func (x *Run) Step() bool {
 		// settling the easy ones would spend what a larger set could make better use of.
 		return x.retryNext(instruction.High) || x.stepNetting()
 	case draining:
-		if !x.retryNext(instruction.Normal) && (r.cycle == NoCycle || !x.answerNext()) {
+		if !x.retryNext(instruction.Normal) && !x.tellNextCarrier() && (r.cycle == NoCycle || !x.answerNext()) {
 			x.endMoment()
 		}
 	}
@@ -208,9 +208,13 @@ func (x *Run) answerNext() bool {
 	return true
 }
 
-// TryDeferred gives a trade the try that an instruction of some time has left to the clock.
+// TryDeferred gives a trade the try or the turn that an instruction of some time has left to the clock.
 func (x *Run) TryDeferred(number uint64, time int64) {
-	if old := x.register.trade(number); old != nil && old.deferredTo == time && !x.stopUnlessLive(old) {
+	switch old := x.register.trade(number); {
+	case old == nil || old.deferredTo != time:
+	case old.awaitsTurn():
+		x.takeTurn(old)
+	case !x.stopUnlessLive(old):
 		t := *old
 		t.deferredTo, t.fresh = 0, true
 		x.tryInEarnest(old, &t)

@@ -36,6 +36,9 @@ type Queues struct {
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
 	unagreed hashtable.Map[int]
 	links    linkIndex
+	awaited  awaited
+	// untried has the numbers of the trades that are: see isUntried.
+	untried btree.Set[[1]uint64]
 }
 
 // pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
@@ -185,6 +188,15 @@ func rekey[Key btree.Words](index *btree.Set[Key], old, next Key) bool {
 func (q *Queues) count(t *trade, queued shortKey, change int) {
 	if t != nil {
 		q.links.count(t, change)
+	}
+	switch {
+	case t == nil:
+	case t.awaitsTurn():
+		q.awaited.count(t, change)
+	case t.isUntried() && change > 0:
+		q.untried.Add([1]uint64{t.number})
+	case t.isUntried():
+		q.untried.Remove([1]uint64{t.number})
 	}
 	if queued != (shortKey{}) && t.priority > instruction.Normal {
 		q.urgent += change

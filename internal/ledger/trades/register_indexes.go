@@ -98,8 +98,12 @@ func (r *Register) index(old, next *trade) {
 			atomic.StoreUint64(r.byRef.claim(open.Newest.Key, next.number))
 		}
 		r.indexMembers(next)
-	case next.request != nil && old.named(next.request.Newest.Key) == nil:
-		atomic.StoreUint64(r.byRef.claim(next.request.Newest.Key, next.number))
+	case next.request != nil || next.matched != old.matched:
+		for open := range next.withRequest {
+			if old.named(open.Newest.Key) == nil {
+				atomic.StoreUint64(r.byRef.claim(open.Newest.Key, next.number))
+			}
+		}
 	}
 }
 

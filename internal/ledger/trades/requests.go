@@ -12,7 +12,7 @@ import (
 func (x *Run) target(p *state.Prepared) (*trade, instruction.Sides) {
 	key := instruction.KeyOfRef(p.TargetName())
 	sender, _ := x.Members.Index(p.By) // The sender has signed, so it is a member.
-	t, open := x.register.find(key)
+	t, open := x.register.findEntered(key)
 	if t == nil || t.sidesOf(sender) == 0 || open == t.request {
 		return nil, 0
 	}
@@ -34,8 +34,8 @@ func (x *Run) targetSide(p *state.Prepared) (*trade, instruction.Sides) {
 	return t, sides
 }
 
-// SetHeld is Hold and Release. A trade that is released is tried at once, if it is due.
-func (x *Run) SetHeld(p *state.Prepared) instruction.Outcome {
+// setHeld is Hold and Release. A trade that is released is tried at once, if it is due.
+func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	old, sides := x.targetSide(p)
 	if sides == 0 {
 		return instruction.NotOpen
@@ -59,9 +59,9 @@ func (x *Run) SetHeld(p *state.Prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
-// Cancel ends a trade once every side that agreed to it has asked. If both sides must ask, the first side's Cancel
+// cancel ends a trade once every side that agreed to it has asked. If both sides must ask, the first side's Cancel
 // stays open, so that the Cancel's own ending says whether the trade was cancelled.
-func (x *Run) Cancel(p *state.Prepared, body []byte) instruction.Outcome {
+func (x *Run) cancel(p *state.Prepared, body []byte) instruction.Outcome {
 	old, sides := x.target(p)
 	switch {
 	case sides == 0:
@@ -140,7 +140,7 @@ func (x *Run) passOnRevocation(member uint32) bool {
 	r := x.register
 	for t := range r.tradesOf(member, r.shares[member].revoking) {
 		r.shares[member].revoking = t.number + 1
-		if revoked := x.revokedSides(t); revoked != 0 && !x.isOverdue(t) {
+		if revoked := x.revokedSides(t); revoked != 0 && !x.isOverdue(t) && !t.awaitsTurn() {
 			x.disown(t, revoked)
 		}
 		return true

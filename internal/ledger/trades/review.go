@@ -50,7 +50,7 @@ func (x *Run) review(old *trade) bool {
 
 // isRepaid is false for a trade that has entered after the clock's time, so that none ends before it began.
 func (x *Run) isRepaid(t *trade) bool {
-	return x.Terms.Of(x.Assets.Index(t.bond)).Repaid && t.since <= x.Now
+	return x.Terms.Of(x.Assets.Index(t.bond)).Repaid && t.since <= x.Now && !t.awaitsTurn()
 }
 
 // reviewLater has the clock look at a new trade when it gets that far, if the backlog may repay its bond.

@@ -19,7 +19,9 @@ func (x *Run) EnterSweep(p *state.Prepared, body []byte) instruction.Outcome {
 	}
 	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, from, to, x.Calendar)
 	switch {
-	case x.IsLinkedTo(p.OwnKey):
+	case x.Overtaking && x.IsNamed(p.OwnKey):
+		return x.enterLater(p, &t, state.Lot{})
+	case x.isLinkedTo(p.OwnKey):
 		return instruction.LinksContradict
 	case !x.findRoom(&t):
 		return instruction.TooManyOpen
@@ -30,11 +32,15 @@ func (x *Run) EnterSweep(p *state.Prepared, body []byte) instruction.Outcome {
 
 // admit numbers a new trade that can neither match nor settle at once, and gives it its first step.
 func (x *Run) admit(t *trade, day instruction.Date) {
+	x.number(t, day)
+	outcome, progress := x.advance(t)
+	x.report(nil, t, outcome, progress)
+}
+
+func (x *Run) number(t *trade, day instruction.Date) {
 	x.register.numbered++
 	t.number, t.since, t.revocations = x.register.numbered, x.Now, x.revocationsOf(t)
 	t.setDay(day, x.Calendar)
-	outcome, progress := x.advance(t)
-	x.report(nil, t, outcome, progress)
 }
 
 // sweep carries out a standing order at a cut-off.

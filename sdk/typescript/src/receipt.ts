@@ -30,7 +30,7 @@ const steps = {
   128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
   133: "partly settled", 134: "cancellation requested", 135: "awaiting approval",
   136: "failing for lack of securities", 137: "failing for lack of cash", 138: "failing", 139: "awaiting a linked trade", 140: "repo opened",
-  141: "standing", 142: "swept", 144: "paying",
+  141: "standing", 142: "swept", 143: "awaiting its turn", 144: "paying",
 } as const;
 
 /** An Outcome is how an instruction ended. */

@@ -1,0 +1,198 @@
+package trades
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// Most instructions can overtake a clock that is behind, since they need only balances. One that makes a link can't: whether
+// the trade that it names is still open is for the backlog to decide. Nor can one that changes a trade which the clock
+// has yet to treat as it was. Such an instruction awaits its turn, and the clock carries it out at its place on the
+// agenda. So does any later one that it could meet there. Only a trade's own parties can thus keep an instruction waiting.
+//
+// Meanwhile it is kept as a trade that is in no queue, even if it is a request. So it has its ref, its room and the
+// number that it would have had, and is listed and saved.
+
+// A turn is what an instruction that waits has noted in its own block.
+type turn struct {
+	// names are the refs of its links with and after, or of its target. Either may be zero.
+	names [2]instruction.RefKey
+	// taken says which of its links' refs had been used.
+	taken [2]bool
+}
+
+func namesOf(in *instruction.Instruction) (names [2]instruction.RefKey) {
+	if isRequest(in.Kind) {
+		return [2]instruction.RefKey{instruction.KeyOfRef(in.TargetName())}
+	}
+	for i, ref := range [...]string{in.Schedule.With, in.Schedule.After} {
+		if ref != "" {
+			names[i] = instruction.KeyOfRef(in.Sender(), ref)
+		}
+	}
+	return names
+}
+
+func isRequest(kind instruction.Kind) bool {
+	return kind == instruction.Hold || kind == instruction.Release || kind == instruction.Cancel || kind == instruction.Modify
+}
+
+func tradeOfRequest(in *instruction.Instruction, body []byte, members *state.Members) trade {
+	sender, _ := members.Index(in.By)
+	return trade{kind: in.Kind, members: [2]uint32{sender, sender}, agreed: instruction.FromSide, giveUp: instruction.MaxTime,
+		sides: [2]state.OpenInstruction{{Body: body, Newest: state.NameOf(in), Sender: sender}}}
+}
+
+func (t *trade) awaitsTurn() bool { return t.step == instruction.AwaitingTurn }
+
+// findEntered is find, but for the instructions that await their turn.
+func (r *Register) findEntered(key instruction.RefKey) (*trade, *state.OpenInstruction) {
+	if t, open := r.find(key); t != nil && !t.awaitsTurn() {
+		return t, open
+	}
+	return nil, nil
+}
+
+// awaited counts what the waiting instructions will look for: the refs that they name, and their terms for matching.
+type awaited struct{ counts hashtable.Map[int] }
+
+func wordOf(key instruction.RefKey) uint64 { return binary.BigEndian.Uint64(key[:]) }
+
+// termsWord is the same for both sides of a trade.
+func (t *trade) termsWord() uint64 { return new(t.matchKey(0)).hash() }
+
+func (a *awaited) count(waiting *trade, change int) {
+	add := func(word uint64) { a.counts.Set(word, a.counts.Get(word)+change) }
+	for _, key := range waiting.extras.turn.names {
+		if key != (instruction.RefKey{}) {
+			add(wordOf(key))
+		}
+	}
+	if waiting.kind.OneSided() {
+		add(waiting.termsWord())
+	}
+}
+
+func (a *awaited) hasRef(key instruction.RefKey) bool {
+	return a.counts.Len() > 0 && a.counts.Get(wordOf(key)) > 0
+}
+
+func (a *awaited) hasTermsOf(side *trade) bool {
+	return a.counts.Len() > 0 && side.kind.OneSided() && a.counts.Get(side.termsWord()) > 0
+}
+
+// IsNamed reports whether a ref is named by a link, or by an instruction that awaits its turn.
+func (x *Run) IsNamed(key instruction.RefKey) bool {
+	return x.isLinkedTo(key) || x.queues.awaited.hasRef(key)
+}
+
+// isEntangled reports whether no instruction may touch an open trade ahead of the clock.
+func (x *Run) isEntangled(t *trade) bool {
+	a := &x.queues.awaited
+	return t.awaitsTurn() || t.hasLinks() || t.followed || t.step == instruction.Unmatched && a.hasTermsOf(t) ||
+		slices.ContainsFunc(t.instructions(), func(side state.OpenInstruction) bool { return a.hasRef(side.Newest.Key) })
+}
+
+// Request is Hold, Release, Cancel and Modify.
+func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
+	var lot state.Lot
+	target, _ := x.register.find(instruction.KeyOfRef(p.TargetName()))
+	if target != nil {
+		lot = x.Terms.Of(x.Assets.Index(target.bond)).Lot
+	}
+	if x.Overtaking && x.requestMustWait(p, target) {
+		// Without room it overtakes the clock, since a hold must never be refused.
+		if t := new(tradeOfRequest(&p.Instruction, body, x.Members)); x.findRoom(t) {
+			return x.awaitTurn(p, t, lot)
+		}
+	}
+	return x.request(p, body, lot)
+}
+
+func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
+	if target == nil {
+		return instruction.IsClaimRef(p.Target) // The backlog may raise it.
+	}
+	sender, _ := x.Members.Index(p.By)
+	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now
+	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey))
+}
+
+func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction.Outcome {
+	switch p.Kind {
+	case instruction.Cancel:
+		return x.cancel(p, body)
+	case instruction.Modify:
+		return x.modify(p, lot)
+	}
+	return x.setHeld(p)
+}
+
+// enterLater has a new trade await its turn.
+func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
+	if t.step = instruction.AwaitingTurn; !x.findRoom(t) {
+		return instruction.TooManyOpen
+	}
+	return x.awaitTurn(p, t, lot)
+}
+
+func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
+	own := t.ownExtras()
+	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p)}
+	t.step, t.deferredTo = instruction.AwaitingTurn, x.Now
+	x.number(t, x.Calendar.DateAt(max(t.due, x.Now)))
+	x.report(nil, t, t.step, instruction.Progress{})
+	return state.Reported
+}
+
+// takeTurn carries out an instruction that has waited.
+func (x *Run) takeTurn(waiting *trade) {
+	x.Charge(state.AdmitWork)
+	parsed := make([]state.Prepared, 1)
+	state.Prepare(parsed, [][]byte{waiting.sides[0].Body}, true)
+	x.Source = state.Earlier
+	if outcome := x.carryOut(&parsed[0], waiting); outcome != state.Reported {
+		if x.register.trade(waiting.number) != nil {
+			x.replace(waiting, nil)
+		}
+		x.EmitFor(new(waiting.sides[0]), outcome, x.Said(instruction.Progress{}))
+		x.NoteEnding(parsed[0].OwnKey, false)
+	}
+}
+
+func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
+	t, noted, body, revoked := *waiting, waiting.extras, waiting.sides[0].Body, x.revokedSides(waiting)
+	t.step, t.deferredTo, t.ownExtras().turn = 0, 0, nil
+	isPlain := !p.Scheduled() && !p.Kind.OneSided() && !x.isLinkedTo(p.OwnKey)
+	switch {
+	case revoked != 0 && (isPlain || !t.isAgreedByTwo()):
+		return instruction.Cancelled
+	case isRequest(p.Kind):
+		x.replace(waiting, nil)
+		return x.request(p, body, noted.lot)
+	case p.Kind == instruction.Sweep && x.isLinkedTo(p.OwnKey):
+		return instruction.LinksContradict
+	case p.Kind == instruction.Sweep:
+		x.advanceAgain(waiting, &t)
+		return state.Reported
+	case x.isRepaid(&t):
+		return instruction.Repaid
+	case isPlain && x.isSuspended(&t):
+		return instruction.MemberSuspended
+	case isPlain:
+		x.replace(waiting, nil)
+		return x.TransferBetween(p, body, t.seller.Place(), t.buyer.Place())
+	}
+	t.held = revoked
+	return x.enter(p, &t, noted.lot, waiting)
+}
+
+// noteFailureLater is NoteEnding for an instruction that is ahead of the clock, which may yet change who names its ref.
+func (x *Run) noteFailureLater(key instruction.RefKey) {
+	x.Note(state.Event{Kind: state.TimeReached, Value: x.Now})
+	x.Note(state.FailureOf(key))
+}
