@@ -14,6 +14,7 @@
 
 **Fix.** A ticket's block is dated as late as its contents need, and no longer jumps to its proposer's clock unless the chain has stalled. An odd one keeps to the timetable only once a lower ticket has had its try.
 Of 120 seeds, two more had two tickets for one iteration, which split the relays. The lower index now wins such a tie.
+That went too far. With no ticket ever jumping, an idle chain with `--force-emergency` stayed at the start of its first day, 14 hours behind. So even tickets yield only for eight heights after an emergency block, and otherwise jump as before.
 
 **Cost.** If the chain's time lags and every quorum needs a slow clock, as in bug 272, a height takes a timeout more.
 

@@ -118,3 +118,13 @@ func TestWhatALaggingChainSkippedSettlesOnceItHasCaughtUp(t *testing.T) {
 	endOutage()
 	expectAllSoFar(t, w, promisedWait)
 }
+
+// No instruction needs a later time, and every height takes longer than an interval.
+func TestAnIdleChainKeepsTimeThoughEveryHeightNeedsEmergencyMode(t *testing.T) {
+	parameters := withRelays(4)
+	parameters.SequentialIterations, parameters.BlockInterval = 0, 100
+	w := unstarted(t, parameters, 100, 100, 100, 100)
+	w.beginStudy(time.Hour)
+	w.run(2 * promisedWait)
+	expectLagBetween(t, w, 0, 5*time.Second)
+}

@@ -112,8 +112,9 @@ func (c *Core) nextOnGrid() uint64 {
 
 // yieldsToSlowClocks reports whether a candidate that is late should go no further than its contents need,
 // and not jump towards the clock. Validators with slow clocks refuse a jump, so while the quorum needs such
-// a validator, only empty blocks could win. So there is no jump in emergency mode, nor just
-// after an emergency block.
+// a validator, only empty blocks could win. So there is no jump just after an emergency block, nor in the odd
+// iterations of emergency mode. The even ones yield too, but only for waryHeights after an emergency block: if no ticket
+// ever jumped, a chain that stays in emergency mode would fall behind, and nothing would fall due on time.
 //
 // A stall also leads to emergency mode and emergency blocks, whatever the clocks say. Without a jump, instructions
 // that were sent during the stall would be dated from before it. So in a stall, and at the height after a stall,
@@ -122,8 +123,12 @@ func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
 	if c.mustJump() {
 		return false
 	}
-	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || !c.network.IsSequential(iteration)
+	return c.network.IsEmergency(c.forest.TipBlock().Iteration) ||
+		!c.network.IsSequential(iteration) && (iteration%2 == 1 || c.height.number < c.waryBelow)
 }
+
+// waryHeights is enough for what waited through a stall to settle.
+const waryHeights = 8
 
 // mayHaveStalled reports whether a height has lasted longer than it can with a quorum. It is also true if this
 // validator didn't see the height begin, and so can't tell.

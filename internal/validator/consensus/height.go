@@ -105,6 +105,9 @@ func (c *Core) moveToTip() {
 	if !chain.IsClosing(left.number) { // Any relay with a ticket can have a block refused that the winner would have beaten anyway.
 		c.refusesDates = left.untimely <= tip.Iteration
 	}
+	if c.network.IsEmergency(tip.Iteration) {
+		c.waryBelow = tip.Height + waryHeights
+	}
 	c.height = c.newHeight(tip.Height + 1)
 	if tip.Height == left.number && c.Connected() {
 		c.height.inherit(left, stalled)
