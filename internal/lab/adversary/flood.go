@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
@@ -56,5 +57,5 @@ func (a *Agent) floodConsensus(victim stake.Index, count int, signature bls.Sign
 		a.tell(greeting(chain.Nonce{}), victim)
 		a.played("flooded")
 	}
-	a.validator.Send(peer.CatchUp, requestForHistory(a.random.Uint64(), 1+a.random.Uint64N(max(1, a.tip.Height))), victim)
+	a.validator.Send(peer.CatchUp, catchup.RequestForBatches(a.random.Uint64(), 1+a.random.Uint64N(max(1, a.tip.Height)), 16), victim)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -67,7 +68,7 @@ func forgeHistory(a *Attack) {
 			return sent.payload
 		}
 		agent.played("forged history")
-		return a.alter(sent.payload, substanceOf(sent.payload))
+		return a.alter(sent.payload, catchup.SubstanceOf(sent.payload))
 	})
 }
 

@@ -3,15 +3,14 @@ package adversary
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"math"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
@@ -184,17 +183,6 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 	}
 }
 
-// These are the first bytes of catch-up's messages, whose package doesn't export their formats.
-const (
-	catchUpAskBatches, catchUpAnswer = 3, 8
-	// An answer's header is followed by five numbers, which say what its sender holds.
-	catchUpHeaderSize, catchUpHoldings = 9, 5
-)
-
-func (p packet) is(channel peer.Channel, kind byte) bool {
-	return p.channel == channel && len(p.payload) > 0 && p.payload[0] == kind
-}
-
 // peek reads a message of the mempool's. For any other it gives the zero value.
 func (p packet) peek() mempool.Peek {
 	if p.channel != peer.Batch {
@@ -210,7 +198,7 @@ func (p packet) isBatch() bool { return len(p.batches()) > 0 }
 
 func (p packet) asksForBatches() bool { return p.peek().IsRequest }
 
-func (p packet) isHistory() bool { return p.is(peer.CatchUp, catchUpAnswer) }
+func (p packet) isHistory() bool { return p.channel == peer.CatchUp && catchup.IsAnswer(p.payload) }
 
 // envelopes returns those of the first batch, with their signatures if it has them.
 func (p packet) envelopes() (encoded [][]byte) {
@@ -237,24 +225,4 @@ func digestOfFirst(p packet) chain.Hash { return sha256.Sum256(mempool.Unsigned(
 
 func digestOf(push []byte) chain.Hash {
 	return digestOfFirst(packet{channel: peer.Batch, payload: push})
-}
-
-// requestForHistory asks, in a few bytes, for a whole final block's batches.
-func requestForHistory(id, height uint64) []byte {
-	const first, batches, patient, held = 0, 16, 0, 0
-	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{catchUpAskBatches}, id), height)
-	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(request, first), batches), patient, held)
-}
-
-// substanceOf returns where the blocks or pieces start in an answer to a validator that is catching up.
-// If it has none, that is where its sender says what it holds.
-func substanceOf(answer []byte) (offset int) {
-	r := wire.NewReader(answer[catchUpHeaderSize:])
-	for range catchUpHoldings {
-		r.Uvarint()
-	}
-	if r.Remaining() == 0 {
-		return catchUpHeaderSize
-	}
-	return len(answer) - r.Remaining()
 }
