@@ -270,3 +270,26 @@ func TestANodeThatFetchedOnlyTheChangesRestartsWhereItStopped(t *testing.T) {
 		t.Errorf("though it has a whole checkpoint, it keeps %v", kept)
 	}
 }
+
+// A table that is no longer swept keeps every checkpoint from being whole, and a busy one soon drops its first changes.
+func TestANewNodeThatFetchedOnlyTheChangesRestartsWhereItStoppedLongAfter(t *testing.T) {
+	w := newWorld(t)
+	leader, v := w.validator(), w.validatorWith(pruningOptions)
+	links := []link{leader.settle(ledgertest.Body(transfer("first"), nil))}
+	for range 20 * testInterval {
+		tooLarge := transfer(fmt.Sprint(len(links))) // It changes only the refs.
+		tooLarge.Quantity = 1 << 50
+		if links = append(links, leader.settle(ledgertest.Body(tooLarge, nil))); len(links) == 2*testInterval {
+			must.Do(v.importFrom(leader))
+		}
+	}
+	v.follow(links)
+	m, _ := leader.manifest()
+	if _, reaches := m.file.state.Since(0); reaches || len(v.ErrandFor(m, true).Lacking) == 0 {
+		t.Fatal("its newest checkpoint needs no other")
+	}
+	if v.losePower(); v.Final().Height != leader.Final().Height {
+		t.Fatalf("it stopped at height %d, and starts at %d", leader.Final().Height, v.Final().Height)
+	}
+	v.agreeWith(leader, nil)
+}

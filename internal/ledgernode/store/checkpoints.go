@@ -74,9 +74,10 @@ func (s *Store) Needs(height uint64) []chain.Hash {
 	return cmp.Or(s.lists[height], new(Checkpoint)).Needs
 }
 
+// isWhole counts no piece that a power cut could take.
 func (s *Store) isWhole(height uint64) bool {
 	needs := s.Needs(height)
-	return len(needs) > 0 && !slices.ContainsFunc(needs, func(hash chain.Hash) bool { return !s.HasPiece(hash) })
+	return len(needs) > 0 && !slices.ContainsFunc(needs, func(hash chain.Hash) bool { return s.pieces.state(hash) != synced })
 }
 
 // ReadCheckpoint returns the checkpoint of a height.
@@ -158,13 +159,13 @@ func (s *Store) WriteCheckpoint(c Checkpoint, fresh map[chain.Hash][]byte) error
 	return s.fail(s.discardOld())
 }
 
-// discardOld keeps the newest checkpoint that is whole, however old, and all that follow it.
+// discardOld keeps the newest checkpoint that is whole, however old, and all that follow it. While none is whole it keeps
+// all, since they lead on from the opening positions.
 func (s *Store) discardOld() error {
-	kept := s.Checkpoints()
-	old := max(len(kept)-max(s.options.KeepCheckpoints, minCheckpoints), 0)
+	kept, old := s.Checkpoints(), 0
 	for i, height := range slices.Backward(kept) {
 		if s.isWhole(height) {
-			old = min(old, i)
+			old = min(max(len(kept)-max(s.options.KeepCheckpoints, minCheckpoints), 0), i)
 			break
 		}
 	}

@@ -59,6 +59,26 @@ func TestAPieceStaysWhileACheckpointListsItAndAWholeCheckpointUntilThereIsAnothe
 	}
 }
 
+// A new relay fetches only the changes since the opening positions, and then has no other way to its height.
+func TestEveryCheckpointStaysWhileNoneIsWhole(t *testing.T) {
+	s := open(t, disk.NewMemory(), small)
+	writeLetters(s, 1, "ab", "b")
+	writeLetters(s, 2, "ac", "c")
+	writeLetters(s, 3, "ad", "d")
+	expectLetters(t, s, "bcd", 1, 2, 3)
+	writeLetters(s, 4, "e", "e")
+	expectLetters(t, s, "de", 3, 4)
+}
+
+func TestAPieceThatIsNotSyncedMakesNoCheckpointWhole(t *testing.T) {
+	s := open(t, disk.NewMemory(), small)
+	writeLetters(s, 1, "a", "a")
+	writeLetters(s, 2, "bc", "b")
+	must.Succeed(t, s.PutPiece(hashesOf("c")[0], []byte("c")))
+	writeLetters(s, 3, "de", "d")
+	expectLetters(t, s, "abcd", 1, 2, 3)
+}
+
 func TestADamagedPieceIsLackingUntilItIsPutAgain(t *testing.T) {
 	files, hash := disk.NewMemory(), hashesOf("a")[0]
 	s := open(t, files, small)

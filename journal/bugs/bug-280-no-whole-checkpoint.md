@@ -1,0 +1,11 @@
+# Bug 280: a new relay could restart at height 0 on a sound disk
+
+**Found by.** The simulator, once, with `--changes`. That build is gone, so we traced it by reading, and reproduced the message in the replica's own tests.
+
+**How it showed.** "Starts at height 0 on a sound disk, and had announced height 77." The relay then caught up from its peers. No answer was wrong.
+
+**Cause.** A new relay fetches only the changes since the opening positions, so none of its checkpoints is whole until the mender has fetched the sweeps. The store spared the newest whole checkpoint and all after it, but with no whole one it spared none. Once a busy table had dropped its first changes, nothing led from the opening positions to the checkpoints that were left, and the blocks had been skipped.
+
+**Fix.** While no checkpoint is whole, all are kept. And a mended piece counts towards a whole one only once it is synced.
+
+**Test.** `TestANewNodeThatFetchedOnlyTheChangesRestartsWhereItStoppedLongAfter`, `TestEveryCheckpointStaysWhileNoneIsWhole`, `TestAPieceThatIsNotSyncedMakesNoCheckpointWhole`
