@@ -388,6 +388,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [277](bugs/bug-277-a-night-delays-immediate-transfers.md) | on small machines, a night delays immediate transfers | **open** |
 | [278](bugs/bug-278-a-revocation-run-again.md) | a revocation that was run again gave no receipt | fixed |
 | [279](bugs/bug-279-retry-missed-its-ending.md) | a retry of a trade was never answered | fixed |
+| [280](bugs/bug-280-no-whole-checkpoint.md) | a new relay could restart at height 0 | fixed |
 
 | What no design can mend | |
 |---|---|
