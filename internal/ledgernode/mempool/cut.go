@@ -55,9 +55,9 @@ func (p *Pool) cut() {
 		case s.batch != nil: // It is in another relay's.
 		case p.dispatches.isUnspent(s.Sealed):
 			bulk = append(bulk, s)
-		case ExpressForm(s.Envelope).Load() > MaxExpressLoad(p.Network): // Its dispatch has run out, and its desk will send it again.
-			p.submissions.end(s)
-		default:
+		case !p.dispatches.isLive(s.Sealed) && ExpressForm(s.Envelope).Load() > MaxExpressLoad(p.Network): // Its desk will send it again.
+			p.submissions.drop(s)
+		default: // A dispatch that is spent comes back once a final block has left its batch out for good.
 			p.submissions.enqueue(s)
 		}
 	}

@@ -62,8 +62,11 @@ func (d *dispatches) slotOf(k key) (Slot, bool) {
 // isUnspent reports whether this relay may put one of its desks' envelopes in its own bulk lane.
 func (d *dispatches) isUnspent(e instruction.Sealed) bool {
 	_, seen := d.slotOf(keyOf(e.Dispatch))
-	return !seen && d.isGood(e, d.Self, d.oldest(1))
+	return !seen && d.isLive(e)
 }
+
+// isLive reports whether an envelope's dispatch is for this relay and has not run out, though it may be spent.
+func (d *dispatches) isLive(e instruction.Sealed) bool { return d.isGood(e, d.Self, d.oldest(1)) }
 
 // payFor reports whether every envelope of a batch has a good dispatch of its own. isSpentIn says whether being in
 // another slot counts against one. met has the dispatches that can't be used again, and gets the batch's.

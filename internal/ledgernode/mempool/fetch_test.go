@@ -311,3 +311,28 @@ func TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog(t *testing.T) {
 		t.Errorf("before it had read any answer, it asked for %d copies of %d batches", asked, len(backlog))
 	}
 }
+
+func TestTheOnlyHolderOfARatifiedBlocksBatchFindsItOnItsDisk(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	holder, batcher := w.relays[0], w.relays[1]
+	block := w.blockOf(1, w.plant(batcher, 1, sound, holder))
+	w.run(second)
+	batcher.paused, w.relays[2].paused, holder.changes = true, true, 0
+	holder.boot()
+	holder.do(func() { holder.pool.Ratified(w.now, []*chain.Block{block}) })
+	w.until(100*ms, "it holds the block, and says so", func() bool { return holder.pool.Holds(block) == chain.Held && holder.changes > 0 })
+}
+
+func TestAStoredBatchIsReadAgainOnceItsKeyIsKnown(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	holder, gone := w.relays[0], w.relays[1]
+	gone.paused = true
+	payload, digest := w.batchOf(gone, w.makeUp(1, newKey))
+	holder.disk[digest] = PeekAt(payload).Batches[0]
+	parent, block := w.blockOf(1), w.blockOf(2, digest)
+	holder.do(func() { holder.pool.Ratified(w.now, []*chain.Block{parent, block}) })
+	w.run(second)
+	holder.knowsNewKey = true
+	holder.do(func() { holder.finalize(parent) })
+	w.until(maxFetchWait+second, "it holds the block", func() bool { return holder.pool.Holds(block) == chain.Held })
+}

@@ -182,3 +182,33 @@ func TestALaneTakesWhatIsAheadOfThisRelayBesideWhatIsDue(t *testing.T) {
 		t.Errorf("it holds %d, and would propose %d, of a lane of %d", held, due, slots)
 	}
 }
+
+func TestUnderOverloadNothingThatWasTakenIsLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, smallBlocks)
+	w.stalled = true
+	for refused := false; !refused; {
+		transfer := w.makeUp(flooders[0], sound)
+		w.relays[0].submit(transfer)
+		refused = transfer.refused
+	}
+	w.run(2 * second)
+	w.stalled = false
+	w.expectDrained()
+	w.waits(w.transfers[:len(w.transfers)-1], inBlock)
+}
+
+func TestTheWindowFollowsTheSpeedOfWorkAndNotAStall(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	digests := w.plantMany(20, 1000, w.relays[1], n)
+	w.run(20 * second)
+	quick := n.pool.window()
+	if quick < n.pool.limits.block {
+		t.Fatalf("it is %d bytes after a stall", quick)
+	}
+	n.pool.Executed([]*Batch{n.pool.Get(digests[0]), n.pool.Get(digests[1])}, second)
+	if slow := n.pool.window(); slow > quick/4 {
+		t.Errorf("it is %d bytes after a slow block, and was %d", slow, quick)
+	}
+}

@@ -245,3 +245,75 @@ func BenchmarkTwoHundredRelays(b *testing.B) {
 		})
 	}
 }
+
+// The envelope is too large for the express lane, and its dispatch runs out before its batch lapses.
+func TestALargeEnvelopeThatARelayDropsIsNotCalledReplicated(t *testing.T) {
+	w := newWorld(t, 12, smallBlocks)
+	alone := w.relays[5]
+	w.lose = func(from, to stake.Index, _ []byte) bool { return from == alone.index || to == alone.index }
+	alone.absent = true
+	large := w.enclose(w.makeUpMany(1, 1000)...)
+	alone.submit(large)
+	w.run(3 * lifetime * w.interval())
+	if large.refused || alone.pool.submissions.instructions > 0 {
+		t.Fatal("the relay has not both taken and dropped it")
+	} else if !large.replicated.IsZero() {
+		t.Fatal("its desk is told that other relays hold it, and none does")
+	}
+	w.lose = nil
+	alone.submit(large)
+	w.expectDrained()
+	w.waits([]*transfer{large}, replicated)
+	w.waits(w.transfers, inBlock)
+}
+
+func TestASubmissionThatCanGetNoOutcomeIsNotBatchedForEver(t *testing.T) {
+	w := newWorld(t, 4)
+	alone := w.relays[1]
+	w.lose = func(from, to stake.Index, _ []byte) bool { return from == alone.index || to == alone.index }
+	alone.absent = true
+	w.submit(alone).final = true
+	w.run(2 * lifetime * w.interval())
+	if left := alone.pool.submissions.instructions; left > 0 {
+		t.Errorf("%d instructions are still to be batched", left)
+	}
+}
+
+func TestWhatDesksSendAgainAfterAPowerCutIsOrdered(t *testing.T) {
+	w := newWorld(t, 7)
+	w.stalled = true
+	w.load(200, 2*second, w.relays[:3]...)
+	w.run(3 * second)
+	for _, n := range w.relays {
+		n.boot()
+	}
+	w.relays[0].paused, w.relays[1].paused = true, true
+	for _, transfer := range w.transfers {
+		w.relays[2].submit(transfer)
+	}
+	w.run(second)
+	w.stalled = false
+	w.run(second)
+	if w.waits(w.transfers, inBlock); w.copies > 0 {
+		t.Errorf("blocks have %d copies", w.copies)
+	}
+	w.expectDrained()
+}
+
+// It has forgotten which slots it has filled, and the others still have those.
+func TestARelayThatLosesItsDiskAndFillsASlotAgainLosesNothing(t *testing.T) {
+	w := newWorld(t, 7, smallBlocks)
+	n := w.relays[3]
+	n.absent, w.stalled = true, true
+	for range 2 {
+		clear(n.disk)
+		n.boot()
+		n.submit(w.enclose(w.makeUpMany(1, 1000)...))
+		w.submit(n)
+		w.run(3 * second)
+	}
+	w.stalled = false
+	w.run(2*w.interval() + second)
+	w.waits(w.transfers, inBlock)
+	w.expectDrained()
+}

@@ -146,6 +146,12 @@ func (all *submissions) end(s *submission) {
 	all.bytes, all.instructions = all.bytes-s.cost, all.instructions-len(s.Bodies)
 }
 
+// drop forgets a submission that no block will have, without telling its desks that it has been replicated.
+func (all *submissions) drop(s *submission) {
+	s.waiters = nil
+	all.end(s)
+}
+
 // outstanding returns them as they came.
 func (all *submissions) outstanding() []*submission {
 	all.inOrder = slices.DeleteFunc(all.inOrder, func(s *submission) bool { return s.isEnded })
