@@ -196,7 +196,7 @@ func (k *Keeper) adopt(now extent) (adopted bool, _ error) {
 		now.counts[0], now.ending, k.packing, k.notes.Lacking = count, end, nil, end.height
 		k.extend(now)
 		k.config.Log.Info("the bucket has heights that the disk lacks", "up_to", end.height, "volumes", count)
-		return true, k.config.Replica.Offload(end.height)
+		return true, k.config.Replica.Offload(end.height, end.height)
 	}
 	return false, nil
 }

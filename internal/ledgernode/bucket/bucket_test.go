@@ -362,6 +362,30 @@ func TestTheScrubFindsHarmThatNobodyHasAskedAbout(t *testing.T) {
 	a.expectAllAnswers()
 }
 
+// A volume goes up a day before its blocks leave the disk. Nobody reads it meanwhile, and no peer need have those blocks.
+func TestAVolumeThatIsHarmedWhileItsBlocksAreOnDiskIsMadeAgainBeforeTheyLeave(t *testing.T) {
+	t.Parallel()
+	for how, harm := range harms {
+		w := newWorld(t, new(objects.Memory), 4)
+		a := w.newArchive(w.bucket)
+		a.options.KeepHeights = 40
+		a.losePower()
+		w.grow(40, a)
+		a.settle()
+		harm(w, shard{0, 2}.name(), shard{0, 3}.name())
+		w.grow(60, a)
+		_ = a.keeper.Settle() // What meets the harm first may fail.
+		if a.settle(); a.store.Offloaded() < 16 {
+			t.Fatalf("with a volume %s it has dropped only %d heights", how, a.store.Offloaded())
+		}
+		a.losePower()
+		if lacking, failures := a.expectAnswers(); lacking > 0 {
+			t.Fatalf("with a volume %s, %d answers are lost: %.200v", how, lacking, failures)
+		}
+		a.expectSoundBucket()
+	}
+}
+
 // rewrite puts an object again under the true key, with one frame changed.
 func (a *archive) rewrite(name string, frame int, change func([]byte) []byte) {
 	object, draft := must.Get(a.keeper.vault.Fetch(name)), a.keeper.vault.Draft(name)

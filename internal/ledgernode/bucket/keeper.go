@@ -36,6 +36,8 @@ type Keeper struct {
 	// packing is the next volume, until it is made. made is that volume, until the bucket has it.
 	packing *packing
 	made    *madeVolume
+	// reread is the height up to which blocks may leave the disk: see rereadNext.
+	reread uint64
 	// lacks are the files that the disk lacks, and that the bucket has been found to lack too.
 	lacks map[replica.File]bool
 	// checkpointDue is the height from which the next checkpoint is wanted. unlisted are the pieces that the last one left over.
@@ -173,12 +175,45 @@ func (k *Keeper) extend(to extent) {
 	k.config.Replica.RelyOn(k.reader, to.height, to.heads)
 }
 
-func (k *Keeper) offload() (worked bool, _ error) {
+func (k *Keeper) offload() (worked bool, err error) {
 	before := k.config.Store.Offloaded()
-	if err := k.config.Replica.Offload(k.notes.Lacking); err != nil || k.config.Store.Offloaded() == before || k.damage.count() > 0 {
+	k.reread = max(k.reread, before, k.notes.Lacking, k.network.Origin.Height)
+	if worked, err = k.rereadNext(); err != nil {
 		return false, err
 	}
-	return false, k.config.Store.DropRepaired()
+	safe := min(k.reread, k.extent.Load().height)
+	if err := k.config.Replica.Offload(safe, k.notes.Lacking); err != nil || k.config.Store.Offloaded() == before || k.damage.count() > 0 {
+		return worked, err
+	}
+	return worked, k.config.Store.DropRepaired()
+}
+
+// rereadNext reads the next volume whose blocks are due to leave the disk. It may have gone up a day ago, and the disk may
+// have the last copy from which it can be made again.
+func (k *Keeper) rereadNext() (isSound bool, _ error) {
+	if k.reread >= k.extent.Load().height || k.reread+k.config.Store.KeptHeights() >= k.config.Store.Height() {
+		return false, nil
+	}
+	v, err := k.volumeWith(k.reread + 1)
+	if err == nil {
+		own := shard{0, v.number}
+		if slices.Contains(k.damage.list(), own) {
+			return false, nil
+		}
+		began := time.Now()
+		if v, err = k.fetchVolume(own.Number); err == nil {
+			err = v.readAll()
+			k.rest(time.Since(began))
+		}
+		err = k.noted(own, err)
+	}
+	if errors.Is(err, vault.ErrDamaged) { // It will be mended first.
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	k.reread = v.last
+	return true, nil
 }
 
 // mergeRefs makes the next shard of the lowest level that has one due, unless another archive has.

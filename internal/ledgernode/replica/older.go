@@ -69,9 +69,9 @@ func (r *Replica) Oldest() uint64 {
 }
 
 // Offload is store.Store.Offload, for the blocks and all that is made from them.
-func (r *Replica) Offload(lacking uint64) error {
+func (r *Replica) Offload(safe, lacking uint64) error {
 	before := r.store.Offloaded()
-	if err := r.store.Offload(r.older.Load().height, lacking); err != nil || r.store.Offloaded() == before {
+	if err := r.store.Offload(safe, lacking); err != nil || r.store.Offloaded() == before {
 		return err
 	}
 	return errors.Join(r.shelves.entries.Prune(), r.forgetOffloadedRefs())
