@@ -158,6 +158,7 @@ func FuzzBatchAgreesWithSingleCheck(f *testing.F) {
 		}
 	}
 	honest := tradesOfMembers(2)
+	hasLanes := curvelanes.Available
 	f.Fuzz(func(t *testing.T, writtenKey []byte, secret uint64, writtenR []byte, nonce uint64, damage []byte) {
 		var key, r [32]byte
 		copy(key[:], writtenKey)
@@ -166,9 +167,11 @@ func FuzzBatchAgreesWithSingleCheck(f *testing.F) {
 		subtle.XORBytes(in.Signatures[0].Bytes[:], in.Signatures[0].Bytes[:], damage)
 		verifier := verifierWith(key)
 		alone, encoded := verifier.Verify(&in), in.Encode()
-		for _, batch := range [][][]byte{{encoded}, {honest[0], encoded, honest[1], encoded}} {
-			if err := verifierWith(key).verifyAll(batch); (err == nil) != (alone == nil) {
-				t.Errorf("alone: %v; in a batch of %d: %v", alone, len(batch), err)
+		for _, curvelanes.Available = range []bool{false, hasLanes} {
+			for _, batch := range [][][]byte{{encoded}, {honest[0], encoded, honest[1], encoded}} {
+				if err := verifierWith(key).verifyAll(batch); (err == nil) != (alone == nil) {
+					t.Errorf("alone: %v; in a batch of %d, with lanes %v: %v", alone, len(batch), curvelanes.Available, err)
+				}
 			}
 		}
 	})

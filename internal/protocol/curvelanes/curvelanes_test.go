@@ -1,6 +1,8 @@
 package curvelanes
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -156,6 +158,81 @@ func TestASumIsTheLibrarys(t *testing.T) {
 			t.Fatalf("round %d: the sum is not the library's", round)
 		}
 	}
+}
+
+// Results go back in as operands, in their own places too, so a limb that crept up over a long sum would show.
+func FuzzChainsOfArithmeticAreThoseOfBigNumbers(f *testing.F) {
+	source(f)
+	f.Add(bytes.Repeat([]byte{0xff}, 256))
+	f.Add(slices.Concat(make([]byte, 80), bytes.Repeat([]byte{0xff}, 80), []byte("\x00\x1b\x4e\x93\xe4\x27\xb1\xd8")))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var got [4]element
+		var want [len(got)]*big.Int
+		lane, padded := len(data)%lanes, append(slices.Clone(data), make([]byte, 160)...)
+		for i := range got {
+			for limb := range got[i] {
+				got[i][limb][lane] = min(binary.LittleEndian.Uint64(padded[40*i+8*limb:])>>12, limbBound-1)
+			}
+			want[i] = valueOf(got[i].lane(lane))
+		}
+		for step, choice := range data {
+			a, b, to := choice&3, choice>>2&3, choice>>4&3
+			if x, y := want[a], want[b]; choice>>7 == 0 {
+				multiply(&got[to], &got[a], &got[b])
+				want[to] = new(big.Int).Mul(x, y)
+			} else {
+				sumAndDifference(&got[to], &got[to^1], &got[a], &got[b])
+				want[to], want[to^1] = new(big.Int).Add(x, y), new(big.Int).Sub(x, y)
+			}
+			for i := range got {
+				if valueOf(got[i].reduced(lane)).Cmp(want[i].Mod(want[i], prime)) != 0 || slices.Max(new(got[i].lane(lane))[:]) >= limbBound {
+					t.Fatalf("step %d gives %x, and not %x", step, got[i].lane(lane), want[i])
+				}
+			}
+		}
+	})
+}
+
+// The fuzzer's point and factor come once as fixed ones, and are repeated among the encoded ones, at any places.
+func FuzzASumIsTheLibrarys(f *testing.F) {
+	source(f)
+	for i, encoded := range oddEncodings() {
+		f.Add(encoded[:], bytes.Repeat([]byte{byte(-(i % 3))}, 32), uint8(i), uint8(i%5))
+	}
+	f.Fuzz(func(t *testing.T, writtenPoint, writtenFactor []byte, count, apart uint8) {
+		var encoded, factor [32]byte
+		copy(encoded[:], writtenPoint)
+		copy(factor[:], writtenFactor)
+		factor[31] &= 0x7f
+		short := [32]byte{}
+		copy(short[:16], factor[:])
+		short[0] |= 1
+		base, own := encode(curve.ED25519_BASEPOINT_POINT), uint64(0)
+		encodings := slices.Repeat([][32]byte{base}, 1+int(count))
+		for i := int(count); i >= 0; i -= 1 + int(apart) {
+			encodings[i], own = encoded, own+1
+		}
+		sum, fixed := NewSum(), NewFixed(encoded)
+		added := sum.AddEncoded(encodings, slices.Repeat([][16]byte{[16]byte(short[:])}, len(encodings)))
+		p, err := libraryDecode(encoded)
+		if valid := err == nil; added != valid || (fixed != nil) != valid {
+			t.Fatalf("%x is added: %v, and fixed: %v, but the library says %v", encoded, added, fixed != nil, err)
+		} else if !valid {
+			return
+		}
+		times := func(p *curve.EdwardsPoint, factor [32]byte, repeats uint64) *curve.EdwardsPoint {
+			s, _ := scalar.NewFromBits(factor[:])
+			return new(curve.EdwardsPoint).Mul(new(curve.EdwardsPoint).Mul(p, s), scalar.NewFromUint64(repeats))
+		}
+		want := times(curve.ED25519_BASEPOINT_POINT, short, uint64(len(encodings))-own)
+		want.Add(want, times(p, short, own)).Add(want, times(p, factor, 1))
+		if sum.AddFixed(fixed, factor); sum.IsSmallOrder() != want.IsSmallOrder() {
+			t.Fatal("the sum has the wrong order")
+		}
+		if sum.AddFixed(NewFixed(encode(want.Neg(want))), [32]byte{1}); !sum.IsSmallOrder() {
+			t.Fatal("the sum is not the library's")
+		}
+	})
 }
 
 func BenchmarkSum(b *testing.B) {

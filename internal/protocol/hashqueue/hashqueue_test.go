@@ -1,6 +1,7 @@
 package hashqueue
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -50,4 +51,28 @@ func BenchmarkQueue(b *testing.B) {
 			}
 		})
 	}
+}
+
+// The fuzzer picks the lengths, and so which lanes are full and what earlier messages have left in them.
+func FuzzDigestsAreThoseOfTheStandardLibrary(f *testing.F) {
+	for size := range 300 {
+		f.Add([]byte{0xff, byte(size)}, uint16(size), []byte{0, 0, 0, 0, 1, 8, 64}, uint8(size))
+	}
+	f.Fuzz(func(t *testing.T, contents []byte, base uint16, extras []byte, count uint8) {
+		messages, digests, q := make([][]byte, count), make([]Digest, count), New()
+		for i := range messages {
+			size := int(base % 320)
+			if len(extras) > 0 {
+				size += int(extras[i%len(extras)])
+			}
+			messages[i] = bytes.Repeat(append([]byte{byte(i)}, contents...), size/(1+len(contents))+1)[:size]
+			copy(q.Add(&digests[i], size), messages[i])
+		}
+		q.Close()
+		for i, message := range messages {
+			if digests[i] != sha256.Sum256(message) {
+				t.Fatalf("message %d of %d, of %d bytes, has the wrong digest", i, count, len(message))
+			}
+		}
+	})
 }
