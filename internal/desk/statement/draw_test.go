@@ -39,7 +39,7 @@ func newPast(t testing.TB) *past {
 
 // stepAt makes so many blocks, dated so long after the chain began.
 func (p *past) stepAt(after time.Duration, blocks int) {
-	p.Lag = time.Since(p.began.Add(after))
+	p.StoppedAt = p.began.Add(after)
 	for range blocks {
 		p.Step()
 	}

@@ -4,6 +4,7 @@ package apitest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -39,6 +40,8 @@ type Chain struct {
 	ReplicationDelay time.Duration
 	// Lag is how far blocks are dated behind the clock.
 	Lag time.Duration
+	// StoppedAt, if not zero, replaces the clock, so that a block's date doesn't depend on how fast the test runs.
+	StoppedAt time.Time
 	// ClockBudget, if not 0, replaces ledger.Limits.Budget, so that the settlement clock falls behind.
 	ClockBudget int
 
@@ -170,7 +173,7 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*mempool.Batch) 
 		batches, digests = append(batches, b), append(digests, b.Digest)
 	}
 	block := c.Child(c.tip, results, digests...)
-	block.Time = uint64(time.Now().Add(-c.Lag).UnixMilli())
+	block.Time = uint64(cmp.Or(c.StoppedAt, time.Now()).Add(-c.Lag).UnixMilli())
 	c.nameNext(&block.Header)
 	block.Validation = c.Certify(c.ValidationFor(&block.Header))
 	return block, batches
