@@ -24,6 +24,9 @@ non-zero. docs/bench.md describes the files.
 On many machines, run the same command on each with its own --host, then merge their output
 directories with ` + "`tidelab report`."
 
+// cutOffFlags are a devnet's flags that the bench refuses.
+var cutOffFlags = []string{"dvp-cutoff", "fop-cutoff"}
+
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
 	var network cli.NetworkFlags
@@ -38,6 +41,11 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			defer exitSoonAfter(command.Context(), stopTime)()
+			for _, name := range cutOffFlags {
+				if command.Flags().Changed(name) {
+					return fmt.Errorf("--%s: the audit knows no cut-offs, and would take what misses one for a broken promise; try them on `tidewater devnet`", name)
+				}
+			}
 			if options.StartAt, err = parseStart(startAt); err != nil {
 				return err
 			}
@@ -62,6 +70,9 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&network.Dir, "data", "", "directory in which the network's files are kept, or from which it carries on (default: a temporary one in --out)")
 	flags.StringVar(&options.Attach, "attach", "", "load the running network whose genesis.json, addresses.csv and members/ID.key are in this directory")
 	network.Add(flags)
+	for _, name := range cutOffFlags {
+		flags.Lookup(name).Hidden = true
+	}
 	flags.IntVar(&options.Clients, "clients", 0, "deal this machine's members out among so many clients (default: each has its own)")
 	flags.DurationVar(&options.SidesApart, "sides-apart", workload.SidesApart.Duration(), "send one side of a MATCHED row up to this long before the other")
 	flags.IntVar(&options.SpentRefs, "spend-refs", 0, "use so many refs before the load starts, to fill the ledger's memory of them")
