@@ -22,12 +22,8 @@ var errNotShown = errors.New("ref: this node holds no final instruction under it
 
 // GetAuthorisation implements the schema.
 func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error) {
-	token, err := s.caller(ctx)
-	if err != nil {
-		return nil, err
-	}
 	// This call reads a whole block, so it waits in the same queue as the listings.
-	release, err := s.listing.take(ctx, token.Member)
+	token, release, err := s.callerInTurn(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -74,3 +74,14 @@ func (s *Server) authoriseForAll(token access.Token) error {
 func unauthenticated(err error) error {
 	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("authorization: %w", err))
 }
+
+// callerInTurn is caller for a call that is dear to answer. It waits in the queue of listings, and the call must release
+// its place.
+func (s *Server) callerInTurn(ctx context.Context) (_ access.Token, release func(), _ error) {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return token, nil, err
+	}
+	release, err = s.listing.take(ctx, token.Member)
+	return token, release, err
+}

@@ -15,11 +15,7 @@ import (
 // listFor makes a page for the calling member. It identifies the caller before it
 // waits its turn, so that a stranger can't hold up members.
 func listFor[Page proto.Message](ctx context.Context, s *Server, list func(member uint64, view ledger.View) (Page, error)) (page Page, err error) {
-	token, err := s.caller(ctx)
-	if err != nil {
-		return page, err
-	}
-	release, err := s.listing.take(ctx, token.Member)
+	token, release, err := s.callerInTurn(ctx)
 	if err != nil {
 		return page, err
 	}

@@ -13,12 +13,8 @@ var errAdmissionPruned = errors.New("this node no longer has the block that admi
 
 // GetAdmission implements the schema.
 func (s *Server) GetAdmission(ctx context.Context, request *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error) {
-	token, err := s.caller(ctx)
-	if err != nil {
-		return nil, err
-	}
 	// This call may read a block, so it waits in the same queue as the listings.
-	release, err := s.listing.take(ctx, token.Member)
+	_, release, err := s.callerInTurn(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -19,12 +19,8 @@ const provenPositionsPerPage = 16384
 
 // GetStatement implements the schema.
 func (s *Server) GetStatement(ctx context.Context, request *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
-	token, err := s.caller(ctx)
-	if err != nil {
-		return nil, err
-	}
 	// This call reads a checkpoint's file, so it waits in the same queue as the listings.
-	release, err := s.listing.take(ctx, token.Member)
+	token, release, err := s.callerInTurn(ctx)
 	if err != nil {
 		return nil, err
 	}
