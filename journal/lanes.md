@@ -38,7 +38,7 @@ The gain by each part was not measured on real machines. In `tidelab sim play`, 
 In the package's own model 200 busy relays send 108 messages a second each, and request nothing.
 
 All 73 strategies of `tidelab sim attacks`, one seed each on 40 equal stakes, kept transfers waiting for 6.65 s at worst.
-The four older workloads ran on 36 real validators at a tenth of their rates, with no late row. `blackout` once resumed in 5.7 s where 5 are promised, while tests shared its five cores. Squeezed into 100 s, and nearly alone, it kept that promise.
+The four older workloads ran on 36 real validators at a tenth of their rates, with no late row. `blackout` once resumed in 5.7 s where 5 are promised, while tests shared its five cores. Squeezed into 100 s, and nearly alone, it kept that promise. Whole, and alone on those cores, it confirmed again 3.5 s after the restart, where the crowded run took 10.4 s.
 A ledger node now checks again, after a restart, the batches of a block that it had ratified, which may add to that time.
 
 **After the full-size run** a thawed relay was found to check seconds of stale batches, to look for missing ones twenty times a second while it caught up, and to be a forwarder again at once. All three are mended, and none has been measured.

@@ -818,6 +818,8 @@ var mutants = []mutant{
 	{"a dispatch may be used again", mempool + "/intake.go",
 		`		p.dispatches.spend(h)
 	} else`, `	} else`, []string{mempool}},
+	{"another batch in a slot is acknowledged", mempool + "/listings.go",
+		`slots: slotsOf(theirs)`, `slots: append(slotsOf(theirs)[:0], m.slots...)`, []string{mempool}},
 	{"a batcher relies on its forwarders alone", mempool + "/listings.go",
 		`	if isMissed {`, `	if isMissed && stamp != 0 {`, []string{mempool}},
 	{"a group whose forwarder is away is left to fetch", mempool + "/spread.go",

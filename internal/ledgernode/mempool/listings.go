@@ -45,19 +45,21 @@ func (p *Pool) waitingSince(since time.Time) (batches []*heldBatch) {
 // settled returns the slots that every relay should have by now.
 func (p *Pool) settled() []Slot { return slotsOf(p.waitingSince(p.now.Add(-settleTime - p.lag()))) }
 
+// receiveListing acknowledges batches by digest, since a relay that has restarted may have made two for one slot.
 func (p *Pool) receiveListing(from stake.Index, m message) {
-	var theirs []Slot
 	for _, slot := range m.slots {
-		h := p.lanes.waiting[slot]
-		if _, isTaken := p.lanes.taken[slot]; slot.relay() == from && (h != nil || isTaken) {
-			theirs = append(theirs, slot)
-		}
-		if slot.relay() == from && h != nil && h.toldAt.IsZero() {
+		if h := p.lanes.waiting[slot]; slot.relay() == from && h != nil && h.toldAt.IsZero() {
 			h.toldAt = p.now
 		}
 	}
 	if m.stamp != 0 {
-		p.send(from, message{kind: kindAcknowledgement, stamp: m.stamp, slots: theirs})
+		var theirs []*heldBatch
+		for _, digest := range m.digests {
+			if h := p.shelf.byDigest[digest]; h != nil && h.Batcher == from && h.slot != noSlot {
+				theirs = append(theirs, h)
+			}
+		}
+		p.send(from, message{kind: kindAcknowledgement, stamp: m.stamp, slots: slotsOf(theirs)})
 	}
 	p.pull(from, m.slots, true)
 }
@@ -152,13 +154,14 @@ func (p *Pool) announce() {
 	}
 	if isMissed {
 		own = slices.DeleteFunc(own, func(h *heldBatch) bool { return p.now.Sub(h.checkedAt) < min(settleTime/2, p.limits.interval/4) }) // Those are on their way.
-		p.tell(p.others, message{kind: kindListing, stamp: stamp, slots: slotsOf(own)})
+		m := message{kind: kindListing, stamp: stamp, slots: slotsOf(own)}
 		for _, h := range own {
 			h.own.missedAt, h.toldAt = timer.Later(h.own.missedAt, p.now.Add(p.limits.interval)), timer.FirstDeadline(h.toldAt, p.now)
 			if h.own.announceAt = h.own.missedAt; !h.own.isReplicated {
-				h.own.announceAt = p.now.Add(settleTime)
+				h.own.announceAt, m.digests = p.now.Add(settleTime), append(m.digests, h.Digest)
 			}
 		}
+		p.tell(p.others, m)
 	}
 	p.planAnnouncement()
 }

@@ -136,6 +136,26 @@ func TestAnIsolatedRelayKeepsItsInstructionsUntilTheHeal(t *testing.T) {
 	w.expectWithin(w.interval()+second, w.transfers, inBlock)
 }
 
+// A relay that has restarted may fill a slot again, before its peers have told it what they hold.
+func TestAnotherBatchInTheSameSlotDoesNotMakeOneReplicated(t *testing.T) {
+	w := newStalledWorld(t, 7)
+	restarted := w.relays[4]
+	w.submit(restarted)
+	w.run(second)
+	restarted.boot()
+	transfer := w.submit(restarted)
+	w.run(3 * second)
+	if !transfer.replicated.IsZero() && !w.relays[0].holds(transfer) {
+		t.Error("it said that the instruction had been replicated, and no other relay has it")
+	}
+	w.canvass(0, w.now.Add(w.interval()))
+	w.schedule(w.now.Add(w.interval()))
+	transfer.submitted = w.now
+	w.expectDrained()
+	w.expectWithin(2*w.interval()+slack, w.transfers[1:], inBlock)
+	w.waits(w.transfers, inBlock)
+}
+
 func TestARelayCutOffForLongerThanABatchLivesKeepsItsInstructions(t *testing.T) {
 	w := newWorld(t, 12)
 	alone := w.relays[5]
