@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -32,22 +33,48 @@ func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ende
 func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
 	status, err := c.poll(ctx, signer, ref, 0)
 	if err == nil && status.Stage == v1.Stage_STAGE_UNKNOWN && instruction.IsClaimRef(ref) {
-		return status, ErrClaimNotOpen
+		return c.claimInHistory(ctx, signer, ref)
 	}
 	return status, err
 }
 
-// ErrClaimNotOpen answers a question about a market claim that has ended, or never was. A claim uses no ref, so nodes
-// find it by name only while it is open.
-var ErrClaimNotOpen = errors.New("no such market claim is open: the member's feed and statements have its ending")
+// ErrNoSuchClaim answers a question about a market claim that the key's feed doesn't have.
+var ErrNoSuchClaim = errors.New("the member has had no such market claim")
+
+// claimInHistory reads the feed, from its newest blocks back, until it finds a market claim. A claim uses no ref, so nodes
+// find it by name only for its payer, and while it is open.
+func (c *Client) claimInHistory(ctx context.Context, signer instruction.Signer, ref string) (found Status, err error) {
+	head, err := c.recentHeight(ctx)
+	for end, span := uint64(math.MaxUint64), uint64(256); err == nil && found.Receipt == nil; span *= 4 {
+		if end == 0 {
+			return Status{Stage: v1.Stage_STAGE_UNKNOWN}, ErrNoSuchClaim
+		}
+		start := head - min(head, span)
+		err = c.Feed(ctx, signer, FeedRequest{From: receipt.Cursor{Height: start}, AllowWithheld: true}, func(page *receipt.FeedPage) error {
+			for _, o := range page.Outcomes {
+				if o.Receipt != nil && o.Instruction.Ref == ref {
+					found = statusBy(o.Receipt)
+				}
+			}
+			if found.ended() || page.Complete.Height >= end {
+				return errEnough
+			}
+			return nil
+		})
+		if end = start; errors.Is(err, errEnough) {
+			err = nil
+		}
+	}
+	return found, err
+}
 
 // Await waits for the ending of one of the signer's refs. It accepts only a receipt, so one node's answer is enough.
 func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Ending, error) {
 	// The first round doesn't wait, since nodes would wait in vain for a ref that they have forgotten.
 	for wait := time.Millisecond; ; wait = pollTime {
 		if instruction.IsClaimRef(ref) {
-			if _, err := c.Status(ctx, signer, ref); err == ErrClaimNotOpen {
-				return nil, err
+			if status, err := c.Status(ctx, signer, ref); status.ended() || err == ErrNoSuchClaim {
+				return status.Receipt.Ending(), err
 			}
 		}
 		status, err := c.poll(ctx, signer, ref, wait)

@@ -33,6 +33,18 @@ func (in *Instruction) ClaimOn(trade *Instruction, undelivered uint64, isClosing
 	return claim, fits && amount > 0
 }
 
+// ClaimsOnRepo returns what is left of an open repo once this repayment has settled, at some time: the buyer owes the
+// principal in place of the bonds, unless that comes to nothing, and the seller still owes the closing amount.
+func (in *Instruction) ClaimsOnRepo(repo *Instruction, now int64) (claims []Instruction) {
+	principal, isOwed := in.ClaimOn(repo, repo.Quantity, true)
+	price, _ := repo.ClaimOn(repo, repo.Quantity, false)
+	price.Amount, price.Expiry, price.Record, principal.Record = repo.Schedule.Repo.Amount, in.Expiry, now, now
+	if isOwed {
+		claims = append(claims, principal)
+	}
+	return append(claims, price)
+}
+
 func (in *Instruction) validateClaim() error {
 	switch {
 	case IsClaimRef(in.Ref) != (in.Kind == Claim):

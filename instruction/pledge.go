@@ -24,9 +24,10 @@ func (a Account) PledgedTo(taker uint64) Account {
 
 // Pledge is the inverse of PledgedTo. For any other account it returns that account, and false.
 func (a Account) Pledge() (source Account, taker uint64, isPledge bool) {
-	if id, number, found := strings.Cut(a.ID, pledgeSign); found {
-		taker, _ = strconv.ParseUint(number, 10, 64)
-		if source = (Account{a.Member, id}); source.PledgedTo(taker) == a && CheckAccountID(id) == nil {
+	if at := strings.LastIndex(a.ID, pledgeSign); at >= 0 { // The first may begin in a source like A~pledge.
+		taker, _ = strconv.ParseUint(a.ID[at+len(pledgeSign):], 10, 64)
+		source = Account{a.Member, a.ID[:at]}
+		if source.PledgedTo(taker) == a && CheckAccountID(source.ID) == nil && !IsKeptForPledges(source.ID) {
 			return source, taker, true
 		}
 	}

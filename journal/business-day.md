@@ -34,4 +34,5 @@ The clock stops 1 ms before each cut-off for a last cycle, whatever the blocks' 
 
 ## Added holidays
 
-If the rules counted business days with the added holidays, a clock that was behind would count differently from one that was not. We could have put calendars on the agenda. It is simpler that no rule looks at an added holiday until that day has come, since it was added before then by any clock. The wart is that such a day counts among the 60 after which a trade lapses.
+If the rules counted business days with the added holidays, a clock that was behind would count differently from one that was not. We could have put calendars on the agenda. It is simpler that no rule looks at an added holiday until that day has come, since it was added before then by any clock. Such a day at first counted among the 60 after which a trade lapses. To file every trade again when a holiday is added would take a review, and an instruction ahead of that would see the old time.
+So whether a trade is overdue is worked out afresh once its old time has passed, and its alarm then files it again. Payouts still count the day.

@@ -14,7 +14,8 @@ The aim was to add these without teaching the queues, netting or the agenda anyt
 | Proven total | Supplies in each day's books, rolled forward by the feed. An `ASSIGN` breaks that | An instruction whose receipt has the total |
 | Claim | Take it from the seller's coupon. But a failing seller often holds no bonds | A payment that the ledger writes, `after` the coupon |
 
-**The ledger can't say how a ref ended,** only that it was used. So a link to a trade that has ended is refused, even an `after` whose target has settled. To remember endings would cost every transfer.
+**The ledger can't say how a ref ended,** only that it was used. So a link to a trade that has ended is refused. At first so was an `after` whose target had settled, which a desk that sent both together met by chance.
+To remember only the block in hand would still leave it to chance. The ledger now lists the trades that settled within 10 s of entering: one append for a transfer, about 10 bytes in a checkpoint, and an index that only a link brings up to date.
 
 **Endings travel as notices.** One cancellation can end a chain of any length, and one coupon can wake any number of claims. The instruction leaves a notice, and the clock pays for the rest out of its budget.
 
@@ -22,6 +23,10 @@ The aim was to add these without teaching the queues, netting or the agenda anyt
 
 - **A link was a way out of any trade.** At first a failed link ended all that it touched. A member could then link a trade of its own to one that it regretted, or to a repo's closing leg, and cancel. Rereading the promise that only both sides cancel found it. No test did, since the naive ledger had the same rule. A link that came later now only puts an agreed trade on hold.
 - **A group that was covered at its admission** would have settled ahead of trades with priority. Its carrier now queues even then.
+- **A repo in a repaid bond just ended.** The buyer kept the principal, and the seller the cash. Refusing repos that close after the maturity would miss early calls and bonds without terms. It now becomes two claims in a group, much as T2S transforms a trade. They are due at once, since the buyer's collateral has become cash that it can spend.
+- **A claim had no bound.** An issuer that held all its own bond could declare any coupon at no cost, and empty the account of anyone who failed to deliver to it. A claim above both par and the price now waits for its payer's release. One at par can still be repeated each day that the trade fails.
+- **Cancelling gave nothing,** said the rules for users. But to cancel a closing leg makes a loan a gift, so it now counts against the user's limits.
+- **The pledge sign can overlap itself.** Bonds pledged from `A~pledge` could never be released, since the name was cut at the first sign.
 - **Claims and the budget.** The clock numbers a claim, and instructions that are ahead of it number theirs first, so ties in a queue would differ. A claim counts as due on the record date, before any such trade. And a trade that is released just after the record time raises its own claim, or a backlog would cost its buyer the coupon.
 
 ## Costs

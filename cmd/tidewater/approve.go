@@ -142,18 +142,19 @@ func (a *approving) confirm(command *cobra.Command, in *instruction.Instruction)
 
 // showReleased prints the trade that a Release would let go, since its own terms say only the ref.
 func (a *approving) showReleased(command *cobra.Command, signer instruction.Signer, release *instruction.Instruction) error {
-	if release.Kind != instruction.Release {
+	verb, isRequest := map[instruction.Kind]string{instruction.Release: "releases", instruction.Cancel: "cancels"}[release.Kind]
+	if !isRequest {
 		return nil
 	}
 	if a.step != "" {
-		command.PrintErrln("This releases a trade that can't be shown without the network. Verify that trade's receipt first.")
+		command.PrintErrf("This %s a trade that can't be shown without the network. Verify that trade's receipt first.\n", verb)
 		return nil
 	}
 	sender, ref := release.TargetName()
 	trade, err := a.newestReceipt(command, signer, sender, ref)
 	if err != nil {
-		return fmt.Errorf("the trade that it releases: %w", err)
+		return fmt.Errorf("the trade that it %s: %w", verb, err)
 	}
-	command.PrintErrf("It releases this trade, which is %v:\n", trade.Outcome)
+	command.PrintErrf("It %s this trade, which is %v:\n", verb, trade.Outcome)
 	return printFields(command.ErrOrStderr(), append(receipt.Describe(&trade.Instruction), receipt.Field{}))
 }

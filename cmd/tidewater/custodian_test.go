@@ -67,7 +67,9 @@ func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
 	claim, _, _ := strings.Cut(open[strings.Index(open, "~claim-"):], `"`)
 	expect("status --key 0.key "+claim, "target FAIL", "")
 	expect("pay --key 0.key --ref COVER --from 0/0 --to 0/5 --currency EUR --amount 0.10"+nextDay, "", "")
-	expect("status --key 0.key --wait "+claim, "", "no such market claim is open")
+	expect("status --key 0.key --wait "+claim, "outcome settled", "")
+	expect("status --key 3.key "+claim, "outcome settled", "")
+	expect("status --key 2.key "+claim, "", "no such market claim")
 	expect("export --key 3.key", claim, "")
 	for _, member := range []string{"0", "2", "3"} { // A statement's closing positions follow from its movements alone.
 		statement := expect(fmt.Sprint("statement --key ", member, ".key --from ", day), "", "")

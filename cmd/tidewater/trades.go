@@ -154,7 +154,7 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 	case t.Step == instruction.AwaitingSecurities:
 		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(seller))
 	case t.Step == instruction.AwaitingLink && in.Kind == instruction.Claim:
-		text = "the coupon, to pass it on for " + printable(in.Target)
+		text = "the payout, to pass it on for " + printable(in.Target)
 	case t.Step == instruction.AwaitingLink:
 		text = "a linked trade"
 	case t.Step == instruction.Standing:

@@ -91,8 +91,8 @@ func (x *execution) reach(e state.Event) {
 		x.beginMoment(e.Value, trades.NoCycle)
 	case state.ClosingTick:
 		x.beginMoment(e.Value, x.register.CycleAt(e.Value))
-		if x.paying.SweepHolders() {
-			x.trading.BeginReview()
+		if repayments := x.paying.SweepHolders(); repayments != nil {
+			x.register.BeginReview(repayments)
 		}
 	case state.Changed:
 		if x.Charge(state.EventWork); e.IsCredit() {

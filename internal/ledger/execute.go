@@ -40,6 +40,7 @@ func (l *Ledger) begin(block Block) *execution {
 
 func (x *execution) run() {
 	x.forgetRefs()
+	x.trading.ForgetSettlements()
 	x.runClockTo(state.BlockBegins)
 	x.followHeader()
 	x.executeAll()
@@ -67,7 +68,7 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 	}
 	switch p.Kind {
 	case instruction.FOP, instruction.DVP, instruction.Pay, instruction.Pledge, instruction.EndPledge:
-		return x.Transfer(p, body)
+		return x.trading.TransferPlainly(p, body)
 	case instruction.Open:
 		return x.Open(p)
 	case instruction.Cancel:

@@ -42,6 +42,12 @@ func (im *Importer) AddAsset(name string, owner uint64) {
 	im.at.Assets.Owners, im.at.Supplies = append(im.at.Assets.Owners, owner), append(im.at.Supplies, state.Supply{})
 }
 
+// CloseBond says that the last asset added has been repaid. The first block ends its open trades.
+func (im *Importer) CloseBond() {
+	im.at.Terms.Set(uint32(len(im.at.Supplies)-1), state.Terms{Repaid: true})
+	im.at.register.BeginReview(nil)
+}
+
 // An ImportedMember is a member with its accounts and positions.
 type ImportedMember struct {
 	ID  uint64

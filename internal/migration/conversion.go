@@ -41,6 +41,8 @@ type conversion struct {
 	reached    chain.Header
 	refs       *refs.Memory
 	past       *replica.PastBuilder
+	// repaid has the bonds that have not been issued again since their repayment. Format 1's state doesn't say.
+	repaid map[string]bool
 	// sinceBooks counts the outcomes since the books were last taken.
 	sinceBooks int
 }
@@ -56,7 +58,7 @@ func (c *conversion) run(ctx context.Context) error {
 	file := continuation(c.old.Genesis, c.state, &c.reached, c.Options)
 	file.Members = c.founders()
 	if err := durable.Replace(c.into.path(openingFile), func(out io.Writer) error {
-		return replica.WriteInheritedOpening(out, file, past, importLedger(file, c.state, &c.reached, c.refs))
+		return replica.WriteInheritedOpening(out, file, past, importLedger(file, c.state, &c.reached, c.refs, c.repaid))
 	}); err != nil {
 		return err
 	}
@@ -64,7 +66,7 @@ func (c *conversion) run(ctx context.Context) error {
 }
 
 func (c *conversion) findStart() (err error) {
-	c.reached, c.refs = c.old.Tables.First().Origin.Header, new(refs.Memory)
+	c.reached, c.refs, c.repaid = c.old.Tables.First().Origin.Header, new(refs.Memory), map[string]bool{}
 	if c.checkpoint, err = c.old.NewestCheckpoint(); err != nil {
 		return err
 	}
@@ -148,7 +150,7 @@ func (c *conversion) follow(block *stored.Block) error {
 	return nil
 }
 
-// convertOutcomes gives a block's outcomes today's bytes, and notes the refs that they used. It leaves out those that only
+// convertOutcomes gives a block's outcomes today's bytes, and notes the refs that they used and the bonds that they repaid. It leaves out those that only
 // turned a copy away: in format 2 an instruction's first outcome always uses its ref, and these did not.
 func (c *conversion) convertOutcomes(block *stored.Block) (converted []replica.PastOutcome) {
 	if len(block.Leaves) == 0 {
@@ -167,6 +169,9 @@ func (c *conversion) convertOutcomes(block *stored.Block) (converted []replica.P
 		if leaf.First {
 			c.refs.Use(refs.NameOf(leaf.Sender(), leaf.Ref))
 		}
+		if leaf.Outcome == instruction.Settled && (leaf.Kind == instruction.Repay || leaf.Kind == instruction.Issue) {
+			c.repaid[leaf.ISIN] = leaf.Kind == instruction.Repay
+		}
 		body = leaf.AppendBody(body[:0])
 		encoded = leaf.Progress.Append(instruction.AppendLeaf(encoded, body, leaf.Outcome, leaf.Salt))
 		converted = append(converted, replica.PastOutcome{Leaf: encoded[start:], UsesRef: leaf.First})
@@ -183,7 +188,7 @@ func (c *conversion) takeBooksIfDue(next *stored.Block) error {
 		return nil
 	}
 	c.sinceBooks = 0
-	return c.past.Books(importLedger(c.old.Genesis, c.state, &c.reached, c.refs).AppendBooks)
+	return c.past.Books(importLedger(c.old.Genesis, c.state, &c.reached, c.refs, nil).AppendBooks)
 }
 
 // positionsPerOutcome is about how many positions take the room of one outcome.

@@ -14,11 +14,13 @@ import (
 )
 
 // importLedger hands format 1's state after a block to today's ledger.
-func importLedger(file *genesis.File, state *stored.State, at *chain.Header, used *refs.Memory) *ledger.Snapshot {
+func importLedger(file *genesis.File, state *stored.State, at *chain.Header, used *refs.Memory, repaid map[string]bool) *ledger.Snapshot {
 	importer := ledger.NewImporter(file, originAfter(at.Height), int64(at.Time), state.Roles, used)
 	positions := make([][]ledger.ImportedPosition, len(state.Members))
 	for index, asset := range state.Assets {
-		importer.AddAsset(asset.Name, asset.Owner)
+		if importer.AddAsset(asset.Name, asset.Owner); repaid[asset.Name] {
+			importer.CloseBond()
+		}
 		for holder, quantity := range asset.Positions {
 			positions[holder.Member] = append(positions[holder.Member], ledger.ImportedPosition{Account: holder.Account, Asset: uint32(index), Quantity: quantity})
 		}

@@ -329,6 +329,16 @@ func TestTheNewLedgerOpensWithTheBooksThatTheOldCommandsPrinted(t *testing.T) {
 	}
 }
 
+func TestABondThatWasRepaidStaysClosed(t *testing.T) {
+	devnet := recordedDevnet(t)
+	must.Get(Run(t.Context(), devnet, "", Options{}))
+	for asset := range openReplica(t, devnet).Membership().Assets(0) {
+		if asset.Repaid != (asset.Name == "US0378331005") {
+			t.Errorf("the register has %+v", asset)
+		}
+	}
+}
+
 func isSameTrade(open ledger.OpenTrade, was map[string]string) bool {
 	in := must.Get(instruction.DecodeBody(open.Body))
 	now := map[string]string{"step": open.Step.String(), "lapses": time.UnixMilli(open.Lapse).UTC().Format(time.RFC3339), "stamp": was["stamp"]}

@@ -29,6 +29,10 @@ func (t *trade) announceClaim(r *receipt.Receipt) Reply {
 	claim := &r.Instruction
 	sender, target := claim.TargetName()
 	reason := fmt.Sprintf("It is the coupon on %s that were undelivered on the record date %v.", t.faceAmount(claim.ISIN, claim.Quantity), t.dateAt(claim.Record-1))
+	code := "CLAI"
+	if !t.Network.Calendar().IsEndOfDay(claim.Record) {
+		code, reason = "TRAN", "The bond has been repaid, so the repo closes in cash: the principal against the closing amount."
+	}
 	return t.reply(Generation,
 		group("TxIdDtls", append(list(t.ownRef()), t.direction()...)...),
 		group("Lnkgs", leaf("PrcgPos/Cd", "INFO"), leaf("Ref/SctiesSttlmTxId", target), group("RefOwnr", t.partyNumbered(sender).id().parts()...)),
@@ -36,5 +40,5 @@ func (t *trade) announceClaim(r *receipt.Receipt) Reply {
 		group("QtyAndAcctDtls", append(list(t.quantity("SttlmQty/Qty", 0)), t.account()...)...),
 		group("SttlmParams", t.holdIndicator("HldInd/Ind", asPayment(r)), t.transactionType()),
 		t.chain(deliverers), t.chain(receivers), t.amount("SttlmAmt", claim.Amount),
-		group("GnrtdRsn", leaf("Cd/Cd", "CLAI"), leaf("AddtlRsnInf", reason)))
+		group("GnrtdRsn", leaf("Cd/Cd", code), leaf("AddtlRsnInf", reason)))
 }

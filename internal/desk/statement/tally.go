@@ -119,7 +119,7 @@ func isOthersSide(in *instruction.Instruction, member uint64) bool {
 // follow keeps the open instructions as the ledger would list them.
 func (t *tally) follow(o receipt.FeedOutcome) {
 	in := &o.Instruction
-	if in.Kind.IsProceeds() || in.Kind == instruction.Cancel { // Proceeds have the name of their payout.
+	if in.Kind.IsProceeds() { // Proceeds have the name of their payout.
 		return
 	}
 	name := instructionName{in.Sender(), in.Ref}
@@ -143,7 +143,8 @@ func (t *tally) follow(o receipt.FeedOutcome) {
 	}
 	member := t.statement.Member
 	awaitsOthers := open.Step == instruction.AwaitingApproval && (!in.IsSignedBy(member) || in.Kind.IsPayout() && in.Sender() != member)
-	if o.Outcome.Ended() || awaitsOthers || isOthersSide(in, member) && open.Step != instruction.Unmatched {
+	isUnlisted := in.Kind == instruction.Cancel && o.Outcome != instruction.AwaitingApproval
+	if o.Outcome.Ended() || isUnlisted || awaitsOthers || isOthersSide(in, member) && open.Step != instruction.Unmatched {
 		delete(t.open, name)
 	} else {
 		t.open[name] = open

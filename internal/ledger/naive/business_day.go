@@ -50,9 +50,20 @@ func (n *Ledger) pastHolidays(due int64) int64 {
 	return due
 }
 
+func (n *Ledger) countHolidays(t *trade) {
+	calendar := n.file.Calendar()
+	t.spared = 0
+	for _, date := range slices.Sorted(slices.Values(n.holidays)) {
+		if date > t.day && calendar.IsBusinessDay(date) && calendar.Start(date) <= min(n.now, n.lapse(t)) {
+			t.spared++
+		}
+	}
+}
+
 // roll returns a trade's ending if it can't wait for the day on which it is then due.
 func (n *Ledger) roll(t *trade) (ending instruction.Outcome) {
 	before := t.due
+	n.countHolidays(t)
 	t.due = n.pastHolidays(t.due)
 	if at := max(t.due, n.now); n.isClosed(*t.terms(), at) {
 		t.due = n.nextMorning(at)

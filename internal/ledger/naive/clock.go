@@ -117,6 +117,8 @@ func (n *Ledger) soundAlarms() {
 		}
 		switch t := slices.MinFunc(ringing, func(a, b *trade) int { return cmp.Compare(alarm(a), alarm(b)) }); {
 		case n.catchUp(t):
+		case n.now > n.lapse(t):
+			n.countHolidays(t)
 		case t.isSweep():
 			n.sweepCash(t)
 		case n.cutOffOf(t) <= n.now:

@@ -31,6 +31,7 @@ func (t *trade) cashOfLeg() cashAccounts {
 // beginClosing follows the step "repo opened".
 func (n *Ledger) beginClosing(t *trade) {
 	t.park()
+	t.since = n.now
 	t.links, t.progress, t.step = links{}, instruction.Progress{Closing: true}, instruction.AwaitingDate
 	t.due = n.onBusinessDay(t.terms().Schedule.Repo.Due)
 	t.day = n.file.Calendar().DateAt(t.due)

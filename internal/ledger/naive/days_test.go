@@ -48,7 +48,7 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted, instruction.Repeated,
 		instruction.UnknownBond, instruction.UnknownCurrency, instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered,
 		instruction.MissedCutOff, instruction.DayHasBegun, instruction.Failing, instruction.FailingForCash, instruction.FailingForSecurities,
-		instruction.RepoOpened, instruction.AwaitingLink, instruction.LinkFailed, instruction.LinksContradict, "closed repo", "group", "end of a pledge",
+		instruction.RepoOpened, instruction.AwaitingLink, instruction.LinkFailed, instruction.LinksContradict, "closed repo", "repaid repo", "group", "end of a pledge",
 		instruction.Swept, "claim", "shared cash", "withdrawal",
 		instruction.Modify, instruction.Hold, instruction.Release, instruction.Cancel, instruction.DVP, instruction.Receive, instruction.Pay} { // These have awaited their turn.
 		if _, found := seen.Load(expected); !found && *days >= quickDays {
@@ -104,6 +104,9 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 		for _, leaf := range n.Leaves {
 			seen.Store(leaf.Outcome, true)
 			noteWhatSettled(leaf, seen)
+			if leaf.Outcome == instruction.Repaid && leaf.Progress.Closing {
+				seen.Store("repaid repo", true)
+			}
 			if leaf.Progress.Netted {
 				seen.Store("netted", true)
 			} else if instruction.Kind(leaf.Body[0]).IsProceeds() {

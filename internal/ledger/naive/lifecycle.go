@@ -2,6 +2,7 @@ package naive
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -27,6 +28,8 @@ type lifecycle struct {
 	revokers map[uint64]bool
 	holidays []instruction.Date
 	tidings  []tiding
+	// settled has the time at which each trade that has settled had entered, or was matched or opened.
+	settled map[name]int64
 	cycles
 }
 
@@ -41,7 +44,8 @@ func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle 
 
 func (l lifecycle) clone(now int64) lifecycle {
 	l.now, l.trades, l.admitted, l.opened = now, slices.Clone(l.trades), slices.Clip(l.admitted), slices.Clip(l.opened)
-	l.cycles, l.revokers = l.cycles.clone(), map[uint64]bool{}
+	l.cycles, l.revokers, l.settled = l.cycles.clone(), map[uint64]bool{}, copyOf(l.settled)
+	maps.DeleteFunc(l.settled, func(_ name, since int64) bool { return l.lastRegular-since > 10_000 })
 	for i, t := range l.trades {
 		l.trades[i] = new(*t)
 	}
@@ -85,7 +89,7 @@ func (n *Ledger) lapse(t *trade) int64 {
 	if t.step == instruction.Unmatched {
 		days = 20
 	}
-	lapse := n.file.Calendar().Start(n.file.Calendar().AddBusinessDays(t.day, days)+1) - 1
+	lapse := n.file.Calendar().Start(n.file.Calendar().AddBusinessDays(t.day, days+t.spared)+1) - 1
 	if t.isSweep() {
 		return instruction.MaxTime
 	}
@@ -101,7 +105,11 @@ func (n *Ledger) lapse(t *trade) int64 {
 	return lapse
 }
 
-func (n *Ledger) overdue(t *trade) bool { return n.now > n.lapse(t) }
+func (n *Ledger) overdue(t *trade) bool {
+	copied := *t
+	n.countHolidays(&copied)
+	return n.now > n.lapse(&copied)
+}
 
 func giveUpOf(in instruction.Instruction) int64 {
 	return min(cmp.Or(in.Schedule.GiveUp, math.MaxInt64), cmp.Or(in.Schedule.Repo.Due, math.MaxInt64)-1)
@@ -144,7 +152,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 func (n *Ledger) tradeOf(in instruction.Instruction, own links) (t, other *trade) {
 	n.entered++
 	asked := setting{in.Schedule.Priority, in.Schedule.Partial}
-	t, other = &trade{number: n.entered, sides: []instruction.Instruction{in}, links: own, settings: [2]setting{asked, asked}}, n.matchFor(in)
+	t, other = &trade{number: n.entered, since: n.now, sides: []instruction.Instruction{in}, links: own, settings: [2]setting{asked, asked}}, n.matchFor(in)
 	t.due, t.unit, t.cash = n.onBusinessDay(in.Schedule.Due), n.bonds[in.ISIN].BondTerms, n.cashAccountsOf(in)
 	if in.Schedule.Hold {
 		t.progress.Held = t.sidesOf(in.Sender())
@@ -328,6 +336,9 @@ func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instru
 	t.cash.nameIn(&progress, t.terms())
 	for _, in := range t.sides {
 		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), map[bool]instruction.Outcome{false: outcome, true: instruction.RepoOpened}[opens], progress})
+		if outcome == instruction.Settled && !opens {
+			n.settled[nameOf(in)] = t.since
+		}
 		if outcome.Ended() {
 			n.giveNotice(in, outcome == instruction.Settled)
 		}

@@ -55,6 +55,9 @@ func (n *Ledger) isNamedByALink(ref name) bool {
 // linksOf returns an entering instruction's own links, and those back to the trades that name it.
 func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
 	with, after := name{in.Sender(), in.Schedule.With}, name{in.Sender(), in.Schedule.After}
+	if since, hasSettled := n.settled[after]; hasSettled && n.now-since <= 10_000 {
+		after = name{}
+	}
 	for _, link := range []name{with, after} {
 		t := n.tradeNamed(link)
 		awaitsApproval := slices.ContainsFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == link })
@@ -92,7 +95,18 @@ func (n *Ledger) linksContradict(t *trade) bool {
 	waitsForOwn := func(one *trade) bool {
 		return slices.ContainsFunc(group, func(other *trade) bool { return other.isAmong(one.after) })
 	}
-	return len(group) > 8 || slices.ContainsFunc(group, waitsForOwn)
+	reached := slices.Clone(group)
+	for i := 0; i < len(reached); i++ {
+		for _, link := range slices.Concat(reached[i].tiedTo(), reached[i].after) {
+			if other := n.tradeNamed(link); other != nil && !t.isAmong([]name{link}) && !slices.Contains(reached, other) {
+				reached = append(reached, other)
+			}
+		}
+	}
+	if len(reached) > len(group)+64 {
+		reached = group
+	}
+	return len(group) > 8 || slices.ContainsFunc(reached, waitsForOwn)
 }
 
 // linkBack follows the outcome of an instruction that stays open.

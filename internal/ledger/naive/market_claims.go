@@ -34,21 +34,49 @@ func (n *Ledger) bearsClaim(t *trade) bool {
 }
 
 func (n *Ledger) raiseClaim(of *trade, coupon *payout) {
+	if claim, isOwed := n.claimFor(of, coupon); isOwed {
+		n.enterClaim(claim, of, links{after: []name{nameOf(coupon.Instruction)}})
+	}
+}
+
+func claimRef(trade, cause *instruction.Instruction) string {
+	tradeKey, causeKey := trade.RefKey(), cause.RefKey()
+	sum := sha256.Sum256(slices.Concat(tradeKey[:], causeKey[:]))
+	return fmt.Sprintf("~claim-%x", sum[:12])
+}
+
+func (n *Ledger) claimFor(of *trade, p *payout) (_ instruction.Instruction, isOwed bool) {
 	leg, undelivered := of.transfer(), of.legs()[0].quantity
-	amount := coupon.priceOf(new(big.Int).SetUint64(undelivered))
-	if amount.Sign() == 0 || amount.Cmp(big.NewInt(1e18)) >= 0 {
+	amount := p.priceOf(new(big.Int).SetUint64(undelivered))
+	return instruction.Instruction{Kind: instruction.Claim, Ref: claimRef(of.terms(), &p.Instruction), Expiry: p.Expiry, From: leg.From, To: leg.To,
+			ISIN: leg.ISIN, Quantity: undelivered, Currency: p.Currency, Amount: amount.Uint64(), Target: leg.Ref, TargetSender: new(of.terms().Sender()), Record: n.now},
+		amount.Sign() > 0 && amount.Cmp(big.NewInt(1e18)) < 0
+}
+
+// closeInCash follows the ending of a closing leg whose bond has been repaid.
+func (n *Ledger) closeInCash(of *trade, repayment *payout) {
+	principal, isOwed := n.claimFor(of, repayment)
+	price := principal
+	price.Ref, price.From, price.To, price.Currency, price.Amount = claimRef(of.terms(), of.terms()), price.To, price.From, of.terms().Currency, of.transfer().Amount
+	if !isOwed {
+		n.enterClaim(price, of, links{})
 		return
 	}
-	tradeKey, couponKey := of.terms().RefKey(), coupon.RefKey()
-	sum := sha256.Sum256(slices.Concat(tradeKey[:], couponKey[:]))
-	claim := instruction.Instruction{Kind: instruction.Claim, Ref: fmt.Sprintf("~claim-%x", sum[:12]), Expiry: coupon.Expiry, From: leg.From, To: leg.To,
-		ISIN: leg.ISIN, Quantity: undelivered, Currency: coupon.Currency, Amount: amount.Uint64(), Target: leg.Ref, TargetSender: new(of.terms().Sender()), Record: n.now}
-	t, _ := n.tradeOf(claim, links{after: []name{nameOf(coupon.Instruction)}})
-	t.day, t.inSpareRoom, t.progress.Held = n.file.Calendar().DateAt(n.now-1), of.inSpareRoom, of.progress.Held|of.revoked
-	if held := t.progress.Held; of.progress.Closing && held != 0 && held != instruction.BothSides {
+	n.enterClaim(principal, of, links{with: []tie{{name: nameOf(price)}}})
+	n.enterClaim(price, of, links{with: []tie{{name: nameOf(principal)}}})
+}
+
+func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links) {
+	t, _ := n.tradeOf(claim, own)
+	t.day, t.inSpareRoom, t.progress.Held = n.file.Calendar().DateAt(n.now)-1, of.inSpareRoom, of.progress.Held|of.revoked
+	if held := t.progress.Held; claim.From != of.terms().From && held != 0 && held != instruction.BothSides {
 		t.progress.Held = instruction.BothSides &^ held
 	}
+	isCovered := claim.Currency == of.terms().Currency && claim.Amount <= of.legs()[1].quantity || (claim.Amount+99)/100 <= claim.Quantity
+	if len(own.after) > 0 && !isCovered {
+		t.progress.Held |= instruction.FromSide
+	}
 	n.trades = append(n.trades, t)
-	outcome, _ := n.advance(t, false)
-	n.step(t, outcome)
+	outcome, moved := n.advance(t, false)
+	n.report(t, outcome, moved)
 }

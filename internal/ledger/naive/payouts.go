@@ -219,7 +219,9 @@ func (n *Ledger) attendToPayouts(idle bool) {
 		left := p.reserved - paid[i].Amount
 		n.payOut(position{p.From, p.Currency}, left)
 		n.reportPayout(p, instruction.Settled, instruction.Progress{Moved: instruction.Movement{Amount: left}, Total: paid[i]})
-		n.changeBond(p.ISIN, func(b *bond) { b.isRepaid = b.isRepaid || p.Kind == instruction.Repay })
+		if p.Kind == instruction.Repay {
+			n.changeBond(p.ISIN, func(b *bond) { b.isRepaid, b.repayment = true, p })
+		}
 	}
 }
 

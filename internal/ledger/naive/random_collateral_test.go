@@ -68,6 +68,9 @@ func (d *day) addLinked() {
 }
 
 func (d *day) recentRefOf(member uint64) (ref string) {
+	if d.IntN(2) == 0 {
+		return fmt.Sprint(d.refs - d.IntN(min(d.refs+1, 40))) // It may be a plain transfer's, or another member's.
+	}
 	for _, in := range d.entered[max(len(d.entered)-30, 0):] {
 		if in.Sender() == member && (ref == "" || d.IntN(3) == 0) {
 			ref = in.Ref
@@ -93,7 +96,7 @@ func (d *day) addWithOtherSide(in instruction.Instruction) {
 
 func (d *day) asRepo(in instruction.Instruction) instruction.Instruction {
 	opening := max(in.Schedule.Due, d.next.Time)
-	closing := pick(d, opening+1+d.Int64N(6000), opening-opening%dayLength+dayLength)
+	closing := pick(d, opening+1+d.Int64N(6000), opening-opening%dayLength+dayLength, opening+3*dayLength)
 	in.Schedule.Partial, in.Schedule.Repo = false, instruction.Repo{Due: closing, Amount: in.Amount + d.Uint64N(5)}
 	return in
 }

@@ -65,12 +65,18 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 	now, busy := int64(dawn), pick(d, 4, 12, 30)
 	for left := pairs; left > 0; left-- {
 		now += pick[int64](d, 0, 500, 2000, 2000, 2000, 2000, 2000, 9000)
+		if seed%8 == 5 && left == pairs/2 { // Some trades reach their last business day.
+			now += pick[int64](d, 17, 57)*dayLength + d.Int64N(dayLength)
+		}
 		d.next = block{ledger.Block{Time: now}, d.IntN(10) == 0}
 		for range d.IntN(busy) * left / pairs {
 			pick(d, d.addTrade, d.addTrade, d.addTrade, d.addChain, d.addCredit, d.addCredit, d.addOtherSide, d.addRequest, d.addCollateral)()
 		}
 		if d.IntN(2) == 0 {
 			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue, d.addRegistration, d.addHoliday)()
+		}
+		if seed%8 == 5 && d.IntN(4) == 0 {
+			d.addHoliday()
 		}
 		for range d.IntN(4) {
 			d.addTreasury()
@@ -187,7 +193,7 @@ func (d *day) mayTouch(trade instruction.Instruction) bool {
 
 func (d *day) isClosedFor(trade instruction.Instruction) bool {
 	calendar, withCash := d.file.Calendar(), trade.Amount > 0
-	return calendar.HasCutOff(withCash) && d.next.Time >= calendar.CutOff(calendar.DateAt(d.next.Time), withCash)
+	return trade.Kind.IsTrade() && calendar.HasCutOff(withCash) && d.next.Time >= calendar.CutOff(calendar.DateAt(d.next.Time), withCash)
 }
 
 func (d *day) mayName(isin string) bool {
@@ -307,8 +313,16 @@ func (d *day) addPayout() {
 	if d.payouts++; d.payouts == 1 && d.IntN(2) == 0 {
 		d.isRepaying = true
 		in.Kind, in.ISIN, in.Subject, in.OtherOperators = instruction.Repay, ledgertest.Bonds[2], 0, []uint64{3}
+		if d.IntN(2) == 0 {
+			in.From, in.Quantity = issuersTreasury, 8
+		}
+		repo := instruction.Instruction{Kind: instruction.DVP, From: pick(d, treasury, pick(d, d.accounts...)), To: issuersTreasury, ISIN: in.ISIN, Quantity: 20, Currency: currency, Amount: 5}
+		repo.Schedule = instruction.Schedule{Due: d.next.Time + 1, Repo: instruction.Repo{Due: d.midnight() + 3*dayLength, Amount: 6}}
+		d.add(repo)
 	} else if d.IntN(3) > 0 {
 		in.From, in.Quantity = issuersTreasury, 8 // So there are claims, and they are paid.
+	} else if d.IntN(3) == 0 {
+		in.Quantity, in.Amount = 2, 199+d.Uint64N(3) // Its claims are about par.
 	}
 	d.add(in)
 }

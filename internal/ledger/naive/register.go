@@ -13,6 +13,7 @@ type bond struct {
 	instruction.BondTerms
 	// isFixed says that it has had a REGISTER since it was last assigned.
 	isFixed, isRepaid bool
+	repayment         *payout
 }
 
 func (n *Ledger) isRegistered(asset string) bool {
@@ -79,6 +80,8 @@ func (n *Ledger) changeBond(isin string, change func(*bond)) {
 
 func (n *Ledger) endTradesInRepaidBonds() {
 	for _, t := range n.where(func(t *trade) bool { return n.bonds[t.transfer().ISIN].isRepaid }) {
-		n.step(t, instruction.Repaid)
+		if n.step(t, instruction.Repaid); t.progress.Closing && t.terms().From != t.terms().To {
+			n.closeInCash(t, n.bonds[t.terms().ISIN].repayment)
+		}
 	}
 }

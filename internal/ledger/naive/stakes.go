@@ -98,6 +98,16 @@ func (n *Ledger) stakeInRequest(k keyName, request instruction.Instruction) stak
 		own.Kind = other
 	}
 	s := n.stakeOf(k, own)
+	if request.Kind == instruction.Cancel && own.From.Member != own.To.Member {
+		forgone, isRepo := stake{accounts: s.accounts, allAccounts: s.allAccounts}, own.Schedule.Repo.Due != 0
+		switch {
+		case own.To.Member == k.member && (isRepo || own.Kind == instruction.Claim):
+			forgone.gives = map[string]uint64{own.Currency: cmp.Or(own.Schedule.Repo.Amount, own.Amount)}
+		case own.From.Member == k.member && isRepo:
+			forgone.gives, forgone.isFreeDelivery = map[string]uint64{own.ISIN: own.Quantity}, true
+		}
+		return forgone
+	}
 	if request.Kind != instruction.Release || k.hasSigned(open[i]) || own.Kind.IsPayout() {
 		return stake{accounts: s.accounts, allAccounts: s.allAccounts}
 	}

@@ -20,11 +20,13 @@ type trade struct {
 	failing instruction.Outcome
 	// day is the one on which it was first due. due and rolledTo are its time and day, as it was last rolled.
 	day, rolledTo instruction.Date
-	due           int64
-	revoked       instruction.Sides
-	inSpareRoom   bool
-	marks         []mark
-	cash          cashAccounts
+	due, since    int64
+	// spared counts the added holidays that have put off its last moment so far.
+	spared      int
+	revoked     instruction.Sides
+	inSpareRoom bool
+	marks       []mark
+	cash        cashAccounts
 	links
 	// settings are the From side's and the To side's.
 	settings [2]setting

@@ -37,8 +37,8 @@ type sweepPart struct {
 	accounts, payments int
 }
 
-// SweepHolders pays the next holders, and reports whether that has finished a repayment.
-func (x *Run) SweepHolders() (repaid bool) {
+// SweepHolders pays the next holders, and returns the bodies of the repayments that this has finished.
+func (x *Run) SweepHolders() (repayments [][]byte) {
 	sweeps, part := x.sweeps(), new(sweepPart)
 	accounts, payments := sweptAccounts*x.Limits.Work, PaidHolders*x.Limits.Work
 	var finished []*payout
@@ -61,10 +61,10 @@ func (x *Run) SweepHolders() (repaid bool) {
 	for _, p := range finished {
 		if x.finishPayout(p); p.terms.Kind == instruction.Repay {
 			x.CloseBond(p.bond)
-			repaid = true
+			repayments = append(repayments, p.Body)
 		}
 	}
-	return repaid
+	return repayments
 }
 
 // sweeps returns a list of payouts for each issuer's sweep, as this block's own copies. It starts a sweep for any

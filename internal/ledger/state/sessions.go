@@ -10,7 +10,8 @@ import (
 // The operators add a holiday before it begins. The rules never look at it until it has come, and so give the same
 // answer however far the clock was behind when it was added.
 
-const maxAddedHolidays = 4096
+// MaxAddedHolidays is how many they may add.
+const MaxAddedHolidays = 4096
 
 // AddHoliday makes a later date no business day.
 func (u *Update) AddHoliday(date instruction.Date) instruction.Outcome {
@@ -18,7 +19,7 @@ func (u *Update) AddHoliday(date instruction.Date) instruction.Outcome {
 	case date <= u.Calendar.DateAt(u.Time):
 		return instruction.DayHasBegun
 	case known:
-	case len(u.Holidays) >= maxAddedHolidays:
+	case len(u.Holidays) >= MaxAddedHolidays:
 		return instruction.LimitReached
 	default:
 		u.Holidays = slices.Insert(slices.Clone(u.Holidays), at, date)

@@ -1,12 +1,17 @@
 package trades
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
 
 // A trade that misses its cut-off simply becomes due at the start of the next business day. So a closed network has no
 // trade in any queue, and neither retries nor netting need know the time of day.
 
 // roll has a trade fall due in its next session. It returns the trade's ending if that is too late, and otherwise 0.
 func (x *Run) roll(t *trade) instruction.Outcome {
+	x.discountHolidays(t)
 	session := x.SessionOf(t.due, t.cash != 0)
 	moved := session.Due != t.due
 	switch t.due, t.cutOff = session.Due, session.CutOff; {
@@ -16,6 +21,38 @@ func (x *Run) roll(t *trade) instruction.Outcome {
 		return instruction.Lapsed
 	}
 	return instruction.MissedCutOff
+}
+
+// discountHolidays gives a trade one more day for each added holiday that has come in its time. Going by later ones would
+// let the budget show.
+func (x *Run) discountHolidays(t *trade) {
+	if len(x.Holidays) == 0 {
+		return
+	}
+	first, _ := slices.BinarySearch(x.Holidays, instruction.Date(t.day)+1)
+	count := 0
+	for _, date := range x.Holidays[first:] {
+		if start := x.Calendar.Start(date); start > min(x.Now, t.lapse) {
+			break
+		}
+		if !x.Calendar.IsBusinessDay(date) {
+			continue
+		}
+		if count++; count > t.extra().holidays {
+			t.ownExtras().holidays = count
+			t.setLapse(x.Calendar)
+		}
+	}
+}
+
+// lastMoment returns the last time at which a trade is open, if no more holidays come.
+func (x *Run) lastMoment(t *trade) int64 {
+	if len(x.Holidays) == 0 || t.lapse == t.giveUp {
+		return t.lapse
+	}
+	spared := *t
+	x.discountHolidays(&spared)
+	return spared.lapse
 }
 
 // fail sees to a trade whose cut-off has come.

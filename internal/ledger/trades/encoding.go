@@ -24,6 +24,7 @@ func Encode(e codec.Encoder, r *Register) {
 		e.Numbers(key[0], key[1], uint64(number))
 	}
 	encodeClock(e, r)
+	r.recent.encode(e)
 }
 
 // From yields the rows of the trades from a number on.
@@ -40,6 +41,10 @@ func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
 	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording))
 	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:])...)
+	e.Number(len(r.repayments))
+	for _, body := range r.repayments {
+		e.Sized(body)
+	}
 	e.Number(r.notices.Len())
 	for key := range r.notices.All() {
 		e.Numbers(key[:]...)
@@ -103,6 +108,7 @@ func (d *registerDecoder) register() *Register {
 		r.revokedKeys.Put([2]uint64{d.Number(), d.Number()}, uint32(d.Number()))
 	}
 	d.clock(r)
+	r.recent.decode(d.Decoder)
 	return r
 }
 
@@ -113,6 +119,9 @@ func (d *registerDecoder) clock(r *Register) {
 	d.Words(r.pass.next[:])
 	d.Words(r.admitted[:])
 	d.Words(r.swept[:])
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		r.repayments = append(r.repayments, d.body())
+	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		r.notices.Add(notice{d.Number(), d.Number(), d.Number(), d.Number()})
 	}
@@ -169,7 +178,8 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	if d.Err == nil && (int(t.sellersCash) > d.books[t.seller.Member].Accounts.Size() || int(t.buyersCash) > d.books[t.buyer.Member].Accounts.Size()) {
 		d.Fail("a cash account is not open")
 	}
-	t.setDay(day, d.calendar)
+	t.day = int32(day)
+	t.setLapse(d.calendar)
 	return &t
 }
 

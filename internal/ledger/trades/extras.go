@@ -18,6 +18,8 @@ type extras struct {
 	claims   []instruction.RefKey
 	noClaims bool
 	marks    marks
+	// holidays counts the added ones that have put off its lapse.
+	holidays int
 	// turn is nil unless it awaits its turn.
 	turn *turn
 }
@@ -67,7 +69,7 @@ func (t *trade) keepTo(lot state.Lot) {
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, len(x.claims) > 0))
-	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4)
+	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[:]...))
 	}
@@ -96,7 +98,12 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	var hasLot, hasLinks, closing, sharesCash, hasClaims bool
 	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims)
 	asked := d.Number()
-	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4)}
+	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
+	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
+		d.Fail("too many holidays")
+	} else if holidays > 0 {
+		t.ownExtras().holidays = int(holidays)
+	}
 	if t.priority = max(t.wishes.priorities[0], t.wishes.priorities[1]); t.priority > instruction.Top || closing && !t.isRepo() {
 		d.Fail("bad priority or closing leg")
 	} else if closing {

@@ -38,13 +38,34 @@ func isAmong(group []*trade, key instruction.RefKey) bool {
 	return slices.ContainsFunc(group, func(t *trade) bool { return t.named(key) != nil })
 }
 
-// contradictsItself reports whether a new trade's group would be too large, or would wait for one of its own trades.
+// contradictsItself reports whether a new trade's group would be too large, or would wait for one of its own trades,
+// directly or through others.
 func (x *Run) contradictsItself(t *trade) bool {
 	group, _ := x.groupOf(t)
 	waitsWithin := func(t *trade) bool {
 		return slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after && isAmong(group, l.key) })
 	}
-	return len(group) > instruction.MaxGroup || slices.ContainsFunc(group, waitsWithin)
+	return len(group) > instruction.MaxGroup || slices.ContainsFunc(group, waitsWithin) || slices.ContainsFunc(x.awaitedBy(group), waitsWithin)
+}
+
+// mostAwaited bounds the search for a circle. A longer one waits until it lapses.
+const mostAwaited = 64
+
+// awaitedBy returns the other open trades to which a group's links lead, or none if they are too many.
+func (x *Run) awaitedBy(group []*trade) []*trade {
+	all := slices.Clone(group)
+	for i := 0; i < len(all); i++ {
+		for _, l := range all[i].extra().links {
+			x.Charge(state.SeekWork)
+			if next, open := x.register.findEntered(l.key); next != nil && open != next.request && !isAmong(group, l.key) && !slices.Contains(all, next) {
+				all = append(all, next)
+			}
+		}
+		if len(all) > len(group)+mostAwaited {
+			return nil
+		}
+	}
+	return all[len(group):]
 }
 
 // isReady reports whether a trade could settle now, but for its positions and the rest of its group.

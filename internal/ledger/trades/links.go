@@ -136,6 +136,7 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 		}
 		l := link{key: instruction.KeyOfRef(p.Sender(), ref), after: i == 1}
 		switch target, open := x.register.findEntered(l.key); {
+		case target == nil && taken[i] && l.after && x.hasJustSettled(l.key):
 		case target == nil && taken[i], target != nil && (open == target.request || target.kind == instruction.Sweep || !x.isLive(target)):
 			return instruction.LinkNotOpen
 		case target == nil || !l.after || !target.closing:

@@ -107,6 +107,7 @@ func QueuesOf(r *Register) *Queues {
 // changes those and tip's queues, trade by trade, as one block would have.
 func (r *Register) Follow(base, tip *Register, q *Queues) {
 	loaded := r.byNumber
+	q.recent = recentIndex{}
 	var numbers []uint64
 	for _, later := range [...]*btree.Tree[[1]uint64, *trade]{&tip.byNumber, &loaded} {
 		for key := range btree.Changes(&base.byNumber, later) {

@@ -22,7 +22,7 @@ func (t *trade) becomeClaim() {
 // failsOver reports whether a trade owes its buyer a coupon with some record time.
 func (x *Run) failsOver(t *trade, record int64) bool {
 	wasDue := t.closing || !t.isRepo() && instruction.Date(t.day) < x.Calendar.DateAt(record)
-	return wasDue && t.agreed == instruction.BothSides && t.since < record && record <= t.lapse && t.seller != t.buyer && !t.extra().noClaims
+	return wasDue && t.agreed == instruction.BothSides && t.since < record && record <= x.lastMoment(t) && t.seller != t.buyer && !t.extra().noClaims
 }
 
 // couponsOwed returns those of a trade's bond that it fails over, and whose record times are from the first up to now.
@@ -43,21 +43,39 @@ func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) (open []
 	for _, coupon := range coupons {
 		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
 		if key := claim.RefKey(); isOwed && len(open) < maxClaims && !slices.Contains(open, key) {
-			x.raise(&claim, t, coupon.RefKey())
+			x.raise(&claim, t, t.closing, link{key: coupon.RefKey(), after: true})
 			open = append(open, key)
 		}
 	}
 	return open
 }
 
-func (x *Run) raise(claim *instruction.Instruction, of *trade, coupon instruction.RefKey) {
+// isOutsize reports whether a coupon's claim is for more than its trade is worth, both by its price and at par. An issuer
+// declares a coupon alone, and could otherwise take all the cash of anyone who fails to deliver to it.
+func isOutsize(claim *instruction.Instruction, of *trade) bool {
+	const minorUnitsAtPar = 100
+	return (claim.Amount-1)/minorUnitsAtPar >= claim.Quantity && (state.AssetCode(claim.Currency) != of.cash || claim.Amount > of.remaining().Amount)
+}
+
+// raise enters a claim. It goes from the trade's seller to its buyer, unless it is a repo's closing amount. isReversed says
+// that its From is the To of the trade's instruction.
+func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, links ...link) {
+	from, to := of.seller, of.buyer
+	if isReversed != of.closing {
+		from, to = to, from
+	}
 	// Its place has a height already, so that its first leaf doesn't count as the use of a ref.
-	t := tradeOf(claim, claim.AppendBody(nil), state.Ref{Key: claim.RefKey(), Height: x.Height}, of.seller, of.buyer, x.Calendar)
+	t := tradeOf(claim, claim.AppendBody(nil), state.Ref{Key: claim.RefKey(), Height: x.Height}, from, to, x.Calendar)
 	t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
-	if t.borrowed, t.held = of.borrowed, of.held|x.revokedSides(of); of.closing {
+	if t.borrowed, t.held = of.borrowed, of.held|x.revokedSides(of); isReversed {
 		t.held = t.held>>1 | t.held<<1&instruction.BothSides
 	}
-	t.addLink(link{key: coupon, after: true})
+	for _, l := range links {
+		if t.addLink(l); l.after && isOutsize(claim, of) {
+			t.held |= instruction.FromSide
+		}
+	}
+	t.followed = t.isGrouped()
 	// Its day is before that of any trade which enters later, so it doesn't matter which of them has the lower number.
 	x.admit(&t, x.Calendar.DateAt(claim.Record)-1)
 }

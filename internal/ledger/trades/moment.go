@@ -44,6 +44,8 @@ type moment struct {
 	reviewing uint64
 	// recording says that the review is that of a record time.
 	recording bool
+	// repayments has the bodies of those that any other review is for.
+	repayments [][]byte
 }
 
 // IsIdle reports whether the last moment's work for open trades is done.
@@ -154,6 +156,10 @@ func (x *Run) ringNextAlarm() bool {
 	}
 	switch old := x.register.trade(next.number()); {
 	case x.stopUnlessLive(old):
+	case x.Now > old.lapse:
+		t := new(*old)
+		x.discountHolidays(t)
+		x.replace(old, t)
 	case old.kind == instruction.Sweep:
 		x.sweep(old)
 	case old.cutOff != 0 && old.cutOff <= x.Now:

@@ -37,6 +37,7 @@ type Queues struct {
 	unagreed hashtable.Map[int]
 	links    linkIndex
 	awaited  awaited
+	recent   recentIndex
 	// untried has the numbers of the trades that are: see isUntried.
 	untried btree.Set[[1]uint64]
 }
@@ -97,6 +98,7 @@ func (x *Run) refile(old, next filing) {
 
 // Revert undoes a block. The passed keys come back first, since some may be of trades that the block itself entered.
 func (q *Queues) Revert(undo *UndoLog) {
+	q.recent = recentIndex{}
 	for _, key := range undo.passed {
 		q.unmatched.change(key, q.unmatched.others.Add)
 	}

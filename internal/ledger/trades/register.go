@@ -32,6 +32,7 @@ type Register struct {
 	moment
 	ready
 	notices btree.Set[notice]
+	recent  recent
 	// admitted is the key of the last trade that the clock has admitted.
 	admitted datedKey
 	// lastCycle is the time of the last regular cycle. nextSweep is the earliest time for the next sweep, and swept is

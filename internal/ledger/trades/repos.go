@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
@@ -49,4 +50,21 @@ func (x *Run) open(t *trade) {
 	t.awaitDate()
 	t.setDay(x.Calendar.DateAt(t.due), x.Calendar)
 	x.roll(t) // It has 60 days, so this can't end it.
+}
+
+// closeInCash follows the ending of a closing leg whose bond has been repaid. Its two claims settle together.
+func (x *Run) closeInCash(leg *trade) {
+	var terms, repayment instruction.Instruction
+	_ = terms.ParseBody(leg.sides[0].Body) // It has parsed before.
+	isOfBond := func(body []byte) bool { return repayment.ParseBody(body) == nil && repayment.ISIN == terms.ISIN }
+	if leg.seller == leg.buyer || !slices.ContainsFunc(x.register.repayments, isOfBond) {
+		return
+	}
+	claims := repayment.ClaimsOnRepo(&terms, x.Now)
+	if len(claims) == 1 {
+		x.raise(&claims[0], leg, false)
+		return
+	}
+	x.raise(&claims[0], leg, true, link{key: claims[1].RefKey()})
+	x.raise(&claims[1], leg, false, link{key: claims[0].RefKey()})
 }

@@ -12,8 +12,8 @@ import (
 // reviewedAtOnce is how many trades one step of a review may pass.
 const reviewedAtOnce = 256
 
-// BeginReview has the moment in hand start with a review.
-func (x *Run) BeginReview() { x.register.reviewing = 1 }
+// BeginReview has the moment in hand start with a review, for the repayments with these bodies.
+func (r *Register) BeginReview(repayments [][]byte) { r.reviewing, r.repayments = 1, repayments }
 
 // BeginRecord has the clock do nothing but raise the market claims of the record time at which it stands.
 func (x *Run) BeginRecord() { x.register.reviewing, x.register.recording = 1, true }
@@ -28,16 +28,19 @@ func (x *Run) reviewNext() {
 			return
 		}
 	}
-	r.reviewing, r.recording = 0, false
+	r.reviewing, r.recording, r.repayments = 0, false, nil
 }
 
 // review reports whether it has changed the register.
 func (x *Run) review(old *trade) bool {
 	if !x.register.recording {
-		if x.isRepaid(old) {
-			x.end(old, instruction.Repaid)
+		if !x.isRepaid(old) {
+			return false
 		}
-		return x.isRepaid(old)
+		if x.end(old, instruction.Repaid); old.closing {
+			x.closeInCash(old)
+		}
+		return true
 	}
 	coupons := x.couponsOwed(old, x.Now)
 	if len(coupons) > 0 {

@@ -144,7 +144,9 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 		if open.Newest.Height == 0 && !outcome.Ended() {
 			open.Body = bytes.Clone(open.Body) // The body must outlive its block.
 		}
-		x.EmitFor(open, outcome, shared)
+		if x.EmitFor(open, outcome, shared); outcome == instruction.Settled {
+			x.noteSettlement(open.Newest.Key, t.since)
+		}
 	}
 	request := t.request
 	switch {
@@ -191,7 +193,7 @@ func (x *Run) answerRequest(request state.OpenInstruction, ending instruction.Ou
 func (x *Run) isLive(t *trade) bool { return !x.isOverdue(t) && x.revokedSides(t) == 0 }
 
 // isOverdue reports whether a trade is past the last time at which it may be open.
-func (x *Run) isOverdue(t *trade) bool { return x.Now > t.lapse }
+func (x *Run) isOverdue(t *trade) bool { return x.Now > t.lapse && x.Now > x.lastMoment(t) }
 
 // stopUnlessLive lapses a trade that is overdue, or cancels or holds one whose member has revoked its
 // key. It reports whether it did either.

@@ -39,7 +39,7 @@ type trade struct {
 	cutOff int64
 	// since is the time of the block in which it entered, or was matched.
 	since int64
-	// lapse is the last time at which it is open.
+	// lapse is the last time at which it is open, but see lastMoment.
 	lapse int64
 	standing
 
@@ -201,11 +201,18 @@ func joined(a, b *trade) trade {
 
 // setDay notes the date on which the trade was first due, and so when it lapses.
 func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
-	days := state.MatchedDays
+	if t.day = int32(min(day, math.MaxInt32)); t.extra().holidays != 0 {
+		t.ownExtras().holidays = 0
+	}
+	t.setLapse(calendar)
+}
+
+func (t *trade) setLapse(calendar genesis.Calendar) {
+	day, days := instruction.Date(t.day), state.MatchedDays
 	if t.step == instruction.Unmatched {
 		days = state.UnmatchedDays
 	}
-	t.day, t.lapse = int32(min(day, math.MaxInt32)), t.giveUp
+	days, t.lapse = days+t.extra().holidays, t.giveUp
 	// Most trades give up sooner than that, which saves counting the business days.
 	if t.kind != instruction.Sweep && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
 		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)

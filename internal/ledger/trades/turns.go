@@ -185,7 +185,7 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 		return instruction.MemberSuspended
 	case isPlain:
 		x.replace(waiting, nil)
-		return x.TransferBetween(p, body, t.seller.Place(), t.buyer.Place())
+		return x.notePlain(p, x.TransferBetween(p, body, t.seller.Place(), t.buyer.Place()))
 	}
 	t.held = revoked
 	return x.enter(p, &t, noted.lot, waiting)

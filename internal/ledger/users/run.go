@@ -99,8 +99,11 @@ func parsed(body []byte) *instruction.Instruction {
 // mayActAlone reports whether one signer needs no approval, and then counts its stake towards its day. user is nil for
 // a member's own key.
 func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signature, user *User, terms *instruction.Instruction) bool {
-	// To hold, modify or cancel gives nothing away. To release does, unless the same key has already answered for the trade.
-	if in.Kind == instruction.Hold || in.Kind == instruction.Modify || in.Kind == instruction.Cancel || in.Kind == instruction.Release && terms.IsSignedWith(signer.Member, signer.KeyVersion) {
+	if in.Kind == instruction.Cancel {
+		terms = forgoneByCancelling(terms, signer.Member)
+	}
+	// To hold or modify gives nothing away. To release does, unless the same key has already answered for the trade.
+	if terms == nil || in.Kind == instruction.Hold || in.Kind == instruction.Modify || in.Kind == instruction.Release && terms.IsSignedWith(signer.Member, signer.KeyVersion) {
 		return true
 	}
 	s := stakeOf(terms, signer.Member)

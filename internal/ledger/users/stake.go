@@ -51,6 +51,21 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 	return s
 }
 
+// forgoneByCancelling returns a transfer of what a member is owed for nothing in return, or nil. To cancel a repo's closing
+// leg makes a loan a gift. Whether a repo has opened may be for a backlog to decide, so any counts.
+func forgoneByCancelling(target *instruction.Instruction, member uint64) *instruction.Instruction {
+	switch repo := target.Schedule.Repo; {
+	case target.From.Member == target.To.Member:
+	case target.Kind == instruction.Claim && target.To.Member == member:
+		return &instruction.Instruction{Kind: instruction.Pay, From: target.To, To: target.From, Currency: target.Currency, Amount: target.Amount}
+	case repo.Due != 0 && target.To.Member == member:
+		return &instruction.Instruction{Kind: instruction.Pay, From: target.To, To: target.From, Currency: target.Currency, Amount: repo.Amount}
+	case repo.Due != 0 && target.From.Member == member:
+		return &instruction.Instruction{Kind: instruction.FOP, From: target.From, To: target.To, ISIN: target.ISIN, Quantity: target.Quantity}
+	}
+	return nil
+}
+
 // amount is all the cash that it gives.
 func (s stake) amount() (amount uint64) {
 	if s.cash {

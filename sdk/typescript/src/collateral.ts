@@ -17,8 +17,8 @@ export function checkPledging(terms: Terms, from?: Account, to?: Account): void 
   if (terms.kind === "PLEDGE") {
     check(isOrdinary(from) && isSame(terms.to, pledgedTo(terms.from, terms.subject)) && terms.subject !== terms.from.member, "to must be pledgedTo(from, subject), and subject another member");
   } else if (terms.kind === "END_PLEDGE") {
-    const source = { ...terms.from, account: terms.from.account.split(pledgeSign)[0] };
-    check(isSame(terms.from, pledgedTo(source, terms.by)) && terms.by !== source.member && /[^ ]$/.test(source.account), "from must be another member's account that is pledged to by");
+    const source = { ...terms.from, account: terms.from.account.slice(0, terms.from.account.lastIndexOf(pledgeSign)) };
+    check(isOrdinary(source) && isSame(terms.from, pledgedTo(source, terms.by)) && terms.by !== source.member && /[^ ]$/.test(source.account), "from must be another member's account that is pledged to by");
     check(isSame(terms.to, source) || (terms.to.member === terms.by && isOrdinary(to)), "to must be the account that was pledged from, or an ordinary one of the taker's");
     check((terms.securities === undefined) !== (terms.cash === undefined), "an END_PLEDGE moves securities or cash, and not both");
   } else {
