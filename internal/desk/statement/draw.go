@@ -41,6 +41,9 @@ func draw(ctx context.Context, c *client.Client, signer instruction.Signer, peri
 	if errors.Is(err, client.ErrPruned) {
 		books, err = c.Books(ctx, signer, unbounded, unbounded)
 	}
+	if empty, isNewcomer := booksBeforeAdmission(c.Verifier().Genesis(), signer.Member); isNewcomer && errors.Is(err, client.ErrPruned) {
+		books, err = empty, nil
+	}
 	if err != nil {
 		return nil, err
 	}

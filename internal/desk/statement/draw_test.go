@@ -222,7 +222,7 @@ func TestAPeriodThatHasNotEndedCannotPassForClosed(t *testing.T) {
 		t.Fatalf("it is not provisional: %v", err)
 	}
 	s.Period.LastHeight = 0
-	if _, err := s.proof.draw(p.client.Verifier(), s.Period); err == nil {
+	if _, err := s.proof.draw(p.client.Verifier(), s.Member, s.Period); err == nil {
 		t.Error("its pages prove the whole period")
 	}
 }

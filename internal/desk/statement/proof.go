@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
@@ -30,13 +31,32 @@ type savedPage struct {
 }
 
 func (p *proof) setBooks(books *receipt.Books) {
-	p.Books.Finality, p.Books.Proof, p.Books.Contents = books.Parts()
-	p.chain = books.Head.ChainID
+	if books.Head != nil {
+		p.Books.Finality, p.Books.Proof, p.Books.Contents = books.Parts()
+	}
+}
+
+// booksBeforeAdmission serve a member that the genesis file doesn't have, until the chain first takes its books. It began
+// with nothing, which needs no proof.
+func booksBeforeAdmission(file *genesis.File, member uint64) (_ *receipt.Books, isNewcomer bool) {
+	return &receipt.Books{Member: member}, !slices.ContainsFunc(file.Members, func(m genesis.Member) bool { return m.ID == member })
+}
+
+func (p *proof) openBooks(verifier *receipt.Verifier, member uint64) (*receipt.Books, error) {
+	if empty, isNewcomer := booksBeforeAdmission(verifier.Genesis(), member); isNewcomer && len(p.Books.Proof) == 0 && len(p.Pages) > 0 {
+		return empty, nil
+	}
+	books, err := verifier.VerifyBooks(p.Books.Finality, p.Books.Proof)
+	if err != nil {
+		return nil, err
+	}
+	return books.Open(p.Books.Contents)
 }
 
 func (p *proof) addPage(page *receipt.FeedPage) {
 	finality, encoded := page.Parts()
 	p.Pages = append(p.Pages, savedPage{finality, encoded})
+	p.chain = page.Head.ChainID
 }
 
 // MarshalProven returns the statement's file: the statement as JSON, with its proof. Verify reads it back.
@@ -59,6 +79,7 @@ func IsProven(data []byte) bool {
 func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) {
 	var file struct {
 		ChainID genesis.Hash `json:"chain_id"`
+		Member  uint64       `json:"member,string"`
 		Period  Period
 		Proof   proof
 	}
@@ -68,7 +89,7 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 	if chain := verifier.History().First().ID; file.ChainID != chain {
 		return nil, fmt.Errorf("chain_id: the statement is from another chain than %v", chain)
 	}
-	s, err := file.Proof.draw(verifier, file.Period)
+	s, err := file.Proof.draw(verifier, file.Member, file.Period)
 	if err != nil {
 		return nil, err
 	}
@@ -78,15 +99,11 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 	return s, nil
 }
 
-func (p *proof) draw(verifier *receipt.Verifier, period Period) (*AccountStatement, error) {
+func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period) (*AccountStatement, error) {
 	if b := period.bounds(); b.until < b.from || b.last+1 < b.first {
 		return nil, errors.New("period: it ends before it starts")
 	}
-	booksProof, err := verifier.VerifyBooks(p.Books.Finality, p.Books.Proof)
-	if err != nil {
-		return nil, err
-	}
-	books, err := booksProof.Open(p.Books.Contents)
+	books, err := p.openBooks(verifier, member)
 	if err != nil {
 		return nil, err
 	}
