@@ -44,9 +44,16 @@ func (d *Desk) cashStatement(period *Period, book holding, postings []Posting, c
 	for _, p := range postings {
 		running -= p.Quantity
 	}
-	balance := func(code string, isIntermediate bool) *element {
-		kind := group("Tp", leaf("CdOrPrtry/Cd", code), when(isIntermediate, leaf("SubTp/Cd", "INTM")))
-		return group("Bal", join(list(kind), signedCash(book.asset, running), list(leaf("Dt/Dt", d.dateAt(period.To).String())))...)
+	balance := func(code string, isIntermediate bool) (parts []*element) {
+		name := leaf("CdOrPrtry/Cd", code)
+		if running > instruction.MaxQuantity { // An amount has 18 digits. No part may be mistaken for the whole.
+			name = leaf("CdOrPrtry/Prtry", code+" PART")
+		}
+		for left := running; parts == nil || left > 0; left -= instruction.MaxQuantity {
+			parts = append(parts, group("Bal", join(list(group("Tp", name, when(isIntermediate, leaf("SubTp/Cd", "INTM")))),
+				signedCash(book.asset, min(left, instruction.MaxQuantity)), list(leaf("Dt/Dt", d.dateAt(period.To).String())))...))
+		}
+		return parts
 	}
 	for index, page := range all {
 		opening, isLast := balance("OPBD", index > 0), index+1 == len(all)
@@ -57,7 +64,7 @@ func (d *Desk) cashStatement(period *Period, book holding, postings []Posting, c
 		replies = append(replies, Reply{Kind: CashStatement, cause: new(Message), body: list(group("Stmt", join(list(
 			leaf("Id", period.ID), group("StmtPgntn", leaf("PgNb", strconv.Itoa(index+1)), leaf("LastPgInd", strconv.FormatBool(isLast))),
 			group("FrToDt", leaf("FrDtTm", dateTime(time.UnixMilli(period.From))), leaf("ToDtTm", dateTime(time.UnixMilli(period.To)))),
-			d.cashAccount(book), opening, balance("CLBD", !isLast)), entries)...))})
+			d.cashAccount(book)), opening, balance("CLBD", !isLast), entries)...))})
 	}
 	return replies
 }

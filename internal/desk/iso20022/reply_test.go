@@ -89,6 +89,18 @@ func TestTheDocumentedRepliesAreThoseThatAreWritten(t *testing.T) {
 	messagetest.Validate(t, all...)
 }
 
+func TestACashBalanceOfOver18DigitsComesInParts(t *testing.T) {
+	period := &Period{From: settlementDay.UnixMilli(), To: settlementDay.UnixMilli(), ID: "2026-12-31",
+		Positions: []receipt.Position{{Account: "1", Asset: "USD", Quantity: 2*instruction.MaxQuantity + 5}}}
+	file := encode(deskOf(1).CashStatements(period)[0])
+	messagetest.Validate(t, file)
+	for text, want := range map[string]int{">OPBD PART<": 3, ">CLBD PART<": 3, ">CLBD<": 0, ">9999999999999999.99<": 4, ">0.05<": 2} {
+		if got := bytes.Count(file, []byte(text)); got != want {
+			t.Errorf("it has %s %d times, not %d:\n%s", text, got, want, file)
+		}
+	}
+}
+
 func TestEachStatusHasISOsCodeFromEachSide(t *testing.T) {
 	type progress = instruction.Progress
 	part := progress{Moved: instruction.Movement{Quantity: 100, Amount: 10025}, Total: instruction.Movement{Quantity: 300, Amount: 30075}}
