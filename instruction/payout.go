@@ -93,7 +93,7 @@ func (in *Instruction) validatePayout() error {
 	case in.Record < 0 || in.Record > MaxTime:
 		return invalid("record", "must be between the years 1970 and 9999")
 	case s.Due != 0 && s.Due < in.Record, s.GiveUp != 0 && s.GiveUp < in.Record:
-		return invalid("record", "must not be after the payment")
+		return invalid("record", "must not be after the payment: a record date counts at its end, so pay on a later date")
 	case s.Traded != 0 || s.Hold || s.Partial || s.Priority != Normal:
 		return invalid("schedule", "a %v can only be due, wait and give up", in.Kind)
 	case len(in.Cosigners()) >= MaxSignatures:

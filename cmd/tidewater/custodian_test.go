@@ -4,12 +4,15 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func TestTheRegisterRefusesWhatItDoesNotKnow(t *testing.T) {
@@ -44,7 +47,7 @@ func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
 	repo := fmt.Sprint(" --from 0/0 --to 3/1 --quantity 500000 --currency EUR --amount 500 --no-wait --closing-amount 500.05 --closing-date T+1 --trade-date ", day, bond)
 	expect("deliver --key 0.key --ref R-1"+repo, "unmatched", "")
 	expect("receive --key 3.key --ref R-1"+repo, "to_cash_account 0", "")
-	expect("trades --key 3.key", "to close the repo", "")
+	expect("trades --key 3.key", fmt.Sprint(day+1, " (to close the repo) R-1 3/1 0/0 ", apitest.Bond, " 500000 EUR 500.05"), "")
 	expect("transfer --key 0.key --key 3.key --ref FAIL --from 0/5 --to 3/0 --quantity 100000 --currency EUR --amount 1 --wait-if-short --no-wait"+bond, "awaiting securities", "")
 	expect("modify --key 3.key --target FAIL --target-sender 0 --priority top", "priority top", "")
 	expect(fmt.Sprint("coupon --key 1.key --ref C-1 --from 1/0 --currency EUR --amount 0.01 --per 10000 --no-wait --record-date ", day, bond), "awaiting date", "")
@@ -57,6 +60,15 @@ func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
 	expect("positions --key 3.key --pledged", apitest.Bond+" 40", "")
 	expect("ask-withdrawal --key 3.key --ref W-1 --from 3/0 --currency EUR --amount 100", "to_account WITHDRAWALS", "")
 	expect("sweep --key 3.key --ref W-2 --from 3/0 --currency EUR --keep 150", "standing", "")
+	expect("trades --key 3.key", "EUR 150.00 never", "")
+	if waiting := rowsOf(expect("statement --key 3.key", "", ""), "waiting", "ref", "quantity"); !slices.Contains(waiting, "W-2 0.00") {
+		t.Errorf("what a sweep keeps is not owed, but these wait: %q", waiting)
+	}
+	must.Do(os.WriteFile("repos.csv", fmt.Appendf(nil, `ref;kind;from_member;from_account;to_member;to_account;isin;quantity;currency;amount;closing_date;closing_amount;no_claims
+R-2;DELIVER;0;0;3;1;%[1]s;100;EUR;1,50;%[2]v;1.200,75;TRUE
+R-3;DELIVER;0;0;3;1;%[1]s;100;EUR;2,50;;;FALSE
+`, apitest.Bond, day+1), 0o600))
+	expect("submit repos.csv --key 0.key --dry-run", "close for: EUR 1200.75", "")
 
 	chain.SetLag(-dayLength)
 	const nextDay = " --expires-in 5h"

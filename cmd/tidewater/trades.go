@@ -11,9 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -43,7 +45,7 @@ Check the terms against your own record before you match them.`,
 				if d.json {
 					return cli.PrintJSON(command.OutOrStdout(), describeTrades(open, nearMisses(c, open)))
 				}
-				return printTrades(command.OutOrStdout(), signer.Member, open, nearMisses(c, open))
+				return printTrades(command.OutOrStdout(), c.Verifier().Genesis().Calendar(), signer.Member, open, nearMisses(c, open))
 			})
 		},
 	}
@@ -80,22 +82,27 @@ func describeTrades(open client.OpenTrades, misses []*nearmiss.Miss) map[string]
 	return map[string]any{"final_height": open.Height, "trades": trades}
 }
 
-func printTrades(output io.Writer, member uint64, open client.OpenTrades, misses []*nearmiss.Miss) error {
+func printTrades(output io.Writer, calendar genesis.Calendar, member uint64, open client.OpenTrades, misses []*nearmiss.Miss) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%d open at final height %d\n", len(open.Trades), open.Height)
 	for i, t := range open.Trades {
 		if i == 0 {
 			fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\tlapses")
 		}
-		in, quantity, amount := t.Instruction, "", ""
+		leg := statement.AsLeg(&receipt.Receipt{Instruction: t.Instruction, Progress: t.Progress})
+		t.Instruction, t.Progress = leg.Instruction, leg.Progress
+		in, quantity, amount, lapses := t.Instruction, "", "", formatTime(t.Lapse)
+		if t.Lapse >= instruction.MaxTime {
+			lapses = "never"
+		}
 		if in.Quantity > 0 {
 			quantity = fmt.Sprint(in.Quantity)
 		}
 		if in.Amount > 0 {
 			amount = instruction.FormatAmount(in.Currency, in.Amount)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(member, t), printable(in.Ref),
-			accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, formatTime(t.Lapse))
+		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(calendar, member, t), printable(in.Ref),
+			accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, lapses)
 	}
 	for i, miss := range misses {
 		if in := &open.Trades[i].Instruction; miss != nil && in.Sender() == member {
@@ -112,8 +119,8 @@ func accountIfAny(account instruction.Account) string {
 	return account.String()
 }
 
-// awaited says what a trade waits for, and from whom.
-func awaited(member uint64, t client.OpenTrade) (text string) {
+// awaited says what a trade waits for, and from whom. A repo comes as its present leg.
+func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text string) {
 	in := &t.Instruction
 	who := func(sides instruction.Sides) string {
 		named := in.To.Member
@@ -129,9 +136,6 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		return fmt.Sprint("member ", named)
 	}
 	seller, buyer, due := instruction.FromSide, instruction.ToSide, max(in.Schedule.Due, in.Record)
-	if t.Progress.Closing {
-		seller, buyer, due = buyer, seller, in.Schedule.Repo.Due
-	}
 	switch {
 	case t.Step == instruction.AwaitingApproval:
 		text = fmt.Sprint("approval of this ", in.Kind)
@@ -148,6 +152,8 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		text = formatTime(due)
 		if due < time.Now().UnixMilli() {
 			text = "the next business day"
+		} else if calendar.IsEndOfDay(due) {
+			text = calendar.DateAt(due).String()
 		}
 	case t.Step == instruction.OnHold:
 		text = who(t.Progress.Held) + " to release"

@@ -37,6 +37,9 @@ func unsettled(open receipt.OpenInstruction, member uint64, calendar genesis.Cal
 	leg := AsLeg(&receipt.Receipt{Instruction: open.Instruction, Progress: open.Progress})
 	open.Instruction, open.Progress = leg.Instruction, leg.Progress
 	in, settled := &open.Instruction, open.Progress.Total
+	if in.Kind == instruction.Sweep { // Its amount is what stays.
+		in.Amount = 0
+	}
 	u.Asset, u.Quantity = in.ISIN, in.Quantity-settled.Quantity
 	if movesOnlyCash(in) {
 		u.Asset, u.Quantity, settled = in.Currency, in.Amount, instruction.Movement{}
