@@ -16,7 +16,7 @@ func TestABondsLife(t *testing.T) {
 	expect("coupon --ref short"+terms, "", "short of cash")
 	expect("coupon --ref late --record-date 2020-01-02"+terms, "", "the record time has passed")
 	expect("coupon --ref ahead --record-date 2999-01-02 --no-wait"+terms, "step awaiting date", "")
-	expect("trades --key 1.key", "2999-01-03T00:00:00", "")
+	expect("trades --key 1.key", "2999-01-03 ahead", "")
 	expect("cancel --key 1.key --ref X --target ahead", "outcome settled", "")
 
 	expect("coupon --ref C --wait-if-short --no-wait"+terms, "step awaiting cash", "")
