@@ -121,6 +121,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [authorisations](authorisations.md) | Proving who signed, after the keys have been replaced |
 | [keys](keys.md) | Encrypted key files, the HSM, and keeping the vote key from the ledger node |
 | [users](users.md) | Users and four eyes, the ways round a limit, and what they cost |
+| [debts-and-four-eyes](debts-and-four-eyes.md) | Who may waive a repo or a claim, and the bound on claims |
 | [joint-quorums](joint-quorums.md) | Changing the stake table without a pause |
 | [handovers](handovers.md) | Receipts that outlive the table that signed them |
 | [integrators](integrators.md) | Fields beside the bytes, BLS without cgo, and OpenAPI |

@@ -95,7 +95,7 @@ func (a *approving) findStep(command *cobra.Command, signer instruction.Signer, 
 
 func (d *desk) newestReceipt(command *cobra.Command, signer instruction.Signer, sender uint64, ref string) (step *receipt.Receipt, err error) {
 	err = d.run(command, func(ctx context.Context, c *client.Client) error {
-		if sender != signer.Member {
+		if sender != signer.Member && !instruction.IsClaimRef(ref) { // Either member has a claim's status.
 			proof, err := c.Authorisation(ctx, signer, sender, ref)
 			if err == nil {
 				step = proof.Receipt

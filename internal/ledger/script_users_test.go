@@ -19,7 +19,12 @@ type sent struct {
 
 // findTarget fills in what an instruction must know of its target, and notes the instruction for later ones.
 func (s *script) findTarget(in *instruction.Instruction, keyVersion uint64) {
-	if target, found := s.sent[in.Target]; found && in.Kind == instruction.Approve {
+	if trade, coupon, isClaim := strings.Cut(in.Target, "+"); isClaim {
+		claim, _ := new(s.sent[coupon]).ClaimOn(&new(s.sent[trade]).Instruction, 1, false)
+		if in.Target = claim.Ref; claim.Sender() != in.By {
+			in.TargetSender = new(claim.Sender())
+		}
+	} else if target, found := s.sent[in.Target]; found && in.Kind == instruction.Approve {
 		target.Amount += uint64(in.TermsHash[0])
 		target.Expiry = in.Expiry
 		*in = target.Approval(target.height, instruction.Signer{Member: in.By, KeyVersion: cmp.Or(in.Version, keyVersion)})

@@ -74,7 +74,7 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 	case outcome == instruction.Cancelled && m.Kind == ModificationRequest:
 		return reasons("Dnd", Fault{"OTHR", "The release was withdrawn before it was approved, by a later hold, by a user, or because its key was revoked."})
 	case outcome == instruction.Cancelled:
-		return reasons("Dnd", Fault{"OTHR", "Your key has been revoked, which withdrew this request. It has not cancelled the trade."})
+		return reasons("Dnd", Fault{"OTHR", "The request was withdrawn, by a user before it was approved, or because its key was revoked. It has not cancelled the trade."})
 	case tooLate && target == instruction.Settled:
 		return reasons("Dnd", Fault{"DSET", "The instruction has already settled."})
 	case tooLate && target.Refused():

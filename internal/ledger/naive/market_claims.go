@@ -35,6 +35,7 @@ func (n *Ledger) bearsClaim(t *trade) bool {
 
 func (n *Ledger) raiseClaim(of *trade, coupon *payout) {
 	if claim, isOwed := n.claimFor(of, coupon); isOwed {
+		of.claimedAtPar = min(of.claimedAtPar+(claim.Amount+99)/100, 1e18)
 		n.enterClaim(claim, of, links{after: []name{nameOf(coupon.Instruction)}})
 	}
 }
@@ -72,8 +73,7 @@ func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links)
 	if held := t.progress.Held; claim.From != of.terms().From && held != 0 && held != instruction.BothSides {
 		t.progress.Held = instruction.BothSides &^ held
 	}
-	isCovered := claim.Currency == of.terms().Currency && claim.Amount <= of.legs()[1].quantity || (claim.Amount+99)/100 <= claim.Quantity
-	if len(own.after) > 0 && !isCovered {
+	if len(own.after) > 0 && of.claimedAtPar > of.terms().Quantity {
 		t.progress.Held |= instruction.FromSide
 	}
 	n.trades = append(n.trades, t)

@@ -47,9 +47,6 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 		if in.By == k.member {
 			s.allAccounts, s.gives[in.ISIN+in.Currency], s.isFreeDelivery = true, in.Quantity+in.Amount, in.ISIN != "" && in.To.Member != k.member
 		}
-	case instruction.Claim:
-		signFor(in.From, in.Currency, in.Amount)
-		signFor(in.To, "", 0)
 	case instruction.Sweep:
 		signFor(in.From, in.Currency, math.MaxInt64)
 	case instruction.ShareCash:
@@ -88,6 +85,12 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 }
 
 func (n *Ledger) stakeInRequest(k keyName, request instruction.Instruction) stake {
+	if strings.HasPrefix(request.Target, "~claim-") {
+		if request.Kind == instruction.Hold || request.Kind == instruction.Modify {
+			return stake{allAccounts: true}
+		}
+		return stake{allAccounts: true, gives: map[string]uint64{"any claim": math.MaxInt64}}
+	}
 	open := n.openInstructions()
 	i := slices.IndexFunc(open, func(in instruction.Instruction) bool { return nameOf(in) == targetOf(request) })
 	if i < 0 || open[i].Kind == instruction.Cancel {
@@ -98,13 +101,13 @@ func (n *Ledger) stakeInRequest(k keyName, request instruction.Instruction) stak
 		own.Kind = other
 	}
 	s := n.stakeOf(k, own)
-	if request.Kind == instruction.Cancel && own.From.Member != own.To.Member {
-		forgone, isRepo := stake{accounts: s.accounts, allAccounts: s.allAccounts}, own.Schedule.Repo.Due != 0
-		switch {
-		case own.To.Member == k.member && (isRepo || own.Kind == instruction.Claim):
-			forgone.gives = map[string]uint64{own.Currency: cmp.Or(own.Schedule.Repo.Amount, own.Amount)}
-		case own.From.Member == k.member && isRepo:
-			forgone.gives, forgone.isFreeDelivery = map[string]uint64{own.ISIN: own.Quantity}, true
+	if request.Kind == instruction.Cancel && own.Schedule.Repo.Due != 0 {
+		forgone := stake{accounts: s.accounts, gives: map[string]uint64{}}
+		if own.To.Member == k.member {
+			forgone.gives[own.Currency] = own.Schedule.Repo.Amount
+		}
+		if own.From.Member == k.member {
+			forgone.gives[own.ISIN], forgone.isFreeDelivery = own.Quantity, own.To.Member != k.member
 		}
 		return forgone
 	}

@@ -28,6 +28,8 @@ type trade struct {
 	marks       []mark
 	cash        cashAccounts
 	links
+	// claimedAtPar is the sum of its claims so far, each in hundreds of minor units.
+	claimedAtPar uint64
 	// settings are the From side's and the To side's.
 	settings [2]setting
 	// unit has its bond's minimum and multiple, as they were when it entered or was matched.

@@ -15,7 +15,9 @@ type extras struct {
 	// repoTimes is a repo's matchedTimes.
 	repoTimes int64
 	// claims are the market claims that it has raised. Some may have ended.
-	claims   []instruction.RefKey
+	claims []instruction.RefKey
+	// claimed is how much of its quantity, at par, all its claims have come to. It stops at one more than there is.
+	claimed  uint64
 	noClaims bool
 	marks    marks
 	// holidays counts the added ones that have put off its lapse.
@@ -68,7 +70,7 @@ func (t *trade) keepTo(lot state.Lot) {
 // encodeExtras writes what doesn't follow from the trade's first instruction.
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
-	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, len(x.claims) > 0))
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, x.claimed > 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[:]...))
@@ -86,8 +88,8 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		e.Write(l.key[:])
 		e.Numbers(codec.PackFlags(l.after), uint64(l.back))
 	}
-	if len(x.claims) > 0 {
-		e.Number(len(x.claims))
+	if x.claimed > 0 {
+		e.Numbers(x.claimed, uint64(len(x.claims)))
 	}
 	for _, key := range x.claims {
 		e.Write(key[:])
@@ -130,6 +132,7 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	}
 	if hasClaims {
 		own := t.ownExtras()
+		own.claimed = d.Number()
 		for range d.Count(maxClaims) {
 			own.claims = append(own.claims, instruction.RefKey(d.Take(len(instruction.RefKey{}))))
 		}

@@ -1,6 +1,7 @@
 package trades
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -12,6 +13,11 @@ import (
 
 // maxClaims bounds one trade's open claims. Otherwise an issuer could multiply the open trades by paying tiny coupons.
 const maxClaims = 4
+
+// An issuer declares coupons alone, and could take all the cash of anyone who fails to deliver to it. So once a trade's
+// claims add up to more than its quantity at par, each waits for its payer's release. The trade's amount would be no
+// bound: it counts against no limit of the seller's, and need never be paid.
+const minorUnitsAtPar = 100
 
 // becomeClaim gives a trade that tradeOf has made of a Claim what its terms imply.
 func (t *trade) becomeClaim() {
@@ -35,26 +41,20 @@ func (x *Run) couponsOwed(t *trade, first int64) (owed []*instruction.Instructio
 	return owed
 }
 
-// raiseClaims returns the refs of all the trade's claims that are then open.
-func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) (open []instruction.RefKey) {
-	open = slices.DeleteFunc(slices.Clone(t.extra().claims), func(key instruction.RefKey) bool { return x.register.OpenUnder(key) == nil })
+// raiseClaims notes the claims in the trade, which must be a copy that is not in the register.
+func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) {
+	own := t.ownExtras()
+	own.claims = slices.DeleteFunc(slices.Clone(own.claims), func(key instruction.RefKey) bool { return x.register.OpenUnder(key) == nil })
 	var terms instruction.Instruction
 	_ = terms.ParseBody(t.sides[0].Body) // It has parsed before.
+	slices.SortStableFunc(coupons, func(a, b *instruction.Instruction) int { return cmp.Compare(a.Record, b.Record) })
 	for _, coupon := range coupons {
 		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
-		if key := claim.RefKey(); isOwed && len(open) < maxClaims && !slices.Contains(open, key) {
+		if key := claim.RefKey(); isOwed && len(own.claims) < maxClaims && !slices.Contains(own.claims, key) {
+			own.claims, own.claimed = append(own.claims, key), min(own.claimed+(claim.Amount-1)/minorUnitsAtPar+1, t.whole.Quantity+1)
 			x.raise(&claim, t, t.closing, link{key: coupon.RefKey(), after: true})
-			open = append(open, key)
 		}
 	}
-	return open
-}
-
-// isOutsize reports whether a coupon's claim is for more than its trade is worth, both by its price and at par. An issuer
-// declares a coupon alone, and could otherwise take all the cash of anyone who fails to deliver to it.
-func isOutsize(claim *instruction.Instruction, of *trade) bool {
-	const minorUnitsAtPar = 100
-	return (claim.Amount-1)/minorUnitsAtPar >= claim.Quantity && (state.AssetCode(claim.Currency) != of.cash || claim.Amount > of.remaining().Amount)
 }
 
 // raise enters a claim. It goes from the trade's seller to its buyer, unless it is a repo's closing amount. isReversed says
@@ -71,7 +71,7 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 		t.held = t.held>>1 | t.held<<1&instruction.BothSides
 	}
 	for _, l := range links {
-		if t.addLink(l); l.after && isOutsize(claim, of) {
+		if t.addLink(l); l.after && of.extra().claimed > of.whole.Quantity {
 			t.held |= instruction.FromSide
 		}
 	}
@@ -87,6 +87,6 @@ func (x *Run) claimAhead(settled *trade) {
 		first = x.Clock
 	}
 	if coupons := x.couponsOwed(settled, first); len(coupons) > 0 {
-		x.raiseClaims(settled, coupons)
+		x.raiseClaims(new(*settled), coupons)
 	}
 }

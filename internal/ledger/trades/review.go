@@ -45,7 +45,7 @@ func (x *Run) review(old *trade) bool {
 	coupons := x.couponsOwed(old, x.Now)
 	if len(coupons) > 0 {
 		t := new(*old)
-		t.ownExtras().claims = x.raiseClaims(old, coupons)
+		x.raiseClaims(t, coupons)
 		x.replace(old, t)
 	}
 	return len(coupons) > 0

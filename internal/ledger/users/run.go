@@ -80,9 +80,12 @@ func outOfReach(kind instruction.Kind) instruction.Outcome {
 }
 
 // termsAtStake returns the terms by which an instruction is judged: its own, or those of the trade or payout that it
-// holds, releases or cancels.
+// holds, releases or cancels. A claim's are never looked up, since a clock that is behind may have yet to raise it.
 func (x *Run) termsAtStake(in *instruction.Instruction) *instruction.Instruction {
 	if in.Kind == instruction.Hold || in.Kind == instruction.Release || in.Kind == instruction.Cancel || in.Kind == instruction.Modify {
+		if instruction.IsClaimRef(in.Target) {
+			return &instruction.Instruction{Kind: instruction.Claim}
+		}
 		if body := x.rest.OpenTerms(instruction.KeyOfRef(in.TargetName())); body != nil {
 			return parsed(body)
 		}
@@ -99,7 +102,7 @@ func parsed(body []byte) *instruction.Instruction {
 // mayActAlone reports whether one signer needs no approval, and then counts its stake towards its day. user is nil for
 // a member's own key.
 func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signature, user *User, terms *instruction.Instruction) bool {
-	if in.Kind == instruction.Cancel {
+	if in.Kind == instruction.Cancel && terms.Kind != instruction.Claim {
 		terms = forgoneByCancelling(terms, signer.Member)
 	}
 	// To hold or modify gives nothing away. To release does, unless the same key has already answered for the trade.
@@ -107,7 +110,7 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 		return true
 	}
 	s := stakeOf(terms, signer.Member)
-	unbounded := (isUnbounded(in.Kind) || terms.Kind == instruction.Sweep) && signer.Member == terms.Sender()
+	unbounded := terms.Kind == instruction.Claim || (isUnbounded(in.Kind) || terms.Kind == instruction.Sweep) && signer.Member == terms.Sender()
 	switch {
 	case user == nil || user.Role == instruction.Root:
 		return x.register.Policy(signer.Member).Roots == 1 || !s.bonds && !s.cash && !unbounded && !x.changesWhoMayAct(in)

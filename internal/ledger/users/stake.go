@@ -29,8 +29,6 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		s.from, s.bonds = isFrom, isFrom
 	case instruction.Pay, instruction.AskWithdrawal:
 		s.from, s.cash = isFrom, isFrom
-	case instruction.Claim:
-		s.from, s.cash, s.to = isFrom, isFrom, isTo
 	case instruction.Sweep:
 		s.from = isFrom
 	case instruction.ShareCash:
@@ -45,7 +43,7 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 		s.to = true
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
 		s.from, s.whole, s.bonds, s.cash = in.By != member, in.By == member, in.Quantity > 0, in.Amount > 0
-	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total:
+	case instruction.Coupon, instruction.Repay, instruction.Register, instruction.Total, instruction.Claim:
 		s.whole = true
 	}
 	return s
@@ -55,12 +53,12 @@ func stakeOf(in *instruction.Instruction, member uint64) stake {
 // leg makes a loan a gift. Whether a repo has opened may be for a backlog to decide, so any counts.
 func forgoneByCancelling(target *instruction.Instruction, member uint64) *instruction.Instruction {
 	switch repo := target.Schedule.Repo; {
-	case target.From.Member == target.To.Member:
-	case target.Kind == instruction.Claim && target.To.Member == member:
-		return &instruction.Instruction{Kind: instruction.Pay, From: target.To, To: target.From, Currency: target.Currency, Amount: target.Amount}
-	case repo.Due != 0 && target.To.Member == member:
+	case repo.Due == 0:
+	case target.From.Member == member && target.To.Member == member:
+		return &instruction.Instruction{Kind: instruction.DVP, From: target.From, To: target.To, ISIN: target.ISIN, Quantity: target.Quantity, Currency: target.Currency, Amount: repo.Amount}
+	case target.To.Member == member:
 		return &instruction.Instruction{Kind: instruction.Pay, From: target.To, To: target.From, Currency: target.Currency, Amount: repo.Amount}
-	case repo.Due != 0 && target.From.Member == member:
+	case target.From.Member == member:
 		return &instruction.Instruction{Kind: instruction.FOP, From: target.From, To: target.To, ISIN: target.ISIN, Quantity: target.Quantity}
 	}
 	return nil

@@ -25,16 +25,20 @@ func (v View) ShowsAccount(account instruction.Account) bool {
 
 // Shows reports whether the key may read the outcomes of an instruction that concerns its member.
 func (v View) Shows(in *instruction.Instruction) bool {
-	return v.ShowsAccountOf(in) || v.rights != nil && (in.IsSignedWith(v.member, v.version) || v.showsWhatItReleases(in))
+	return v.ShowsAccountOf(in) || v.rights != nil && (in.IsSignedWith(v.member, v.version) || v.showsTargetOf(in))
 }
 
-// showsWhatItReleases lets a user see a Release that it may have to approve.
-func (v View) showsWhatItReleases(in *instruction.Instruction) bool {
-	if in.Kind != instruction.Release {
+// showsTargetOf lets a user see a Release, or its member's Cancel of a repo, since it may have to approve that.
+func (v View) showsTargetOf(in *instruction.Instruction) bool {
+	if in.Kind != instruction.Release && (in.Kind != instruction.Cancel || in.By != v.member) {
 		return false
 	}
-	trade := v.openTerms(instruction.KeyOfRef(in.TargetName()))
-	return trade != nil && v.ShowsAccountOf(parsed(trade))
+	body := v.openTerms(instruction.KeyOfRef(in.TargetName()))
+	if body == nil {
+		return false
+	}
+	trade := parsed(body)
+	return v.ShowsAccountOf(trade) && (in.Kind == instruction.Release || trade.Schedule.Repo.Due != 0)
 }
 
 // ShowsAccountOf is Shows for a copy that has not been executed, which the key may have signed only as a guess.
