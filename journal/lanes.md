@@ -50,6 +50,14 @@ Batchers' signatures took 4% of a ledger node then. They are checked singly, on 
 - **A relay with one batch that nobody would take refused everything,** and so did a relay that held a quorum alone. It now takes silence, or two late cuts, for being cut off.
 - **Forks are free for the judge, but not for the voters,** who must fetch the proposer's versions. With 30% forking, transfers waited 9.5 s, and 15 s with a list of 64. A first request to the proposer, for as much as it can send to all, made that 6.8 s.
 - **Weights did nothing at first.** Each relay saw the window as free at the same moment, and then as full, so all members got the same. Counting each member's load in all lanes, and reckoning with 16 queues like one's own, mended that.
+- **We took unacknowledged batches to be enough against full links,** and removed the pace with its tests. But a relay that came unstuck took its desks' whole backlog at once, and relays asked for what was still in the queues.
+  The pace is back, in under 80 lines, and again acts only on the kernel's word. The table is from the package's model, with three times as much offered as the links carry, for 80 s. It has not been run on real links.
+
+  | Ordered in the last 40 s, as a share of what the links carry | No pace | Pace |
+  |---|---|---|
+  | 10 relays, each short of bandwidth | nothing | 89 to 95% |
+  | 10 relays on one full link | nothing, or one block after 48 s | 95 to 98% |
+  | Relays that use forwarders, each short of bandwidth | nothing, of 36 | 59%, of 30 |
 
 ## What it costs
 

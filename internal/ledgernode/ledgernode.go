@@ -105,6 +105,8 @@ type Config struct {
 	Transport peer.Links
 	Jobs      job.Runner
 	Listener  Listener
+	// Congested is as in mempool.Config.
+	Congested func() stake.Set
 	// Beside is as in replica.Config.
 	Beside func(work func())
 	Log    *slog.Logger
@@ -244,6 +246,7 @@ func (n *Node) start(now time.Time) {
 		CatchingUp:  func(now time.Time) bool { return n.catchUp.Progressing(now) },
 		MayDispatch: n.replica.MayDispatch,
 		TrueTime:    n.TrueTime,
+		Congested:   c.Congested,
 		Changed:     func(time.Time) { n.starved, n.news = false, true },
 	}, now)
 	n.catchUp = catchup.New(catchup.Config{

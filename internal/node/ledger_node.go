@@ -160,7 +160,7 @@ func (l *ledgerNode) open() (err error) {
 	settings := l.settings(l)
 	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
 	settings.WrapHost, settings.NewVerifier = l.wiring.WrapHost, l.wiring.NewVerifier
-	settings.Remote = l.Home.Ledger.IsRemote()
+	settings.Remote, settings.Congested = l.Home.Ledger.IsRemote(), l.transport.Congested
 	if l.node, err = ledgernode.Open(settings, l.clock.Now); err != nil {
 		return err
 	}

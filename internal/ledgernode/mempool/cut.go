@@ -64,6 +64,7 @@ func (p *Pool) cut() {
 	made = append(made, p.cutBulk(bulk)...)
 	if len(made) > 0 {
 		p.spreader.spread(made, p.settled())
+		p.pace.note(made)
 		p.save(made)
 		p.planAnnouncement()
 	}

@@ -204,6 +204,10 @@ func (fr *fetcher) ask(f *fetch) {
 		f.askAt = fr.now.Add(catchUpPoll)
 		return
 	}
+	if wait := congestedWait << min(f.tries, 3); fr.now.Sub(f.askedAt) < wait && fr.isCongested() {
+		f.askAt = fr.now.Add(congestionPoll)
+		return
+	}
 	for _, silent := range f.wanted {
 		if silent != nobody {
 			f.failed.Add(silent)

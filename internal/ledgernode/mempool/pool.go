@@ -9,6 +9,7 @@
 //
 //	submit, submissions   whether there is room for it, and seeing it into a final block
 //	speed                 how much all relays together let wait
+//	congestion            taking and asking for less while the links are full
 //	timetable, cut        when to make a batch, and which lane it goes in
 //	slot, lanes           a batch's place, and each relay's credit
 //	dispatches            what a bulk lane may hold
@@ -91,6 +92,8 @@ type Config struct {
 	MayDispatch func(member, version uint64) bool
 	// CatchingUp reports whether the relay is fetching final blocks in bulk, and making progress.
 	CatchingUp func(now time.Time) bool
+	// Congested, if not nil, returns the relays on whose links packets are being queued or lost.
+	Congested func() stake.Set
 	// TrueTime corrects a reading of the clock, so that it can be compared with a deadline or a block's time.
 	TrueTime func(now time.Time) time.Time
 	Store    Store
@@ -126,6 +129,7 @@ type surroundings struct {
 	now, startedAt time.Time
 	// turnaround is a moving average of the time that a trivial job takes.
 	turnaround time.Duration
+	congestion congestion
 }
 
 // A Pool is a relay's batches and its part in replicating them. It is not safe for concurrent use.
@@ -148,6 +152,7 @@ type Pool struct {
 	// batched is what waits in this relay's own batches, and lastBulk what its last cut put in the bulk lane.
 	batched   lines
 	lastBulk  int
+	pace      pace
 	timetable timetable
 	// cutAt is zero while nothing is queued. aimedAt is the opening that that cut is meant for.
 	cutAt, aimedAt, nextAnnouncement time.Time

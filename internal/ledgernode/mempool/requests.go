@@ -37,8 +37,11 @@ func (r *requests) askForDigests(from stake.Index, kind kind, digests []chain.Ha
 	}
 }
 
-// askForSlots takes slots in rising order, which may be none.
+// askForSlots takes slots in rising order, which may be none. On congested links it waits until a block names them.
 func (r *requests) askForSlots(from stake.Index, slots []Slot) {
+	if len(slots) > 0 && r.isCongested() {
+		return
+	}
 	for _, slot := range slots {
 		r.await(from, request{slot: slot})
 	}

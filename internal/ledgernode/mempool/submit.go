@@ -78,7 +78,7 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 	}
 	for payer, load := range bare.byPayer {
 		// What has no other lane may take several cuts, if its payer has nothing else queued.
-		if p.isStuck() || !p.fitsExpress(payer, load) && (p.submissions.queued.byPayer[payer] > 0 || p.expressRoom() <= 0) {
+		if p.isStuck() || p.outrunsLinks(payer) || !p.fitsExpress(payer, load) && (p.submissions.queued.byPayer[payer] > 0 || p.expressRoom() <= 0) {
 			return true
 		}
 	}
@@ -87,7 +87,7 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 
 // Room reports whether the relay would take so much load from a member, with dispatches that are addressed to it.
 func (p *Pool) Room(member uint64, load int) bool {
-	return !p.isStuck() && (p.fitsBulk(member) || p.fitsExpress(member, load))
+	return !p.isStuck() && !p.outrunsLinks(member) && (p.fitsBulk(member) || p.fitsExpress(member, load))
 }
 
 // isStuck reports whether the relay is in no state to get a batch into the next block. It is cut off if nobody has

@@ -63,6 +63,7 @@ type world struct {
 	// shared, if not zero, is the bytes a second of one link that all messages pass through. It is busy until sharedUntil.
 	shared      int
 	sharedUntil time.Time
+	feigning    stake.Set
 	suspended   map[uint64]bool
 
 	standIn
@@ -304,6 +305,7 @@ func (n *node) boot() {
 		Answered:    func(in *instruction.Instruction) bool { return len(in.Ref) == 7 && n.transferOf([]byte(in.Ref)).final },
 		Changed:     func(time.Time) { n.changes++ },
 		CatchingUp:  func(time.Time) bool { return n.catchingUp },
+		Congested:   n.congested,
 		MayDispatch: func(member, _ uint64) bool { return !n.suspended[member] },
 		TrueTime:    func(now time.Time) time.Time { return now.Add(n.slowBy) },
 		Forged:      func(_ *chain.Block, fault error) { n.alarm = fault },
@@ -398,6 +400,16 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 		})
 	})
 	return true
+}
+
+func (n *node) congested() (links stake.Set) {
+	for _, other := range n.relays {
+		queued := timer.Later(n.sharedUntil, timer.Later(n.sendingUntil, other.sendingUntil)).Sub(n.now)
+		if other != n && (queued > 100*ms || n.feigning.Has(other.index)) {
+			links.Add(other.index)
+		}
+	}
+	return links
 }
 
 func (n *node) Region(relay stake.Index) string { return string(rune('a' + relay%3)) }

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 const (
@@ -28,6 +30,16 @@ type path struct {
 
 func (p path) isCongested() bool {
 	return p.quietFor < inUseTime && (p.losing || p.queueing > maxQueueing)
+}
+
+// Congested returns the peers on whose links packets are being queued or lost.
+func (t *Transport) Congested() (peers stake.Set) {
+	for _, each := range t.allLinks() {
+		if found, known := pathOf(each.socket()); known && found.isCongested() {
+			peers.Add(each.peer)
+		}
+	}
+	return peers
 }
 
 // Congestion estimates the share of the links in use on which packets are being queued or lost. A peer's kernel acknowledges
