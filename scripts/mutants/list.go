@@ -847,7 +847,7 @@ var mutants = []mutant{
 	{"a relay that is told to stop goes on", mempool + "/waste.go",
 		`return m.now.Before(m.stoppedUntil[peer])`, `return false`, []string{mempool}},
 	{"a flood takes all the room", mempool + "/submit.go",
-		`return !p.isStuck() && (p.fitsBulk(member) || p.fitsExpress(member, load))`, `return !p.isStuck() && p.fitsBulk(member)`, []string{mempool}},
+		`return !p.isStuck() && !p.outrunsLinks(member) && (p.fitsBulk(member) || p.fitsExpress(member, load))`, `return !p.isStuck() && !p.outrunsLinks(member) && p.fitsBulk(member)`, []string{mempool}},
 	{"weights count for nothing", mempool + "/submit.go",
 		`return int(max(p.weights[payer], 1))`, `return 1`, []string{mempool}},
 	{"a copy is batched again", mempool + "/cut.go",
