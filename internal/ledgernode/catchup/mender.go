@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
@@ -15,8 +14,9 @@ import (
 // of its own, since the repairs have one.
 type mender struct {
 	*Service
-	lookAt  time.Time
-	looking bool
+	lookAt time.Time
+	// working is set while it looks at the store, or puts pieces there.
+	working bool
 	// scrubbed counts the pieces that have been read for damage.
 	scrubbed int
 	// wholeAt is when the newest checkpoint was last seen to be whole, this relay was last catching up, or asking last failed.
@@ -37,13 +37,13 @@ func (m *mender) advance(now time.Time) {
 		m.fetcher.withdraw(m.request)
 		m.request, m.wholeAt = nil, now
 	}
-	if m.session == nil && m.request == nil && !m.looking && !now.Before(m.lookAt) {
+	if m.session == nil && m.request == nil && !m.working && !now.Before(m.lookAt) {
 		m.look(now)
 	}
 }
 
 func (m *mender) look(now time.Time) {
-	m.looking, m.lookAt, m.scrubbed = true, now.Add(pieceScrubInterval), m.scrubbed+1
+	m.working, m.lookAt, m.scrubbed = true, now.Add(pieceScrubInterval), m.scrubbed+1
 	var lacking []chain.Hash
 	m.start(job.Repair, 0, func() error {
 		needs := m.Store.Needs(slices.Max(append(m.Store.Checkpoints(), 0)))
@@ -55,7 +55,7 @@ func (m *mender) look(now time.Time) {
 		lacking = slices.DeleteFunc(slices.Clone(needs), m.Store.HasPiece)
 		return nil
 	}, func(now time.Time) {
-		if m.looking = false; len(lacking) == 0 {
+		if m.working = false; len(lacking) == 0 {
 			m.wholeAt, m.asked = now, false
 		} else if !m.asked || now.Sub(m.wholeAt) >= mendPatience {
 			m.lookAt, m.asked = now.Add(scrubInterval), true
@@ -66,9 +66,14 @@ func (m *mender) look(now time.Time) {
 
 func (m *mender) fetch(now time.Time, lacking []chain.Hash) {
 	m.fetcher.random.Shuffle(len(lacking), func(a, b int) { lacking[a], lacking[b] = lacking[b], lacking[a] })
-	r := requestPieces(lacking[:min(len(lacking), maxPiecesPerAnswer)], func(keep func(*store.Store) error, _ int) {
-		m.start(job.Repair, answerCost, func() error { return keep(m.Store) }, func(time.Time) {})
-	})
+	r := requestPieces(lacking[:min(len(lacking), maxPiecesPerAnswer)], func(pieces [][]byte) { m.keep(lacking, pieces) })
 	r.query.patient, r.rank, r.servedBy = true, math.MaxUint64, offersCheckpoint(1)
 	m.request, m.askedAt = m.fetcher.add(r), now
+}
+
+// keep stores one piece in each job, since each is synced, and a long job on a slow disk looks like a hang.
+func (m *mender) keep(hashes []chain.Hash, pieces [][]byte) {
+	if m.working = len(pieces) > 0; m.working {
+		m.start(job.Repair, answerCost, func() error { return m.Store.PutPiece(hashes[0], pieces[0]) }, func(time.Time) { m.keep(hashes[1:], pieces[1:]) })
+	}
 }

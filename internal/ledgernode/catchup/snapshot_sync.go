@@ -268,38 +268,37 @@ func (s *syncSession) piecesRequest(snapshot *snapshotSync, indexes []int) *requ
 	for i, index := range indexes {
 		hashes[i] = snapshot.manifest.Pieces[index]
 	}
-	r := requestPieces(hashes, func(keep func(*store.Store) error, count int) {
-		if count < len(indexes) {
-			snapshot.wanted = append(snapshot.wanted, indexes[count:])
+	r := requestPieces(hashes, func(pieces [][]byte) {
+		if len(pieces) < len(indexes) {
+			snapshot.wanted = append(snapshot.wanted, indexes[len(pieces):])
 		}
-		s.stage(snapshot, indexes[:count], keep)
+		s.stage(snapshot, indexes[:len(pieces)], pieces)
 	})
 	r.query.height, r.rank = height, height
 	r.servedBy = func(h holdings) bool { return h.checkpoint >= height || h.staged.has(height, indexes[0]) }
 	return r
 }
 
-// requestPieces tells accept how many of the first pieces have come, and how to store them.
-func requestPieces(hashes []chain.Hash, accept func(keep func(*store.Store) error, count int)) *request {
+// requestPieces gives accept those of the first pieces that have come.
+func requestPieces(hashes []chain.Hash, accept func(pieces [][]byte)) *request {
 	r := &request{query: message{kind: askState, pieces: hashes}, cost: answerCost}
 	r.check = func(body []byte) (func(time.Time), error) {
 		pieces, err := decodeList(body, len(hashes), func(r *wire.Reader) []byte { return r.Bytes(len(body)) })
 		if err != nil || !slices.EqualFunc(pieces, hashes[:len(pieces)], func(piece []byte, hash chain.Hash) bool { return sha256.Sum256(piece) == hash }) {
 			return nil, errors.New("it sent a piece that is not the checkpoint's")
 		}
-		keep := func(in *store.Store) (err error) {
-			for i := 0; i < len(pieces) && err == nil; i++ {
-				err = in.PutPiece(hashes[i], pieces[i])
-			}
-			return err
-		}
-		return func(time.Time) { accept(keep, len(pieces)) }, nil
+		return func(time.Time) { accept(pieces) }, nil
 	}
 	return r
 }
 
-func (s *syncSession) stage(snapshot *snapshotSync, indexes []int, keep func(*store.Store) error) {
-	s.start(job.Ledger, answerCost, func() error { return keep(s.Store) }, func(now time.Time) {
+func (s *syncSession) stage(snapshot *snapshotSync, indexes []int, pieces [][]byte) {
+	s.start(job.Ledger, answerCost, func() (err error) {
+		for i := 0; i < len(pieces) && err == nil; i++ {
+			err = s.Store.PutPiece(snapshot.manifest.Pieces[indexes[i]], pieces[i])
+		}
+		return err
+	}, func(now time.Time) {
 		snapshot.underWay--
 		s.progressAt = now
 		for _, index := range indexes {

@@ -74,10 +74,9 @@ func (s *Store) Needs(height uint64) []chain.Hash {
 	return cmp.Or(s.lists[height], new(Checkpoint)).Needs
 }
 
-// isWhole counts no piece that a power cut could take.
 func (s *Store) isWhole(height uint64) bool {
 	needs := s.Needs(height)
-	return len(needs) > 0 && !slices.ContainsFunc(needs, func(hash chain.Hash) bool { return s.pieces.state(hash) != synced })
+	return len(needs) > 0 && !slices.ContainsFunc(needs, func(hash chain.Hash) bool { return !s.HasPiece(hash) })
 }
 
 // ReadCheckpoint returns the checkpoint of a height.

@@ -99,10 +99,26 @@ func (p *pieceShelf) list(hashes []chain.Hash, change int) {
 	}
 }
 
+func (p *pieceShelf) isListed(hash chain.Hash) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.listed[hash] > 0
+}
+
+// put syncs a piece at once if a checkpoint lists it already, since the next start will take its file for synced.
 func (p *pieceShelf) put(hash chain.Hash, data []byte) error {
 	p.changing.Lock()
 	defer p.changing.Unlock()
 	if p.has(hash) {
+		return nil
+	}
+	if p.isListed(hash) {
+		for _, path := range p.paths(hash) {
+			if err := disk.WriteFile(p.fs, path, data); err != nil {
+				return err
+			}
+		}
+		p.set(hash, synced)
 		return nil
 	}
 	for _, path := range p.paths(hash) {
@@ -191,13 +207,31 @@ func (p *pieceShelf) tidy() error {
 	p.mutex.Unlock()
 	slices.SortFunc(needless, func(a, b chain.Hash) int { return slices.Compare(a[:], b[:]) }) // The simulator must repeat itself.
 	for _, hash := range needless {
-		for _, path := range p.paths(hash) {
-			if err := p.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		if err := p.removeFiles(hash); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (p *pieceShelf) removeFiles(hash chain.Hash) error {
+	for _, path := range p.paths(hash) {
+		if err := p.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropLeftover removes a torn piece before a checkpoint can come to list it.
+func (p *pieceShelf) dropLeftover(hash chain.Hash) error {
+	p.changing.Lock()
+	defer p.changing.Unlock()
+	if p.state(hash) != leftover {
+		return nil
+	}
+	p.set(hash, absent)
+	return p.removeFiles(hash)
 }
 
 // HasPiece reports whether the store has a piece of a checkpoint, as far as it knows. It never waits for the disk.
@@ -207,7 +241,7 @@ func (s *Store) HasPiece(hash chain.Hash) bool { return s.pieces.has(hash) }
 // until it is put again.
 func (s *Store) Piece(hash chain.Hash) ([]byte, error) {
 	if !s.pieces.has(hash) {
-		return nil, fmt.Errorf("piece %x: %w", hash, ErrNotFound)
+		return nil, fmt.Errorf("piece %v: %w", hash, ErrNotFound)
 	}
 	data, spoilt, err := s.pieces.read(hash)
 	if err == nil && len(spoilt) > 0 && s.Err() == nil {
@@ -217,12 +251,12 @@ func (s *Store) Piece(hash chain.Hash) ([]byte, error) {
 		s.pieces.set(hash, absent)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("piece %x: %w", hash, err)
+		return nil, fmt.Errorf("piece %v: %w", hash, err)
 	}
 	return data, nil
 }
 
-// PutPiece keeps a piece that a checkpoint lists, or that is wanted. It is synced with the next checkpoint that lists it.
+// PutPiece keeps a piece that a checkpoint lists, and syncs it. One that is only wanted is synced with the first that lists it.
 func (s *Store) PutPiece(hash chain.Hash, data []byte) error {
 	if err := s.Err(); err != nil {
 		return err
@@ -243,6 +277,8 @@ func (s *Store) WantPieces(hashes []chain.Hash) error {
 		// It is written again, since a sync of it may have failed: see disk.DropCache.
 		if data, _, err := s.pieces.read(hash); err == nil {
 			_ = s.PutPiece(hash, data) // A failure is the store's, and is returned below.
+		} else {
+			_ = s.fail(s.pieces.dropLeftover(hash))
 		}
 	}
 	if err := s.Err(); err != nil {

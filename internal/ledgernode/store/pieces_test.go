@@ -70,13 +70,30 @@ func TestEveryCheckpointStaysWhileNoneIsWhole(t *testing.T) {
 	expectLetters(t, s, "de", 3, 4)
 }
 
-func TestAPieceThatIsNotSyncedMakesNoCheckpointWhole(t *testing.T) {
-	s := open(t, disk.NewMemory(), small)
-	writeLetters(s, 1, "a", "a")
-	writeLetters(s, 2, "bc", "b")
-	must.Succeed(t, s.PutPiece(hashesOf("c")[0], []byte("c")))
-	writeLetters(s, 3, "de", "d")
-	expectLetters(t, s, "abcd", 1, 2, 3)
+func TestAMendedPieceSurvivesARestartAndThenAPowerCut(t *testing.T) {
+	files := disk.NewMemory()
+	s := open(t, files, small)
+	writeLetters(s, 1, "ab", "a")
+	must.Succeed(t, s.PutPiece(hashesOf("b")[0], []byte("b")))
+	must.Succeed(t, s.Close())
+	writeLetters(open(t, files, small), 2, "abc", "c")
+	files.CutPower()
+	expectLetters(t, open(t, files, small), "abc", 1, 2)
+}
+
+func TestATornLeftoverDoesNotMakeACheckpointWhole(t *testing.T) {
+	files, torn := disk.NewMemory(), hashesOf("b")
+	s := open(t, files, small)
+	must.Succeed(t, s.PutPiece(torn[0], []byte("b")))
+	files.Damage(s.pieces.path(torn[0]), 0)
+	must.Succeed(t, s.Close())
+	s = open(t, files, small)
+	must.Succeed(t, s.WantPieces(torn))
+	writeLetters(s, 1, "ab", "a")
+	must.Succeed(t, s.Close())
+	if open(t, files, small).isWhole(1) {
+		t.Error("it counts on the torn piece")
+	}
 }
 
 func TestADamagedPieceIsLackingUntilItIsPutAgain(t *testing.T) {
