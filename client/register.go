@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -89,7 +90,8 @@ func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
 	}
 }
 
-// Calendar returns the genesis file's calendar, with the holidays that credible nodes say the operators have added.
+// Calendar returns the genesis file's calendar, with the holidays that credible nodes say the operators have added,
+// and their changes of the cut-offs.
 func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 	page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListHolidaysResponse, error) {
 		return n.service().ListHolidays(ctx, new(v1.ListHolidaysRequest))
@@ -100,7 +102,14 @@ func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 			return genesis.Calendar{}, fmt.Errorf("%w: a holiday is malformed", ErrForged)
 		}
 	}
-	return c.Verifier().Genesis().Calendar().With(added), err
+	changes := make([]genesis.CutOffChange, len(page.GetCutOffs()))
+	for i, said := range page.GetCutOffs() {
+		change := &changes[i]
+		if errors.Join(change.Date.UnmarshalText([]byte(said.Date)), change.DvP.UnmarshalText([]byte(said.Dvp)), change.FoP.UnmarshalText([]byte(said.Fop))) != nil {
+			return genesis.Calendar{}, fmt.Errorf("%w: a cut-off is malformed", ErrForged)
+		}
+	}
+	return c.Verifier().Genesis().Calendar().With(added).WithCutOffs(changes), err
 }
 
 // agreedPage returns a page of a list that seldom changes. It clears the page's height, so that nodes at different

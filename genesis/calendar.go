@@ -18,6 +18,9 @@ type Calendar struct {
 	holidays         []instruction.Date
 	// hours is nil unless the network has a zone, a day change or a cut-off.
 	hours *Settlement
+	// cutOffs are those in force, and changes those that the operators have set, by date.
+	cutOffs instruction.CutOffs
+	changes []CutOffChange
 }
 
 // Calendar returns the network's calendar.
@@ -27,7 +30,7 @@ func (f *File) Calendar() Calendar {
 		c.first, c.start, c.dayLength = instruction.Date(f.Time/realDay), int64(f.Time), int64(f.Settlement.DayLength)
 	}
 	if f.Settlement.hasHours() {
-		c.hours = &f.Settlement
+		c.hours, c.cutOffs = &f.Settlement, instruction.CutOffs{DvP: f.Settlement.DvPCutOff, FoP: f.Settlement.FoPCutOff}
 	}
 	return c
 }
@@ -35,6 +38,32 @@ func (f *File) Calendar() Calendar {
 // With returns the calendar with further holidays, such as those that the operators have added.
 func (c Calendar) With(holidays []instruction.Date) Calendar {
 	c.holidays = slices.Sorted(slices.Values(slices.Concat(c.holidays, holidays)))
+	return c
+}
+
+// A CutOffChange gives the cut-offs from a date on.
+type CutOffChange struct {
+	Date instruction.Date
+	instruction.CutOffs
+}
+
+// Compare orders a change and a date.
+func (c CutOffChange) Compare(date instruction.Date) int { return cmp.Compare(c.Date, date) }
+
+// WithCutOffs returns the calendar with the operators' changes, which must be in order. Only AsOf applies them.
+func (c Calendar) WithCutOffs(changes []CutOffChange) Calendar {
+	c.changes = changes
+	return c
+}
+
+// CutOffChanges returns those that AsOf has yet to apply. Don't modify it.
+func (c Calendar) CutOffChanges() []CutOffChange { return c.changes }
+
+// AsOf returns the calendar with the cut-offs that are in force at a time, as if they were every day's.
+func (c Calendar) AsOf(time int64) Calendar {
+	if later, _ := slices.BinarySearchFunc(c.changes, c.DateAt(time)+1, CutOffChange.Compare); later > 0 {
+		c.cutOffs, c.changes = c.changes[later-1].CutOffs, c.changes[later:]
+	}
 	return c
 }
 
@@ -76,13 +105,10 @@ func (c Calendar) At(date instruction.Date, of TimeOfDay) int64 {
 }
 
 func (c Calendar) cutOffOf(withCash bool) TimeOfDay {
-	switch {
-	case c.hours == nil:
-		return 0
-	case withCash:
-		return c.hours.DvPCutOff
+	if withCash {
+		return c.cutOffs.DvP
 	}
-	return c.hours.FoPCutOff
+	return c.cutOffs.FoP
 }
 
 // HasCutOff reports whether the network ever closes for trades with cash, or for free deliveries.

@@ -8,27 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A TimeOfDay counts the minutes since midnight. In JSON it is like "16:00". Zero stands for none.
-type TimeOfDay uint16
+// A TimeOfDay counts the minutes since midnight.
+type TimeOfDay = instruction.TimeOfDay
 
 const minutesPerDay, minute = 24 * 60, 60_000
-
-func (t TimeOfDay) String() string { return fmt.Sprintf("%02d:%02d", t/60, t%60) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (t TimeOfDay) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (t *TimeOfDay) UnmarshalText(text []byte) error {
-	parsed, err := time.Parse("15:04", string(text))
-	if *t = TimeOfDay(60*parsed.Hour() + parsed.Minute()); err != nil || *t == 0 || t.String() != string(text) {
-		return fmt.Errorf("%q is not a time of day from 00:01 to 23:59", text)
-	}
-	return nil
-}
 
 // A Zone is a time zone with all its rules, so that no node's own tables matter.
 type Zone struct {

@@ -1,12 +1,47 @@
 package instruction
 
+import (
+	"fmt"
+	"time"
+)
+
 // AddHoliday makes Date no business day. Enough operators sign, By first. docs/business-day.md has the rules.
 const AddHoliday Kind = 46
+
+// SetCutOffs gives the network these CutOffs from Date on. It is signed as an AddHoliday is.
+const SetCutOffs Kind = 50
+
+// CutOffs are when trades with cash, and free deliveries, stop for the day.
+type CutOffs struct{ DvP, FoP TimeOfDay }
+
+func (c CutOffs) validate() error {
+	if last := TimeOfDay(24*60 - 1); min(c.DvP, c.FoP) == 0 || max(c.DvP, c.FoP) > last {
+		return invalid("dvp_cutoff", "it and fop_cutoff must each be a time of day from 00:01 to 23:59")
+	}
+	return nil
+}
+
+// A TimeOfDay counts the minutes since midnight. In JSON it is like "16:00". Zero stands for none.
+type TimeOfDay uint16
+
+func (t TimeOfDay) String() string { return fmt.Sprintf("%02d:%02d", t/60, t%60) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (t TimeOfDay) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *TimeOfDay) UnmarshalText(text []byte) error {
+	parsed, err := time.Parse("15:04", string(text))
+	if *t = TimeOfDay(60*parsed.Hour() + parsed.Minute()); err != nil || *t == 0 || t.String() != string(text) {
+		return fmt.Errorf("%q is not a time of day from 00:01 to 23:59", text)
+	}
+	return nil
+}
 
 const (
 	// MissedCutOff ends a trade that can't settle any more today, and can't wait for the next business day.
 	MissedCutOff Outcome = iota + 43
-	// DayHasBegun refuses an AddHoliday of today or an earlier date.
+	// DayHasBegun refuses an AddHoliday or a SetCutOffs of today or an earlier date.
 	DayHasBegun
 )
 

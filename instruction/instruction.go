@@ -107,8 +107,9 @@ type Instruction struct {
 	Governance
 	// BondTerms are those of a Register of a bond.
 	BondTerms *BondTerms
-	// Date is an AddHoliday's.
-	Date Date
+	// Date is an AddHoliday's or a SetCutOffs'.
+	Date    Date
+	CutOffs CutOffs
 	// Change is a Modify's.
 	Change Change
 
@@ -231,6 +232,7 @@ const (
 	hasUntil
 	hasBondTerms
 	hasDate
+	hasCutOffs
 	hasChange
 )
 
@@ -277,6 +279,7 @@ var kinds = [...]struct {
 
 	Register:      {"REGISTER", hasBy | hasAsset | hasBondTerms},
 	AddHoliday:    {"ADD_HOLIDAY", hasBy | hasDate | byOperators},
+	SetCutOffs:    {"SET_CUTOFFS", hasBy | hasDate | hasCutOffs | byOperators},
 	Modify:        {"MODIFY", hasBy | hasTarget | hasChange},
 	Pledge:        {"PLEDGE", hasFrom | hasTo | hasSecurities | hasSubject},
 	EndPledge:     {"END_PLEDGE", hasBy | hasFrom | hasTo | hasSecurities | hasCash},

@@ -53,6 +53,7 @@ func oneOfEachKind() []Instruction {
 		{Kind: Register, By: 3, Governance: Governance{Asset: isin}, BondTerms: &BondTerms{"EUR", MaxDate, 10, 5}},
 		{Kind: Admit, By: 3, Subject: 900, Key: key, SubjectName: "Société"},
 		{Kind: AddHoliday, By: 3, Date: MaxDate},
+		{Kind: SetCutOffs, By: 3, Date: MaxDate, CutOffs: CutOffs{DvP: 1, FoP: 1439}},
 		{Kind: Modify, By: 3, Target: "T-1", Change: Change{new(Normal), new(true)}},
 		{Kind: Deliver, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2, Schedule: Schedule{Links: Links{"a", "b"}, Repo: Repo{MaxTime, 3}}},
 		{Kind: Pledge, From: to, To: to.PledgedTo(3), ISIN: isin, Quantity: 1, Subject: 3},

@@ -68,6 +68,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"name", hasBIC, in.SubjectName != ""},
 		{"minimum", hasBondTerms, in.BondTerms != nil},
 		{"date", hasDate, in.Date != 0},
+		{"dvp_cutoff", hasCutOffs, in.CutOffs != CutOffs{}},
 		{"priority", hasChange, in.Change != Change{}},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
@@ -128,6 +129,9 @@ func (in *Instruction) validateUsedFields() error {
 	}
 	if uses&hasDate != 0 && (in.Date <= 0 || in.Date > MaxDate) {
 		return invalid("date", "must be between the years 1970 and 9999")
+	}
+	if uses&hasCutOffs != 0 {
+		return in.CutOffs.validate()
 	}
 	if uses&hasBondTerms != 0 {
 		return in.validateRegistration()

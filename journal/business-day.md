@@ -32,6 +32,12 @@ The zone is a table of offsets, 200 lines for a century. A POSIX rule is shorter
 
 The clock stops 1 ms before each cut-off for a last cycle, whatever the blocks' times. Without that a stall over a whole day would skip the day.
 
+## Changing them
+
+At first only the genesis file could set cut-offs, so a migrated network could never close or sweep. Flags for `migrate` would have given it one chance to get them right. The operators now set them from a date on.
+Each trade holds its own cut-off, so the clock reviews all as that date begins. Until then no rule looks at the change, as with a holiday.
+We left the zone fixed. A second zone for the cut-offs alone would put up to 1,024 offsets in an instruction, where two changes a year do the same.
+
 ## Added holidays
 
 If the rules counted business days with the added holidays, a clock that was behind would count differently from one that was not. We could have put calendars on the agenda. It is simpler that no rule looks at an added holiday until that day has come, since it was added before then by any clock. Such a day at first counted among the 60 after which a trade lapses. To file every trade again when a holiday is added would take a review, and an instruction ahead of that would see the old time.

@@ -387,6 +387,7 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.Register, Ref: "CASH", By: 2, Governance: instruction.Governance{Asset: "CHF"}},
 		{Kind: instruction.Admit, Ref: "NAMED", By: 1, Subject: 10, Key: ledgertest.Key(10, 0), SubjectName: "Société Générale"},
 		{Kind: instruction.AddHoliday, Ref: "HOL", By: 1, Date: 21_000},
+		{Kind: instruction.SetCutOffs, Ref: "CUT", By: 1, Date: 21_000, CutOffs: instruction.CutOffs{DvP: 9*60 + 5, FoP: 18 * 60}},
 		{Kind: instruction.Modify, Ref: "MOD", By: 3, Target: "T-1", Change: instruction.Change{Priority: new(instruction.Normal), Partial: new(false)}},
 		{Kind: instruction.Deliver, Ref: "REPO", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2,
 			Schedule: instruction.Schedule{Links: instruction.Links{With: "T-1", After: "é"}, Repo: instruction.Repo{Due: 1_799_107_200_000, Amount: 3}, NoClaims: true}},

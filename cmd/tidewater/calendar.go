@@ -45,7 +45,7 @@ business days begin. A test network's days may be only seconds long.`,
 func (d *desk) currentCalendar(command *cobra.Command, file *genesis.File) (calendar genesis.Calendar) {
 	err := d.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) { calendar, err = c.Calendar(ctx); return err })
 	if err != nil {
-		command.PrintErrf("warning: this leaves out any holidays that the operators have added (%s)\n", printable(err.Error()))
+		command.PrintErrf("warning: this leaves out any holidays and cut-offs that the operators have added (%s)\n", printable(err.Error()))
 		return file.Calendar()
 	}
 	return calendar
@@ -55,6 +55,7 @@ func describeCalendar(calendar genesis.Calendar, zone *genesis.Zone, now int64) 
 	add := func(name, value string) { fields = append(fields, receipt.Field{Name: name, Value: value}) }
 	local := func(at int64) string { return zone.Local(at).Format(time.RFC3339) }
 	today := calendar.DateAt(now)
+	calendar = calendar.AsOf(calendar.Start(calendar.AddBusinessDays(today, 0)))
 	add("today", today.String())
 	add("business_day", strconv.FormatBool(calendar.IsBusinessDay(today)))
 	add("zone", cmp.Or(zone.Name, "UTC"))
@@ -64,6 +65,9 @@ func describeCalendar(calendar genesis.Calendar, zone *genesis.Zone, now int64) 
 			add(name+"_open", strconv.FormatBool(calendar.IsBusinessDay(today) && now < cutOff))
 			add(name+"_cutoff", local(cutOff))
 		}
+	}
+	for _, change := range calendar.CutOffChanges() {
+		add(fmt.Sprint("cutoffs_from_", change.Date), fmt.Sprintf("dvp %v, fop %v", change.DvP, change.FoP))
 	}
 	for days := 1; days <= 2; days++ {
 		date := calendar.AddBusinessDays(today, days)
@@ -78,6 +82,24 @@ func describeCalendar(calendar genesis.Calendar, zone *genesis.Zone, now int64) 
 	}
 	add("holidays_within_a_year", cmp.Or(strings.Join(coming, " "), "none"))
 	return fields
+}
+
+func newSetCutOffsCommand() *cobra.Command {
+	var s submission
+	in := instruction.Instruction{Kind: instruction.SetCutOffs}
+	command := s.command(&in, cobra.Command{
+		Use:     "set-cutoffs --key FILE --ref REF --date DATE --dvp-cutoff TIME --fop-cutoff TIME",
+		Short:   "Set the cut-offs from a later date on",
+		Long:    "Set both cut-offs from a later date on. The times are in the genesis file's zone, or else in UTC." + operatorsHelp,
+		Example: "  tidewater set-cutoffs --key operator-a.key --ref C-1 --date 2027-03-29 --dvp-cutoff 14:00 --fop-cutoff 16:00 --draft C-1.draft",
+	})
+	flags := command.Flags()
+	flags.Func("date", "the first `DATE` that has them", func(text string) error { return in.Date.UnmarshalText([]byte(text)) })
+	flags.Func("dvp-cutoff", "the `TIME` of day, such as 16:00, from which trades with cash wait", func(text string) error { return in.CutOffs.DvP.UnmarshalText([]byte(text)) })
+	flags.Func("fop-cutoff", "the `TIME` of day from which free deliveries do", func(text string) error { return in.CutOffs.FoP.UnmarshalText([]byte(text)) })
+	cli.Require(command, "date", "dvp-cutoff", "fop-cutoff")
+	s.addFlags(command)
+	return command
 }
 
 func newAddHolidayCommand() *cobra.Command {

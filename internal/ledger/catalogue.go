@@ -27,6 +27,9 @@ func (m *Membership) Roles() genesis.Roles { return m.members.Roles }
 // Holidays returns those that the operators have added, in order. They must not be changed.
 func (m *Membership) Holidays() []instruction.Date { return m.holidays }
 
+// CutOffs returns the changes that the operators have made, in order. They must not be changed.
+func (m *Membership) CutOffs() []genesis.CutOffChange { return m.cutOffs }
+
 // Assets yields the register's assets in order, but for the first few.
 func (m *Membership) Assets(skip uint32) iter.Seq[Asset] {
 	return func(yield func(Asset) bool) {

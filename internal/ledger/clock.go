@@ -118,8 +118,8 @@ func (x *execution) reach(e state.Event) {
 
 // beginLastCall begins the next moment that must come before a block of some time, and reports whether there is one.
 func (x *execution) beginLastCall(block int64) bool {
-	call, cutOff := x.trading.NextLastCall(min(block, x.payouts.NextLastCall())), x.Calendar.NextCutOff(x.Clock)
-	switch record := x.payouts.NextRecord(x.Clock); {
+	call, cutOff := x.trading.NextLastCall(min(block, x.payouts.NextLastCall())), x.Hours().NextCutOff(x.Clock)
+	switch record := min(x.payouts.NextRecord(x.Clock), x.NextChangeOfHours(x.Clock)); {
 	case record <= call && record < cutOff:
 		x.SetClock(record)
 		x.trading.BeginRecord()

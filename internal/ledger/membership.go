@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
@@ -18,6 +19,7 @@ type Membership struct {
 	assets     *state.Assets
 	terms      state.TermsTable
 	holidays   []instruction.Date
+	cutOffs    []genesis.CutOffChange
 	users      *users.Register
 	openTerms  func(RefKey) []byte
 	amendments *amendments.Pending
@@ -33,7 +35,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, users: final.users, openTerms: new(final.registry).OpenTerms,
+		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, cutOffs: final.CutOffs, users: final.users, openTerms: new(final.registry).OpenTerms,
 		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }

@@ -24,6 +24,8 @@ func (x *execution) govern(p *state.Prepared) instruction.Outcome {
 		return x.assign(p.Asset, p.Subject)
 	case instruction.AddHoliday:
 		return x.AddHoliday(p.Date)
+	case instruction.SetCutOffs:
+		return x.SetCutOffs(genesis.CutOffChange{Date: p.Date, CutOffs: p.CutOffs})
 	case instruction.AnnounceKey:
 		return x.announceKey(p)
 	case instruction.Object:

@@ -162,6 +162,10 @@ func setRareField(in *instruction.Instruction, name, value string) (known bool) 
 		in.BondTerms = &instruction.BondTerms{Currency: parts[0], Minimum: parseNumber(parts[1]), Multiple: parseNumber(parts[2])}
 	case "date":
 		in.Date = instruction.Date(parseTime(value+"0:0") / (24 * 3_600_000))
+	case "dvp":
+		must.Do(in.CutOffs.DvP.UnmarshalText([]byte(value)))
+	case "fop":
+		must.Do(in.CutOffs.FoP.UnmarshalText([]byte(value)))
 	case "priority":
 		in.Change.Priority = new(must.Get(instruction.ParsePriority(value)))
 	case "parts":

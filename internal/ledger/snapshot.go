@@ -80,6 +80,7 @@ func (s *Snapshot) head() head {
 	payouts.Encode(rest, s.at.payouts)
 	users.Encode(rest, s.at.users)
 	state.EncodeHolidays(rest, s.at.Holidays)
+	state.EncodeCutOffs(rest, s.at.CutOffs)
 	state.EncodeAgenda(rest, s.at.Agenda)
 	return head{times.Bytes(), remembered.Bytes(), rest.Bytes()}
 }

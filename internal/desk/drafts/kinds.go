@@ -9,6 +9,8 @@ func (r *reader) ownFields(in *instruction.Instruction) {
 		in.SubjectName = r.fields["name"]
 	case instruction.AddHoliday:
 		in.Date = r.date("date")
+	case instruction.SetCutOffs:
+		in.Date, in.CutOffs = r.date("date"), instruction.CutOffs{DvP: r.timeOfDay("dvp_cutoff"), FoP: r.timeOfDay("fop_cutoff")}
 	case instruction.Modify:
 		if r.fields["priority"] != "" {
 			in.Change.Priority = new(in.Schedule.Priority)

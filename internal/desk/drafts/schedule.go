@@ -51,6 +51,13 @@ func (r *reader) date(name string) instruction.Date {
 	return date
 }
 
+func (r *reader) timeOfDay(name string) (time instruction.TimeOfDay) {
+	if err := time.UnmarshalText([]byte(r.fields[name])); err != nil {
+		r.fail(name, "%v", err)
+	}
+	return time
+}
+
 func (r *reader) targetSender() *uint64 {
 	if r.fields["target_sender"] == "" {
 		return nil

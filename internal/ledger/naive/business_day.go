@@ -1,9 +1,11 @@
 package naive
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -22,17 +24,68 @@ func (n *Ledger) addHoliday(date instruction.Date) instruction.Outcome {
 	return instruction.Settled
 }
 
+func (n *Ledger) setCutOffs(in instruction.Instruction) instruction.Outcome {
+	switch _, known := n.cutOffs[in.Date]; {
+	case in.Date <= n.file.Calendar().DateAt(n.now):
+		return instruction.DayHasBegun
+	case !known && len(n.cutOffs) == 4096:
+		return instruction.LimitReached
+	}
+	n.cutOffs = copyOf(n.cutOffs)
+	n.cutOffs[in.Date] = in.CutOffs
+	return instruction.Settled
+}
+
+// hours returns the calendar that a genesis file with the present cut-offs would give.
+func (n *Ledger) hours() genesis.Calendar {
+	if n.inForce == (instruction.CutOffs{}) {
+		return n.file.Calendar()
+	}
+	file := genesis.File{Time: n.file.Time, Settlement: n.file.Settlement}
+	file.Settlement.DvPCutOff, file.Settlement.FoPCutOff = n.inForce.DvP, n.inForce.FoP
+	return file.Calendar()
+}
+
+func (n *Ledger) nextChangeOfHours(after int64) int64 {
+	next := int64(math.MaxInt64)
+	for date := range n.cutOffs {
+		if start := n.file.Calendar().Start(date); start > after {
+			next = min(next, start)
+		}
+	}
+	return next
+}
+
+// followNewHours is for the time at which cut-offs come into force.
+func (n *Ledger) followNewHours() {
+	first := len(n.Leaves)
+	for _, t := range n.where(func(t *trade) bool { return t.since < n.now && t.step != instruction.Unmatched && !n.overdue(t) }) {
+		if t.isSweep() {
+			t.rolledTo = n.nextSweepDay()
+			continue
+		}
+		due := t.due
+		if ending := n.roll(t); ending != 0 {
+			n.step(t, ending)
+		} else if t.due != due && t.step != instruction.AwaitingDate && t.progress.Held == 0 {
+			outcome, _ := n.advance(t, false)
+			n.step(t, outcome)
+		}
+	}
+	n.dateFrom(first)
+}
+
 // isOnHoliday reports whether a time has come, and is in an added holiday.
 func (n *Ledger) isOnHoliday(time int64) bool {
 	return time <= n.now && slices.Contains(n.holidays, n.file.Calendar().DateAt(time))
 }
 
 func (n *Ledger) hasCutOff(in instruction.Instruction) bool {
-	return in.Kind.IsTrade() && n.file.Calendar().HasCutOff(in.Amount > 0)
+	return in.Kind.IsTrade() && n.hours().HasCutOff(in.Amount > 0)
 }
 
 func (n *Ledger) isClosed(in instruction.Instruction, time int64) bool {
-	calendar := n.file.Calendar()
+	calendar := n.hours()
 	date := calendar.DateAt(time)
 	return n.hasCutOff(in) && (!calendar.IsBusinessDay(date) || n.isOnHoliday(time) || time >= calendar.CutOff(date, in.Amount > 0))
 }
@@ -68,7 +121,9 @@ func (n *Ledger) roll(t *trade) (ending instruction.Outcome) {
 	if at := max(t.due, n.now); n.isClosed(*t.terms(), at) {
 		t.due = n.nextMorning(at)
 	}
-	t.rolledTo = n.file.Calendar().DateAt(max(t.due, n.now))
+	if t.rolledTo = n.file.Calendar().DateAt(max(t.due, n.now)); n.hasCutOff(*t.terms()) {
+		t.cutOff = n.hours().CutOff(t.rolledTo, t.terms().Amount > 0)
+	}
 	switch {
 	case t.due == before || t.due <= n.lapse(t):
 		return 0
@@ -80,12 +135,9 @@ func (n *Ledger) roll(t *trade) (ending instruction.Outcome) {
 
 func (n *Ledger) cutOffOf(t *trade) int64 {
 	if t.isSweep() {
-		return n.file.Calendar().CutOff(t.rolledTo, true)
+		return n.hours().CutOff(t.rolledTo, true)
 	}
-	if t.step == instruction.Unmatched || !n.hasCutOff(*t.terms()) {
-		return math.MaxInt64
-	}
-	return n.file.Calendar().CutOff(t.rolledTo, t.terms().Amount > 0)
+	return cmp.Or(t.cutOff, math.MaxInt64)
 }
 
 func (n *Ledger) fail(t *trade) {

@@ -83,7 +83,7 @@ func (n *Ledger) withdraw(in instruction.Instruction) instruction.Outcome {
 func (t *trade) isSweep() bool { return t.terms().Kind == instruction.Sweep }
 
 func (n *Ledger) nextSweepDay() instruction.Date {
-	calendar := n.file.Calendar()
+	calendar := n.hours()
 	day := calendar.DateAt(n.now)
 	for !calendar.IsBusinessDay(day) || calendar.CutOff(day, true) <= n.now {
 		day++

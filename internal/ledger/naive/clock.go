@@ -33,13 +33,32 @@ type occasion struct{ isCycle, isRegular, isCutOff, paysHolders bool }
 // lastCalls begins a block.
 func (n *Ledger) lastCalls(parentTime int64) {
 	blockTime := n.now
-	for cutOff := n.file.Calendar().NextCutOff(parentTime); cutOff <= blockTime && n.refs.height > 1; cutOff = n.file.Calendar().NextCutOff(cutOff) {
+	for n.now = parentTime; n.refs.height > 1; {
+		cutOff, change := n.hours().NextCutOff(n.now), n.nextChangeOfHours(n.now)
+		if change <= min(cutOff, blockTime) {
+			n.lastCallsBefore(change - 1)
+			if n.isLastCall() {
+				n.moment(occasion{isCycle: true})
+			}
+			n.inForce = n.cutOffs[n.file.Calendar().DateAt(change)]
+			n.lastCallsBefore(change)
+			n.followNewHours()
+			continue
+		}
+		if cutOff > blockTime {
+			break
+		}
 		n.lastCallsBefore(cutOff - 1)
 		n.moment(occasion{isCycle: true})
 		n.now = cutOff
 		n.moment(occasion{isCutOff: true})
 	}
 	n.lastCallsBefore(blockTime)
+}
+
+func (n *Ledger) isLastCall() bool {
+	return slices.ContainsFunc(n.trades, func(t *trade) bool { return t.step == instruction.AwaitingDate && n.lapse(t) == n.now }) ||
+		slices.ContainsFunc(n.payouts, func(p *payout) bool { return p.step == instruction.AwaitingDate && p.lapse == n.now })
 }
 
 // lastCallsBefore moves the time on to an end.

@@ -27,7 +27,10 @@ type lifecycle struct {
 	opened   []instruction.Account
 	revokers map[uint64]bool
 	holidays []instruction.Date
-	tidings  []tiding
+	// cutOffs has those that the operators have set, by their first date. inForce is the latest that has come, if any.
+	cutOffs map[instruction.Date]instruction.CutOffs
+	inForce instruction.CutOffs
+	tidings []tiding
 	// settled has the time at which each trade that has settled had entered, or was matched or opened.
 	settled map[name]int64
 	cycles

@@ -159,9 +159,11 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 		return n.register(in)
 	case in.Kind == instruction.AddHoliday:
 		return n.addHoliday(in.Date)
+	case in.Kind == instruction.SetCutOffs:
+		return n.setCutOffs(in)
 	case in.Kind == instruction.Total:
 		return n.total(in)
-	case in.Kind == instruction.Sweep && !n.file.Calendar().HasCutOff(true):
+	case in.Kind == instruction.Sweep && !n.hours().HasCutOff(true):
 		return instruction.NotPermitted
 	case in.Kind == instruction.ShareCash || in.Kind.IsWithdrawing():
 		return n.trade(in)

@@ -43,10 +43,10 @@ type day struct {
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
 	entered, unsent, pledges []instruction.Instruction
 	// grouped has the refs of the sides of trades that have a link of the kind with.
-	grouped       map[string]bool
-	coupon        instruction.Instruction
-	refs, payouts int
-	isRepaying    bool
+	grouped                 map[string]bool
+	coupon                  instruction.Instruction
+	refs, payouts           int
+	isRepaying, hasNewHours bool
 }
 
 type block struct {
@@ -77,6 +77,9 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 		}
 		if seed%8 == 5 && d.IntN(4) == 0 {
 			d.addHoliday()
+		}
+		if seed%4 > 1 && d.IntN(8) == 0 {
+			d.addCutOffs()
 		}
 		for range d.IntN(4) {
 			d.addTreasury()
@@ -193,7 +196,7 @@ func (d *day) mayTouch(trade instruction.Instruction) bool {
 
 func (d *day) isClosedFor(trade instruction.Instruction) bool {
 	calendar, withCash := d.file.Calendar(), trade.Amount > 0
-	return trade.Kind.IsTrade() && calendar.HasCutOff(withCash) && d.next.Time >= calendar.CutOff(calendar.DateAt(d.next.Time), withCash)
+	return !d.hasNewHours && trade.Kind.IsTrade() && calendar.HasCutOff(withCash) && d.next.Time >= calendar.CutOff(calendar.DateAt(d.next.Time), withCash)
 }
 
 func (d *day) mayName(isin string) bool {
@@ -269,6 +272,12 @@ func (d *day) addHoliday() {
 	if d.IntN(2) == 0 {
 		d.add(instruction.Instruction{Kind: instruction.AddHoliday, By: 0, Date: d.file.Calendar().DateAt(d.next.Time) + instruction.Date(d.IntN(3))}, 3)
 	}
+}
+
+func (d *day) addCutOffs() {
+	d.hasNewHours = true
+	hours := instruction.CutOffs{DvP: pick[genesis.TimeOfDay](d, 6*60, 16*60, 23*60), FoP: pick[genesis.TimeOfDay](d, 12*60, 16*60, 21*60)}
+	d.add(instruction.Instruction{Kind: instruction.SetCutOffs, By: 0, Date: d.file.Calendar().DateAt(d.next.Time) + instruction.Date(d.IntN(3)), CutOffs: hours}, 3)
 }
 
 // bond keeps clear of one whose repayment may be in the backlog.

@@ -20,7 +20,9 @@ type trade struct {
 	failing instruction.Outcome
 	// day is the one on which it was first due. due and rolledTo are its time and day, as it was last rolled.
 	day, rolledTo instruction.Date
-	due, since    int64
+	// cutOff is that day's, as it was then, or 0.
+	cutOff     int64
+	due, since int64
 	// spared counts the added holidays that have put off its last moment so far.
 	spared      int
 	revoked     instruction.Sides

@@ -49,7 +49,7 @@ type Session struct{ Due, CutOff int64 }
 
 // SessionOf returns the first session of a trade that is due at some time.
 func (u *Update) SessionOf(due int64, withCash bool) Session {
-	if !u.Calendar.HasCutOff(withCash) {
+	if !u.Hours().HasCutOff(withCash) {
 		return Session{Due: u.AfterHolidays(due)}
 	}
 	first := max(due, u.Now)
@@ -70,7 +70,7 @@ type knownSession struct {
 }
 
 func (u *Update) sessionFrom(first int64, withCash bool) Session {
-	calendar := &u.Calendar
+	calendar := u.Hours()
 	date := calendar.DateAt(first)
 	if cutOff := calendar.CutOff(date, withCash); first < cutOff && calendar.IsBusinessDay(date) && !u.IsAddedHoliday(first) {
 		return Session{first, cutOff}

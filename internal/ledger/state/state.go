@@ -22,6 +22,8 @@ type Version struct {
 	Terms    TermsTable
 	// Holidays are those that the operators have added, in order.
 	Holidays []instruction.Date
+	// CutOffs are the changes that they have made, in order.
+	CutOffs []genesis.CutOffChange
 	// Pledges is by PledgeKey. CashAccounts has the CashAccount of each account that shares one, by its Word.
 	Pledges, CashAccounts AccountTable
 	// Clock is the settlement clock's time.
@@ -112,6 +114,9 @@ type Update struct {
 	positions    hash.Hash
 	ownsSupplies bool
 	sessions     [2]knownSession
+	// hours is what Hours has returned at the time hoursAt.
+	hours   genesis.Calendar
+	hoursAt int64
 	// said is where the newest leaves have their Progress, which saves allocating each.
 	said []instruction.Progress
 }

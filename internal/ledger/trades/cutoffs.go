@@ -99,6 +99,24 @@ func (x *Run) postpone(old *trade) bool {
 	return t.due != old.due
 }
 
+// followNewHours rolls a trade as new cut-offs come into force, and reports whether it did. One that has entered since has
+// been rolled by them.
+func (x *Run) followNewHours(old *trade) bool {
+	if old.since >= x.Now || old.step == instruction.Unmatched || x.isOverdue(old) {
+		return false
+	}
+	t := new(*old)
+	switch ending := x.roll(t); {
+	case ending != 0:
+		x.end(old, ending)
+	case t.due == old.due || t.step == instruction.AwaitingDate || t.held != 0:
+		x.replace(old, t)
+	default:
+		x.advanceAgain(old, t)
+	}
+	return true
+}
+
 // shownStep is the step that a listing gives.
 func (t *trade) shownStep() instruction.Outcome {
 	if t.step == instruction.AwaitingDate && t.shown != 0 {

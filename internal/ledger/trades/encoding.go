@@ -39,7 +39,7 @@ func (r *Register) Changed(since *Register) rowlog.Rows {
 
 func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
-	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording))
+	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling))
 	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:])...)
 	e.Number(len(r.repayments))
 	for _, body := range r.repayments {
@@ -115,7 +115,7 @@ func (d *registerDecoder) register() *Register {
 func (d *registerDecoder) clock(r *Register) {
 	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number()), reviewing: d.Number()}
 	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.Number()), int64(d.Number()), int(d.Number()), int(d.Number())
-	d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording)
+	d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling)
 	d.Words(r.pass.next[:])
 	d.Words(r.admitted[:])
 	d.Words(r.swept[:])

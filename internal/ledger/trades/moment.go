@@ -42,8 +42,8 @@ type moment struct {
 	pass  pass
 	// reviewing is the number from which a review goes on, or 0 if there is none.
 	reviewing uint64
-	// recording says that the review is that of a record time.
-	recording bool
+	// recording says that the review is that of a record time. rolling says that it is for new cut-offs, and follows that.
+	recording, rolling bool
 	// repayments has the bodies of those that any other review is for.
 	repayments [][]byte
 }

@@ -15,7 +15,8 @@ const reviewedAtOnce = 256
 // BeginReview has the moment in hand start with a review, for the repayments with these bodies.
 func (r *Register) BeginReview(repayments [][]byte) { r.reviewing, r.repayments = 1, repayments }
 
-// BeginRecord has the clock do nothing but raise the market claims of the record time at which it stands.
+// BeginRecord has the clock do nothing but raise the market claims of the record time at which it stands, and apply any
+// cut-offs that come into force then.
 func (x *Run) BeginRecord() { x.register.reviewing, x.register.recording = 1, true }
 
 // reviewNext goes on to the next trade that needs anything, and sees to it.
@@ -28,11 +29,17 @@ func (x *Run) reviewNext() {
 			return
 		}
 	}
-	r.reviewing, r.recording, r.repayments = 0, false, nil
+	r.rolling = r.recording && x.NextChangeOfHours(x.Now-1) == x.Now
+	if r.reviewing, r.recording, r.repayments = 0, false, nil; r.rolling {
+		r.reviewing = 1
+	}
 }
 
 // review reports whether it has changed the register.
 func (x *Run) review(old *trade) bool {
+	if x.register.rolling {
+		return x.followNewHours(old)
+	}
 	if !x.register.recording {
 		if !x.isRepaid(old) {
 			return false

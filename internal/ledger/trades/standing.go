@@ -10,7 +10,7 @@ import (
 
 // EnterSweep takes in a Sweep.
 func (x *Run) EnterSweep(p *state.Prepared, body []byte) instruction.Outcome {
-	if !x.Calendar.HasCutOff(true) {
+	if !x.Hours().HasCutOff(true) {
 		return instruction.NotPermitted
 	}
 	from, to, refusal := x.LocateWithdrawal(p)

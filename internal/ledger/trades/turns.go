@@ -118,7 +118,7 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 		return instruction.IsClaimRef(p.Target) // The backlog may raise it.
 	}
 	sender, _ := x.Members.Index(p.By)
-	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now
+	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
 	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey))
 }
 

@@ -104,6 +104,9 @@ func (s *Server) ListHolidays(ctx context.Context, _ *v1.ListHolidaysRequest) (*
 		for _, holiday := range final.Holidays() {
 			page.Holidays = append(page.Holidays, holiday.String())
 		}
+		for _, change := range final.CutOffs() {
+			page.CutOffs = append(page.CutOffs, &v1.CutOffChange{Date: change.Date.String(), Dvp: change.DvP.String(), Fop: change.FoP.String()})
+		}
 		return page
 	})
 }

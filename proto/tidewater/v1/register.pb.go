@@ -462,7 +462,9 @@ type ListHolidaysResponse struct {
 	// The list is as of this final height.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// Those that the operators have added, in order, each like 2027-07-21. The genesis file has the rest of the calendar.
-	Holidays      []string `protobuf:"bytes,2,rep,name=holidays,proto3" json:"holidays,omitempty"`
+	Holidays []string `protobuf:"bytes,2,rep,name=holidays,proto3" json:"holidays,omitempty"`
+	// The changes of the cut-offs that they have made, in order.
+	CutOffs       []*CutOffChange `protobuf:"bytes,3,rep,name=cut_offs,json=cutOffs,proto3" json:"cut_offs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,75 @@ func (x *ListHolidaysResponse) GetHolidays() []string {
 	return nil
 }
 
+func (x *ListHolidaysResponse) GetCutOffs() []*CutOffChange {
+	if x != nil {
+		return x.CutOffs
+	}
+	return nil
+}
+
+type CutOffChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first date, like 2027-07-21.
+	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
+	// Times of day in the genesis file's zone, like 16:00.
+	Dvp           string `protobuf:"bytes,2,opt,name=dvp,proto3" json:"dvp,omitempty"`
+	Fop           string `protobuf:"bytes,3,opt,name=fop,proto3" json:"fop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOffChange) Reset() {
+	*x = CutOffChange{}
+	mi := &file_tidewater_v1_register_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOffChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOffChange) ProtoMessage() {}
+
+func (x *CutOffChange) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_register_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOffChange.ProtoReflect.Descriptor instead.
+func (*CutOffChange) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_register_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CutOffChange) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *CutOffChange) GetDvp() string {
+	if x != nil {
+		return x.Dvp
+	}
+	return ""
+}
+
+func (x *CutOffChange) GetFop() string {
+	if x != nil {
+		return x.Fop
+	}
+	return ""
+}
+
 var File_tidewater_v1_register_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_register_proto_rawDesc = "" +
@@ -544,10 +615,15 @@ const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\x03bic\x18\x03 \x01(\tR\x03bic\x12\x1c\n" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\x12\x14\n" +
 	"\x05roles\x18\x05 \x03(\tR\x05roles\"\x15\n" +
-	"\x13ListHolidaysRequest\"J\n" +
+	"\x13ListHolidaysRequest\"\x81\x01\n" +
 	"\x14ListHolidaysResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bholidays\x18\x02 \x03(\tR\bholidaysBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
+	"\bholidays\x18\x02 \x03(\tR\bholidays\x125\n" +
+	"\bcut_offs\x18\x03 \x03(\v2\x1a.tidewater.v1.CutOffChangeR\acutOffs\"F\n" +
+	"\fCutOffChange\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date\x12\x10\n" +
+	"\x03dvp\x18\x02 \x01(\tR\x03dvp\x12\x10\n" +
+	"\x03fop\x18\x03 \x01(\tR\x03fopBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_register_proto_rawDescOnce sync.Once
@@ -561,7 +637,7 @@ func file_tidewater_v1_register_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_register_proto_rawDescData
 }
 
-var file_tidewater_v1_register_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tidewater_v1_register_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tidewater_v1_register_proto_goTypes = []any{
 	(*ListAssetsRequest)(nil),    // 0: tidewater.v1.ListAssetsRequest
 	(*ListAssetsResponse)(nil),   // 1: tidewater.v1.ListAssetsResponse
@@ -571,15 +647,17 @@ var file_tidewater_v1_register_proto_goTypes = []any{
 	(*Member)(nil),               // 5: tidewater.v1.Member
 	(*ListHolidaysRequest)(nil),  // 6: tidewater.v1.ListHolidaysRequest
 	(*ListHolidaysResponse)(nil), // 7: tidewater.v1.ListHolidaysResponse
+	(*CutOffChange)(nil),         // 8: tidewater.v1.CutOffChange
 }
 var file_tidewater_v1_register_proto_depIdxs = []int32{
 	2, // 0: tidewater.v1.ListAssetsResponse.assets:type_name -> tidewater.v1.Asset
 	5, // 1: tidewater.v1.ListMembersResponse.members:type_name -> tidewater.v1.Member
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 2: tidewater.v1.ListHolidaysResponse.cut_offs:type_name -> tidewater.v1.CutOffChange
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_register_proto_init() }
@@ -594,7 +672,7 @@ func file_tidewater_v1_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_register_proto_rawDesc), len(file_tidewater_v1_register_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

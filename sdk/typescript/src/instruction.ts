@@ -5,7 +5,7 @@ import { checkCash } from "./cash.js";
 import { checkLinksAndRepo, checkPledging } from "./collateral.js";
 import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
-import { type Change, type Schedule, changeCodec, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
+import { type Change, type Schedule, changeCodec, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule, timeOfDayCodec } from "./schedule.js";
 import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
 import { Reader, check, equal, join, list, sized, u8, varint } from "./wire.js";
 
@@ -40,6 +40,9 @@ interface Fields {
   change: Change;
   /** Such as "2027-07-21". */
   date: string;
+  /** Such as "16:00". */
+  dvpCutoff: string;
+  fopCutoff: string;
   /** Of a member's key. */
   version: bigint;
   /** Of the operators' amendment. */
@@ -94,6 +97,7 @@ const kinds = {
   CLAIM: { byte: 31, fields: ["from", "to", "securities", "cash", "target", "record"], signers: [] },
   REGISTER: { byte: 45, fields: ["by", "asset"], signers: ["by"] },
   ADD_HOLIDAY: { byte: 46, fields: ["by", "date"], signers: ["by"] },
+  SET_CUTOFFS: { byte: 50, fields: ["by", "date", "dvpCutoff", "fopCutoff"], signers: ["by"] },
   SHARE_CASH: { byte: 47, fields: ["from", "to"], signers: ["from"] },
   ASK_WITHDRAWAL: { byte: 48, fields: ["from", "to", "cash"], signers: ["from"] },
   // Its amount is what stays, and may be 0.
@@ -120,7 +124,7 @@ export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
 const kindsByByte = new Map<number, Kind>(kindNames.map((name) => [kinds[name].byte, name]));
 const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE"];
-const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY", "ADD_HOLIDAY"];
+const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY", "ADD_HOLIDAY", "SET_CUTOFFS"];
 
 /**
  * Terms are what a member asks for, under a ref that is used once, for ever. A stamp is no term, and may differ between copies:
@@ -231,6 +235,8 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   },
   change: changeCodec,
   date: dateCodec,
+  dvpCutoff: timeOfDayCodec,
+  fopCutoff: timeOfDayCodec,
   name: nameCodec,
   bondTerms: bondTermsCodec,
   version: member,

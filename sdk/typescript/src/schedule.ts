@@ -76,6 +76,15 @@ export const dateCodec: Codec<string> = {
   check: dayOf,
 };
 
+export const timeOfDayCodec: Codec<string> = {
+  write: (time) => varint(BigInt(60 * Number(time.slice(0, 2)) + Number(time.slice(3)))),
+  read(reader) {
+    const minutes = reader.varint();
+    return [minutes / 60n, minutes % 60n].map((part) => part.toString().padStart(2, "0")).join(":");
+  },
+  check: (time) => check(/^([01]\d|2[0-3]):[0-5]\d$/.test(time) && time !== "00:00", "a cut-off must be a time of day from 00:01 to 23:59"),
+};
+
 /** encodeSchedule gives no bytes for a schedule that asks for nothing. */
 export function encodeSchedule(schedule: Schedule = {}): Uint8Array {
   const { tradeDate, due, giveUp, wait, hold, partial, priority, commonRef, fromClient, toClient, after, closingDue, closingAmount } = schedule;

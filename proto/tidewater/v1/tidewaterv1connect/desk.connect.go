@@ -131,7 +131,7 @@ type DeskServiceClient interface {
 	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
 	// ListMembers lists the register's members.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
-	// ListHolidays lists the holidays that the operators have added.
+	// ListHolidays lists the holidays that the operators have added, and the cut-offs that they have set.
 	ListHolidays(context.Context, *v1.ListHolidaysRequest) (*v1.ListHolidaysResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
@@ -526,7 +526,7 @@ type DeskServiceHandler interface {
 	ListAssets(context.Context, *v1.ListAssetsRequest) (*v1.ListAssetsResponse, error)
 	// ListMembers lists the register's members.
 	ListMembers(context.Context, *v1.ListMembersRequest) (*v1.ListMembersResponse, error)
-	// ListHolidays lists the holidays that the operators have added.
+	// ListHolidays lists the holidays that the operators have added, and the cut-offs that they have set.
 	ListHolidays(context.Context, *v1.ListHolidaysRequest) (*v1.ListHolidaysResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)

@@ -1,0 +1,65 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+)
+
+// Like an added holiday, a change of the cut-offs counts for nothing until its date has begun.
+
+const maxCutOffChanges = 4096
+
+// SetCutOffs changes them from a later date on, in place of any other change for that date.
+func (u *Update) SetCutOffs(change genesis.CutOffChange) instruction.Outcome {
+	at, known := slices.BinarySearchFunc(u.CutOffs, change.Date, genesis.CutOffChange.Compare)
+	switch {
+	case change.Date <= u.Calendar.DateAt(u.Time):
+		return instruction.DayHasBegun
+	case known:
+		u.CutOffs = slices.Replace(slices.Clone(u.CutOffs), at, at+1, change)
+	case len(u.CutOffs) >= maxCutOffChanges:
+		return instruction.LimitReached
+	default:
+		u.CutOffs = slices.Insert(slices.Clone(u.CutOffs), at, change)
+	}
+	return instruction.Settled
+}
+
+// Hours returns the calendar with the cut-offs that are in force now. Don't keep it.
+func (u *Update) Hours() *genesis.Calendar {
+	if len(u.CutOffs) == 0 {
+		return &u.Calendar
+	}
+	if u.hoursAt != u.Now || u.Now == 0 {
+		u.hours, u.hoursAt = u.Calendar.WithCutOffs(u.CutOffs).AsOf(u.Now), u.Now
+	}
+	return &u.hours
+}
+
+// NextChangeOfHours returns the first time after another at which cut-offs come into force, or math.MaxInt64.
+func (u *Update) NextChangeOfHours(after int64) int64 {
+	if len(u.CutOffs) > 0 {
+		if next, _ := slices.BinarySearchFunc(u.CutOffs, u.Calendar.DateAt(after)+1, genesis.CutOffChange.Compare); next < len(u.CutOffs) {
+			return u.Calendar.Start(u.CutOffs[next].Date)
+		}
+	}
+	return math.MaxInt64
+}
+
+func EncodeCutOffs(e codec.Encoder, changes []genesis.CutOffChange) {
+	e.Number(len(changes))
+	for _, change := range changes {
+		e.Numbers(uint64(change.Date), uint64(change.DvP), uint64(change.FoP))
+	}
+}
+
+func DecodeCutOffs(d *codec.Decoder) (changes []genesis.CutOffChange) {
+	for range d.Count(codec.Unlimited) {
+		changes = append(changes, genesis.CutOffChange{Date: instruction.Date(d.Number()), CutOffs: instruction.CutOffs{DvP: instruction.TimeOfDay(d.Number()), FoP: instruction.TimeOfDay(d.Number())}})
+	}
+	return changes
+}
