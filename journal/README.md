@@ -391,6 +391,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [279](bugs/bug-279-retry-missed-its-ending.md) | a retry of a trade was never answered | fixed |
 | [280](bugs/bug-280-no-whole-checkpoint.md) | a new relay could restart at height 0 | fixed |
 | [281](bugs/bug-281-replicated-by-another-batch.md) | a restarted relay could wrongly say that a submission was replicated | fixed |
+| [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | open |
 
 | What no design can mend | |
 |---|---|

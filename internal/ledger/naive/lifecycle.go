@@ -126,6 +126,9 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 	if !areOpen {
 		return instruction.LinkNotOpen
 	}
+	if n.takesAnothersRef(in) {
+		return instruction.NotPermitted
+	}
 	t, other := n.tradeOf(in, own)
 	if n.linksContradict(t) {
 		return instruction.LinksContradict

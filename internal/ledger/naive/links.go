@@ -77,6 +77,15 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
 	return l, true
 }
 
+func (n *Ledger) takesAnothersRef(in instruction.Instruction) bool {
+	k := signersOf(in)[0]
+	return k.isUser() && slices.ContainsFunc(n.trades, func(t *trade) bool {
+		return slices.Contains(slices.Concat(t.tiedTo(), t.after), nameOf(in)) && slices.ContainsFunc(t.sides, func(side instruction.Instruction) bool {
+			return side.Sender() == k.member && (side.Schedule.With == in.Ref || side.Schedule.After == in.Ref) && !k.hasSigned(side)
+		})
+	})
+}
+
 // groupOf returns a trade's group by number. A trade that is being matched stands for the side that it has found.
 func (n *Ledger) groupOf(t *trade) []*trade {
 	group := []*trade{t}

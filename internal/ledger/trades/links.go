@@ -144,6 +144,9 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 		}
 	}
 	if t.followed = x.isLinkedTo(p.OwnKey); t.followed {
+		if x.isPromisedToAnother(p) {
+			return instruction.NotPermitted
+		}
 		for key := range x.queues.links.from(link{key: p.OwnKey}) {
 			if key[2] >= afterBit || len(t.extra().links) > 2*instruction.MaxGroup {
 				break
@@ -152,6 +155,25 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 		}
 	}
 	return state.Unrefused
+}
+
+// isPromisedToAnother reports whether a user has taken a ref that another key's link names. A payment of one cent could
+// otherwise set that key's trade free.
+func (x *Run) isPromisedToAnother(p *state.Prepared) bool {
+	signer := p.Signatures[0]
+	if signer.KeyVersion < instruction.FirstUser {
+		return false
+	}
+	for key := range x.queues.links.from(link{key: p.OwnKey}) {
+		for _, side := range x.register.trade(key.number()).instructions() {
+			in := &x.signed
+			_ = in.ParseBody(side.Body) // It has parsed before.
+			if in.Sender() == signer.Member && (in.Schedule.With == p.Ref || in.Schedule.After == p.Ref) && !in.IsSignedWith(signer.Member, signer.KeyVersion) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // linkBack tells the open trades that a new trade's links name that they are followed, and brings them into its group.
