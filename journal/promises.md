@@ -514,3 +514,40 @@ Another reader found these weaker than before.
 We played the old `night` and `lost-archives` once each at `024dd5df`, on 16 and 14 quiet cores. Both kept every promise.
 
 The reader also found that the tests of joint signature checks met their edge cases in a cache, and never in the equation. That is mended.
+
+## A review of lanes, the log of checkpoints, buckets and the assembly
+
+A reader who wrote none of these went through them, and through the tests that changed after `f3d39445`.
+
+### What was wrong
+
+All four are mended, each with a test that failed before. No receipt was wrong.
+
+| Fault | Test |
+|---|---|
+| A volume that was harmed between its upload and the day when its blocks left the disk was not read again. So an archive could drop the last sound copy. | `TestAVolumeThatIsHarmedWhileItsBlocksAreOnDiskIsMadeAgainBeforeTheyLeave` |
+| A relay that dropped a large envelope, since its dispatch had run out, told the desk that it was replicated. | `TestALargeEnvelopeThatARelayDropsIsNotCalledReplicated` |
+| A relay that had restarted, and filled a slot a second time, dropped its large envelopes when a block took the first batch. | `TestARelayThatLosesItsDiskAndFillsASlotAgainLosesNothing` |
+| With full links nothing settled: see [lanes.md](lanes.md#what-we-had-wrong). | `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom` |
+
+One case of the first is left. An archive that returns to find whole volumes that it lacks takes those on the bucket's word, and drops its older blocks with them, without a second reading.
+
+### What held
+
+The assembly's bounds hold by hand: a column stays below 2^56, and below 2^61 once it is folded. Four fuzz targets ran for 40 s each against `math/big`, the curve's library and `crypto/sha256`, with 480,000 inputs in all. The build with `purego` passes too.
+
+Seven real validators ran three times, for 110 to 170 s, under 370,000 rows in all: twice a mixed day, and once a night of repos. Three of them had AVX-512 switched off. Two were archives that shared a bucket in SeaweedFS, with volumes of 32 heights or 1 MiB.
+Every few seconds one was killed, 16 times in the middle of an upload, and twice all were. Its files were then flipped, cut short, removed or rolled back, or an object was deleted, and it was often killed again as it returned. In two runs the build skipped to a checkpoint whenever one was offered.
+Of the checkpoints that were fetched, 14 came by their changes and 14 whole. No node halted, and the audit found no promise broken. Statements from both archives equalled a plain archive's, 60 old receipts named the right blocks, and `bucket check` passed.
+
+### Tests that got weaker
+
+The old mempool took over a hundred tests with it. Most were of rules that are gone: claims, tabs, the lottery and repacking. Fifteen that tested promises which remain are back, some in a new form.
+
+- Those of full links and of overload now send envelopes. With each transfer signed alone, as before, all four failed, and we repeated only one of them with the pace. In it one relay carries about 450 such transfers a second in blocks of 4 MiB, where the test asked for 1,000.
+- After a power cut, what a relay had stored is checked again. The old test forbade that.
+- That earlier iterations' batches are checked before later ones' has no test now. Nor has a slow clock that is corrected while a batch waits.
+- `TestManifestDoesNotGrowWithEachCheckpoint` compares the 20th with the 40th and allows 5%. It compared the 2nd with the 7th, and allowed nothing.
+- `TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare` asks that 1 MiB of replays arrive, and not 2.
+- The test of a stored book's copy, and that of the lots of prepared instructions, went with their code. So did the TypeScript test that was expected to fail for bug 190, which is now a stated limit.
+- A checkpoint's pieces are no longer tried at each size around a full answer, but once, with the largest rows.

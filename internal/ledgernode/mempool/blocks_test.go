@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -353,5 +354,50 @@ func TestABlockOfAnUnknownEpochIsNotJudgedByAnothersLimits(t *testing.T) {
 	block.Electorate = chain.Alone(1)
 	if n.pool.Holds(block) != chain.Held {
 		t.Error("the block is refused")
+	}
+}
+
+func TestAFailedBatchTakesNoneWithItThatTheProposerOwes(t *testing.T) {
+	for _, slowness := range []time.Duration{0, 12} { // The check fails before the offer comes, or after.
+		w := newStalledWorld(t, 3)
+		proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
+		owed, _ := w.batchOf(liar, w.makeUp(1, sound))
+		liar.sendTo(owed, judge)
+		w.run(2 * second)
+		proposer.slowness = slowness
+		w.plant(liar, 100, newKey, proposer)
+		liar.sendTo(owed, proposer)
+		w.run(liar.delay(proposer.index) + ms)
+		liar.paused = true
+		proposer.do(func() { proposer.pool.Canvass(w.now) })
+		w.run(500 * ms)
+		if judge.pool.Censors(w.blockOf(1, proposer.pool.Select(w.now, nil)...), nil, w.now.Add(-600*ms)) {
+			t.Errorf("with a slowness of %d, the honest candidate is refused", slowness)
+		}
+	}
+}
+
+func TestWhatABlockNamesIsCheckedBeforeAFlood(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n, flooder := w.relays[0], w.relays[1]
+	flood := w.plantMany(40, 1000, flooder, n)
+	n.fetch(w.blockOf(1, flood[39]), flooder)
+	w.until(10*second, "it is held", func() bool { return n.has(flood[39]) })
+	if slices.ContainsFunc(flood[30:39], func(digest chain.Hash) bool { return n.has(digest) }) {
+		t.Error("the flood came first")
+	}
+}
+
+// The liar has the envelope first, and signs it for a round that is still to come.
+func TestAnEnvelopeThatWaitsInALiarsBatchIsBatchedAgain(t *testing.T) {
+	for ahead := uint64(1); ahead < lifetime; ahead += 5 {
+		w := newWorld(t, 4)
+		n, liar, victim := w.relays[0], w.relays[3], w.makeUp(1, sound)
+		liar.absent = true
+		liar.sendTo(PushOf(nil, w.signedBatch(NewSlot(ahead, liar.index, false, 0), victim.encoded)), n)
+		w.until(second, "the relay has the liar's batch", func() bool { return n.holds(victim) })
+		n.submit(victim)
+		w.run(3 * w.interval())
+		w.expectWithin(2*w.interval()+slack, w.transfers, inBlock)
 	}
 }
