@@ -40,7 +40,7 @@ test("every kind's body is encoded as in Go", () => {
     assert.ok(Buffer.from(inclusion, "hex").includes(Buffer.from(ours)), kind);
     kinds.add(kind);
   }
-  assert.equal(kinds.size, 45);
+  assert.equal(kinds.size, 46);
 });
 
 test("nothing wrong is signed", async () => {
