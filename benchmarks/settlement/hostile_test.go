@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A load is how a hostile member keeps the clock busy, within its own accounts.
@@ -113,16 +115,32 @@ func BenchmarkHostile(b *testing.B) {
 		for _, load := range []load{flips, parts, gridlock, stream, lastCalls} {
 			b.Run(fmt.Sprint(test.name, "/", load), func(b *testing.B) {
 				for b.Loop() {
-					(&hostile{Rand: rand.New(rand.NewPCG(3, 3)), load: load, members: test.members}).play(b, test.start)
+					h := &hostile{Rand: rand.New(rand.NewPCG(3, 3)), load: load, members: test.members}
+					m := h.openMarket()
+					b.ReportMetric(h.play(b, m, test.start, 60), "s-late")
+					m.reportLongest(b)
 				}
 			})
 		}
 	}
 }
 
-func (h *hostile) play(b *testing.B, start int64) {
-	const probes = 60
+// A sixteenth of the spare room is enough to show it.
+func TestOneHostileMemberAtMidnightDelaysAStrangerByAtMostFourSeconds(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 284, "s late") {
+		return
+	}
+	h := &hostile{Rand: rand.New(rand.NewPCG(3, 3)), load: gridlock, members: 1}
 	m := h.openMarket()
+	m.Limits.Borrowed /= 16
+	if late := h.play(t, m, midnight, 3); late > 4 {
+		t.Errorf("the stranger's payment is %v s late", late)
+	}
+}
+
+// play returns how many seconds late the worst of so many payments settles.
+func (h *hostile) play(b testing.TB, m *market, start int64, probes int) float64 {
 	quota := h.members * m.Limits.Open
 	if start == midnight {
 		quota += min(h.members*m.Limits.Borrowed, m.Limits.SpareOpen)
@@ -146,6 +164,5 @@ func (h *hostile) play(b *testing.B, start int64) {
 			b.Fatalf("only %d payments have settled in an hour", settled)
 		}
 	}
-	b.ReportMetric(float64(worst*interval)/1000, "s-late")
-	m.reportLongest(b)
+	return float64(worst*interval) / 1000
 }
