@@ -139,6 +139,20 @@ func TestACheckpointCostsWhatHasChangedAndTheLogStaysSmall(t *testing.T) {
 	}
 }
 
+func TestALargeTableThatChangesLittleKeepsALapOfRuns(t *testing.T) {
+	const size = 16 << 10
+	first := table{}
+	for key := range uint64(2 * keptRuns * usualSweep / size) {
+		first[key] = string(bytes.Repeat([]byte{byte(key)}, size))
+	}
+	s := newSaver(first)
+	for round := range uint64(3 * keptRuns) {
+		if s.change(table{round: "changed"}); !maps.Equal(s.read(table{}, s.log.Whole(Everything)), s.table) {
+			t.Fatalf("the table of height %d is wrong", s.height)
+		}
+	}
+}
+
 func FuzzUnpack(f *testing.F) {
 	for _, data := range Pack(table{0: "a", 7: "", math.MaxUint64: "bc"}.from(0)) {
 		f.Add(bytes.Clone(data))

@@ -66,6 +66,26 @@ func TestForwardersThatVanishHoldUpOneBlockALittleAndNoOther(t *testing.T) {
 	}
 }
 
+func TestAGroupWhoseForwarderIsAwayIsServedByAnotherWithoutAsking(t *testing.T) {
+	w, requests := newStalledWorld(t, 60), 0
+	batcher := w.relays[59]
+	routes := &batcher.pool.routes
+	w.relays[routes.inTurn((routes.own+1)%len(routes.groups), 0)].paused = true
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		if PeekAt(payload).IsRequest {
+			requests++
+		}
+		return withoutListings(from, to, payload)
+	}
+	sent := w.submit(batcher)
+	w.until(2*second, "every relay that is there has it", func() bool {
+		return !slices.ContainsFunc(w.relays, func(n *node) bool { return !n.paused && !n.holds(sent) })
+	})
+	if requests > 0 {
+		t.Errorf("there were %d requests", requests)
+	}
+}
+
 func TestForwardersThatAcknowledgeAndPassNothingOnDelayNoTransferByMoreThanABlock(t *testing.T) {
 	w := newWorld(t, 60)
 	liars := w.relays[:19]

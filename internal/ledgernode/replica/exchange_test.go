@@ -6,14 +6,19 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func (v *validator) manifest() (*Manifest, []byte) {
@@ -292,4 +297,65 @@ func TestANewNodeThatFetchedOnlyTheChangesRestartsWhereItStoppedLongAfter(t *tes
 		t.Fatalf("it stopped at height %d, and starts at %d", leader.Final().Height, v.Final().Height)
 	}
 	v.agreeWith(leader, nil)
+}
+
+func TestAnImportOfChangesSavesTheCheckpointThatTheyStartFrom(t *testing.T) {
+	w := newWorld(t)
+	leader, v := w.validator(), w.validator()
+	v.upkeeping = true // As if a save were taking all that time.
+	for i := range 21 * testInterval {
+		if settled := leader.settle(ledgertest.Body(transfer(fmt.Sprint(i)), nil)); settled.Height <= 19*testInterval {
+			v.follow([]link{settled})
+		}
+	}
+	must.Do(v.importFrom(leader))
+	stopped := v.Final().Height
+	if v.losePower(); v.Final().Height != stopped {
+		t.Errorf("it stopped at height %d, and starts at %d", stopped, v.Final().Height)
+	}
+}
+
+func TestANewNodeNeverHasToFetchItsOpeningPositions(t *testing.T) {
+	var holdings []ledger.Holding
+	for number := range uint64(5000) {
+		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, ID: fmt.Sprint(10 + number)}, Asset: "USD", Quantity: 1})
+	}
+	w := newWorld(t, holdings...)
+	leader, v := w.validator(), w.validator()
+	leader.lead(testInterval + testInterval/2)
+	m, _ := leader.manifest()
+	opening := w.validator().applied[0].commitment.last.cut()
+	must.Do(v.importFrom(leader))
+	listed := slices.DeleteFunc(slices.Clone(m.Pieces), func(hash chain.Hash) bool { return opening[hash] == nil })
+	if len(listed) == 0 || slices.ContainsFunc(listed, func(hash chain.Hash) bool { return !v.store.HasPiece(hash) }) {
+		t.Errorf("it lacks some of the %d pieces that it could make itself", len(listed))
+	}
+}
+
+// oneAtATime leaves it to the test to run each job.
+type oneAtATime struct{ next *job.Job }
+
+func (o *oneAtATime) Start(next job.Job) { o.next = &next }
+
+func TestACheckpointIsSavedThoughDaysPassFasterThanTheirBooksAreSaved(t *testing.T) {
+	if openbug.Fails(t, 283, "no checkpoint is saved") {
+		return
+	}
+	w := newWorldOf(t, func(file *genesis.File) { file.Settlement.DayLength = file.Parameters.BlockInterval })
+	v, jobs := w.validator(), new(oneAtATime)
+	for range 30 * testInterval {
+		must.Do(v.Finalize(w.proof(v.grow(v.tip(), nil))))
+		// Books take two intervals, and all else no time.
+		for v.StartUpkeep(jobs); jobs.next != nil && (jobs.next.Cost != booksCost || v.Final().Height%(2*testInterval) == 2); {
+			running := jobs.next
+			jobs.next = nil
+			must.Do(running.Work())
+			if running.Done(time.Time{}); running.Cost == booksCost {
+				break
+			}
+		}
+	}
+	if v.Offered() == 0 {
+		t.Errorf("no checkpoint is saved in time to be offered: it has %v", v.store.Checkpoints())
+	}
 }
