@@ -393,6 +393,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [281](bugs/bug-281-replicated-by-another-batch.md) | a restarted relay could wrongly say that a submission was replicated | fixed |
 | [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | open |
 | [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
+| [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | **open** |
 
 | What no design can mend | |
 |---|---|
