@@ -86,6 +86,25 @@ func TestAGroupWhoseForwarderIsAwayIsServedByAnotherWithoutAsking(t *testing.T) 
 	}
 }
 
+func TestAForwarderPassesOnCutsThatComeCloseTogetherInOneMessage(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	forwarder, member := w.relays[0], w.relays[3]
+	var passedOn []int
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		if from == forwarder.index && to == member.index && hasBatches(payload) {
+			passedOn = append(passedOn, len(PeekAt(payload).Batches))
+		}
+		return false
+	}
+	for _, batcher := range []*node{w.relays[1], w.relays[4]} {
+		batcher.sendTo(PushOf(stake.SetOf(forwarder.index, member.index), w.signedBatch(batcher.nextSlot(), w.makeUp(1, sound).encoded)), forwarder)
+		w.run(mergeTime / 2)
+	}
+	if w.run(second); !slices.Equal(passedOn, []int{2}) {
+		t.Errorf("its messages had %v batches", passedOn)
+	}
+}
+
 func TestForwardersThatAcknowledgeAndPassNothingOnDelayNoTransferByMoreThanABlock(t *testing.T) {
 	w := newWorld(t, 60)
 	liars := w.relays[:19]
