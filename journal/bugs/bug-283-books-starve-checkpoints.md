@@ -1,6 +1,6 @@
 # Bug 283: days that pass faster than their books are saved leave no checkpoint
 
-**Known issue.** In seed 902026 of `tidelab sim --changes`, a new relay without the opening positions stayed at height 0, since no peer offered a checkpoint. No answer was wrong.
+**Known issue.** In seeds 902026 and 940118 of `tidelab sim --changes`, a new relay without the opening positions stayed at height 0, since no peer offered a checkpoint. No answer was wrong.
 
 **Cause.** A day's books are never skipped, and are saved before any checkpoint. The simulator's days are a second long, and it charges each day's books 250 ms whatever their size. On its slow machines their queue then never empties. A real network meets this only if its days are shorter than the saving of its books.
 
