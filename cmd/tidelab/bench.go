@@ -24,8 +24,19 @@ non-zero. docs/bench.md describes the files.
 On many machines, run the same command on each with its own --host, then merge their output
 directories with ` + "`tidelab report`."
 
-// cutOffFlags are a devnet's flags that the bench refuses.
-var cutOffFlags = []string{"dvp-cutoff", "fop-cutoff"}
+// checkCutOffs refuses a cut-off that applies to any row of the workload.
+func checkCutOffs(command *cobra.Command, played *workload.Workload) error {
+	for _, transfer := range played.Transfers {
+		name := "dvp-cutoff"
+		if transfer.Kind == workload.FOP {
+			name = "fop-cutoff"
+		}
+		if command.Flags().Changed(name) {
+			return fmt.Errorf("--%s: the audit knows no cut-offs, and would take a %s row that misses this one for a broken promise; try it on `tidewater devnet`", name, transfer.Kind)
+		}
+	}
+	return nil
+}
 
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
@@ -41,16 +52,14 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			defer exitSoonAfter(command.Context(), stopTime)()
-			for _, name := range cutOffFlags {
-				if command.Flags().Changed(name) {
-					return fmt.Errorf("--%s: the audit knows no cut-offs, and would take what misses one for a broken promise; try them on `tidewater devnet`", name)
-				}
-			}
 			if options.StartAt, err = parseStart(startAt); err != nil {
 				return err
 			}
 			played, err := workload.Read(options.WorkloadDir)
 			if err != nil {
+				return err
+			}
+			if err := checkCutOffs(command, played); err != nil {
 				return err
 			}
 			if options.Devnet, err = network.Options(played); err != nil {
@@ -70,9 +79,6 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&network.Dir, "data", "", "directory in which the network's files are kept, or from which it carries on (default: a temporary one in --out)")
 	flags.StringVar(&options.Attach, "attach", "", "load the running network whose genesis.json, addresses.csv and members/ID.key are in this directory")
 	network.Add(flags)
-	for _, name := range cutOffFlags {
-		flags.Lookup(name).Hidden = true
-	}
 	flags.IntVar(&options.Clients, "clients", 0, "deal this machine's members out among so many clients (default: each has its own)")
 	flags.DurationVar(&options.SidesApart, "sides-apart", workload.SidesApart.Duration(), "send one side of a MATCHED row up to this long before the other")
 	flags.IntVar(&options.SpentRefs, "spend-refs", 0, "use so many refs before the load starts, to fill the ledger's memory of them")
