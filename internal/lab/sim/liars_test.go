@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -49,7 +51,8 @@ func TestLiarsAndChangesOfTheTableBreakNoPromise(t *testing.T) {
 }
 
 func TestEachSigningRuleIsMissedWhenLeftOut(t *testing.T) {
-	const enoughSeeds = 5000
+	t.Parallel()
+	const enoughSeeds, searchers = 5000, 8
 	for rule, symptom := range map[chain.Rule]string{
 		chain.Once:     "two blocks of one iteration are ratified",
 		chain.Lock:     "two blocks are irrevocable",
@@ -57,17 +60,26 @@ func TestEachSigningRuleIsMissedWhenLeftOut(t *testing.T) {
 	} {
 		t.Run(string(rule), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(enoughSeeds) {
-				options := Options{Liars: true, Without: rule}
-				if len(must.Get(newWorld(options, seed)).machines) > mostChangingValidators {
-					continue // It would take as long as dozens of small ones.
-				}
-				if _, err := options.Run(seed); err != nil && strings.Contains(err.Error(), symptom) {
-					t.Log(err)
-					return
-				}
+			var noticed atomic.Bool
+			var search sync.WaitGroup
+			for first := range uint64(searchers) {
+				search.Go(func() {
+					for seed := first; seed < enoughSeeds && !noticed.Load(); seed += searchers {
+						options := Options{Liars: true, Without: rule}
+						if len(must.Get(newWorld(options, seed)).machines) > mostChangingValidators {
+							continue // It would take as long as dozens of small ones.
+						}
+						if _, err := options.Run(seed); err != nil && strings.Contains(err.Error(), symptom) {
+							t.Log(err)
+							noticed.Store(true)
+						}
+					}
+				})
 			}
-			t.Fatalf("%d seeds didn't notice", enoughSeeds)
+			search.Wait()
+			if !noticed.Load() {
+				t.Fatalf("%d seeds didn't notice", enoughSeeds)
+			}
 		})
 	}
 }
