@@ -45,13 +45,23 @@ class Bucket:
         done = subprocess.run([self.program, "bucket", *words, "--home", self.data / "validators/0"], capture_output=True, text=True)
         return (done.stdout + done.stderr)[-400:] if done.returncode else ""
 
-    def serve(self, start_ms: int) -> None:
+    def configure(self) -> None:
         settings = {"endpoint": f"http://{self.address}", "name": "history", "credentials": self.home / "credentials", "key": self.home / "bucket.key"}
         for config in self.data.glob("validators/*/config.toml"):
             before, heading, after = config.read_text().partition("\n[bucket]\n")
             for name, value in settings.items():
                 after = after.replace(f'\n{name} = ""', f'\n{name} = "{value}"', 1)
             config.write_text(before + heading + after)
+
+    def give_back(self, devnet: subprocess.Popen, validators: int) -> None:
+        """A devnet writes the configurations anew as it starts, so its nodes begin without the bucket."""
+        self.configure()
+        assert devnet.stdin
+        os.write(devnet.stdin.fileno(), "".join(f"kill {validator}\n" for validator in range(validators)).encode() + b"restart\n")
+        time.sleep(READY_SECONDS)
+
+    def serve(self, start_ms: int) -> None:
+        self.configure()
         expect("bucket", "it is set up in time", True, wait_for(lambda: not self.command("init", "--recovery-key", self.home / "recovery.txt"), READY_SECONDS - 2))
         time.sleep(max(0, start_ms - now_ms() + 1000 * KILLED_SECONDS) / 1000)
         self.server.kill()

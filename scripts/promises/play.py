@@ -132,6 +132,8 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     devnet = stack.enter_context(running("devnet.log", "devnet.log", tidewater, "devnet", *network))
     wait_for(lambda: devnet.poll() is not None or "Running" in Path("devnet.log").read_text(), RETURN_SECONDS)
     expect_running("devnet", devnet)
+    if bucket:
+        bucket.give_back(devnet, case.validators)
     # If another network has taken the ports meanwhile, the nodes now have other addresses.
     stack.enter_context(running(*probing, "--no-issuer"))
     if clerks:
