@@ -6,8 +6,6 @@ from collections import defaultdict, deque
 from functools import cache
 from itertools import groupby
 
-from afterwards import chain
-from days import Calendar
 from record import REF_USED, Verdict, as_of, may_stay_open, read_csv, waits
 
 LARGEST_POSITION = 2**63 - 1
@@ -132,8 +130,7 @@ class Replay:
         self.least = {}
         self.verdicts = list(map(Verdict, REPLAYED))
         self.outcomes, self.retries, self.once, self.positions, self.netting, self.reasons, self.waiting, self.proven = self.verdicts
-        self.queue, calendar = Queue(record, self.waiting), Calendar(record.genesis)
-        self.after_cut_off = {height for height, block in chain(record).items() if not calendar.is_open(block.time_ms)}
+        self.queue = Queue(record, self.waiting)
 
     def run(self):
         statements = by_height(self.record.lines("statements"), lambda statement: statement["height"])
@@ -215,8 +212,6 @@ class Replay:
         # A client lets an instruction expire at its give-up time. Only a sampled receipt shows the expiry.
         if waits(row) and answer.block_ms > row.give_up_ms and answer.row not in self.record.entered and not answer.clock_ms:
             return "lapsed" if answer.reason == "lapsed" else "expired"
-        if row.kind != "FOP" and answer.height in self.after_cut_off:
-            return "missed the cut-off"
         if answer.netted and (row.due_ms or waits(row)):
             return "settled"
         outcome = try_once(self.ledger, legs)

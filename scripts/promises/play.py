@@ -67,6 +67,7 @@ def make_workload(case: Case, programs: Path, seed: int) -> None:
     # A member that floods with trades fills its own quota, which no replay of the workload can know. So it sends only immediate rows.
     flooders = {str(member) for fault in json.loads(Path("workload/faults.json").read_text()) or [] if fault.get("waiting") for member in fault["members"]}
     rows = [row for row in rows if flooders.isdisjoint((row[3], row[5])) or row[2] != "MATCHED" and not any(row[11:])]
+    rows = [row for row in rows if row[2] == "FOP" or not case.is_free]
     rows += list(reuses(rows)) if case.reuses else []
     Path("workload/transfers.csv").write_text("".join(",".join(row) + "\n" for row in [header, *sorted(rows, key=lambda row: int(row[0]))]))
     with open("workload/holdings.csv", "a") as file:
