@@ -58,3 +58,42 @@ We did not play the deep book, `tail-stampede`, `split-brain` or `blackout`, or 
 
 On 32 cores the peak day has a p99 of 3.5 s, and here 6.6. The reports give each node's total cost, but not which step of a height is late, or on whose machine. Only these machines have the shared cores and the tunnels.
 So we record each height's steps at every relay, with profiles of the ledger nodes, the validators and the desks during the peaks. We play each redesign here once before we keep it, since the simulator missed the storm.
+
+## What the steps showed
+
+These VMs were AMD EPYC with AVX-512. Run 10 and the first night and grey day had one set of them, and all the rest another. Each run's printed report is [beside the others](full-size).
+
+| Peak day | Build | Seed | p99 around the worst fault | Worst wait | Late rows |
+|---|---|---|---|---|---|
+| 10 | `0a0ba585`: little but the log of steps | 7101 | 8.9 s | 10.9 s | 2,865 |
+| 11 | `593810e9`: [tails](tails.md), [the hot path](hot-path.md), [checkpoints as a log](checkpoint-log.md), [shorter rounds](rounds.md) | 7101 | 5.3 s | 7.1 s | 0 |
+| 12 | Nearly that, with [lanes](lanes.md) | 7101 | 4.5 s | 7.1 s | 0 |
+| 13 | `593810e9` again, in case run 12 had gained only from warm memory | 7101 | 4.9 s | 7.1 s | 0 |
+| 14 | `691e4ca6`: lanes, and the mends below | 31877 | **4.2 s** | **5.1 s** | 0 |
+| 15 | The same | 55203 | **5.5 s** | **6.6 s** | 0 |
+| 16 | The same, with 256 relays | 55203 | 5.4 s | 6.6 s | 0 |
+| 17 | The same as 14 | 80417 | **4.1 s** | **4.9 s** | 0 |
+| 18 | Format 1, `72bda034`, with three machines lost | 55203 | none | 1,030,511 unanswered | 1,320,943 |
+
+We had tuned on none of the last three seeds. Run 11 changed four things at once, so their own entries give what each gained, mostly from one machine. A first try of run 18 sent no load, because of a flag that format 1 lacks.
+
+| Other days | `0a0ba585` | Between | `691e4ca6`, with new seeds |
+|---|---|---|---|
+| The night: last ending, and the worst immediate wait | 91 s, 65 s | 62 s, 25 s, and one row unanswered | 40 s, 9.2 s |
+| The grey day: p99 and worst | 14.3 s, 17.9 s | 5.7 s, two rows unanswered, and 37 ledger nodes restarted | 4.7 s, 5.3 s |
+| Offered 50,000 a second for a minute | | 32,000 settled, and one row unanswered | |
+| `tail-stampede` | | | 13 s and 14 s, and 23,376 late |
+
+- **A wait is a row's age when its block opens, and then the pair of blocks.** In run 10 the age's p99 was 2.5 s when calm and up to 8 s after a fault, and a pair took 1 s to 3.9 s. Now they are 2.2 s, and 0.7 s to 1.7 s, but for the thaw below.
+- **We had thought that drops were the trouble. It is returns.** Most drops now have a p99 of 3.4 to 4.0 s. While 600 frozen validators thaw, the machines are full, and the closing block waits for the slowest tenth of ledger nodes.
+  In run 14 nearly all the rows over 4 s were the busiest member's, sent between 1.4 s before the thaw and 1.6 s after. Those sent before it missed their block, and we don't know why. Its client may have turned to frozen relays as its peak began.
+- **The seed matters more than our last changes.** It decides which machines the large relays share, and run 15 was slow even before its first fault.
+- **The worst wait of runs 11 to 13 was no fault's.** At 96 s the ledger begins to forget refs, and desks of random refs then read their history while rows waited. They now read it sooner.
+- **Two bugs showed only here.** The unanswered rows of the night and the grey day were [bug 279](bugs.md); we did not trace the one at 50,000. The restarts came from a checkpoint whose saving took 5 s on a slow disk, which the watchdog took for a hang.
+- **A day's books took a third of all ledger nodes' time just as the night began.** They now wait until the settlement clock has caught up.
+- **256 relays no longer double the wait.** But around two of the three drops they added a second, so the larger slack stays off by default.
+- **`tail-stampede` is worse than the 9.65 s that `6bec8f30` once had,** though not on these machines, so it may or may not be a regression. Its seven regions were folded into three, which put 23 validators on each European machine, and three machines were lost at some time during it.
+  Two pairs took 7 s each while 1,600 processes started, and nearly all of that was in rounds of votes. That is bug 77.
+- **The highest rate is bound by the cores.** A ledger node takes 15 µs a row at 32,000 a second, against 7.3 in a replay with no network, checkpoints or API. We played no rate between 25,000 and 50,000.
+
+We did not play `split-brain`, `blackout`, a night of repos, the ramp with 30% away, or a peak day with every relay an archive.
