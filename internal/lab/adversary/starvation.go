@@ -64,30 +64,26 @@ func KeepPrivateBatches(a *Attack) {
 type burial struct {
 	// victim is that transfer, or nil until one is chosen. It is the first instruction of its batch.
 	victim []byte
-	// forwarders counts, for each batch, the attackers that were asked to forward it. others has the honest batches
-	// that don't hold the victim.
-	forwarders map[chain.Hash]int
-	others     map[chain.Hash]bool
+	// others has the honest batches that don't hold the victim.
+	others map[chain.Hash]bool
 }
 
-// BuryTransfers keeps one transfer out of all the attackers' blocks. When enough attackers are forwarders of the
-// transfer's batch, they pass on a copy instead, in a batch that is mostly replays. They then leave both out of a block that
+// BuryTransfers keeps one transfer out of all the attackers' blocks. The first attacker that gets the transfer's batch
+// from its batcher passes on a copy instead, in a batch that is mostly replays. They then leave both out of a block that
 // is stuffed with junk.
 func BuryTransfers(a *Attack) {
-	const replays, enoughForwarders = 32, 3
+	const replays = 32
 	hoard, adopt := a.hoard(), a.sponsor()
-	b := burial{forwarders: map[chain.Hash]int{}, others: map[chain.Hash]bool{}}
+	b := burial{others: map[chain.Hash]bool{}}
 	a.onPackets(func(agent *Agent, from stake.Index, arrived packet) {
 		if !arrived.isBatch() || a.Accomplices.Has(arrived.batcher()) {
 			return
 		}
 		digest, contents := digestOfFirst(arrived), arrived.envelopes()
-		if b.victim == nil && arrived.peek().IsToForward && arrived.batcher() == from {
-			if b.forwarders[digest]++; b.forwarders[digest] == enoughForwarders {
-				b.victim = contents[0]
-				agent.played("front-ran a batch")
-				agent.plant(a.honestRelays, slices.Concat(contents, slices.Repeat([][]byte{hoard.oldest()}, replays))...)
-			}
+		if b.victim == nil && arrived.batcher() == from {
+			b.victim = contents[0]
+			agent.played("front-ran a batch")
+			agent.plant(a.honestRelays, slices.Concat(contents, slices.Repeat([][]byte{hoard.oldest()}, replays))...)
 		}
 		b.others[digest] = !slices.ContainsFunc(contents, func(one []byte) bool { return bytes.Equal(one, b.victim) })
 	})
