@@ -383,17 +383,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | fixed |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
 | [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | mended |
-| [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | **open** |
+| [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | mended |
 | [275](bugs/bug-275-after-a-migration.md) | after a migration, an archive without the old history was healthy, and a lost disk could get a fresh signing record | mended |
-| [276](bugs/bug-276-a-hold-behind-a-release.md) | a hold waits behind its trade's release, which needs an archive | **open** |
-| [277](bugs/bug-277-a-night-delays-immediate-transfers.md) | on small machines, a night delays immediate transfers | **open** |
+| [276](bugs/bug-276-a-hold-behind-a-release.md) | a hold waits behind its trade's release, which needs an archive | mended |
+| [277](bugs/bug-277-a-night-delays-immediate-transfers.md) | on small machines, a night delays immediate transfers | mended |
 | [278](bugs/bug-278-a-revocation-run-again.md) | a revocation that was run again gave no receipt | fixed |
 | [279](bugs/bug-279-retry-missed-its-ending.md) | a retry of a trade was never answered | fixed |
 | [280](bugs/bug-280-no-whole-checkpoint.md) | a new relay could restart at height 0 | fixed |
 | [281](bugs/bug-281-replicated-by-another-batch.md) | a restarted relay could wrongly say that a submission was replicated | fixed |
 | [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | open |
-| [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
 | [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | **open** |
+| [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
+| [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -89,7 +89,7 @@ We had tuned on none of the last three seeds. Run 11 changed four things at once
   In run 14 nearly all the rows over 4 s were the busiest member's, sent between 1.4 s before the thaw and 1.6 s after. Those sent before it missed their block, and we don't know why. Its client may have turned to frozen relays as its peak began.
 - **The seed matters more than our last changes.** It decides which machines the large relays share, and run 15 was slow even before its first fault.
 - **The worst wait of runs 11 to 13 was no fault's.** At 96 s the ledger begins to forget refs, and desks of random refs then read their history while rows waited. They now read it sooner.
-- **Two bugs showed only here.** The unanswered rows of the night and the grey day were [bug 279](bugs.md); we did not trace the one at 50,000. The restarts came from a checkpoint whose saving took 5 s on a slow disk, which the watchdog took for a hang.
+- **Two bugs showed only here.** The unanswered rows of the night and the grey day were [bug 279](bugs/bug-279-retry-missed-its-ending.md); we did not trace the one at 50,000. The restarts came from a checkpoint whose saving took 5 s on a slow disk, which the watchdog took for a hang.
 - **A day's books took a third of all ledger nodes' time just as the night began.** They now wait until the settlement clock has caught up.
 - **256 relays no longer double the wait.** But around two of the three drops they added a second, so the larger slack stays off by default.
 - **`tail-stampede` is worse than the 9.65 s that `6bec8f30` once had,** though not on these machines, so it may or may not be a regression. Its seven regions were folded into three, which put 23 validators on each European machine, and three machines were lost at some time during it.
