@@ -244,10 +244,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [107](bugs/bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
 | [108](bugs/bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
 | [109](bugs/bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
-| [110](bugs/bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | **open** |
+| [110](bugs/bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | mended |
 | [111](bugs/bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
-| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
-| [113](bugs/bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
+| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | mended |
+| [113](bugs/bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | mended |
 | [114](bugs/bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
 | [115](bugs/bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | mended |
 | [116](bugs/bug-116-a-part-that-became-cheaper.md) | a part that the buyer could pay for never settled | mended |
@@ -256,7 +256,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [119](bugs/bug-119-a-circle-after-a-suspension.md) | a circle was not netted once its suspended member was back | mended |
 | [120](bugs/bug-120-a-days-last-movements.md) | a statement of a day that had just ended lacked its last movements | mended |
 | [121](bugs/bug-121-a-healthy-archive-with-a-gap.md) | an archive said that it was healthy while it lacked its history | mended |
-| [122](bugs/bug-122-a-transfer-shares-a-censors-batch.md) | a transfer that shares a batch with a censor's own is owed nothing | **open** |
+| [122](bugs/bug-122-a-transfer-shares-a-censors-batch.md) | a transfer that shares a batch with a censor's own is owed nothing | mended |
 | [123](bugs/bug-123-settled-but-called-refused.md) | a payment that had settled was answered `ref already used` | mended |
 | [124](bugs/bug-124-a-repeated-release.md) | a repeated release undid a later hold, on a trade that was older than the gateway | mended |
 | [125](bugs/bug-125-a-partial-release.md) | a release of part of a trade released all of it | mended |
@@ -273,7 +273,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [136](bugs/bug-136-a-ledger-node-ignored-the-poll.md) | a ledger node went by a clock that a poll had shown to be wrong | mended |
 | [137](bugs/bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
 | [138](bugs/bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
-| [139](bugs/bug-139-offered-replays-are-read.md) | a proposer reads and checks the replays that it is offered | **open** |
+| [139](bugs/bug-139-offered-replays-are-read.md) | a proposer reads and checks the replays that it is offered | mended |
 | [140](bugs/bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | mended |
 | [141](bugs/bug-141-a-survey-that-did-not-wait.md) | an observer's survey took a failed call for an answer | mended |
 | [142](bugs/bug-142-a-fork-taken-for-a-lie.md) | an observer whose chain had handed over took a fork for a lie | mended |
@@ -318,13 +318,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [181](bugs/bug-181-a-forged-height-outlived-its-table.md) | a height that a retired table had made up could stay with the Go client | mended |
 | [182](bugs/bug-182-an-upgrade-run-again-was-stale.md) | an upgrade that was run again through a node that was behind could undo another | mended |
 | [183](bugs/bug-183-an-undone-amendment-was-called-done.md) | a repeated amendment did nothing and succeeded, though a later one had undone it | mended |
-| [184](bugs/bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | **open** |
+| [184](bugs/bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | mended |
 | [185](bugs/bug-185-a-large-day-jams.md) | a large day with many priorities jams | mended |
 | [186](bugs/bug-186-held-back-for-each-other.md) | held back trades keep each other held back | mended |
 | [187](bugs/bug-187-a-due-part-has-no-claim.md) | netting gives a lesser trade what a due trade in parts would have had | mended |
 | [188](bugs/bug-188-settled-after-its-give-up.md) | a postponed trade settles after its give-up time | mended |
 | [189](bugs/bug-189-no-reserve-behind-retries.md) | a trade that is postponed for a backlog of retries loses its bonds to a lesser one | mended |
-| [190](bugs/bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades without a key | **open** |
+| [190](bugs/bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades without a key | mended |
 | [191](bugs/bug-191-no-amendment-without-credible-nodes.md) | no amendment was sent unless a third of stake could be reached | mended |
 | [192](bugs/bug-192-judged-by-the-epoch-that-it-made.md) | an amendment in force was said to lack signatures | mended |
 | [193](bugs/bug-193-retracted-and-made-anew.md) | a second machine made a retracted amendment anew, and called it no new one | mended |
@@ -346,7 +346,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [209](bugs/bug-209-skipped-epoch-number.md) | bug 192 came back whenever an epoch number was skipped | mended |
 | [210](bugs/bug-210-new-operator-repeats.md) | a new operator who repeated an old amendment was told that it was no operator | mended |
 | [211](bugs/bug-211-draft-of-a-twin.md) | a second machine's draft brings back a retracted amendment | mended |
-| [212](bugs/bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
+| [212](bugs/bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | mended |
 | [213](bugs/bug-213-a-fed-backlog-of-retries.md) | a member that keeps feeding retries holds up a stranger's funded trades | mended |
 | [214](bugs/bug-214-held-back-until-it-lapsed.md) | in a backlog, covered trades were held back until they lapsed, with no try | mended |
 | [215](bugs/bug-215-a-sound-sector-cut-off.md) | a read error that passed cut sound blocks off a bundle | mended |
@@ -364,7 +364,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [227](bugs/bug-227-a-healthy-archive-with-an-unread-backup.md) | a restored archive said that it was healthy before it had read its backup | mended |
 | [228](bugs/bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
 | [229](bugs/bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
-| [230](bugs/bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
+| [230](bugs/bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | mended |
 | [231](bugs/bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | mended |
 | [232](bugs/bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | mended |
 | [233](bugs/bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | mended |
@@ -394,7 +394,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | open |
 | [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | **open** |
 | [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
-| [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | **open** |
+| [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | mended |
 
 | What no design can mend | |
 |---|---|

@@ -530,7 +530,7 @@ All four are mended, each with a test that failed before. No receipt was wrong.
 | A relay that had restarted, and filled a slot a second time, dropped its large envelopes when a block took the first batch. | `TestARelayThatLosesItsDiskAndFillsASlotAgainLosesNothing` |
 | With full links nothing settled: see [lanes.md](lanes.md#what-we-had-wrong). | `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom` |
 
-One case of the first is left. An archive that returns to find whole volumes that it lacks takes those on the bucket's word, and drops its older blocks with them, without a second reading.
+A second case of the first became [bug 285](bugs/bug-285-dropped-without-a-second-reading.md).
 
 ### What held
 

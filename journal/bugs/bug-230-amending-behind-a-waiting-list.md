@@ -1,6 +1,6 @@
 # Bug 230: the commands can't amend the table behind a waiting list of other operators
 
-**Known issue.** While a list of operators waits, the commands can amend the stake table only with signers who are enough both in that list and in the present one. The ledger asks only for the first. Wait until the list is in force, or retract it.
+**Mended,** since an amendment names the one before it. It was so: while a list of operators waits, the commands can amend the stake table only with signers who are enough both in that list and in the present one. The ledger asks only for the first. Wait until the list is in force, or retract it.
 
 **Found by.** A tester of the operators' commands, on real processes.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTheOperatorsOfAWaitingListCanAmendTheTable`, which is expected to fail.
+**Test.** `TestTheOperatorsOfAWaitingListCanAmendTheTable`.

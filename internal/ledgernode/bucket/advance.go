@@ -180,6 +180,10 @@ func (k *Keeper) adopt(now extent) (adopted bool, _ error) {
 	if err != nil || count == now.counts[0] {
 		return false, err
 	}
+	// All older blocks leave the disk with this step.
+	if worked, err := k.rereadNext(0); err != nil || k.reread < now.height {
+		return worked, err
+	}
 	beyond, err := k.find(now.counts[0], count, func(v *volume) bool { return v.last > lacking })
 	if err != nil {
 		return false, err

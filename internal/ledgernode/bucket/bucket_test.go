@@ -386,6 +386,28 @@ func TestAVolumeThatIsHarmedWhileItsBlocksAreOnDiskIsMadeAgainBeforeTheyLeave(t 
 	}
 }
 
+func TestAnArchiveThatReturnsReadsAVolumeAgainBeforeItsBlocksLeave(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, new(objects.Memory), 4)
+	away, other := w.newArchive(w.bucket), w.newArchive(w.bucket)
+	away.options.KeepHeights = 40
+	away.losePower()
+	w.grow(40, away, other)
+	away.settle()
+	other.settle()
+	gone := prefixOf(w.Network.Network) + shard{0, 2}.name()
+	must.Do(w.bucket.Delete(t.Context(), gone))
+	w.grow(80, other)
+	_ = other.keeper.Settle() // What meets the harm may fail.
+	away.skipToCheckpointOf(w.plain)
+	w.grow(0, away)
+	_ = away.keeper.Settle()
+	away.settle()
+	if _, err := w.bucket.Get(t.Context(), gone, 0, 1); err != nil || away.store.Offloaded() < 12 || away.keeper.Status().Height < 116 {
+		t.Fatalf("it has dropped %d heights, and reading the volume that was gone gives %v", away.store.Offloaded(), err)
+	}
+}
+
 // rewrite puts an object again under the true key, with one frame changed.
 func (a *archive) rewrite(name string, frame int, change func([]byte) []byte) {
 	object, draft := must.Get(a.keeper.vault.Fetch(name)), a.keeper.vault.Draft(name)

@@ -177,8 +177,7 @@ func (k *Keeper) extend(to extent) {
 
 func (k *Keeper) offload() (worked bool, err error) {
 	before := k.config.Store.Offloaded()
-	k.reread = max(k.reread, before, k.notes.Lacking, k.network.Origin.Height)
-	if worked, err = k.rereadNext(); err != nil {
+	if worked, err = k.rereadNext(k.config.Store.KeptHeights()); err != nil {
 		return false, err
 	}
 	safe := min(k.reread, k.extent.Load().height)
@@ -188,10 +187,11 @@ func (k *Keeper) offload() (worked bool, err error) {
 	return worked, k.config.Store.DropRepaired()
 }
 
-// rereadNext reads the next volume whose blocks are due to leave the disk. It may have gone up a day ago, and the disk may
-// have the last copy from which it can be made again.
-func (k *Keeper) rereadNext() (isSound bool, _ error) {
-	if k.reread >= k.extent.Load().height || k.reread+k.config.Store.KeptHeights() >= k.config.Store.Height() {
+// rereadNext reads the next volume whose blocks are due to leave a disk that keeps so many heights. It may have gone up a
+// day ago, and the disk may have the last copy from which it can be made again.
+func (k *Keeper) rereadNext(kept uint64) (isSound bool, _ error) {
+	k.reread = max(k.reread, k.config.Store.Offloaded(), k.notes.Lacking, k.network.Origin.Height)
+	if k.reread >= k.extent.Load().height || k.reread+kept >= k.config.Store.Height() {
 		return false, nil
 	}
 	v, err := k.volumeWith(k.reread + 1)
