@@ -340,7 +340,10 @@ test("the console in emergency mode", { timeout: 180_000 }, async (t) => {
   const devnet = await Devnet.start(t, "--validators", "4", "--force-emergency");
   const errors: string[] = [];
   const page = await (await openBrowser(t, errors)).newPage();
-  await page.goto(/console +(\S+)/.exec(devnet.greeting)![1]);
+  const url = /console +(\S+)/.exec(devnet.greeting)![1];
+  // A devnet greets once it has started its nodes, which may not be listening yet.
+  while (!(await fetch(url, { method: "HEAD", signal: t.signal }).then(() => true, () => t.signal.aborted))) await page.waitForTimeout(100);
+  await page.goto(url);
   await shows(page, "#reason", / ([1-9]\d*) of the last \1 blocks of transfers needed emergency mode/);
   await shows(page, "tr[data-stage=final]", "emergency");
   await shows(page, "tr[data-stage=final]", "closing block");
