@@ -3,6 +3,72 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## With lanes, collateral and buckets
+
+[The list](../scripts/promises/PROMISES.md) now has 53 promises of the documents. The new checks' author wrote none of the code under test.
+**No run had a wrong answer or lost data. Three broke the ten seconds.** Each run had a new seed, and its members shared six clients. Most ran three at a time on ten cores.
+
+| Commit | Case | Seed | Validators | Rows | Worst wait | Cores full for | Late | Broken |
+|---|---|---|---|---|---|---|---|---|
+| `afb1b440` | `collateral-chaos` | 388000 | 18 | 30,000 | 2.87 s | 124 s |  | `audit` |
+| `7b66358c` | `amnesia` | 134541 | 18 | 116,204 | 4.83 s | 18 s |  |  |
+| `7b66358c` | `blackouts` | 744773 | 18 | 119,047 | 4.88 s | 32 s |  |  |
+| `7b66358c` | `bucket` | 194386 | 7 | 475,150 | 16.45 s | 58 s | `ten-seconds` |  |
+| `7b66358c` | `chaos-forgotten` | 785131 | 18 | 29,167 | 2.40 s | 82 s |  |  |
+| `7b66358c` | `collateral` | 446082 | 18 | 30,000 | 2.94 s | 42 s |  | `audit` |
+| `7b66358c` | `flood` (floods) | 977383 | 18 | 41,534 | 5.24 s | 64 s |  |  |
+| `7b66358c` | `lost-archives` | 379759 | 7 | 340,150 | 1.12 s | 0 s |  |  |
+| `7b66358c` | `turncoats` | 947238 | 18 | 64,101 | 4.69 s | 82 s |  |  |
+| `4cc6923d` | `desks-forgotten` | 42208 | 18 | 77,224 | 8.69 s | 184 s |  |  |
+| `4cc6923d` | `full-rate` | 476244 | 18 | 240,000 | 3.89 s | 32 s |  |  |
+| `4cc6923d` | `horizon` | 529048 | 18 | 16,822 | 4.84 s | 96 s |  |  |
+| `4cc6923d` | `night` | 292495 | 7 | 175,000 | 7.04 s | 180 s |  |  |
+| `4cc6923d` | `outages` | 422962 | 18 | 78,345 | 7.13 s | 88 s |  |  |
+| `4cc6923d` | `pruning` | 426584 | 7 | 900,000 | 2.79 s | 170 s |  |  |
+| `4cc6923d` | `rot` | 733274 | 18 | 57,409 | 4.70 s | 128 s |  |  |
+| `4cc6923d` | `stampede` | 769877 | 30 | 31,260 | 4.72 s | 66 s |  |  |
+| `4cc6923d` | `thirds` | 27658 | 18 | 78,345 | 5.14 s | 210 s |  |  |
+| `724b63d2` | `frozen` | 416643 | 18 | 44,468 | 6.62 s | 0 s |  |  |
+| `724b63d2` | `midnight-slow` (wrong clocks) | 311539 | 18 | 22,000 | 4.02 s | 0 s |  |  |
+| `724b63d2` | `miscompute` | 899434 | 18 | 35,000 | 2.88 s | 0 s |  |  |
+| `b482526a` | `bucket` | 346753 | 7 | 475,150 | 40.23 s | 244 s | `ten-seconds` |  |
+| `b482526a` | `chaos-forgotten` | 31336 | 18 | 29,365 | 2.61 s | 100 s |  |  |
+| `b482526a` | `collateral-blackouts` | 364989 | 18 | 45,487 | 2.16 s | 124 s |  |  |
+| `b482526a` | `collateral-chaos` | 121285 | 18 | 29,994 | 1.74 s | 162 s |  |  |
+| `b482526a` | `governance` | 54299 | 18 | 25,020 | 4.59 s | 24 s |  |  |
+| `b482526a` | `lost-archives` | 297391 | 7 | 340,150 | 20.98 s | 106 s | `ten-seconds` |  |
+| `b482526a` | `rollback-30` | 307178 | 18 | 19,000 | 2.67 s | 8 s |  |  |
+
+`migration.py` kept its 470 checks at `7b66358c` (seed 215908), and 466 at `b482526a` (seed 47729). Before lanes, `rot` kept all at `1e71a1e9` (seed 230855).
+`make test-promises` passed at `3505ad3c`, where `doctor.py` noticed all 106 falsehoods. It also noticed the 15 about links, repos, pledges, totals, dates and cut-offs in each run of `collateral-chaos`.
+
+Not exercised: `flat-stall`, `large-payout`, B16 and D31. Nor were a cut-off for free deliveries, `SET_CUTOFFS`, zones, holidays, a repo whose bond is repaid, a claim that starts on hold, or a damaged object in a bucket.
+No case with observers, a new version or a siege was played. The bucket was MinIO's server on the same machine.
+
+### The late runs
+
+All three are of networks that prune, and remember only 2,000 refs. They are bug 286. The chain went on, and only some of the 20 members waited.
+
+| Run | Late rows | From | Who waited | Cores busy |
+|---|---|---|---|---|
+| `bucket`, 194386 | 376 | 10 s after two validators returned on empty disks | two members with random refs, and one without | 90 to 97% |
+| `bucket`, 346753 | 11,206 | 24 s after that return | four with random refs, and four without | 92 to 99% |
+| `lost-archives`, 297391 | 1,172 | the killing of two validators | four with random refs. The fifth waited 8 s, and all others 5 s | 83 to 94% |
+
+The cause is not known. A random ref must be checked against its member's history, so that is the first place to look. On cores with room `lost-archives` had no wait over 1.12 s. `bucket` was never judged on such cores.
+
+### What else was found
+
+- The audit knows no cut-offs, and took each transfer that missed one for a broken promise. That is the `audit` in the table. In those two runs the checker's own replay knew the cut-off, and agreed with every outcome.
+  The bench now refuses a cut-off that applies to its rows, so these cases' load has only free deliveries. The stories alone now meet the cut-off. One run of `collateral-blackouts` at `724b63d2` was refused before it began.
+- `tidewater status` gave no receipt for a claim that had ended, and the documents didn't define a ref's key. Both have since been mended.
+
+### What the checker had wrong this time
+
+- It expected `short of cash` of a coupon in a currency that is not registered. It now expects `unknown currency`, registers that, and then expects `short of cash`.
+- In the first run of `collateral` (`1e71a1e9`, seed 479110) a story traded a bond before it was issued, and the replay took the time from answers that have none. Two stories waited in vain for a claim's `status`.
+- In the first run of `bucket` (`afb1b440`, seed 967332) it didn't know that a devnet writes its configurations anew. So the restarted nodes had no bucket, and no old history. That run was stopped. Its load had no late row.
+
 ## With format 2
 
 [One checker](../scripts/promises/README.md) now plays the cases, and [its list](../scripts/promises/PROMISES.md) has 40 promises. Its author wrote none of the code under test.
