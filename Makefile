@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz mutants demo check test test-quick test-computing test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
+.PHONY: build faults fuzz mutants demo check test test-quick test-nodes test-computing test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -16,7 +16,7 @@ COMPUTING = ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/scenario 
 # The race detector would find nothing in those or in these, and make them up to ten times slower.
 WAITING = ./scripts/faults ./scripts/mutants ./internal/desk/gateway
 WITHOUT_RACE = $(COMPUTING) $(WAITING)
-WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...))
+WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE) ./internal/node),$(shell go list ./...))
 # Other tests of the replica need the detector, but not this one, which is its longest.
 LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
 
@@ -30,7 +30,12 @@ STAGES = $(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$
 check:
 	@$(STAGES) lint test-quick
 
-test:
+# These run dozens of whole networks in one process, under the race detector and on the real clock. Beside the other
+# stages they don't get the cores to start in time.
+test-nodes:
+	$(GO_TEST) -race ./internal/node
+
+test: test-nodes
 	@$(STAGES) test-computing test-plain test-race test-promises test-typescript test-console test-desks model lint
 
 # All but the tests that are marked with testkit.Slow, and the packages whose tests all run whole networks.

@@ -395,7 +395,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | **open** |
 | [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
 | [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | mended |
-| [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives return to a bucket on empty disks | **open** |
+| [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -82,6 +82,7 @@ We had tuned on none of the last three seeds. Run 11 changed four things at once
 | The night: last ending, and the worst immediate wait | 91 s, 65 s | 62 s, 25 s, and one row unanswered | 40 s, 9.2 s |
 | The grey day: p99 and worst | 14.3 s, 17.9 s | 5.7 s, two rows unanswered, and 37 ledger nodes restarted | 4.7 s, 5.3 s |
 | Offered 50,000 a second for a minute | | 32,000 settled, and one row unanswered | |
+| The deep book | | | 22 s and 24 s, and 89,027 late |
 | `tail-stampede` | | | 13 s and 14 s, and 23,376 late |
 
 - **A wait is a row's age when its block opens, and then the pair of blocks.** In run 10 the age's p99 was 2.5 s when calm and up to 8 s after a fault, and a pair took 1 s to 3.9 s. Now they are 2.2 s, and 0.7 s to 1.7 s, but for the thaw below.
@@ -94,6 +95,7 @@ We had tuned on none of the last three seeds. Run 11 changed four things at once
 - **256 relays no longer double the wait.** But around two of the three drops they added a second, so the larger slack stays off by default.
 - **`tail-stampede` is worse than the 9.65 s that `6bec8f30` once had,** though not on these machines, so it may or may not be a regression. Its seven regions were folded into three, which put 23 validators on each European machine, and three machines were lost at some time during it.
   Two pairs took 7 s each while 1,600 processes started, and nearly all of that was in rounds of votes. That is bug 77.
+- **The deep book's relays needed up to 142 s on empty disks,** against 22 s on one machine, and were needed after 60. So the second drop left 14 s without a block. Until then no wait was over 7 s. Two ledger nodes of 2.5 GB each share 8 GB there. One validator ended by itself, and we did not find out why.
 - **The highest rate is bound by the cores.** A ledger node takes 15 µs a row at 32,000 a second, against 7.3 in a replay with no network, checkpoints or API. We played no rate between 25,000 and 50,000.
 
 We did not play `split-brain`, `blackout`, a night of repos, the ramp with 30% away, or a peak day with every relay an archive.

@@ -22,6 +22,12 @@ async function openBrowser(t: TestContext, errors: string[]) {
   return context;
 }
 
+/** A devnet greets once it has started its nodes, which may not be listening yet. */
+async function visitOnceListening(t: TestContext, page: Page, url: string) {
+  while (!(await fetch(url, { method: "HEAD", signal: t.signal }).then(() => true, () => t.signal.aborted))) await page.waitForTimeout(100);
+  await page.goto(url);
+}
+
 const shows = (page: Page, selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor()
   .catch(async () => assert.fail(`${selector} never showed ${text}. The page says: ${(await page.innerText("body")).replace(/\s+/g, " ").slice(0, 600)}`));
 const finalHeight = async (page: Page) => Number(await page.innerText("#final-height"));
@@ -64,7 +70,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   const context = await openBrowser(t, errors);
   const page = await context.newPage();
   const [, address, watched] = /console +(\S+) +\(validator (\d+)\)/.exec(devnet.greeting)!;
-  await page.goto(address);
+  await visitOnceListening(t, page, address);
 
   const step = (name: string, run: () => Promise<unknown>) => t.test(name, async () => {
     try {
@@ -340,10 +346,7 @@ test("the console in emergency mode", { timeout: 180_000 }, async (t) => {
   const devnet = await Devnet.start(t, "--validators", "4", "--force-emergency");
   const errors: string[] = [];
   const page = await (await openBrowser(t, errors)).newPage();
-  const url = /console +(\S+)/.exec(devnet.greeting)![1];
-  // A devnet greets once it has started its nodes, which may not be listening yet.
-  while (!(await fetch(url, { method: "HEAD", signal: t.signal }).then(() => true, () => t.signal.aborted))) await page.waitForTimeout(100);
-  await page.goto(url);
+  await visitOnceListening(t, page, /console +(\S+)/.exec(devnet.greeting)![1]);
   await shows(page, "#reason", / ([1-9]\d*) of the last \1 blocks of transfers needed emergency mode/);
   await shows(page, "tr[data-stage=final]", "emergency");
   await shows(page, "tr[data-stage=final]", "closing block");
