@@ -95,7 +95,7 @@ We had tuned on none of the last three seeds. Run 11 changed four things at once
 - **256 relays no longer double the wait.** But around two of the three drops they added a second, so the larger slack stays off by default.
 - **`tail-stampede` is worse than the 9.65 s that `6bec8f30` once had,** though not on these machines, so it may or may not be a regression. Its seven regions were folded into three, which put 23 validators on each European machine, and three machines were lost at some time during it.
   Two pairs took 7 s each while 1,600 processes started, and nearly all of that was in rounds of votes. That is bug 77.
-- **The deep book's relays needed up to 142 s on empty disks,** against 22 s on one machine, and were needed after 60. So the second drop left 14 s without a block. Until then no wait was over 7 s. Two ledger nodes of 2.5 GB each share 8 GB there. One validator ended by itself, and we did not find out why.
+- **The deep book's relays needed up to 142 s on empty disks,** against 22 s on one machine, and were needed after 60. So the second drop left 14 s without a block. Until then no wait was over 7 s. Two ledger nodes of 2.5 GB each share 8 GB there. One ledger node was restarted by its watchdog, after a job that computed for 20 s. We did not find out which.
 - **The highest rate is bound by the cores.** A ledger node takes 15 µs a row at 32,000 a second, against 7.3 in a replay with no network, checkpoints or API. We played no rate between 25,000 and 50,000.
 
 We did not play `split-brain`, `blackout`, a night of repos, the ramp with 30% away, or a peak day with every relay an archive.
