@@ -99,3 +99,8 @@ We had tuned on none of the last three seeds. Run 11 changed four things at once
 - **The highest rate is bound by the cores.** A ledger node takes 15 µs a row at 32,000 a second, against 7.3 in a replay with no network, checkpoints or API. We played no rate between 25,000 and 50,000.
 
 We did not play `split-brain`, `blackout`, a night of repos, the ramp with 30% away, or a peak day with every relay an archive.
+
+## The third question: what does a return cost its neighbours?
+
+On one machine a relay returns to the deep book in 22 s, and here in 142. A thaw costs no wait there, and over a second here. Only these machines have the round trips, the tunnels, and two cores that a live relay shares with a dozen returning processes.
+So we record each process's time every 150 ms, and the phases of each return. We also play `tail-stampede` with format 1 on the same machines, to learn whether 14 s is a regression.
