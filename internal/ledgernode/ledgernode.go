@@ -165,6 +165,7 @@ type Node struct {
 func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	n := &Node{config: config, network: config.History.First(), pings: pings{runner: config.Jobs, answer: config.Report}}
 	n.comparing = map[stake.Index]bool{}
+	began := clock()
 	n.evidence.Store(new([]chain.Evidence))
 	if err := n.openMembership(); err != nil {
 		return nil, err
@@ -182,9 +183,11 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	if n.store, err = store.Open(config.Files, config.Data, options); err != nil {
 		return nil, err
 	}
+	storeOpened := clock()
 	if err := n.openLedger(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	config.Log.Info("opened the ledger", "height", n.replica.Final().Height, "store", storeOpened.Sub(began), "loading", clock().Sub(storeOpened))
 	options.Bucket = store.BucketID{}
 	n.openBackup(options)
 	n.start(clock())

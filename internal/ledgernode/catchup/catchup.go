@@ -162,6 +162,7 @@ func (s *Service) Reach(now time.Time, height uint64) {
 		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
 		s.server.behind.Store(true)
+		s.fetcher.replies = replyCount{}
 		s.fetcher.inquireIfDue(now)
 		s.session.markUnsignedFromHere()
 	}
@@ -277,7 +278,7 @@ func (s *syncSession) end(now time.Time) {
 	s.repairs.hurry(store.Gap{First: s.from + 1, Last: s.height()})
 	s.server.staged.Store(nil)
 	s.server.behind.Store(false)
-	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began))
+	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began), "replies", s.fetcher.replies)
 	s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
 		// The store may be ahead of the ledger, with blocks that were in doubt before this session.
 		s.Store.MarkSigned(store.Gap{First: s.Store.Height() + 1, Last: store.EndOfTime})

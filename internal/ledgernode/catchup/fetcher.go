@@ -3,6 +3,7 @@ package catchup
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -73,6 +74,17 @@ type fetcher struct {
 	// the earliest time for the next probe. See reviewOverdue for both.
 	newestAnswered, probeAt time.Time
 	wakeAt                  time.Time
+	// replies is for the log.
+	replies replyCount
+}
+
+// A replyCount says how the attempts have ended since catching up began.
+type replyCount struct{ answered, bytes, busy, unavailable, silent int }
+
+// LogValue implements slog.LogValuer.
+func (c replyCount) LogValue() slog.Value {
+	return slog.GroupValue(slog.Int("answered", c.answered), slog.Int("bytes", c.bytes), slog.Int("busy", c.busy),
+		slog.Int("unavailable", c.unavailable), slog.Int("silent", c.silent))
 }
 
 func newFetcher(config *Config, random *rand.Rand) *fetcher {
@@ -105,6 +117,7 @@ func (f *fetcher) dispatch(now time.Time) {
 	for len(f.attempts) > 0 && now.Sub(f.attempts[0].sentAt) >= answerLifetime {
 		f.Health.BackOff(f.attempts[0].source.peer, now)
 		f.conclude(f.attempts[0]).learn(answerLifetime)
+		f.replies.silent++
 	}
 	f.wakeAt = time.Time{}
 	if len(f.requests) == 0 {
@@ -219,10 +232,13 @@ func (f *fetcher) receive(now time.Time, from stake.Index, reply message) {
 	switch took := now.Sub(a.sentAt); reply.kind {
 	case busy:
 		s.refused(now, busyRest)
+		f.replies.busy++
 	case unavailable:
 		s.refused(now, unavailableRest)
+		f.replies.unavailable++
 	default:
 		s.learn(took)
+		f.replies.answered, f.replies.bytes = f.replies.answered+1, f.replies.bytes+len(reply.body)
 		f.delivery += (took - f.delivery) / 8
 		if a.request.query.kind.isLarge() {
 			f.newestAnswered, f.probeAt = timer.Later(f.newestAnswered, a.sentAt), now.Add(max(probeGap, f.delivery))

@@ -68,6 +68,7 @@ func (s *syncSession) advanceSnapshotSync(now time.Time) {
 		s.awaitManifest(now, stuck)
 	case s.working:
 	case stuck || s.height() >= snapshot.manifest.Height:
+		s.Logger.Info("gave up on a checkpoint", "height", snapshot.manifest.Height, "stuck", stuck, "answers_left", len(snapshot.wanted)+snapshot.underWay)
 		s.abandonSnapshotSync()
 		s.dropBlocks()
 		s.progressAt, s.weighed, s.snapshotTook, s.whole = now, 0, now.Sub(snapshot.askedAt), stuck && !s.whole
@@ -76,7 +77,7 @@ func (s *syncSession) advanceSnapshotSync(now time.Time) {
 	case !snapshot.listed:
 		s.findWantedPieces(snapshot)
 	default:
-		s.importCheckpoint(snapshot)
+		s.importCheckpoint(now, snapshot)
 	}
 }
 
@@ -309,8 +310,9 @@ func (s *syncSession) stage(snapshot *snapshotSync, indexes []int, pieces [][]by
 	})
 }
 
-func (s *syncSession) importCheckpoint(snapshot *snapshotSync) {
+func (s *syncSession) importCheckpoint(now time.Time, snapshot *snapshotSync) {
 	manifest := snapshot.manifest
+	s.Logger.Info("fetched a checkpoint", "height", manifest.Height, "took", now.Sub(snapshot.askedAt), "replies", s.fetcher.replies, "delivery", s.fetcher.delivery)
 	s.change(forBytes(snapshot.errand.Loaded, pieceCost), func() ([]chain.FinalBlock, error) {
 		if manifest.Height <= s.height() {
 			return nil, nil
@@ -322,6 +324,7 @@ func (s *syncSession) importCheckpoint(snapshot *snapshotSync) {
 		return []chain.FinalBlock{manifest.Final()}, err
 	}, func() {
 		if s.height() >= manifest.Height {
+			s.Logger.Info("imported a checkpoint", "height", manifest.Height, "took", s.progressAt.Sub(now))
 			s.snapshot, s.snapshotTook, s.whole = nil, s.progressAt.Sub(snapshot.askedAt), false
 			s.repairs.stretches = nil // The pass that is under way may take days, and the new gap can't wait.
 		}
