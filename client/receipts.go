@@ -85,7 +85,9 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 		if header.Height > l.height+1 || !claimsNoOutcomes(final.Finality) {
 			l.newsAt = header.Height
 		}
-		l.height = header.Height
+		if l.height = header.Height; l.newsAt == l.height {
+			c.trace("shown", nil, l)
+		}
 		c.reviewTails(now)
 	}
 	return answers, nil

@@ -215,6 +215,7 @@ func (c *Client) readOn(t *tail, now time.Time) {
 			t.lastAsked.slowReadAt = now
 		}
 		t.asked, t.lastAsked, t.askMoreAt = append(t.asked, tailRead{l, l.newsAt}), l, now.Add(l.shortestTrip+t.patience)
+		c.trace("asked", nil, l)
 		request := &v1.SettleRequest{Tail: &v1.TailRequest{Tail: t.number, FromNumber: t.from.Number, FromHeight: t.from.Height}}
 		l.enqueue(nil, outgoing{SettleRequest: request, reader: t.signer, connection: l.connection}, now)
 	}
@@ -282,6 +283,7 @@ func (c *Client) onTailPage(ctx context.Context, l *link, said *v1.TailPage) (an
 		}
 		c.followTable(c.now())
 		if moved = t.isMovedBy(page) && c.checkHead(page.Head) == nil; moved {
+			c.trace("read", nil, l)
 			t.noteProgress(l, len(said.Page), c.now())
 			answers = c.takePage(t, l, page)
 		}

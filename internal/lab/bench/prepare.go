@@ -74,7 +74,7 @@ func (r *run) connect() (err error) {
 	if len(r.cluster.Observers) > 0 {
 		r.nodes = r.cluster.ObserverNodes()
 	}
-	if r.client, err = r.newClient(); err != nil {
+	if r.client, err = r.newClient(nil); err != nil {
 		return err
 	}
 	if share != nil {
@@ -84,8 +84,8 @@ func (r *run) connect() (err error) {
 	return nil
 }
 
-func (r *run) newClient() (*client.Client, error) {
-	return client.New(client.Options{Genesis: r.network.Genesis, Nodes: r.nodes, Warn: r.warn})
+func (r *run) newClient(trace func(client.Event)) (*client.Client, error) {
+	return client.New(client.Options{Genesis: r.network.Genesis, Nodes: r.nodes, Warn: r.warn, Trace: trace})
 }
 
 func (r *run) disconnect() {

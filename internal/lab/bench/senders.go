@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 )
 
@@ -20,6 +22,7 @@ const validity = 24 * time.Hour
 type sender struct {
 	*client.Client
 	orders orderStream
+	count  int
 }
 
 // prepareOrders reads the keys, and deals the orders out among the senders. An order is signed only when it is due.
@@ -42,7 +45,7 @@ func (d *desk) prepareOrders() (err error) {
 		if err != nil {
 			return err
 		}
-		d.senders = append(d.senders, &sender{orders: orders})
+		d.senders = append(d.senders, &sender{orders: orders, count: len(sendings)})
 	}
 	return nil
 }
@@ -74,13 +77,25 @@ func (d *desk) deal() (hands [][]workload.Sending) {
 func (d *desk) connectSenders() error {
 	var connecting errgroup.Group
 	connecting.SetLimit(runtime.GOMAXPROCS(0))
-	for _, sender := range d.senders {
+	for busier, sender := range slices.SortedFunc(slices.Values(d.senders), func(a, b *sender) int { return b.count - a.count }) {
 		connecting.Go(func() (err error) {
-			sender.Client, err = d.newClient()
+			sender.Client, err = d.newClient(d.tracer(busier + 1))
 			return err
 		})
 	}
 	return connecting.Wait()
+}
+
+// tracer records the events of the busiest client, and of one that is ordinary. It is nil for the others.
+func (d *desk) tracer(rank int) func(client.Event) {
+	if rank != 1 && rank != 10 {
+		return nil
+	}
+	return func(event client.Event) {
+		if d.begun.Load() {
+			d.record.Traces.Add(record.Trace{At: d.now(), Rank: rank, Event: event})
+		}
+	}
 }
 
 func (d *desk) disconnectSenders() {

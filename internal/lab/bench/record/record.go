@@ -33,6 +33,7 @@ const (
 	eventsFile       = "events.jsonl.gz"
 	samplesFile      = "samples.jsonl.gz"
 	tablesFile       = "tables.jsonl.gz"
+	tracesFile       = "traces.jsonl.gz"
 	timelinesFile    = "timelines.jsonl.gz"
 	logsFile         = "logs.jsonl.gz"
 )
@@ -242,4 +243,11 @@ type Timeline struct {
 type Log struct {
 	Validator int    `json:"validator"`
 	Tail      string `json:"tail"`
+}
+
+// Trace is an event of one of a machine's clients. Rank is 1 for the busiest.
+type Trace struct {
+	At    workload.Millis `json:"at_ms"`
+	Rank  int             `json:"rank"`
+	Event any             `json:"event"`
 }

@@ -31,6 +31,7 @@ type Writer struct {
 	Logs         Stream[Log]
 	Timelines    Stream[Timeline]
 	Tables       Stream[Table]
+	Traces       Stream[Trace]
 	// Dir is the record's own folder.
 	Dir string
 
@@ -48,7 +49,7 @@ func (w *Writer) streams() map[string]flusher {
 		answersFile: &w.Answers, buyersFile: &w.Buyers, endingsFile: &w.Endings,
 		stepsFile: &w.Steps, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
 		observationsFile: &w.Observations, eventsFile: &w.Events, samplesFile: &w.Samples, logsFile: &w.Logs, tablesFile: &w.Tables,
-		timelinesFile: &w.Timelines,
+		timelinesFile: &w.Timelines, tracesFile: &w.Traces,
 	}
 }
 
