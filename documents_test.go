@@ -115,7 +115,7 @@ func TestTheJournalIndexesEveryEntry(t *testing.T) {
 }
 
 func TestThePageOnReceiptsGivesTheRangeOfEveryParameter(t *testing.T) {
-	rows := regexp.MustCompile("(?m)^\\| `(\\w+)` \\| ([\\d,]+)[^|]* \\| ([\\d,]+)[^|]* \\|$").FindAllStringSubmatch(readAll(t, "receipts.md")["docs/receipts.md"], -1)
+	rows := regexp.MustCompile("(?m)^\\| `(\\w+)` \\| ([\\d,]+)[^|]* \\| ([\\d,]+)[^|]* \\|$").FindAllStringSubmatch(readAll(t, "receipts.md")["docs/specification/receipts.md"], -1)
 	if numbers := reflect.TypeFor[genesis.Parameters]().NumField() - 2; len(rows) != numbers { // roll_call and observers are flags.
 		t.Errorf("it has the ranges of %d parameters, of %d", len(rows), numbers)
 	}
@@ -126,7 +126,7 @@ func TestThePageOnReceiptsGivesTheRangeOfEveryParameter(t *testing.T) {
 			parameters := genesis.DefaultParameters()
 			parameters.IterationTimeout, parameters.MaxIterationTimeout, parameters.RelayStakePercent, parameters.CheckStakePercent = 20, 600_000, 100, 34
 			if err := cmp.Or(json.Unmarshal(fmt.Appendf(nil, "{%q: %d}", row[1], value), &parameters), parameters.Validate()); (err == nil) != valid {
-				t.Errorf("by docs/receipts.md, a %s of %d is valid: %t, but checking it gives %v", row[1], value, valid, err)
+				t.Errorf("by docs/specification/receipts.md, a %s of %d is valid: %t, but checking it gives %v", row[1], value, valid, err)
 			}
 		}
 	}

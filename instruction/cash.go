@@ -1,6 +1,6 @@
 package instruction
 
-// The kinds by which a treasurer runs a member's cash. docs/cash.md has their rules.
+// The kinds by which a treasurer runs a member's cash. docs/specification/cash.md has their rules.
 const (
 	// Sweep is a standing order. At each cut-off it moves all but Amount of Currency from From to To, as an AskWithdrawal
 	// does.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// AddHoliday makes Date no business day. Enough operators sign, By first. docs/business-day.md has the rules.
+// AddHoliday makes Date no business day. Enough operators sign, By first. docs/specification/business-day.md has the rules.
 const AddHoliday Kind = 46
 
 // SetCutOffs gives the network these CutOffs from Date on. It is signed as an AddHoliday is.

@@ -13,7 +13,7 @@ import (
 
 // Signers in other languages are written from the document, so its example must stay true.
 func TestDocumentedExample(t *testing.T) {
-	document := strings.Join(strings.Fields(string(must.Get(os.ReadFile("../docs/encoding.md")))), "")
+	document := strings.Join(strings.Fields(string(must.Get(os.ReadFile("../docs/specification/encoding.md")))), "")
 	in := signed(trade())
 	message := in.Signatures[0].appendMessageFor(nil, testChain, &in)
 	key, _ := testKeys(5, 0)

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// The kinds by which the network is governed. docs/governance.md has their rules.
+// The kinds by which the network is governed. docs/specification/governance.md has their rules.
 const (
 	// Amend hands in an Amendment, and is sent by the member By. The amendment's authority comes from what is inside
 	// it, such as the operators' approvals, and not from its sender.

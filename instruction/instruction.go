@@ -1,5 +1,5 @@
 // Package instruction defines what a member can ask of the ledger, how that is encoded and signed, and the outcomes it
-// can have. docs/encoding.md specifies the same bytes for other languages.
+// can have. docs/specification/encoding.md specifies the same bytes for other languages.
 //
 // An instruction's name is its sender and its ref. Its terms are everything but Checked, its expiry and its signatures: a
 // later instruction with the same name and terms is a retry, and is answered with the first one's outcome.

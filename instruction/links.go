@@ -9,7 +9,7 @@ import (
 // Modify changes the priority of By's side of the open trade Target, or whether that side allows parts.
 const Modify Kind = 21
 
-// The outcomes of links and repos. docs/collateral.md has the rules.
+// The outcomes of links and repos. docs/specification/collateral.md has the rules.
 const (
 	// LinkNotOpen refuses a link to a ref that is used, and is not that of an open trade.
 	LinkNotOpen Outcome = iota + 45

@@ -10,7 +10,7 @@ import (
 )
 
 // Register enters Asset in the register, with its BondTerms if it is a bond. By is its issuer or cash agent.
-// docs/register.md has the rules.
+// docs/specification/register.md has the rules.
 const Register Kind = 45
 
 // The endings that the register gives.

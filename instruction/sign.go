@@ -80,7 +80,7 @@ func (in *Instruction) Sign(chainID [32]byte, signer Signer) (err error) {
 	return err
 }
 
-// SignMessage signs bytes as they are. They must begin with a domain that says what they are: see docs/encoding.md.
+// SignMessage signs bytes as they are. They must begin with a domain that says what they are: see docs/specification/encoding.md.
 func (s Signer) SignMessage(message []byte) (signature [ed25519.SignatureSize]byte, err error) {
 	if secret, inMemory := s.Secret.(ed25519.PrivateKey); inMemory {
 		return [ed25519.SignatureSize]byte(voi.Sign(voi.PrivateKey(secret), message)), nil

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// The kinds by which a member says who may act for it. docs/users.md has their rules.
+// The kinds by which a member says who may act for it. docs/specification/users.md has their rules.
 const (
 	// Approve is By's consent to the instruction Target, which awaits approval and has the terms TermsHash. Its ref
 	// must come from ApprovalRef.

@@ -6,7 +6,7 @@
 A relay that had a certificate stopped forwarding votes and told nobody, so faulty collectors could starve the fallback collectors by showing it to a few. And a candidate was sent only once.
 On real machines, equivocation by 30% of stake raised a relay's consensus traffic 18-fold.
 
-We wanted a few rules from which both a bound on the time and a budget for the work follow. [The protocol](../docs/protocol.md#6-routing) has the rules and both arguments.
+We wanted a few rules from which both a bound on the time and a budget for the work follow. [The protocol](../docs/specification/protocol.md#6-routing) has the rules and both arguments.
 
 ## The options
 
@@ -67,7 +67,7 @@ The budget bounds that, but only by the number of leaves. A leaf should have to 
 ## The longest wait
 
 Suppose that 70% of stake is honest and connected, and that a message takes `δ` = 80 ms with the work on it. The attacker holds the first proposer and all twelve public collectors of three pairs of heights in a row, which takes most of its 30%.
-There are at most 256 relays, so the timeout `T` is 600 ms, the interval 2 s, and the wait for collectors `W` 400 ms. [A round of votes](../docs/protocol.md#the-bound) takes 360 ms if a collector is honest. Otherwise it takes 640 ms, or 440 ms after the first such round of a pair.
+There are at most 256 relays, so the timeout `T` is 600 ms, the interval 2 s, and the wait for collectors `W` 400 ms. [A round of votes](../docs/specification/protocol.md#the-bound) takes 360 ms if a collector is honest. Otherwise it takes 640 ms, or 440 ms after the first such round of a pair.
 
 Two figures come up more than once.
 
@@ -207,4 +207,4 @@ This is the most that any honest validator did for consensus in one pair of heig
 | The busiest relay, in the median run | 2,789 | 2,425 | 2,815 | 2,999 | 517 |
 | In any run | 15,325 (`crowd-relays`) | 29,602 (`crowd-relays`) | 44,636 (`crowd-relays`) | 15,562 (`dribble-batches`) | 3,481 (`crowd-relays`) |
 
-What comes in includes all that attackers send. [The budget](../docs/protocol.md#the-budget) is for each link, so a relay's total is highest when every faulty leaf takes it for an uplink.
+What comes in includes all that attackers send. [The budget](../docs/specification/protocol.md#the-budget) is for each link, so a relay's total is highest when every faulty leaf takes it for an uplink.

@@ -217,7 +217,7 @@ These stayed under 8 s:
 
 With 33% of stake, two runs each of `equivocate`, `spoil-seal`, `veto-blocks`, `skip-first-wave` and `bury-transfers` on 200 validators broke no promise of safety. The last waited 13.4 s, before padding excused nothing.
 
-We only read, and did not attack, the links' quotas, guests, full relays, stand-ins and the watchdog. We found nothing there beyond the limits that [the protocol](../docs/protocol.md#6-routing) states.
+We only read, and did not attack, the links' quotas, guests, full relays, stand-ins and the watchdog. We found nothing there beyond the limits that [the protocol](../docs/specification/protocol.md#6-routing) states.
 
 ### What is still open
 

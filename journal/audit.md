@@ -17,7 +17,7 @@ and the report 31,655 and 143,117.
 
 ## One judge in Go
 
-The report had a judge of its own at first, so with [the second checker](../docs/promises.md#a-second-checker) a run had three. Each new rule had to be written three times, the report's judge checked the least,
+The report had a judge of its own at first, so with [the second checker](../docs/specification/promises.md#a-second-checker) a run had three. Each new rule had to be written three times, the report's judge checked the least,
 and the second checker, which checks the most, ran only by hand. Now the report prints the audit's verdict, and `make test` runs the second checker.
 
 `late` is not simply the audit's `ten-seconds`, which also times a waiting row's first receipt, and so can count a row twice. That field is a public interface, so the audit counts it apart, from the same timeline.

@@ -2,7 +2,7 @@
 
 *Its first section is superseded by [two-processes](two-processes.md): a ledger is now a process that is started and stopped.*
 
-Consensus can [hand over](../docs/protocol.md) to a new table. But a node was built around things that could never change: its index, its keys, its peers' keys, and whether it has a ledger.
+Consensus can [hand over](../docs/specification/protocol.md) to a new table. But a node was built around things that could never change: its index, its keys, its peers' keys, and whether it has a ledger.
 Only the ways that we chose were built and measured. The others were set aside by argument.
 
 ## Changing roles

@@ -1,7 +1,7 @@
 # Wrong clocks, and why the promises assume right ones
 
 Trades fall due and lapse by the time in a block. With 27% of stake down and 16% with clocks two minutes slow, [the schedule `skewed`](promises.md#after-the-work-on-backlogs) held that time back,
-and such trades ended up to 27.7 s late. **We changed no rule then.** A [poll of the clocks](bugs/bug-73-wrong-clocks.md) has since mended every case but the one below, in which no quorum is left to ask. The promises [state what they assume of clocks](../docs/promises.md#assumptions).
+and such trades ended up to 27.7 s late. **We changed no rule then.** A [poll of the clocks](bugs/bug-73-wrong-clocks.md) has since mended every case but the one below, in which no quorum is left to ask. The promises [state what they assume of clocks](../docs/specification/promises.md#assumptions).
 
 ## The cause
 

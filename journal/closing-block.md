@@ -5,7 +5,7 @@ block was simply the next one, 2 s away. So the slowest 1% waited 4.8 s, of whic
 have hidden that, but the requirements say 2 s.
 
 **What we chose.** Every block of transfers is followed at once by a *closing block*. It is empty, has no proposer and no committee, and is fully determined by its parent.
-[protocol.md](../docs/protocol.md#1-validators-ledger-nodes-and-heights) describes it.
+[protocol.md](../docs/specification/protocol.md#1-validators-ledger-nodes-and-heights) describes it.
 
 ## The two ways
 

@@ -20,7 +20,7 @@ It was written from the pages alone, and compared on random days at five budgets
 
 - Under a backlog, the ledger dated `repaid` before the trade had entered.
 - Six points that the pages left open, which they now settle.
-- The budget shows in one more way: a linked side that is matched late, while the clock is behind. The random days avoid that, and [the page](../docs/lifecycle.md#the-settlement-clock) says so.
+- The budget shows in one more way: a linked side that is matched late, while the clock is behind. The random days avoid that, and [the page](../docs/specification/lifecycle.md#the-settlement-clock) says so.
 - Its own mistake, on one day in 400: it listed a pass's fresh trades once, but a link's notice can now make one fresh between two windows.
 
 Playing the tutorial in messages found that a member who was admitted later couldn't ask for an empty account's statement: the gateway looked for opening books that it never had.

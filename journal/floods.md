@@ -5,7 +5,7 @@ Our first answer held back any member with more pending than all the others toge
 Beside it stood a reserve for each batcher, and turns for batchers in a full block. That brought one flooder down to 8.4 s. But two members together passed the
 test, and a validator's replays counted against their innocent sender.
 
-**What we did.** Weighted fair queueing, with weights in the genesis: [docs/network.md](../docs/network.md#shares) has the rules. Every limit is a *dynamic threshold*, as in
+**What we did.** Weighted fair queueing, with weights in the genesis: [docs/specification/network.md](../docs/specification/network.md#shares) has the rules. Every limit is a *dynamic threshold*, as in
 a switch's shared buffer (Choudhury and Hahne, 1998): each party may have as much as is still free. It needs no count of the flooders, and never fills.
 
 **Measured** with 16 validators, of which 8 are relays, on 6 cores of a busy machine. That is half a core for each relay. 180 members send 1,000 transfers a second, and the waits are theirs.

@@ -14,7 +14,7 @@ With 443 its links timed out and were dialled again, and the network settled 250
 | Desks spread their rows over all relays | 1 | one for each relay, of fewer rows | Every batcher's cuts cost every relay a packet, so this too trades bytes for packets. Only argued |
 | **About twelve forwarders, each for a group within one region** | 2 | about 17 | |
 
-The second hop stays in a region, so it adds little time, and the next proposer is still sent each batch directly. [The description](../docs/network.md#forwarders) has the rules.
+The second hop stays in a region, so it adds little time, and the next proposer is still sent each batch directly. [The description](../docs/specification/network.md#forwarders) has the rules.
 
 ## What it gained
 

@@ -4,7 +4,7 @@
 
 Consensus changes the table one change at a time, once enough stake is ready. That left the ledger three questions. How does an amendment get into a block, when a validator
 is no member and a leaf sees no instruction? What happens behind a change that is never ready? And what stops a flood, when checking one amendment costs as much as a hundred transfers?
-[The rules](../docs/governance.md) are the answer. The options were weighed on paper, and only the chosen ones were built.
+[The rules](../docs/specification/governance.md) are the answer. The options were weighed on paper, and only the chosen ones were built.
 
 ## Getting in
 

@@ -1,7 +1,7 @@
 # Receipts that outlive the table
 
 **The problem.** A receipt was checked against the genesis file's stakes and keys. Once those can change, a desk must learn the later tables without trusting anyone,
-receipts of ten years ago must still verify, and a table that has retired must not be able to speak for today. [receipts.md](../docs/receipts.md#handovers) has the result.
+receipts of ten years ago must still verify, and a table that has retired must not be able to speak for today. [receipts.md](../docs/specification/receipts.md#handovers) has the result.
 
 ## Decisions
 

@@ -2,7 +2,7 @@
 
 **The problem.** A receipt proved one outcome, but nothing proved that a member had seen them all. Clients believed nodes with a third of stake for that. A past day's statement read every later block, at 3.5 to 5 ms each (bug 268), and listed today's open trades (256). And [using each ref once](refs-once.md) needs a desk to prove to itself that a ref is unused.
 
-**The choice.** Each block's state covers a mountain range of every member's outcomes: [the specification](../docs/histories.md). One feed then serves refs, statements, exports and the gateway.
+**The choice.** Each block's state covers a mountain range of every member's outcomes: [the specification](../docs/specification/histories.md). One feed then serves refs, statements, exports and the gateway.
 
 | Question | Options | Chosen |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **The problem.** Validators, stakes, keys and parameters have to change while blocks keep coming, and a change must never stall the chain or fork it.
 The three signing rules rest on quorums of neighbouring heights sharing an honest validator. Two tables' quorums need share nobody.
-[protocol.md](../docs/protocol.md#9-changing-the-table) has the design, and [handovers](handovers.md) the formats.
+[protocol.md](../docs/specification/protocol.md#9-changing-the-table) has the design, and [handovers](handovers.md) the formats.
 
 ## Options
 

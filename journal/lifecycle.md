@@ -4,7 +4,7 @@
 
 **The problem.** A trade that was short for a minute failed for both firms, and a T+1 trade couldn't be entered at all. Letting trades wait is easy. What is hard is that members then decide how much work the ledger
 owes: one credit can concern 100,000 trades, and a million can fall due in one millisecond. Every relay must do that work in the same order, and ordinary transfers must keep their p99 within 0.3 s meanwhile.
-[docs/lifecycle.md](../docs/lifecycle.md) has the rules, and [netting](netting.md) the choice of which trades settle together.
+[docs/specification/lifecycle.md](../docs/specification/lifecycle.md) has the rules, and [netting](netting.md) the choice of which trades settle together.
 
 ## What we chose
 

@@ -14,4 +14,4 @@ Within a day it goes by the old time, since a late trade can still settle. With 
 
 **A jump back** is the same. If a day ends by the old time, a block of the new day ends that day early if the clocks were put right, and one of the old day is backdated if they went wrong.
 
-Messages can't tell the worlds apart, since machines that are paused together see no gap in each other's. Only those outside Q saw one, and [their word counts](../docs/protocol.md#polling-the-clocks) as soon as they hold over a third.
+Messages can't tell the worlds apart, since machines that are paused together see no gap in each other's. Only those outside Q saw one, and [their word counts](../docs/specification/protocol.md#polling-the-clocks) as soon as they hold over a third.

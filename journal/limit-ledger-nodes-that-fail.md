@@ -25,4 +25,4 @@ The ledger share asks for no more than the last two rows, where the core holds 7
 | 90% | 569 | 45% | 15% |
 | 100% | 2,000 | 50% | 20% |
 
-Beyond 256 relays [the timeouts stretch](../docs/protocol.md#5-timing) too, and the longest wait under attack with them.
+Beyond 256 relays [the timeouts stretch](../docs/specification/protocol.md#5-timing) too, and the longest wait under attack with them.

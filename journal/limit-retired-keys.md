@@ -5,7 +5,7 @@
 **An old fork.** In one run the chain forked under table 1, and a quarter of stake was left on the shorter side. The longer side has since replaced most of its keys. That quarter now shows its seals.
 In another run nothing forked. The quarter is malicious, and has gathered the keys that were replaced, and has made the same seals with them. The others see the same in both runs. If they halt in the first, retired keys and under a third of stake halt them in the second.
 
-So a seal counts only while [a third of the present stake has signed it](../docs/protocol.md#a-fork). A certificate has over two-thirds, so that lasts until about half of its signers have gone.
+So a seal counts only while [a third of the present stake has signed it](../docs/specification/protocol.md#a-fork). A certificate has over two-thirds, so that lasts until about half of its signers have gone.
 That line has a price too. An honest validator may sign Seal for a block that then loses. If it and faulty validators hold a third of the present stake, retired keys could later complete that seal, and halt the network. Nothing would be reversed.
 
 **A node that was away** knows only table 1. In one run table 1 is still in force, and a quorum of it answers the node, which must then go on within seconds. In another those keys have retired, an attacker has them, and the true chain's answers are slower.

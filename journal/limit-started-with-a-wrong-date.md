@@ -20,4 +20,4 @@ Suppose that S has learnt from a quorum that it is Monday, though its clock show
 - All of that quorum's honest clocks were a day slow, and the 30% has since been put right. So the assumption about clocks did not hold when S asked, though it does now.
 - The machines of S and the 31% were then paused for a day, and nobody has set their clocks. That of S shows Tuesday, and is right. Any shorter pause will do as well, if a day ends in it.
 
-So whatever corrects a clock must assume that the others' were sound at that time, and that its own has kept pace since or been set. [The promises](../docs/promises.md#assumptions) say so. Neither is asked of a clock that no poll has found wrong, but where the first fails, [a poll finds right clocks wrong](bugs/bug-112-a-poll-outvoted-right-clocks.md).
+So whatever corrects a clock must assume that the others' were sound at that time, and that its own has kept pace since or been set. [The promises](../docs/specification/promises.md#assumptions) say so. Neither is asked of a clock that no poll has found wrong, but where the first fails, [a poll finds right clocks wrong](bugs/bug-112-a-poll-outvoted-right-clocks.md).

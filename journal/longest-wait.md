@@ -1,7 +1,7 @@
 # The longest wait, checked against the code
 
 **The problem.** [Our last sum](anchors.md#the-longest-wait) came to 9.43 s, and listed extras that together passed 10 s. We wanted a sum that holds for the code as it is, with fewer extras.
-[The protocol](../docs/protocol.md#the-longest-wait) now has it. It comes to 9.8 s and the turns of two tickets, and takes in wasted tickets, faulty forwarders and relays that are a round apart.
+[The protocol](../docs/specification/protocol.md#the-longest-wait) now has it. It comes to 9.8 s and the turns of two tickets, and takes in wasted tickets, faulty forwarders and relays that are a round apart.
 **It still doesn't cover every attacker,** and the protocol lists what it leaves out. Every figure here is simulated or worked out. None is from real machines.
 
 ## What was false
@@ -109,4 +109,4 @@ The p99 is within 0.5 s in every pair. **The worst wait is not, with seed 1,** b
 | A minute with `sequential_iterations` at 0, so that every height is in emergency mode | 267 | 353 | 441 | 0.163 |
 
 The highest ratio is 1.7, for what comes in under equivocation. That run took `split-brain`'s rows from 50 s on, without its other faults, and its worst wait was 4.35 s.
-An equivocator there doesn't aim at the anchors. Attacks that make every round go to them cost them more, and [the budget](../docs/protocol.md#the-budget) is the only bound on that.
+An equivocator there doesn't aim at the anchors. Attacks that make every round go to them cost them more, and [the budget](../docs/specification/protocol.md#the-budget) is the only bound on that.

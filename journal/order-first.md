@@ -4,7 +4,7 @@
 On 122 two-core VMs, `tag-team` kept desks waiting for 12 to 27 s. The worst came when those who had just returned were needed, since the last of them took half a minute to catch up.
 
 **What we chose.** Validators vote on headers and certificates alone. Ledger nodes with 37% of all stake sign that they hold and have checked a block, beside the committee's vote, so that adds no round.
-[The protocol](../docs/protocol.md#1-validators-ledger-nodes-and-heights) has the rules, and [two-processes](two-processes.md) says how the two run. We extended the model first, to prove that an ordered block is always held by an honest node.
+[The protocol](../docs/specification/protocol.md#1-validators-ledger-nodes-and-heights) has the rules, and [two-processes](two-processes.md) says how the two run. We extended the model first, to prove that an ordered block is always held by an honest node.
 
 ## Against a simpler design
 

@@ -18,7 +18,7 @@ So a proposer named batches that the others had yet to check, blocks took ever l
 | **A window of 3 s of checking and executing** | Kept |
 
 A relay takes a submission only if the window has room, and refuses the rest before it looks at a signature. So relays have no queue, and lose nothing that they accept. The backlog waits at the desks, which send it oldest first.
-[The description](../docs/network.md#overload) has the rules.
+[The description](../docs/specification/network.md#overload) has the rules.
 
 In the mempool's model, ten relays are offered three times what they can check:
 
@@ -65,7 +65,7 @@ so a crowded network comes to rest at about 1.3 threads and three times the usua
 ## Only the overlay waits longer
 
 An attack and a burst together took the stretched timeout to 7.8 s, which one faulty proposer could then waste. But the work that slowness makes is the overlay's: appeals and repeats.
-So now only its waits stretch, and only to the time that this machine would itself need to collect a round. [The protocol](../docs/protocol.md#crowded-machines) has the rule.
+So now only its waits stretch, and only to the time that this machine would itself need to collect a round. [The protocol](../docs/specification/protocol.md#crowded-machines) has the rule.
 A crowded network can therefore still run out of time for a proposer: in the runs below, about one height in ten went to emergency mode.
 
 These are the 200 validators on 8 cores again, with a million accounts, on a machine whose other cores were busy. The desks share the 8 cores, and a run ends 30 s after its last row.
@@ -130,7 +130,7 @@ In the scenario `deadlines`, 20,000 trades fall due just as 30% of stake freezes
 ## 2,000 equal stakes
 
 This table has 1,407 relays, all linked to each other. With 1,000 equal stakes the simulated network was already 100% busy at its first height, because 704 relays appealed to 334 anchors.
-So on such a table [a few drawn relays stand in for the anchors](../docs/protocol.md#flat-stake-tables). The price is that the bound on a round doesn't hold there against an attacker.
+So on such a table [a few drawn relays stand in for the anchors](../docs/specification/protocol.md#flat-stake-tables). The price is that the bound on a round doesn't hold there against an attacker.
 
     tidelab workload --out W --validators 2000 --stake equal --rate R --duration 20s
     tidelab sim play --workload W --slowness 1

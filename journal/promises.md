@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-[The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
+[The promises](../docs/specification/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
 ## With lanes, collateral and buckets
@@ -214,7 +214,7 @@ Of its 47 promises, 27 were kept in every run, 19 were broken, and the one about
 | 36% of stake is rolled back to true snapshots | Two final chains. Every node halted when they met | [A limit](limit-snapshots-of-a-machine.md) |
 | Most ledgers are lost while the rest are cut off | 771 receipts lost their block | [A limit](limit-copies-of-a-block.md) |
 | 71% starts with fast clocks | 6,988 rows expired a day early | [A limit](limit-a-quorums-clocks.md) |
-| 30,000 trades fall due together, with near give-up times | 78 lapsed with no try, and thousands had their first try after that time | [246](bugs/bug-246-lapsed-between-two-turns.md), and [the rule](../docs/lifecycle.md#rules) |
+| 30,000 trades fall due together, with near give-up times | 78 lapsed with no try, and thousands had their first try after that time | [246](bugs/bug-246-lapsed-between-two-turns.md), and [the rule](../docs/specification/lifecycle.md#rules) |
 | 36% returns on empty or copied disks | It stalls | [A limit](limit-lost-records.md) |
 | In an outage, a needed validator gets a wrong date, or starts slow over a day's end | Waits of 46.0 and 19.9 s | [A limit](limit-started-with-a-wrong-date.md) |
 | On 80 validators with 30% away, ledger nodes are very slow | A wait of 32.5 s | [83](bugs/bug-83-slow-ledger-nodes.md) |

@@ -2,7 +2,7 @@
 
 **[Lanes](lanes.md) have since replaced much of this.**
 
-*How bugs [74](bugs/bug-74-replays-collapse-the-chain.md), [75](bugs/bug-75-a-censor-holds-a-member-back.md) and [76](bugs/bug-76-outlast-canvass.md) were dealt with, and notes on [77](bugs/bug-77-collapse-on-crowded-machines.md). [network.md](../docs/network.md#censorship) has the rules.*
+*How bugs [74](bugs/bug-74-replays-collapse-the-chain.md), [75](bugs/bug-75-a-censor-holds-a-member-back.md) and [76](bugs/bug-76-outlast-canvass.md) were dealt with, and notes on [77](bugs/bug-77-collapse-on-crowded-machines.md). [network.md](../docs/specification/network.md#censorship) has the rules.*
 
 **The problem.** A batch cost its sender nothing, and all that followed was rationed by what the batch claimed to hold. Only honest batchers obeyed the window. A receiver had a fixed room of twelve blocks, and decoded even what it then dropped.
 Honest proposers filled blocks with the junk, which freed the room, and a full block is followed at once. And a block didn't prove who made each batch, so there was no bound on what it could owe.

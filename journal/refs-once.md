@@ -12,7 +12,7 @@ To tell an arbitrary new ref from all old ones, somebody must hold them all: 41 
 | An accumulator | About 1 KB and 30 hashes a transfer, and an archive for each payment |
 | **Floors, and a signed claim below them** | A desk with random refs must download its own once, from an archive that it needn't trust |
 
-We took the last. [ledger.md](../docs/ledger.md#refs) has the rules. It gives up availability in one case, and safety in none.
+We took the last. [ledger.md](../docs/specification/ledger.md#refs) has the rules. It gives up availability in one case, and safety in none.
 
 **What went:** the ref log with its index on every relay, its pieces in checkpoints and its repair by hand; stamps, twins and postdating; and `amend_once.go`, since an amendment now names the one before it.
 

@@ -1,6 +1,6 @@
 # A backlog only delays: the settlement clock
 
-[docs/settlement.md](../docs/settlement.md) has the rules. Times are single runs on one core of a busy Xeon VM, and vary by a fifth. Values and delays in block time are exact.
+[docs/specification/settlement.md](../docs/specification/settlement.md) has the rules. Times are single runs on one core of a busy Xeon VM, and vary by a fifth. Values and delays in block time are exact.
 
 ## The problem
 

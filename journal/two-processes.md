@@ -1,6 +1,6 @@
 # The validator and its ledger node as two processes
 
-Once [votes waited for no ledger](../docs/protocol.md), the ledger still lived in the validator's process. So a relay could not vote until its ledger had opened, which takes seconds with a million positions.
+Once [votes waited for no ledger](../docs/specification/protocol.md), the ledger still lived in the validator's process. So a relay could not vote until its ledger had opened, which takes seconds with a million positions.
 A crash, an alarm or a lack of memory in the ledger took the vote with it. The process with the vote key parsed whatever desks sent. And a change of role was the engine's most tangled part:
 five flags, a count of uses, and two API servers that took turns on one listener.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-One key could empty every client's account, and the gateway and the reporting job both needed it. [docs/users.md](../docs/users.md) has the rules that we chose.
+One key could empty every client's account, and the gateway and the reporting job both needed it. [docs/specification/users.md](../docs/specification/users.md) has the rules that we chose.
 
 ## Decisions
 

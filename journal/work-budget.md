@@ -39,7 +39,7 @@ We thought of ending the sparing whenever a spared relay makes a certificate fir
 
 ## The judge
 
-Every simulated run holds each honest validator to a leaky bucket of packets and one of checks. With the rates in [the protocol](../docs/protocol.md#the-budget), the fullest in about 1,000 random seeds and 219 attacks were 8 packets and 22 checks for each peer. The buckets hold 16 and 40.
+Every simulated run holds each honest validator to a leaky bucket of packets and one of checks. With the rates in [the protocol](../docs/specification/protocol.md#the-budget), the fullest in about 1,000 random seeds and 219 attacks were 8 packets and 22 checks for each peer. The buckets hold 16 and 40.
 
 In 110 attacks on new seeds with the production client (`--validators 40 --stake equal --seed 1000 --seeds 110`), the p99 was 5.6 s and the worst wait 9.4 s. That is too few to close bug 91.
 

@@ -1,5 +1,5 @@
 // Package receipt verifies that an instruction has an outcome which can never be undone. It needs only the genesis
-// file, and a handover for each change of the stake table since. docs/receipts.md specifies the same checks for other
+// file, and a handover for each change of the stake table since. docs/specification/receipts.md specifies the same checks for other
 // languages.
 //
 // A receipt has two parts. The finality proof shows that a block is final and which Merkle root its outcomes have; it

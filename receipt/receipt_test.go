@@ -227,7 +227,7 @@ func BenchmarkOpen(b *testing.B) {
 
 var update = flag.Bool("update", false, "write testdata afresh")
 
-// Receipts are kept for years, and other verifiers follow docs/receipts.md. If
+// Receipts are kept for years, and other verifiers follow docs/specification/receipts.md. If
 // this fails, the format has changed: bring that page up to date, then -update.
 func TestThePublishedExampleStillVerifies(t *testing.T) {
 	const genesisPath, receiptPath = "testdata/genesis.json", "testdata/receipt.json"

@@ -20,7 +20,7 @@ func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit --workload DIR RECORD_DIR...",
 		Short: "Check the record of a bench against each promise",
-		Long: `Find every record under the given directories, and give a verdict on each promise of docs/promises.md:
+		Long: `Find every record under the given directories, and give a verdict on each promise of docs/specification/promises.md:
 kept, broken, or not exercised by this run. The exit status is 0 only if none is broken.
 
 The audit shares no code with the node. The bench's report sums up the same verdict.`,

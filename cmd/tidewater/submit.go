@@ -30,7 +30,7 @@ verify each receipt.
 The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
   ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
 The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL, VOID,
-MODIFY, PAY, ISSUE, REDEEM, FUND, WITHDRAW, and the others of docs/ledger.md.
+MODIFY, PAY, ISSUE, REDEEM, FUND, WITHDRAW, and the others of docs/specification/ledger.md.
 A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client,
   with,after,closing_date,closing_due,closing_amount,no_claims

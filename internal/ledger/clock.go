@@ -12,7 +12,7 @@ import (
 // Open trades and payouts are settled by a sequential machine with a time of its own, the settlement clock. It finishes
 // one moment before it begins the next, and refuses or lapses nothing before the work that could save it is done.
 // 500,000 trades that fall due at midnight thus all count as of midnight, though their outcomes fill many blocks. A
-// backlog delays them, and changes no ending. docs/lifecycle.md has the rules.
+// backlog delays them, and changes no ending. docs/specification/lifecycle.md has the rules.
 
 func (r *registry) isBehind() bool { return !r.register.IsIdle() || len(r.Agenda.Events) > 0 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// AppendBooks appends a member's positions and open instructions, as docs/histories.md specifies a day's books. Like
+// AppendBooks appends a member's positions and open instructions, as docs/specification/histories.md specifies a day's books. Like
 // Write, it holds up execution only for moments.
 func (s *Snapshot) AppendBooks(out []byte, id uint64) []byte {
 	member, _ := s.at.Members.Index(id)

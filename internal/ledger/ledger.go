@@ -1,5 +1,5 @@
 // Package ledger turns blocks of instructions into outcomes. It is deterministic, starts no goroutine, reads no clock
-// and knows nothing of consensus. docs/ledger.md states its rules.
+// and knows nothing of consensus. docs/specification/ledger.md states its rules.
 //
 // # Speculation
 //

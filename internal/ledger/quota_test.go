@@ -110,7 +110,7 @@ func TestAQuotaThatTheGenesisSetsHasNoSpareRoom(t *testing.T) {
 	d.expect("buying too many open instructions", sale(instruction.Receive, "buying", 0, 1, 1, 1, waits))
 }
 
-// The naive ledger is given its limits, so only this test holds them to docs/ledger.md.
+// The naive ledger is given its limits, so only this test holds them to docs/specification/ledger.md.
 func TestTheDefaultQuotasAreThoseOfTheDocuments(t *testing.T) {
 	got, want := foundAmong180(t, genesis.Settlement{}).Limits, state.StandardLimits
 	want.Accounts, want.Positions, want.Unsolicited = 186_413, 1_491_308, 745_654

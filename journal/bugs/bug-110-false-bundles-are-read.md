@@ -12,7 +12,7 @@ We then played bug 74's case, with 24 relays on 8 cores, and had the attackers p
 **Cause.** An honest relay too sends what is dropped, and a liar can make it: another's bundle that has come by a second way, a repacked batch, a late answer, or a batch that finds no room. Nothing bounded that at the sender.
 So the receiver had to excuse four blocks of it in each interval, and a liar could dress its replays as any of those. Requests were remembered by digest alone, so one excused any number of answers from anybody.
 
-**Fix.** In part: the rate is mended, and the first burst is only smaller. Each link has a [tab](../../docs/network.md#overload), of the bytes that were read in vain, whatever name they bore. The sender asks for that count through the same link, and keeps within it.
+**Fix.** In part: the rate is mended, and the first burst is only smaller. Each link has a [tab](../../docs/specification/network.md#overload), of the bytes that were read in vain, whatever name they bore. The sender asks for that count through the same link, and keeps within it.
 So the receiver can leave unread whoever doesn't, with no guess at how late a message may be. What is excused falls from eight blocks and 12 MB a second to 0.7 of a block and 49 KB a second.
 
 | The liar sends | Now |

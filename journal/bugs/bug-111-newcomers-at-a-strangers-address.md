@@ -24,6 +24,6 @@ Here a stranger has taken every place but those of 8 idle connections that were 
 
 A connection also waits with the strangers until its first submission has been read, which for a large one takes more than its overdraft. So the Go client first shows each relay one instruction that the ledger has had: see [bug 46](bug-46-empty-submissions.md). One that has had no receipt yet, and the TypeScript client, show none.
 
-What should work is a pass in the first message, as [validators have](../../docs/network.md), with some places for each member. It must not show onlookers which member is calling. And neither client holds a member's key when it connects, so both would need a new option.
+What should work is a pass in the first message, as [validators have](../../docs/specification/network.md), with some places for each member. It must not show onlookers which member is calling. And neither client holds a member's key when it connects, so both would need a new option.
 
 **Test.** `TestAStrangersIdleConnectionsShutOutNoNewcomerAtItsAddress`

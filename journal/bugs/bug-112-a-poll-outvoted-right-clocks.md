@@ -11,7 +11,7 @@
 **Cause.** The [poll that corrects a wrong clock](bug-73-wrong-clocks.md) can't tell the first clock that is put right from one that has gone wrong. Only a new quorum undid a correction, and a validator that doubts a jump signs for no time.
 So where a third of right clocks used to stop backdating, it took up to two-thirds.
 
-**Fix.** A pollster whose machine's clock is later than the time that it goes by [objects](../../docs/protocol.md#polling-the-clocks). If the machines of over a third of stake have reached its time, everyone goes by its own clock again.
+**Fix.** A pollster whose machine's clock is later than the time that it goes by [objects](../../docs/specification/protocol.md#polling-the-clocks). If the machines of over a third of stake have reached its time, everyone goes by its own clock again.
 An objection can only bring a validator back to its own clock, so it needs nobody to be honest.
 
 That fix missed the mirror image. Fast clocks of 70% outvoted right ones, which still dated and judged blocks an hour ahead after half of all stake was right. Now any poll that over a third signs undoes the bound that it contradicts,

@@ -6,8 +6,8 @@
 
 **Cause.** A short trade is in one queue only, so the queue for the cash didn't show the DVP, and the buyer's turn came first. [Bug 35's fix](bug-35-priority-loses-its-cash.md) looks only in that queue.
 
-**Fix.** The short trades with priority that a block has covered are tried [out of turn](../../docs/lifecycle.md#rules), before any lesser trade. A block has time for about 1,000 of those, and then for 30 more of each member's.
-Beyond that, the DVP's cash is [reserved](../../docs/lifecycle.md#the-settlement-clock) until its turn comes. An index has each short DVP with priority under its other leg, and is read together with the credited positions, so the DVPs whose bonds have not come cost next to nothing.
+**Fix.** The short trades with priority that a block has covered are tried [out of turn](../../docs/specification/lifecycle.md#rules), before any lesser trade. A block has time for about 1,000 of those, and then for 30 more of each member's.
+Beyond that, the DVP's cash is [reserved](../../docs/specification/lifecycle.md#the-settlement-clock) until its turn comes. An index has each short DVP with priority under its other leg, and is read together with the credited positions, so the DVPs whose bonds have not come cost next to nothing.
 The buyer's other payments wait only if they would leave too little. That part came with [bug 151](bug-151-refused-for-want-of-a-backlog.md), which has its cost. On four real validators, a DVP behind 7,000 of its seller's deliveries got the cash.
 
 Run again on four real validators, the DVP settled in the block that brought both legs, whichever member had been admitted first, and the payment went on waiting.

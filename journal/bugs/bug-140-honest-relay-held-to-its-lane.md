@@ -8,7 +8,7 @@
 **Cause.** The lanes of [bug 74](bug-74-replays-collapse-the-chain.md)'s fix. The old batches make the relay wasteful everywhere, with the largest debt. Whatever it then sends beyond its lane is dropped unseen and counts as more waste, however fresh it is, so the debt feeds itself.
 And it is warned for as long as the debt lasts, so it turns its members away, and can't send the fresh instructions that would pay the debt off.
 
-**Fix.** A batch beyond the lane is [taken on trust](../../docs/network.md#overload) if a sample finds it mostly fresh, alone or in a bundle, and then pays the debt off. A relay is warned only when it adds to its debt, so it is free 3 s after its last replay.
+**Fix.** A batch beyond the lane is [taken on trust](../../docs/specification/network.md#overload) if a sample finds it mostly fresh, alone or in a bundle, and then pays the debt off. A relay is warned only when it adds to its debt, so it is free 3 s after its last replay.
 A liar can fool a sample, as with one new instruction many times over. So only a quarter of a block may be on trust at once, and what a check doesn't bear out is forgiven slowly.
 
 | One run each, on real processes | Late before | Worst wait before | Late now | Worst wait now |

@@ -6,7 +6,7 @@
 
 **Cause.** The buyer's payment was held back for the DVP, and stayed due. But the due trades that needed what it brought still got their only try.
 
-**Fix.** A cycle follows what the trades that are held back would credit, through its other trades. A due trade that is short of such a position [stays due](../../docs/lifecycle.md#the-settlement-clock) too.
+**Fix.** A cycle follows what the trades that are held back would credit, through its other trades. A due trade that is short of such a position [stays due](../../docs/specification/lifecycle.md#the-settlement-clock) too.
 The fix for [bug 151](bug-151-refused-for-want-of-a-backlog.md) has since replaced this rule by a more general one.
 
 **Cost.** While any dated trade has priority, a cycle goes once more through its candidates. A trade that will fail anyway may be refused later, and uses a turn of its member's in each cycle meanwhile. The delay itself was [bug 149](bug-149-a-sellers-backlog-delays-others.md).

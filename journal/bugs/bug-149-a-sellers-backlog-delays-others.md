@@ -6,7 +6,7 @@
 
 **Cause.** No lesser trade may debit a position before a due trade with priority that a cycle has left behind, however much the position holds.
 
-**Fix.** A position has a *reserve*, which is what the backlog's trades of higher priority would take, and a lesser trade goes ahead if it leaves that: see [the rules for a backlog](../../docs/lifecycle.md#the-settlement-clock). A sum for each position and priority answers for a buyer with very many such trades.
+**Fix.** A position has a *reserve*, which is what the backlog's trades of higher priority would take, and a lesser trade goes ahead if it leaves that: see [the rules for a backlog](../../docs/specification/lifecycle.md#the-settlement-clock). A sum for each position and priority answers for a buyer with very many such trades.
 If the cash is not enough for both, the lesser trade still waits, since it can't be known whose the cash is before the DVP has had its turn. That wait is now bounded.
 
 Run again on four real validators, the buyer's payment settled in the first cycle, and the DVP in the second.

@@ -6,8 +6,8 @@
 
 **Cause.** The search starts afresh from each due trade, and has a limit. A short trade that is no candidate has a claim only on the position that it waits for.
 
-**Fix.** A cycle adds up what all its candidates would bring, and adds the short trades that this covers as [further candidates](../../docs/lifecycle.md#the-settlement-clock). It also adds those that have priority over a candidate, with their sources.
-If there is no room for such a DVP, a new index by its other leg still finds it, and that leg is [reserved](../../docs/lifecycle.md#the-settlement-clock) for it. A DVP that only a circle could cover is still missed if there is no room for that circle, as any circle is among so many trades.
+**Fix.** A cycle adds up what all its candidates would bring, and adds the short trades that this covers as [further candidates](../../docs/specification/lifecycle.md#the-settlement-clock). It also adds those that have priority over a candidate, with their sources.
+If there is no room for such a DVP, a new index by its other leg still finds it, and that leg is [reserved](../../docs/specification/lifecycle.md#the-settlement-clock) for it. A DVP that only a circle could cover is still missed if there is no room for that circle, as any circle is among so many trades.
 
 Run again on four real validators beside 40,000 short trades, the DVP settled in 8 rounds of 8.
 

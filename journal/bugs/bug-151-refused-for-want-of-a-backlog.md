@@ -6,7 +6,7 @@
 
 **Cause.** A cycle doesn't look at the trades that it leaves behind, so it doesn't know what they would credit.
 
-**Fix.** One rule for this bug and bugs 115, 149 and 150: the ledger does nothing for good that its backlog could have changed, and postpones the trade instead. See [the rules for a backlog](../../docs/lifecycle.md#the-settlement-clock).
+**Fix.** One rule for this bug and bugs 115, 149 and 150: the ledger does nothing for good that its backlog could have changed, and postpones the trade instead. See [the rules for a backlog](../../docs/specification/lifecycle.md#the-settlement-clock).
 All dated and short trades are now indexed by the positions that they credit, so a cycle can search back from a short trade to its sources. A trade that is postponed gives up its turn. This replaced the three rules of bugs 143 and 158, which followed only the credits of trades that the cycle had in hand.
 It also mends a case that those had left: a `top` trade that doesn't wait was refused for want of a payment that an earlier cycle had held back.
 

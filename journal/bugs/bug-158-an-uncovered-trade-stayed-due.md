@@ -7,7 +7,7 @@ And bug 143 was still there for a `high` trade whose member had a short trade th
 
 **Cause.** A trade stayed due for any delayed credit, however small. And a retry that gave way to a due trade tried it, without asking why it was still due.
 
-**Fix.** A cycle adds up, in order, what the `high` trades that are still due would move, and one [stays due](../../docs/lifecycle.md#the-settlement-clock) only if that covers it. A retry leaves a due `high` trade that is short to the cycle.
+**Fix.** A cycle adds up, in order, what the `high` trades that are still due would move, and one [stays due](../../docs/specification/lifecycle.md#the-settlement-clock) only if that covers it. A retry leaves a due `high` trade that is short to the cycle.
 The fix for [bug 151](bug-151-refused-for-want-of-a-backlog.md) has since replaced this rule by a more general one.
 
 **Cost.** A short `normal` trade waits while such a trade is due from its position, also if that is in a seller's backlog ([bug 149](bug-149-a-sellers-backlog-delays-others.md)). Meanwhile each block spends its spare retries on passing it over.

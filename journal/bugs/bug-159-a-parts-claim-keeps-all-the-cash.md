@@ -6,7 +6,7 @@
 
 **Cause.** The fix for bug 145 gave the part a claim on the buyer's cash too. Like any claim, it grew to all that the position could be left with, and so displaced every rival in each cycle that brought a bond.
 
-**Fix.** Such a [claim](../../docs/lifecycle.md#what-priority-promises) stands for one trade, so its size is known. It grows only to the securities that are left to settle, and to the price of those that it has claimed. A limit of the trade's whole amount would still have held up a buyer that has no more than that.
+**Fix.** Such a [claim](../../docs/specification/lifecycle.md#what-priority-promises) stands for one trade, so its size is known. It grows only to the securities that are left to settle, and to the price of those that it has claimed. A limit of the trade's whole amount would still have held up a buyer that has no more than that.
 
 **Cost.** None is known. Netting chooses other sets, so all nodes must have the same rule.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A trade always gets its first try, however late it enters, and the commands gave each run a new expiry. [Bug 37's fix](bug-37-settled-after-its-expiry.md) held such a trade back until the chain's time had passed, and its documents wrongly said that it then could not settle.
 
-**Fix.** The commands let an instruction expire at its give-up time, if that is the sooner. The ledger's rule is unchanged: it has always been [promised](../../docs/promises.md), and the bench's rows rely on it. A program that uses a client chooses its own expiry, so it still gets the one try unless it does the same. The documents now say that.
+**Fix.** The commands let an instruction expire at its give-up time, if that is the sooner. The ledger's rule is unchanged: it has always been [promised](../../docs/specification/promises.md), and the bench's rows rely on it. A program that uses a client chooses its own expiry, so it still gets the one try unless it does the same. The documents now say that.
 
 **Cost.** A trade that a command sends just before its give-up time, and that a stall delays, is `expired` where it got one try.
 

@@ -7,7 +7,7 @@ In the simulator, 14 equal validators on 3 cores carry 3,000 rows a second and t
 
 **Cause.** The lanes of [bug 74](bug-74-replays-collapse-the-chain.md)'s fix added up to a block in each interval, whatever the receiver's speed. A relay that can check a third of that had nothing left.
 
-**Fix.** All lanes together carry at most half of what the relay can check and execute, by the measurement that already sizes its [window](../../docs/network.md#overload). So replays from a third of stake get a sixth of its time.
+**Fix.** All lanes together carry at most half of what the relay can check and execute, by the measurement that already sizes its [window](../../docs/specification/network.md#overload). So replays from a third of stake get a sixth of its time.
 
     tidelab workload --out W --validators 14 --stake equal --seed SEED --duration 46s --rate 3000 --accounts 20000 --bonds 500
     # with scripts/promises/schedule.py: the first two attacks and the first two bursts of siege

@@ -6,7 +6,7 @@
 
 **Cause.** When netting's searches run out of steps, it puts off the rivals of a covered trade with priority, and counts on a retry to settle that trade. But a postponed due trade is in no queue, and was put off itself, so nothing tried it. And postponed trades counted as a backlog, so the rules that had postponed them stayed in force.
 
-**Fix.** A due trade with priority that is put off and covered is tried. And the rules now [run out](../../docs/lifecycle.md#the-settlement-clock): only work for which a block had no time keeps them in force, and at most 13 rounds later they apply to no trade, whatever the reason for its wait. The highest priority goes first, while the lesser trades are still held back. This replaces the bound of 64 turns and 128 s, which covered only the second rule.
+**Fix.** A due trade with priority that is put off and covered is tried. And the rules now [run out](../../docs/specification/lifecycle.md#the-settlement-clock): only work for which a block had no time keeps them in force, and at most 13 rounds later they apply to no trade, whatever the reason for its wait. The highest priority goes first, while the lesser trades are still held back. This replaces the bound of 64 turns and 128 s, which covered only the second rule.
 
 Random days of that kind, among 16 accounts, on the ledger alone:
 

@@ -8,7 +8,7 @@ It needed no attacker. When the ledger nodes of seven relays were cut off for 4 
 **Cause.** The winners' order, their extra timeout behind a lower ticket, and the favourite's time all counted from the opening of emergency mode. All three had run out before the crowded wait did.
 
 **Fix.** On a crowded machine they count from when proposing resumes: when the wait runs out, its candidate is refused, or a validated block has had its timeout.
-That alone was tried first, and gave 11.1 s with the cuts, since all the others came together one timeout after a lowest ticket that was cut off too. So rivals now [come a few at a time](../../docs/protocol.md#crowded-machines), twice as many in each timeout. A height still pays the crowded wait once.
+That alone was tried first, and gave 11.1 s with the cuts, since all the others came together one timeout after a lowest ticket that was cut off too. So rivals now [come a few at a time](../../docs/specification/protocol.md#crowded-machines), twice as many in each timeout. A height still pays the crowded wait once.
 
 | Real processes on two cores, one run each | Worst wait | Late rows | Cores busy |
 |---|---|---|---|

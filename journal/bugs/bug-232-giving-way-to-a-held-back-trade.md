@@ -27,6 +27,6 @@ We first let such a trade go ahead at once. That changes ordinary days, some for
 
 We did not try going ahead whatever the position holds. That would give a lesser trade what a higher one needs, only to shorten a wait.
 
-**Cost.** Such a trade settles before a higher one that is held back, so [the first promise of priority](../../docs/lifecycle.md#what-priority-promises) has an exception. It leaves enough for the higher one. All nodes must have the same rule. The snapshot's layout is the same.
+**Cost.** Such a trade settles before a higher one that is held back, so [the first promise of priority](../../docs/specification/lifecycle.md#what-priority-promises) has an exception. It leaves enough for the higher one. All nodes must have the same rule. The snapshot's layout is the same.
 
 **Test.** `TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong`, `TestATradeGoesAheadOnlyOnceItsPostponementsHaveRunOut`, `TestTradesThatKeepGivingWayKeepNoOtherFromGoingAhead` and `TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed`. `TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne` is expected to fail.

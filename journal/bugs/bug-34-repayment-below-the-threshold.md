@@ -6,7 +6,7 @@
 
 **Cause.** A repayment needed only the operator that its terms named.
 
-**Fix.** It needs [the operators' threshold](../../docs/payouts.md#who-approves-a-repayment), not counting the issuer, and is checked again when the operators change. The terms name every approver.
+**Fix.** It needs [the operators' threshold](../../docs/specification/payouts.md#who-approves-a-repayment), not counting the issuer, and is checked again when the operators change. The terms name every approver.
 At first any operators could sign. But then one could put its signature in another's place on the way, and cancel the repayment by revoking its key, as in [bug 65](bug-65-operator-undoes-its-removal.md).
 
 **Cost.** A `REPAY` has a new optional field, `other_operators`, in its bytes, receipts, drafts and CSV files, and `--operator` may be repeated. One with a single approver is as before.

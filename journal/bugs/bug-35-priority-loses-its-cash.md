@@ -6,8 +6,8 @@
 
 **Cause.** Only a position's own queue knew of priorities. Netting chose by value before any retry. A trade that fell due, or had waited for its other leg, took what it found.
 
-**Fix.** Whatever the ledger tries by itself first [gives way](../../docs/lifecycle.md#rules) to the covered trades of higher priority, and a cycle retries before it nets.
-But the cash may come from netting itself. So if netting's set passes over a trade with priority, it [searches for a set that has that trade](../../docs/lifecycle.md#what-priority-promises), and changes nothing unless it finds one.
+**Fix.** Whatever the ledger tries by itself first [gives way](../../docs/specification/lifecycle.md#rules) to the covered trades of higher priority, and a cycle retries before it nets.
+But the cash may come from netting itself. So if netting's set passes over a trade with priority, it [searches for a set that has that trade](../../docs/specification/lifecycle.md#what-priority-promises), and changes nothing unless it finds one.
 The search misses nothing until its steps run out, and members have equal shares of those. After that, one pass for each member still gives the trade whatever comes without that member's rivals.
 The search first missed that any member could use up another's steps, by offering it a payment out of a puzzle of 31 trades. A case of five trades then went wrong, as did 11 of 1,500 small random ones. The last eighth of the steps now goes to sets that add only the member's own trades, and none of those goes wrong.
 That missed the usual gridlock, in which the set must gain a counterparty's payment: the same offer spoilt 148 of 567 small random ones among three members. Now that eighth also tries a few trades of each other member, and it spoils none.

@@ -7,7 +7,7 @@ Getting a new key into the table first did the same.
 
 **Cause.** Approvals don't sign each other. One withdrawn approval took the whole amendment with it, and its serial stayed used.
 
-**Fix.** The approvals of [all copies add up](../../docs/governance.md#rules). A revocation, or a change of an operator's key, strikes only that operator's approval. An amendment that is left with too few can be sent again under its serial.
+**Fix.** The approvals of [all copies add up](../../docs/specification/governance.md#rules). A revocation, or a change of an operator's key, strikes only that operator's approval. An amendment that is left with too few can be sent again under its serial.
 A member can't take a key that it has had, so an operator that revokes its key has no say until its new key is in the table, which takes one of its tries.
 The first fix counted what was left against the epoch's threshold. So one operator could still undo an amendment that waited behind a list with another threshold. Now that list's threshold counts.
 

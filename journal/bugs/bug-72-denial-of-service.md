@@ -10,7 +10,7 @@
 
 | | Item | State |
 |---|---|---|
-| 1 | A flood of calls at a port for peers evicts validators' handshakes | **Mended.** A validator's first message has a signed [pass](../../docs/network.md), which gets its handshake a place of its own, whatever its address. Callers without one are answered 250 a second. It costs a signature and its check for each call, and a port accepts at most 5,000 calls a second. |
+| 1 | A flood of calls at a port for peers evicts validators' handshakes | **Mended.** A validator's first message has a signed [pass](../../docs/specification/network.md), which gets its handshake a place of its own, whatever its address. Callers without one are answered 250 a second. It costs a signature and its check for each call, and a port accepts at most 5,000 calls a second. |
 | 2 | A false handover blocks the TypeScript client's thread for 40 s | **Mended.** It checks at most 32 keys, as many as a true change has, and lets other work run after each. The nodes that it fetches from take turns. The first fix missed the fetches that `pinnedPost` makes of an unknown key, and had a burst of receipts fetch the same handovers once each, one after another. Now one fetch does for all that were waiting. |
 | 3 | Copies of a member's pending instruction use up its share of a node's watches | **Mended** with bug 51. |
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | **Mended.** One member may leave 1,456 unmatched with another, by default among 180, where it was 131,072. The first fix missed the `FOP` and `PAY` that wait, which fill the same lists. They count too. A flood of any instructions that name a member still delays that member's gateway. |
@@ -22,7 +22,7 @@
 
 **Cost.** A ledger node on its own machine checks about six more signatures for each block of transfers, and every handover at each start.
 For item 4, a desk that is further ahead of one counterparty, or has more payments waiting for it, gets `too many open instructions`. For item 5, a checkpoint's table of contents has one more list for each member.
-For item 8, the [default quotas](../../docs/ledger.md#accounts) among 180 members are 7 to 22 times smaller than they were, so a network whose members must be sure of more must set its own. An issuer is sure of only 4,369 assets.
+For item 8, the [default quotas](../../docs/specification/ledger.md#accounts) among 180 members are 7 to 22 times smaller than they were, so a network whose members must be sure of more must set its own. An issuer is sure of only 4,369 assets.
 The first fix made that a limit which nothing could raise, even for a network's only issuer, and left a large custodian at its quota from the first day. Now an issuer may make 32,768 while a quarter of the assets is not taken, and the quotas are fitted to the opening.
 For item 7, snapshots have two more lists, and `rotate-keys` has the flag `--key`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The rules about dates are the same, but a validator corrects the clock that it applies them by.
 
-- It [polls the others' clocks](../../docs/protocol.md#polling-the-clocks) when its own has jumped or doesn't fit the chain. The promises assume that every quorum has an honest clock that is not slow and one that is not fast, so a quorum's signature of a nonce and a time is as good as they are.
+- It [polls the others' clocks](../../docs/specification/protocol.md#polling-the-clocks) when its own has jumped or doesn't fit the chain. The promises assume that every quorum has an honest clock that is not slow and one that is not fast, so a quorum's signature of a nonce and a time is as good as they are.
   A relay has its answer within a second. A leaf waits until an uplink is a pollster. In a simulated network with 60 relays, 100 leaves started with a wrong date: three in five were corrected in 10 s, and all in 50 s. With 200 relays that should take three times as long.
 - A clock that jumps back [is not followed](bug-9-clocks-that-jump.md), so that holds up nothing even in an outage. One that is put right after a pause is followed as soon as a third of stake shows the new time.
 - A validator that corrects its clock, or refuses blocks for their date, says so in its status. One whose clock is far from the chain's time is not healthy.

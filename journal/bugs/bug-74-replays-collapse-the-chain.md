@@ -6,7 +6,7 @@
 
 **Cause.** A batch costs its sender nothing. A relay takes twelve blocks' worth from others whatever its own speed, and reads and decodes even what it then drops. Honest proposers fill blocks with the replays, which frees the senders' room, and a full block is followed at once. So nothing limits the rate.
 
-**Fix.** Each relay has a [lane](../../docs/network.md#overload): its stake's share of a block in each interval. It is held to that once its batches hold more replays than fresh instructions, and is left unread if it goes on.
+**Fix.** Each relay has a [lane](../../docs/specification/network.md#overload): its stake's share of a block in each interval. It is held to that once its batches hold more replays than fresh instructions, and is left unread if it goes on.
 A proposer names no batch that adds nothing. The same run, with its 18 relays, now has no late row. [Rationing by sender](../rationing.md) has the figures, and says why honest relays are not held to their lanes.
 
 Skipping laid two older faults bare. A copy passed for a replay after its first batch had expired, and a relay would have batched a void instruction for ever. Both are mended.
@@ -19,7 +19,7 @@ It first had to be all new, whoever had sent it before. A liar could then keep h
 So that no honest relay would be left unread, only one that had lately sent what had *settled* could be. But a flood begins with copies of what still waits, and a ledger node that the flood has put behind knows of nothing newer that has settled.
 So the slowest went on reading and dropping 3 to 5 MB a second, which took the time that they needed to catch up. And only checks found waste, of which they made few.
 
-That rule is gone. A relay whose batches are dropped is told to [stop](../../docs/network.md#overload), and an honest one then only announces its batches. Whoever goes on is left unread, whatever its batches hold.
+That rule is gone. A relay whose batches are dropped is told to [stop](../../docs/specification/network.md#overload), and an honest one then only announces its batches. Whoever goes on is left unread, whatever its batches hold.
 A batch that must wait for its check is judged by a sample meanwhile, and a proposer repacks the few fresh instructions of a batch that is nearly all replays.
 The sample at first took in what a relay passes on too, and then dropped honest proposers' repacked batches in 21 of 500 random mixes.
 

@@ -8,7 +8,7 @@
 
 Once that was mended, a full block still owed a member only a fixed share, of about 75 transfers, however much it gave the censor's own member.
 
-**Fix.** Shares are counted in the instructions' own bytes, so packing makes no difference, and there is no fixed share. A block [owes a place](../../docs/network.md#censorship) to any batch that ranks well below the block's own mean.
+**Fix.** Shares are counted in the instructions' own bytes, so packing makes no difference, and there is no fixed share. A block [owes a place](../../docs/specification/network.md#censorship) to any batch that ranks well below the block's own mean.
 It must be three-eighths fresh to leave anything out, where it was a quarter, and that now holds for tickets too, which [claims](bug-76-outlast-canvass.md) have made safe.
 Beside a load of 3,000 a second, a censor with one member's key must give any other member about 2,400 transfers a block, by arithmetic. With no key it must take them all.
 

@@ -54,10 +54,10 @@ No link was ever found congested, and no relay was stopped, left unread or held 
 
 **Validators took late ledger nodes for faulty proposers.** Once a Check took over 0.6 s, emergency mode opened, and after 1.2 s every validator repeated its votes and asked the anchors. A height then had five to ten candidates, and 48 validators sent six times the packets.
 Votes went from a fifth of the cores to a half, at a higher priority than the ledger nodes that all were waiting for. The overlay's waits were meant to stretch, but with 36 relays only from a slowdown of 17, which is about where a collapse comes to rest.
-So a validator now allows ledger nodes a [crowded wait](../../docs/protocol.md#crowded-machines) of up to 2.4 s, before it proposes a rival, appeals or repeats.
+So a validator now allows ledger nodes a [crowded wait](../../docs/specification/protocol.md#crowded-machines) of up to 2.4 s, before it proposes a rival, appeals or repeats.
 
 **A backlog was refused while the window was empty.** A backlog comes in submissions of 1,024 rows, and a relay reckoned that every batcher was taking one too. So it took one in ten, by chance, and all the small ones.
-One submission was refused for 26 s while blocks were a fifth of the window. A relay now [doubles its odds](../../docs/network.md#overload) while its refusals leave the window under half full.
+One submission was refused for 26 s while blocks were a fifth of the window. A relay now [doubles its odds](../../docs/specification/network.md#overload) while its refusals leave the window under half full.
 
 | In the simulator, on 3 cores | Before | With the odds | And the crowded wait |
 |---|---|---|---|
@@ -90,7 +90,7 @@ We have not tested the slower repairs or the founders' rule apart from the rest.
 
 **Cause.** The window measured processors, but not links. Batches waited in queues for seconds, and each relay asked again for what it lacked, through the same queues. No candidate was ever held by enough relays, so every block was empty.
 
-**Fix.** While the kernel finds the links to half of the relays' stake congested, [batchers cut less and relays wait before they ask](../../docs/network.md#full-links). The earlier attempt only refused submissions. That failed because one submission is 0.7 s of the whole link.
+**Fix.** While the kernel finds the links to half of the relays' stake congested, [batchers cut less and relays wait before they ask](../../docs/specification/network.md#full-links). The earlier attempt only refused submissions. That failed because one submission is 0.7 s of the whole link.
 
 | Real processes, 12 ledger nodes on one link of 15 Mbit/s | Offered a second | Answered | Copies among the batches |
 |---|---|---|---|

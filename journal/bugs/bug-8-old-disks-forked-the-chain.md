@@ -15,7 +15,7 @@ After a first fix, copies were noticed. But with snapshots only 3 nodes of 30 ra
 We did not use times of change: a change of owner, a relabelling by a container or a write lost in a power cut would each have made a record look old.
 A vote of the validator's own that the record lacks, from a peer or its ledger node, now stops it even after it has begun to sign.
 
-*A fork has [a proof](../../docs/protocol.md#a-fork),* which every validator, ledger node and observer checks, halts for and passes on. With snapshots of 36%, on real processes, all 30 validators had halted within 0.1 s of the first.
+*A fork has [a proof](../../docs/specification/protocol.md#a-fork),* which every validator, ledger node and observer checks, halts for and passes on. With snapshots of 36%, on real processes, all 30 validators had halted within 0.1 s of the first.
 It is found when only leaves are left of one chain, and when either chain or both have handed over. A validator no longer takes even its own ledger node's word for it.
 A true proof would halt the chain that is kept for ever, so operators can declare a fork resolved.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The page gave the formats, and left out what makes a table valid.
 
-**Fix.** [It lists](../../docs/receipts.md#what-makes-a-table-valid) the parameters' ranges, and every other reason to refuse a genesis file or a handover. It says which of them a receipt's truth rests on, and the TypeScript verifier now checks those.
+**Fix.** [It lists](../../docs/specification/receipts.md#what-makes-a-table-valid) the parameters' ranges, and every other reason to refuse a genesis file or a handover. It says which of them a receipt's truth rests on, and the TypeScript verifier now checks those.
 
 **Test.** `TestThePageOnReceiptsGivesTheRangeOfEveryParameter` holds the ranges to the code. The other reasons were only read against it.

@@ -125,7 +125,7 @@ A relay's return takes longer the larger the ledger is. It also takes longer the
 
 ## Overlapping faults
 
-The schedules from `baton` on have bursts of 12,000 transfers a second. [promises.md](../../docs/promises.md#a-second-checker) describes them.
+The schedules from `baton` on have bursts of 12,000 transfers a second. [promises.md](../../docs/specification/promises.md#a-second-checker) describes them.
 
 | Schedule | Stalls | p99 | Worst, stalls included | Late rows | Commit |
 |---|---|---|---|---|---|

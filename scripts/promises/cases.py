@@ -41,7 +41,7 @@ class Case:
     has_bucket: bool = False
     # The program that operators run can't start a chain that has gone on to the bench's made-up version.
     can_restart: bool = True
-    # How it steps outside the assumptions of docs/promises.md, if it does.
+    # How it steps outside the assumptions of docs/specification/promises.md, if it does.
     beyond: str = ""
 
 

@@ -1,4 +1,4 @@
-"""Stories of links, repos and pledges, from docs/collateral.md. Each has bonds of its own, and `fund` brings its cash, since that has no cut-off."""
+"""Stories of links, repos and pledges, from docs/specification/collateral.md. Each has bonds of its own, and `fund` brings its cash, since that has no cut-off."""
 import functools
 
 from notes import now_ms, spawn, text_of

@@ -1,4 +1,4 @@
-"""Stories of the register, of cash and of cut-offs, from docs/register.md, docs/cash.md and docs/business-day.md."""
+"""Stories of the register, of cash and of cut-offs, from docs/specification/register.md, docs/specification/cash.md and docs/specification/business-day.md."""
 from collateral_stories import CASH, begin, credit, issue, prove_total
 from notes import now_ms
 from office import BUYER, ISSUER, SELLER, book

@@ -1,4 +1,4 @@
-"""A network's days, as docs/business-day.md gives them. The cases have no zone, day change or holiday, and a cut-off only for cash."""
+"""A network's days, as docs/specification/business-day.md gives them. The cases have no zone, day change or holiday, and a cut-off only for cash."""
 from notes import Line, text_of
 
 DAY_MS = 86_400_000

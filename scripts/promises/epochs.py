@@ -1,4 +1,4 @@
-"""The promises about changes of the table, its keys and the version, as docs/governance.md and docs/receipts.md give them."""
+"""The promises about changes of the table, its keys and the version, as docs/specification/governance.md and docs/specification/receipts.md give them."""
 import json
 import math
 from collections import Counter, namedtuple

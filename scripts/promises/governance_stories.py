@@ -1,4 +1,4 @@
-"""Stories of keys, offices and amendments, from docs/governance.md."""
+"""Stories of keys, offices and amendments, from docs/specification/governance.md."""
 from notes import Line, now_ms
 from office import BOND, BUYER, ISSUER, OPERATOR, book, has_receipt, isin
 from payout_stories import RATE

@@ -1,4 +1,4 @@
-"""Replays the answers in the chain's order under the rules of docs/ledger.md."""
+"""Replays the answers in the chain's order under the rules of docs/specification/ledger.md."""
 import math
 import re
 from bisect import bisect_left

@@ -1,4 +1,4 @@
-"""Stories of coupons and repayments, from docs/payouts.md."""
+"""Stories of coupons and repayments, from docs/specification/payouts.md."""
 from notes import Line, ms_of, now_ms
 from office import CURRENCY, ISO_BUYER, ISSUER, OPERATOR, SELLER, book, isin
 from story import Story, decimal

@@ -1,4 +1,4 @@
-"""Checks the sampled receipts as docs/receipts.md says. Only the BLS signatures are left to `tidewater verify`."""
+"""Checks the sampled receipts as docs/specification/receipts.md says. Only the BLS signatures are left to `tidewater verify`."""
 import hashlib
 import io
 import itertools

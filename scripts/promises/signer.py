@@ -1,4 +1,4 @@
-"""Signs transfers and tokens as docs/encoding.md says. Its Ed25519 is slow and leaks timings, so it is only for throwaway keys."""
+"""Signs transfers and tokens as docs/specification/encoding.md says. Its Ed25519 is slow and leaks timings, so it is only for throwaway keys."""
 import base64
 import functools
 import hashlib

@@ -1,4 +1,4 @@
-"""Stories of refs and trades, from docs/refs.md and docs/lifecycle.md."""
+"""Stories of refs and trades, from docs/refs.md and docs/specification/lifecycle.md."""
 import uuid
 
 from notes import ms_of, now_ms, spawn, text_of

@@ -1,4 +1,4 @@
-"""Stories of a member's users, from docs/users.md."""
+"""Stories of a member's users, from docs/specification/users.md."""
 from collections import Counter
 
 from governance_stories import admit_seller

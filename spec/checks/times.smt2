@@ -1,4 +1,4 @@
-; What a poll of the clocks proves: docs/protocol.md, "Polling the clocks". Times are in milliseconds.
+; What a poll of the clocks proves: docs/specification/protocol.md, "Polling the clocks". Times are in milliseconds.
 ;
 ; A validator draws a nonce at the true time `asked`, and has the proof at `answered`. In between, each signer found
 ; its own clock within `slack` of the poll's time. By `quorums`, a quorum includes one of any group that holds a third

@@ -1,6 +1,6 @@
 // Package governance is how operators and validators amend a running network: it reads what is under
 // way, signs and submits amendments, and waits for them. The commands and the bench share it.
-// docs/governance.md has the rules that the ledger then applies.
+// docs/specification/governance.md has the rules that the ledger then applies.
 package governance
 
 import (

@@ -1,4 +1,4 @@
-// Package audit checks the record of a run against each promise in docs/promises.md.
+// Package audit checks the record of a run against each promise in docs/specification/promises.md.
 //
 // The bench's report prints the audit's verdict. The audit is written from the documents and the public packages, and
 // shares no code with the node, so that one misunderstanding can't both cause a fault and excuse it.

@@ -396,13 +396,13 @@ func TestARecordOfSomethingElseIsRefused(t *testing.T) {
 }
 
 func TestEveryCheckIsDocumented(t *testing.T) {
-	document, err := os.ReadFile("../../../docs/promises.md")
+	document, err := os.ReadFile("../../../docs/specification/promises.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, promise := range promises {
 		if !strings.Contains(string(document), "`"+promise.name+"`") {
-			t.Errorf("docs/promises.md does not name %s", promise.name)
+			t.Errorf("docs/specification/promises.md does not name %s", promise.name)
 		}
 	}
 }

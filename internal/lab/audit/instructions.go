@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
-// The refusals that a transfer can meet, as docs/ledger.md names them.
+// The refusals that a transfer can meet, as docs/specification/ledger.md names them.
 const (
 	shortOfSecurities = "short of securities"
 	shortOfCash       = "short of cash"
@@ -81,7 +81,7 @@ var (
 	currencyShape = regexp.MustCompile(`^[A-Z]{3}$`)
 )
 
-// wellFormed reports whether the admission check should accept a row. It follows docs/ledger.md, and not the code of
+// wellFormed reports whether the admission check should accept a row. It follows docs/specification/ledger.md, and not the code of
 // that check.
 func wellFormed(transfer *workload.Transfer) bool {
 	inRange := func(units uint64) bool { return units >= 1 && units < 1e18 }

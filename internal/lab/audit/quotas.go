@@ -12,7 +12,7 @@ import (
 // quotas says when a member may have had too many instructions open. A desk can miss any step, so the record gives only
 // an upper bound: an instruction may be open from when it is sent until its receipt says that it has settled.
 type quotas struct {
-	// least is the lowest of the limits in docs/lifecycle.md.
+	// least is the lowest of the limits in docs/specification/lifecycle.md.
 	least int
 	apart millis
 	// opened and closed have each member's times, in order.

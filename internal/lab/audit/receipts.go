@@ -132,7 +132,7 @@ func agree(a, b *record.Answer) bool {
 
 // parent reads the height and the hash of the proven block's parent, which the proof makes final too. A receipt by
 // history proves a later block than its outcome's.
-// The offsets are those of docs/receipts.md, in a receipt known to be well formed.
+// The offsets are those of docs/specification/receipts.md, in a receipt known to be well formed.
 func (kept keptReceipt) parent() (uint64, genesis.Hash) {
 	const heightAndIteration = 8 + 4
 	rest := kept.Compact()[len("tidewater receipt 1\x00"):]

@@ -15,7 +15,7 @@ import (
 // A limit is how often one thing may be sent on one link: so many times at once, and so many more in each second.
 type limit struct{ atOnce, perSecond float64 }
 
-// The budget, as docs/protocol.md has it for the default parameters.
+// The budget, as docs/specification/protocol.md has it for the default parameters.
 var (
 	eachVote        = limit{3, 1}
 	bundlesOfVotes  = limit{5, 19}

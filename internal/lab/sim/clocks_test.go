@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-// These pin what docs/promises.md assumes of clocks. journal/clocks.md says why it assumes that much.
+// These pin what docs/specification/promises.md assumes of clocks. journal/clocks.md says why it assumes that much.
 
 // twenty returns validators with 5% of stake each. The first 15 are relays.
 func twenty(t *testing.T) *world {

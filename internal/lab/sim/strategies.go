@@ -85,7 +85,7 @@ var strategies = []strategy{
 	{"silence-collectors", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.SilenceCollectors, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"request-everywhere", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.RequestEverywhere}, nil},
 
-	// Attacks that aim for the longest wait, which docs/protocol.md adds up.
+	// Attacks that aim for the longest wait, which docs/specification/protocol.md adds up.
 	{"frame-proposers", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.FrameProposers}, nil},
 	{"censor-and-drop", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.DropBundles, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"frame-and-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.FrameProposers, adversary.WasteTickets, adversary.SpoilSeal}, nil},

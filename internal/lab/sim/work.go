@@ -9,7 +9,7 @@ import (
 
 // A workBudget is how much of some work an honest validator may do for each of its peers: so much at once, so much
 // more for each height that is ratified, and so much in each timeout. None of it depends on how old a height is, so
-// trouble that makes more and more work fails the run. docs/protocol.md gives the same figures.
+// trouble that makes more and more work fails the run. docs/specification/protocol.md gives the same figures.
 type workBudget struct{ atOnce, perHeight, perTimeout float64 }
 
 var (

@@ -1,5 +1,5 @@
 // Package amendments is the ledger's rules for changes to the validators, the operators and the protocol: which
-// amendments it accepts, and how it makes changes of those that wait. docs/governance.md states the rules. Package epoch
+// amendments it accepts, and how it makes changes of those that wait. docs/specification/governance.md states the rules. Package epoch
 // has the checks that every validator repeats without a ledger.
 package amendments
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// This file is how the operators' waiting amendments gain and lose approvals, as in docs/governance.md.
+// This file is how the operators' waiting amendments gain and lose approvals, as in docs/specification/governance.md.
 
 func approves(amendment *epoch.Amendment, member uint64) bool {
 	return slices.ContainsFunc(amendment.Approvals, func(approval epoch.Approval) bool { return approval.Member == member })

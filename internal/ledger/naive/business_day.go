@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file is docs/business-day.md. The calendar itself is package genesis's.
+// This file is docs/specification/business-day.md. The calendar itself is package genesis's.
 
 func (n *Ledger) addHoliday(date instruction.Date) instruction.Outcome {
 	switch {

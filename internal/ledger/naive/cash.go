@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file is docs/cash.md.
+// This file is docs/specification/cash.md.
 
 // cashAccounts are those of an instruction's From and To.
 type cashAccounts [2]instruction.Account

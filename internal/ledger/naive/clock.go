@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file, windows.go and netting.go are docs/settlement.md. There is no budget, so the clock is never behind.
+// This file, windows.go and netting.go are docs/specification/settlement.md. There is no budget, so the clock is never behind.
 
 // cycles is what one cycle leaves to the next.
 type cycles struct {

@@ -4,7 +4,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file is the repos and pledges of docs/collateral.md.
+// This file is the repos and pledges of docs/specification/collateral.md.
 
 func (t *trade) isOpening() bool { return t.terms().Schedule.Repo.Due != 0 && !t.progress.Closing }
 

@@ -12,7 +12,7 @@ type notice struct {
 	until int64
 }
 
-// govern is docs/governance.md.
+// govern is docs/specification/governance.md.
 func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outcome {
 	subject, known := n.Members[in.Subject]
 	if in.Kind.HasSubject() && !known {

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file and requests.go are docs/lifecycle.md.
+// This file and requests.go are docs/specification/lifecycle.md.
 
 // reported is the outcome of an instruction whose leaf has been written already.
 const reported instruction.Outcome = 0

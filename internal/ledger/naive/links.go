@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file is the links of docs/collateral.md.
+// This file is the links of docs/specification/collateral.md.
 
 type links struct {
 	with  []tie

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file is the market claims of docs/payouts.md.
+// This file is the market claims of docs/specification/payouts.md.
 
 func (t *trade) isClaim() bool { return t.terms().Kind == instruction.Claim }
 

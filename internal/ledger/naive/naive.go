@@ -1,4 +1,4 @@
-// Package naive is docs/ledger.md in the plainest code, with no thought of cost.
+// Package naive is docs/specification/ledger.md in the plainest code, with no thought of cost.
 // Tests and the simulator hold the real ledger to it, so it shares no code with that but the search for a set to net.
 package naive
 

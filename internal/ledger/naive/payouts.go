@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file is docs/payouts.md, for ledgers so small that one block pays every holder.
+// This file is docs/specification/payouts.md, for ledgers so small that one block pays every holder.
 
 type payout struct {
 	instruction.Instruction

@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file is docs/register.md.
+// This file is docs/specification/register.md.
 
 // A bond is what the register says of one, beyond its owner.
 type bond struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file, stakes.go and waiting.go are docs/users.md.
+// This file, stakes.go and waiting.go are docs/specification/users.md.
 
 type staff struct {
 	users map[keyName]user

@@ -1,4 +1,4 @@
-// Package payouts keeps the open coupons and repayments, and pays their holders. docs/payouts.md states its rules.
+// Package payouts keeps the open coupons and repayments, and pays their holders. docs/specification/payouts.md states its rules.
 package payouts
 
 import (

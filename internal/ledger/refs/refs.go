@@ -1,5 +1,5 @@
 // Package refs is the ledger's memory of used refs. It lets each ref be used once, for ever, in bounded space.
-// docs/ledger.md states the rules, and journal/refs-once.md says why they were chosen.
+// docs/specification/ledger.md states the rules, and journal/refs-once.md says why they were chosen.
 //
 // Nobody can keep every ref: they come to 41 GB a day at 30,000 a second. So each sender's refs are kept in pages, and
 // the oldest pages are forgotten. Two things remain of them. The horizon is the last height at which a forgotten ref

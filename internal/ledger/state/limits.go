@@ -51,7 +51,7 @@ type Limits struct {
 
 const mostAssetsMade = 1 << 15
 
-// StandardLimits are part of the ledger's rules, as docs/ledger.md states them.
+// StandardLimits are part of the ledger's rules, as docs/specification/ledger.md states them.
 var StandardLimits = Limits{
 	Members: 1 << 16, Assets: UnknownAsset, AssetsMade: mostAssetsMade, SpareAssets: UnknownAsset - allAssetsMade,
 	Accounts: genesis.MostAccounts, Positions: genesis.MostPositions, Unsolicited: genesis.MostPositions / 2,

@@ -1,5 +1,5 @@
 // Package trades keeps the open trades, and settles them: when an instruction enters, matches or releases one, and in the
-// moments of the settlement clock. docs/lifecycle.md and docs/settlement.md state its rules.
+// moments of the settlement clock. docs/specification/lifecycle.md and docs/specification/settlement.md state its rules.
 package trades
 
 import (

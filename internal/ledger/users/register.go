@@ -1,5 +1,5 @@
 // Package users is the part of the ledger that knows who may act for a member: its users and their rights, its policy,
-// and the instructions that await a second person's approval. docs/users.md has the rules.
+// and the instructions that await a second person's approval. docs/specification/users.md has the rules.
 //
 // It stands in front of the other parts. An instruction reaches them only once it has all the consent that it needs,
 // and is then carried out as if it had just arrived. So matching, netting and the settlement clock know nothing of limits.

@@ -22,7 +22,7 @@ type Books struct {
 	// Secret is something that no desk knows.
 	Secret merkle.Hash
 	Heads  history.Heads
-	// Append appends one member's books, as docs/receipts.md specifies them.
+	// Append appends one member's books, as docs/specification/receipts.md specifies them.
 	Append func(out []byte, member uint64) []byte
 }
 

@@ -18,7 +18,7 @@ const (
 	maxPushSize = 3 * MaxSize / 2
 )
 
-// kind is a message's first byte. docs/network.md lists the formats.
+// kind is a message's first byte. docs/specification/network.md lists the formats.
 type kind byte
 
 const (

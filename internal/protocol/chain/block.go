@@ -1,6 +1,6 @@
 // Package chain defines what validators sign and what a desk verifies: blocks,
 // votes, certificates, evidence, and the proof that a block is final.
-// docs/protocol.md describes the same bytes in prose.
+// docs/specification/protocol.md describes the same bytes in prose.
 package chain
 
 import (

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// These are the bytes of docs/protocol.md. A change here forks the network.
+// These are the bytes of docs/specification/protocol.md. A change here forks the network.
 func TestWhatIsHashedAndSigned(t *testing.T) {
 	fromHex := func(fields ...string) []byte {
 		data, _ := hex.DecodeString(strings.Join(fields, ""))

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 )
 
-// rulesAsWritten transcribes docs/protocol.md, for one order of the statements.
+// rulesAsWritten transcribes docs/specification/protocol.md, for one order of the statements.
 func rulesAsWritten(a, b chain.Statement) chain.Rule {
 	switch {
 	case a.Kind == b.Kind && (a.Kind == chain.Ratify || a.Kind == chain.Propose) && a.Height == b.Height && a.Iteration == b.Iteration && a != b:

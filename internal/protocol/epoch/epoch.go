@@ -6,7 +6,7 @@
 // the new epoch to anyone who knows the old epoch. A History is the chain of handovers from the genesis, and says which
 // table an electorate's name stands for.
 //
-// docs/receipts.md describes the same bytes in prose.
+// docs/specification/receipts.md describes the same bytes in prose.
 package epoch
 
 import (

@@ -1,5 +1,5 @@
 // Package history is how the chain commits to all that has happened to each member, so that a member can prove that it
-// has missed nothing. Nodes and verifiers share it. docs/histories.md specifies the same bytes.
+// has missed nothing. Nodes and verifiers share it. docs/specification/histories.md specifies the same bytes.
 //
 // After each block, the outcomes that concern a member are numbered on from its earlier ones, and cut into entries. A
 // member's entries form a mountain range, whose root is in the member's head. The block's state hash covers a tree of

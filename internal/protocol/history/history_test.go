@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// plainRoot is a range's root as docs/receipts.md defines it.
+// plainRoot is a range's root as docs/specification/receipts.md defines it.
 func plainRoot(entries []merkle.Hash) (root merkle.Hash) {
 	for len(entries) > 0 {
 		size := 1 << (bits.Len(uint(len(entries))) - 1)

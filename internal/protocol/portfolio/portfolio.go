@@ -1,5 +1,5 @@
 // Package portfolio is how the chain commits to each member's positions, so that a statement of them can be proven.
-// docs/receipts.md specifies the same bytes.
+// docs/specification/receipts.md specifies the same bytes.
 //
 // At each checkpoint a member's positions are encoded as one list. A tree has a leaf for each member, with the list's
 // hash and a secret salt, and later blocks' state hashes cover the tree's root.

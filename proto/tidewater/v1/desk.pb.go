@@ -7,7 +7,7 @@
 // The API that every node offers to desks, as gRPC and as JSON over HTTP.
 // docs/api.md explains it. Instructions, receipts and proofs travel as their
 // canonical bytes, since those are what is signed and hashed. Beside them, `fields` spells
-// out what they say, with the names and values of a receipt's file (docs/receipts.md). A
+// out what they say, with the names and values of a receipt's file (docs/specification/receipts.md). A
 // caller that reads the bytes itself can spare the node that work: `Tidewater-Bytes-Only: 1`.
 
 package tidewaterv1
@@ -403,7 +403,7 @@ type InstructionStatus struct {
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// If final: "settled", or the reason for a refusal. Believe the receipt, not this.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// If final: the receipt in its compact form (docs/receipts.md). If the node can't find the block,
+	// If final: the receipt in its compact form (docs/specification/receipts.md). If the node can't find the block,
 	// GetStatus gives neither outcome nor receipt, and Submit rejects the copy as REASON_USED.
 	Receipt []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// If open: its newest step, and that step's receipt, unless the node has pruned the block.
@@ -1458,7 +1458,7 @@ func (x *Acknowledgement) GetFull() bool {
 // FinalReceipts holds receipts that share one final block, and so one proof.
 type FinalReceipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The block's finality proof (docs/receipts.md).
+	// The block's finality proof (docs/specification/receipts.md).
 	Finality []byte               `protobuf:"bytes,1,opt,name=finality,proto3" json:"finality,omitempty"`
 	Receipts []*SubmissionReceipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The node has now sent all that it owes of this block and the ones before.
@@ -1528,7 +1528,7 @@ func (x *FinalReceipts) GetShared() *SharedProof {
 }
 
 // SharedProof is many outcomes of one block with one Merkle proof, from which each one's own receipt
-// can be made (docs/receipts.md). Its four lists have an element for each outcome.
+// can be made (docs/specification/receipts.md). Its four lists have an element for each outcome.
 type SharedProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Which instruction each answers.
@@ -1622,7 +1622,7 @@ type SubmissionReceipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Submission uint64                 `protobuf:"varint,1,opt,name=submission,proto3" json:"submission,omitempty"`
 	Index      uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// The instruction, its outcome and their Merkle path (docs/receipts.md).
+	// The instruction, its outcome and their Merkle path (docs/specification/receipts.md).
 	Inclusion []byte `protobuf:"bytes,3,opt,name=inclusion,proto3" json:"inclusion,omitempty"`
 	// As in InstructionStatus.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1860,7 +1860,7 @@ func (x *GetAuthorisationRequest) GetRef() string {
 
 type GetAuthorisationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In its compact form (docs/receipts.md): the latest receipt of the instruction
+	// In its compact form (docs/specification/receipts.md): the latest receipt of the instruction
 	// that used the ref, its signatures, and the proof of each signer's key.
 	Authorisation []byte `protobuf:"bytes,1,opt,name=authorisation,proto3" json:"authorisation,omitempty"`
 	// As in InstructionStatus.
@@ -2420,7 +2420,7 @@ type GetStatementResponse struct {
 	// That of the newest checkpoint that a final block covers. If that is too low
 	// the whole response is empty: ask again in a moment.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// Only on the first page (docs/receipts.md).
+	// Only on the first page (docs/specification/receipts.md).
 	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	// At most 16,384, encoded. Joined, those of all pages are the list that is proven.
 	Positions []byte `protobuf:"bytes,3,opt,name=positions,proto3" json:"positions,omitempty"`
@@ -2894,7 +2894,7 @@ type OpenTrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The instruction's body.
 	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
-	// Why it is open: a step of docs/lifecycle.md, such as "unmatched" or "awaiting cash".
+	// Why it is open: a step of docs/specification/lifecycle.md, such as "unmatched" or "awaiting cash".
 	Step string `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`
 	// What has settled of it so far, in minor units.
 	SettledQuantity         uint64 `protobuf:"varint,3,opt,name=settled_quantity,json=settledQuantity,proto3" json:"settled_quantity,omitempty"`
@@ -3273,7 +3273,7 @@ type Handover struct {
 	// The height and time of the block that both tables sealed.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	TimeMs int64  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// The change, that block's header and its seal (docs/receipts.md). Believe this, not the others.
+	// The change, that block's header and its seal (docs/specification/receipts.md). Believe this, not the others.
 	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3980,7 +3980,7 @@ type Evidence struct {
 	// The signing rule that they break.
 	Rule   string `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	// Both votes, so that anyone can check them (docs/receipts.md).
+	// Both votes, so that anyone can check them (docs/specification/receipts.md).
 	Votes         []byte `protobuf:"bytes,4,opt,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: tidewater/v1/governance.proto
 
-// What DeskService.GetGovernance answers. docs/governance.md explains it.
+// What DeskService.GetGovernance answers. docs/specification/governance.md explains it.
 
 package tidewaterv1
 
@@ -74,7 +74,7 @@ type GetGovernanceResponse struct {
 	Issuers    []uint64     `protobuf:"varint,6,rep,packed,name=issuers,proto3" json:"issuers,omitempty"`
 	CashAgents []uint64     `protobuf:"varint,7,rep,packed,name=cash_agents,json=cashAgents,proto3" json:"cash_agents,omitempty"`
 	Notices    []*KeyNotice `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
-	// The serials that new amendments must name as the ones before them (docs/governance.md): for the operators'
+	// The serials that new amendments must name as the ones before them (docs/specification/governance.md): for the operators'
 	// amendments of the table, for their upgrades, and by validator for new keys.
 	LastTableSerial     uint64            `protobuf:"varint,9,opt,name=last_table_serial,json=lastTableSerial,proto3" json:"last_table_serial,omitempty"`
 	LastUpgradeSerial   uint64            `protobuf:"varint,10,opt,name=last_upgrade_serial,json=lastUpgradeSerial,proto3" json:"last_upgrade_serial,omitempty"`

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: tidewater/v1/history.proto
 
-// The messages of the calls that prove a member's past. docs/receipts.md says how to verify them.
+// The messages of the calls that prove a member's past. docs/specification/receipts.md says how to verify them.
 
 package tidewaterv1
 

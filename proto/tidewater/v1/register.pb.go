@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: tidewater/v1/register.proto
 
-// The messages of the calls that list the register. docs/register.md explains it.
+// The messages of the calls that list the register. docs/specification/register.md explains it.
 
 package tidewaterv1
 

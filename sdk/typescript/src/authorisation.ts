@@ -1,4 +1,4 @@
-// The proof of who signed an instruction: docs/receipts.md.
+// The proof of who signed an instruction: docs/specification/receipts.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { readOldBody } from "./format1.js";

@@ -1,4 +1,4 @@
-// Business dates: docs/business-day.md.
+// Business dates: docs/specification/business-day.md.
 
 import { dateOf, dayMs, dayOf } from "./schedule.js";
 import { check, join, list, sized, varint } from "./wire.js";

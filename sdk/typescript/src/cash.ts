@@ -1,4 +1,4 @@
-// What makes shared cash, withdrawals and market claims well formed: docs/cash.md and docs/payouts.md.
+// What makes shared cash, withdrawals and market claims well formed: docs/specification/cash.md and docs/specification/payouts.md.
 
 import type { Account, Terms } from "./instruction.js";
 import { check } from "./wire.js";

@@ -1,4 +1,4 @@
-// Headers, and the certificates of votes on them: docs/receipts.md.
+// Headers, and the certificates of votes on them: docs/specification/receipts.md.
 
 import { drawCommittee } from "./committee.js";
 import { signed } from "./keys.js";

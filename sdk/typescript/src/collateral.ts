@@ -1,4 +1,4 @@
-// What makes links, repos and pledges well formed: docs/collateral.md.
+// What makes links, repos and pledges well formed: docs/specification/collateral.md.
 
 import type { Account, Terms } from "./instruction.js";
 import { checkRef } from "./names.js";

@@ -1,4 +1,4 @@
-// The draw of an iteration's committee: docs/receipts.md.
+// The draw of an iteration's committee: docs/specification/receipts.md.
 
 import { type Table, holders } from "./table.js";
 import { Reader, hash, u32, u64 } from "./wire.js";

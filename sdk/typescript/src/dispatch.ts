@@ -1,4 +1,4 @@
-// The signature that says when an envelope was sent, and to which relay: docs/ledger.md.
+// The signature that says when an envelope was sent, and to which relay: docs/specification/ledger.md.
 
 import type { Copy } from "./calls.js";
 import type { Nodes } from "./nodes.js";

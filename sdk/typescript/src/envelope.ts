@@ -1,4 +1,4 @@
-// Many instructions under one signature by each signer: docs/encoding.md.
+// Many instructions under one signature by each signer: docs/specification/encoding.md.
 
 import { ctr } from "@noble/ciphers/aes.js";
 import { randomBytes } from "@noble/hashes/utils.js";
@@ -10,7 +10,7 @@ import { join, list, saltSize, u8, varint } from "./wire.js";
 const maxLoad = 500_000;
 const maxCount = 4096;
 
-/** executionCost is in bytes: docs/network.md. */
+/** executionCost is in bytes: docs/specification/network.md. */
 function executionCost({ terms }: Body): number {
   if (!terms.schedule && ["FOP", "DVP", "PAY"].includes(terms.kind)) return 48;
   return ("from" in terms && "to" in terms) || ["CANCEL", "HOLD", "RELEASE", "MODIFY", "VOID", "OPEN"].includes(terms.kind) ? 160 : 1200;

@@ -13,7 +13,7 @@ const reasons = [
   "USED", "SIGNED_AHEAD", "AMENDMENT_INVALID", "AMENDMENT_OVERTAKEN", "UNSPECIFIED",
 ] as const;
 
-/** A Reason is the code for why a node did not take an instruction: docs/encoding.md. */
+/** A Reason is the code for why a node did not take an instruction: docs/specification/encoding.md. */
 export type Reason = (typeof reasons)[number];
 
 /** A Rejection is one node's word. Its field and problem are for people. */

@@ -1,4 +1,4 @@
-// What a page of a member's feed proves: docs/receipts.md.
+// What a page of a member's feed proves: docs/specification/receipts.md.
 
 import type { FinalBlock } from "./finality.js";
 import { type Detail, type Mark, openPage } from "./page.js";

@@ -1,4 +1,4 @@
-// The proof that a block is final: docs/receipts.md.
+// The proof that a block is final: docs/specification/receipts.md.
 
 import { type Certificate, type Header, type Quorum, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
 import type { History } from "./history.js";

@@ -1,4 +1,4 @@
-// The genesis file, which is all that a desk trusts: docs/receipts.md.
+// The genesis file, which is all that a desk trusts: docs/specification/receipts.md.
 
 import { Calendar, encodeHours } from "./calendar.js";
 import { parseObject } from "./json.js";

@@ -1,4 +1,4 @@
-// The stake tables that a chain has had, as its handovers prove them: docs/receipts.md.
+// The stake tables that a chain has had, as its handovers prove them: docs/specification/receipts.md.
 
 import { type Electorate, type Header, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
 import type { Genesis } from "./genesis.js";

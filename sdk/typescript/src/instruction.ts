@@ -1,4 +1,4 @@
-// Instructions, their bytes and their signatures: docs/encoding.md.
+// Instructions, their bytes and their signatures: docs/specification/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { checkCash } from "./cash.js";
@@ -50,7 +50,7 @@ interface Fields {
   role: (typeof roles)[number];
   /** An ISIN or a currency. */
   asset: string;
-  /** Its canonical bytes: docs/receipts.md. */
+  /** Its canonical bytes: docs/specification/receipts.md. */
   amendment: Uint8Array;
   rights: Rights;
   policy: Policy;
@@ -107,7 +107,7 @@ const kinds = {
   ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
   REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
   SET_POLICY: { byte: 44, fields: ["by", "policy"], signers: ["by"] },
-  // Those by which the network is governed: docs/governance.md.
+  // Those by which the network is governed: docs/specification/governance.md.
   AMEND: { byte: 32, fields: ["by", "amendment"], signers: ["by"] },
   PETITION: { byte: 33, fields: ["by", "key", "amendment"], signers: ["by"] },
   RETRACT: { byte: 34, fields: ["by", "serial"], signers: ["by"] },

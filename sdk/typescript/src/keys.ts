@@ -1,4 +1,4 @@
-// The validators' aggregate signatures: docs/receipts.md.
+// The validators' aggregate signatures: docs/specification/receipts.md.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";

@@ -1,4 +1,4 @@
-// Merkle paths: docs/receipts.md.
+// Merkle paths: docs/specification/receipts.md.
 
 import { Reader, check, hash, join, list, u8, varint } from "./wire.js";
 

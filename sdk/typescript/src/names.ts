@@ -1,4 +1,4 @@
-// How refs, accounts and assets must be spelt: docs/ledger.md.
+// How refs, accounts and assets must be spelt: docs/specification/ledger.md.
 
 import { check } from "./wire.js";
 

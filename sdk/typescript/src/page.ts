@@ -1,4 +1,4 @@
-// A page of a member's history, and what ties it to a block's state hash: docs/receipts.md.
+// A page of a member's history, and what ties it to a block's state hash: docs/specification/receipts.md.
 
 import { climb, hashLeaf, hashNode, readPath } from "./merkle.js";
 import { Reader, check, equal, hash, hashSize, join, saltSize, sized, u64, u8 } from "./wire.js";

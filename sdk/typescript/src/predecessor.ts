@@ -1,4 +1,4 @@
-// The part of a genesis file that says which chain this one continues: docs/receipts.md.
+// The part of a genesis file that says which chain this one continues: docs/specification/receipts.md.
 
 import { flag, listOf, objectOf, optional, text, whole } from "./shape.js";
 import type { Validator } from "./table.js";

@@ -1,4 +1,4 @@
-// Receipts, and the verifier that makes them: docs/receipts.md.
+// Receipts, and the verifier that makes them: docs/specification/receipts.md.
 
 import { type FinalBlock, verifyFinality } from "./finality.js";
 import { adviceOnFormat1, checkStamp, readOldBody } from "./format1.js";

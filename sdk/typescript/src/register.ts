@@ -1,4 +1,4 @@
-// Bonds, currencies and members: docs/register.md.
+// Bonds, currencies and members: docs/specification/register.md.
 
 import type { Codec } from "./instruction.js";
 import { dateOf, dayOf, maxDay } from "./schedule.js";

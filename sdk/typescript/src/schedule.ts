@@ -1,4 +1,4 @@
-// Dates, waiting, and how far a trade has come: docs/lifecycle.md.
+// Dates, waiting, and how far a trade has come: docs/specification/lifecycle.md.
 
 import type { Codec } from "./instruction.js";
 import { checkAccount } from "./names.js";
@@ -29,7 +29,7 @@ export interface Schedule {
   commonRef?: string;
   fromClient?: string;
   toClient?: string;
-  /** The sender's other refs: it settles together with one, and only after the other. See docs/collateral.md. */
+  /** The sender's other refs: it settles together with one, and only after the other. See docs/specification/collateral.md. */
   with?: string;
   after?: string;
   /** These make it a repo. At that time the securities go back, for that amount. Both sides must give the same. */

@@ -1,4 +1,4 @@
-// The proof that a list of a member's positions is true and complete: docs/receipts.md.
+// The proof that a list of a member's positions is true and complete: docs/specification/receipts.md.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { readOldState } from "./format1.js";

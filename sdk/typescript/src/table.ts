@@ -1,4 +1,4 @@
-// The stake table of one epoch, and the change that makes the next from it: docs/receipts.md.
+// The stake table of one epoch, and the change that makes the next from it: docs/specification/receipts.md.
 
 import { checkPossession } from "./keys.js";
 import { Reader, check, equal, hash, hashSize, list, sized, toHex, u32 } from "./wire.js";

@@ -1,4 +1,4 @@
-// What a member's users may do: docs/users.md.
+// What a member's users may do: docs/specification/users.md.
 
 import { checkAccount, checkAsset, checkRef } from "./names.js";
 import { describeTime, maxTime } from "./schedule.js";

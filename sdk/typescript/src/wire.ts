@@ -1,4 +1,4 @@
-// The byte notation of docs/receipts.md.
+// The byte notation of docs/specification/receipts.md.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hexToBytes } from "@noble/hashes/utils.js";

@@ -13,17 +13,17 @@ const terms: Terms = {
   securities: { isin: "US0378331005", quantity: 1000n }, cash: { currency: "USD", amount: 99_500n },
 };
 
-test("two members, signing apart, get the bytes that docs/encoding.md prints", async (t) => {
+test("two members, signing apart, get the bytes that docs/specification/encoding.md prints", async (t) => {
   t.mock.method(Date, "now", () => 1_799_999_400_000);
-  const printed = /and the instruction is\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/encoding.md"), "utf8"))![1];
+  const printed = /and the instruction is\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/specification/encoding.md"), "utf8"))![1];
   const half = encodeInstruction(await sign(chainId, { terms, checked: 300n, expiry }, signer(5n)));
   assert.throws(() => validate(decodeInstruction(half)), /member 2 must sign/);
   const whole = await sign(chainId, decodeInstruction(half), signer(2n));
   assert.equal(Buffer.from(encodeInstruction(whole)).toString("hex"), printed.replace(/\s/g, ""));
 });
 
-test("two trades are the envelope that docs/encoding.md prints, and many take several", async () => {
-  const printed = /are the envelope\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/encoding.md"), "utf8"))![1];
+test("two trades are the envelope that docs/specification/encoding.md prints, and many take several", async () => {
+  const printed = /are the envelope\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/specification/encoding.md"), "utf8"))![1];
   const signatures = [5n, 2n].map((member) => ({ member, keyVersion: 0n, signedAt: 1_799_999_400_000n }));
   const sealAll = (all: Terms[]) => seal(chainId, all.map((each) => ({ terms: each, checked: 300n, expiry, signatures })), [signer(5n), signer(2n)], () => new Uint8Array(16).fill(1));
   const [{ bytes }] = await sealAll([terms, { ...terms, ref: "T-2" }]);

@@ -5,7 +5,7 @@
 // The API that every node offers to desks, as gRPC and as JSON over HTTP.
 // docs/api.md explains it. Instructions, receipts and proofs travel as their
 // canonical bytes, since those are what is signed and hashed. Beside them, `fields` spells
-// out what they say, with the names and values of a receipt's file (docs/receipts.md). A
+// out what they say, with the names and values of a receipt's file (docs/specification/receipts.md). A
 // caller that reads the bytes itself can spare the node that work: `Tidewater-Bytes-Only: 1`.
 package tidewaterv1connect
 
