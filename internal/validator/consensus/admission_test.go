@@ -14,22 +14,22 @@ func TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord(t *testi
 	for name, floor := range map[string]Record{"its ledger node": FirstRecord(), "a peer": FirstRecord(), "after an override": OverrideRecord()} {
 		c := newTestCore(t, aRelay)
 		c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{floor}}, &timer.Clock{Now: c.clock.Now})
-		c.Connect()
+		c.admission.Connect()
 		c.wait(time.Minute)
-		c.decideAdmission()
+		c.admission.decide(c.height.number, c.height.enteredAt)
 		first := c.chain.Child(c.chain.Origin.Block, chain.Results{})
-		own, signed := c.sign(first.Statement(chain.Ratify))
-		if _, err := c.AddOwnVote(own); !signed || err != nil || c.standing() != Voting {
+		own, signed := c.signer.sign(first.Statement(chain.Ratify))
+		if _, err := c.admission.AddOwnVote(own); !signed || err != nil || c.admission.standing(c.height.number) != Voting {
 			t.Fatalf("%s: it does not vote in a stall: %v", name, err)
 		}
 		second := c.chain.Child(first, chain.Results{})
 		if name == "a peer" {
-			_, _ = c.AddOwnVote(c.chain.Vote(second.Statement(chain.Seal), aRelay))
+			_, _ = c.admission.AddOwnVote(c.chain.Vote(second.Statement(chain.Seal), aRelay))
 		} else {
 			c.Hear(link.Progress{Final: c.chain.Finalize(first, second)})
 		}
-		if want := map[bool]Standing{false: WithoutRecord, true: Voting}[floor.Override]; c.standing() != want {
-			t.Errorf("%s: its standing is %v, and not %v", name, c.standing(), want)
+		if want := map[bool]Standing{false: WithoutRecord, true: Voting}[floor.Override]; c.admission.standing(c.height.number) != want {
+			t.Errorf("%s: its standing is %v, and not %v", name, c.admission.standing(c.height.number), want)
 		}
 	}
 }
@@ -41,8 +41,8 @@ func TestAVoteOfARetiredKeyDoesNotMakeASigningRecordCountAsLost(t *testing.T) {
 		forged := c.chain.Vote(chain.Statement{Kind: chain.Seal, Height: height}, aRelay)
 		c.chain.RetireKeys(10)
 		c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{FirstRecord()}}, &timer.Clock{Now: c.clock.Now})
-		if _, err := c.AddOwnVote(forged); err != nil || c.standing() != SittingOut {
-			t.Errorf("after a vote of height %d, its standing is %v: %v", height, c.standing(), err)
+		if _, err := c.admission.AddOwnVote(forged); err != nil || c.admission.standing(c.height.number) != SittingOut {
+			t.Errorf("after a vote of height %d, its standing is %v: %v", height, c.admission.standing(c.height.number), err)
 		}
 	}
 }
@@ -53,7 +53,7 @@ func TestAVoteInARetiredTableWithAKeyThatIsStillItsOwnShowsARecordToBeOld(t *tes
 	forgotten := c.chain.Vote(chain.Statement{Kind: chain.Seal, Height: 5}, aRelay)
 	c.chain.Change(10, c.chain.Rotate(aRelay+1, "another's new keys"))
 	c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{FirstRecord()}}, &timer.Clock{Now: c.clock.Now})
-	if _, err := c.AddOwnVote(forgotten); err != nil || c.standing() != WithoutRecord {
-		t.Errorf("its standing is %v: %v", c.standing(), err)
+	if _, err := c.admission.AddOwnVote(forgotten); err != nil || c.admission.standing(c.height.number) != WithoutRecord {
+		t.Errorf("its standing is %v: %v", c.admission.standing(c.height.number), err)
 	}
 }

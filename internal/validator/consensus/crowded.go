@@ -17,9 +17,8 @@ import (
 
 // awaitsCheck reports whether the machine is crowded, and the height's first candidate was backed only lately. That is
 // probably just waiting for ledger nodes, which would get even less of the cores if a dozen rivals were voted on.
-func (c *Core) awaitsCheck() bool {
-	h := c.height
-	return slices.ContainsFunc(h.candidates, c.isBacked) && !c.clock.Due(h.firstBackedAt.Add(c.waits.Crowded()))
+func (t *turns) awaitsCheck() bool {
+	return slices.ContainsFunc(t.candidates, t.isBacked) && !t.clock.Due(t.firstBackedAt.Add(t.waits.Crowded()))
 }
 
 // enoughRivals is how many tickets' candidates a relay finds fit before it gives up its own turn in the wave.
@@ -28,9 +27,9 @@ const enoughRivals = 4
 // hasEnoughRivals reports whether so many candidates are fit that the height must be waiting for a slow ledger node. One
 // more would wait for it too, and take a round of votes from its machine. Faulty relays that hold so many of the lowest
 // tickets could use up the wave anyway.
-func (h *height) hasEnoughRivals() bool {
+func (t *turns) hasEnoughRivals() bool {
 	fit := 0
-	for _, candidate := range h.candidates {
+	for _, candidate := range t.candidates {
 		if candidate.Ticket != nil && candidate.fit {
 			fit++
 		}
@@ -45,29 +44,29 @@ type pause struct {
 	until time.Time
 }
 
-func (c *Core) notePause() {
-	p, lasts := &c.height.pause, c.waits.IsCrowded() && (c.awaitsCheck() || c.isRatifying())
+func (t *turns) notePause() {
+	p, lasts := &t.pause, t.waits.IsCrowded() && (t.awaitsCheck() || t.isRatifying())
 	if lasts || p.lasts {
-		*p = pause{lasts, c.clock.Now}
+		*p = pause{lasts, t.clock.Now}
 	}
 }
 
 // ticketsBeginAt is the time from which the winners of tickets count their turns. If it were before the end of a pause,
 // all their turns would have come by then.
-func (h *height) ticketsBeginAt() time.Time { return timer.Later(h.pacemaker.openedAt, h.pause.until) }
+func (t *turns) ticketsBeginAt() time.Time { return timer.Later(t.pacemaker.openedAt, t.pause.until) }
 
 // timeoutsBehind is how many timeouts a candidate leaves to those that are ahead of it. That grows by one whenever
 // their number doubles. Twins count as one. A candidate counts for nothing if it has had its timeout during a pause, or
 // has been refused here, which shows that it isn't merely slow.
-func (c *Core) timeoutsBehind(isAhead func(*offer) bool) int {
-	h, waiting := c.height, map[uint32]bool{}
-	hadItsTurn := func(o *offer) bool { return o.chosen && h.ticketsBeginAt().Sub(o.backedAt) >= c.waits.Timeout() }
-	for _, candidate := range h.candidates {
-		if isAhead(candidate) && !candidate.refused && !slices.ContainsFunc(h.candidates.at(candidate.Iteration), hadItsTurn) {
+func (t *turns) timeoutsBehind(isAhead func(*offer) bool) int {
+	waiting := map[uint32]bool{}
+	hadItsTurn := func(o *offer) bool { return o.chosen && t.ticketsBeginAt().Sub(o.backedAt) >= t.waits.Timeout() }
+	for _, candidate := range t.candidates {
+		if isAhead(candidate) && !candidate.refused && !slices.ContainsFunc(t.candidates.at(candidate.Iteration), hadItsTurn) {
 			waiting[candidate.Iteration] = true
 		}
 	}
-	if h.pause.until.IsZero() && len(waiting) == 0 { // The favourite still has its timeout.
+	if t.pause.until.IsZero() && len(waiting) == 0 { // The favourite still has its timeout.
 		return 1
 	}
 	return bits.Len(uint(len(waiting)))

@@ -23,7 +23,7 @@ func newCrowdedCore(t *testing.T, backed uint32) *testCore {
 func (c *testCore) show(iterations ...uint32) {
 	for _, iteration := range iterations {
 		block := c.block(iteration)
-		c.adoptCandidate(1, block, chain.Vote{Statement: block.Statement(chain.Propose)})
+		c.height.adoptCandidate(1, block, chain.Vote{Statement: block.Statement(chain.Propose)})
 	}
 }
 
@@ -70,7 +70,7 @@ func TestTheWinnersOfTicketsKeepTheirOrderHoweverACrowdedPauseEnds(t *testing.T)
 			want := test.want + c.winTicket()
 			c.runFor(time.Second)
 			test.meanwhile(c)
-			if took := c.runUntil(func() bool { _, _, due := c.nextTurn(); return due }); took < want || took > want+ms {
+			if took := c.runUntil(func() bool { _, _, due := c.proposer.nextTurn(); return due }); took < want || took > want+ms {
 				t.Errorf("its turn came after %v, not %v", took, want)
 			}
 		})
@@ -95,7 +95,7 @@ func TestAWinnerYieldsToAHigherTicketThatItHasBackedAndToFourThatAreFit(t *testi
 	c := newTestCore(t, aRelay)
 	c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
 	turn := c.winTicket()
-	isDue := func() bool { _, _, due := c.nextTurn(); return due }
+	isDue := func() bool { _, _, due := c.proposer.nextTurn(); return due }
 	c.show(1000)
 	c.runFor(300 * ms)
 	if took := 300*ms + c.runUntil(isDue); took < turn+600*ms || took > turn+601*ms {

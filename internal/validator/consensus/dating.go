@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -21,21 +22,42 @@ import (
 // refuse them all. With the day, that network loses only the last block of each day. Within the day, and whatever the
 // validators' clocks show, a desk is protected by the time in its own signature: see instruction.IsAheadOf.
 
-// isMisdated reports whether a block's time forbids a vote for it. It notes those that this validator's clock forbids.
-func (c *Core) isMisdated(offer *offer) bool {
-	untimely := c.runsAhead(offer.Block) || c.isBackdated(offer)
-	if untimely {
-		c.height.untimely = min(c.height.untimely, offer.Iteration)
+// dating chooses the time of this validator's blocks, and judges that of others'.
+type dating struct {
+	*view
+	height *height
+
+	// waryBelow is the height from which tickets may jump again: see yieldsToSlowClocks.
+	waryBelow uint64
+	// refusesDates is for Status.
+	refusesDates bool
+}
+
+// leaveHeight notes how the open height has ended.
+func (d *dating) leaveHeight(tip *chain.Certificate) {
+	if !chain.IsClosing(d.height.number) { // Any relay with a ticket can have a block refused that the winner would have beaten anyway.
+		d.refusesDates = d.height.untimely <= tip.Iteration
 	}
-	return untimely || offer.Time < c.forest.TipBlock().Time
+	if d.network.IsEmergency(tip.Iteration) {
+		d.waryBelow = tip.Height + waryHeights
+	}
 }
 
-func (c *Core) runsAhead(block *chain.Block) bool {
-	return block.Time > max(c.nextOnGrid(), c.latestTolerated())
+// isMisdated reports whether a block's time forbids a vote for it. It notes those that this validator's clock forbids.
+func (d *dating) isMisdated(offer *offer) bool {
+	untimely := d.runsAhead(offer.Block) || d.isBackdated(offer)
+	if untimely {
+		d.height.untimely = min(d.height.untimely, offer.Iteration)
+	}
+	return untimely || offer.Time < d.forest.TipBlock().Time
 }
 
-func (c *Core) latestTolerated() uint64 {
-	return uint64(max(0, c.clocks.Kept().Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
+func (d *dating) runsAhead(block *chain.Block) bool {
+	return block.Time > max(d.nextOnGrid(), d.latestTolerated())
+}
+
+func (d *dating) latestTolerated() uint64 {
+	return uint64(max(0, d.clocks.Kept().Add(d.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
 }
 
 // isEarly reports whether this validator must wait before it ratifies a block, because the block's time is ahead.
@@ -44,28 +66,28 @@ func (c *Core) latestTolerated() uint64 {
 // But validators with fast clocks open every height at once, so they could add an interval several times a second. So
 // a block that is dated ahead of this validator's clock gets its vote no sooner than an interval after the last block
 // of transfers was ratified. The chain's time then runs no faster than the true time.
-func (c *Core) isEarly(block *chain.Block) bool {
-	tolerated := c.latestTolerated()
-	if chain.IsClosing(block.Height) || block.Time <= max(c.forest.TipBlock().Time, tolerated) {
+func (d *dating) isEarly(block *chain.Block) bool {
+	tolerated := d.latestTolerated()
+	if chain.IsClosing(block.Height) || block.Time <= max(d.forest.TipBlock().Time, tolerated) {
 		return false
 	}
-	c.clock.After(time.Duration(block.Time-tolerated) * time.Millisecond)
-	return !c.clock.Due(c.height.transfersRatifiedAt.Add(c.waits.Interval()))
+	d.clock.After(time.Duration(block.Time-tolerated) * time.Millisecond)
+	return !d.clock.Due(d.height.transfersRatifiedAt.Add(d.waits.Interval()))
 }
 
 // isBackdated reports whether a block is dated in a day that had ended before the block arrived. Such a block may
 // hold instructions that were sent after that day. A block without a proposer holds no instructions, and is never
 // refused, so a height can always end whatever the clocks say.
-func (c *Core) isBackdated(offer *offer) bool {
-	tolerated := offer.sentBy.Add(-c.network.Parameters.ClockTolerance.Duration())
-	return c.network.ValidationFor(&offer.Header).Kind == chain.Validate && int64(offer.Time) < c.startOfDay(tolerated)
+func (d *dating) isBackdated(offer *offer) bool {
+	tolerated := offer.sentBy.Add(-d.network.Parameters.ClockTolerance.Duration())
+	return d.network.ValidationFor(&offer.Header).Kind == chain.Validate && int64(offer.Time) < d.startOfDay(tolerated)
 }
 
 // reviewDates gives the blocks that a wrong clock made look backdated another chance, once that clock has been set right
 // or corrected. They arrived before now, so they are no newer than now can be.
-func (c *Core) reviewDates() {
-	latest := c.clocks.Time().Latest
-	for _, offers := range []offers{c.height.candidates, c.height.validated} {
+func (d *dating) reviewDates() {
+	latest := d.clocks.Time().Latest
+	for _, offers := range []offers{d.height.candidates, d.height.validated} {
 		for _, offer := range offers {
 			if latest.Before(offer.sentBy) {
 				offer.sentBy, offer.refused = latest, offer.refused && offer.chosen // Only its header can bar one that isn't chosen.
@@ -74,8 +96,8 @@ func (c *Core) reviewDates() {
 	}
 }
 
-func (c *Core) startOfDay(at time.Time) int64 {
-	calendar := c.network.Genesis.Calendar()
+func (d *dating) startOfDay(at time.Time) int64 {
+	calendar := d.network.Genesis.Calendar()
 	return calendar.Start(calendar.DateAt(at.UnixMilli()))
 }
 
@@ -86,28 +108,28 @@ func (c *Core) startOfDay(at time.Time) int64 {
 // is dated an interval back, so that the next opens at once and a backlog drains. No block is dated yesterday.
 // And a block is dated as late as its instructions need, as far as the clock allows. Slow clocks may refuse that too, so
 // once a lower ticket has had its try, the odd iterations keep to the timetable even then, and some block can win.
-func (c *Core) blockTime(iteration uint32, selection *link.Selection) uint64 {
-	now := c.clocks.Time().Earliest
+func (d *dating) blockTime(iteration uint32, selection *link.Selection) uint64 {
+	now := d.clocks.Time().Earliest
 	latest := now.UnixMilli()
-	overdue := latest - c.waits.Interval().Milliseconds()
+	overdue := latest - d.waits.Interval().Milliseconds()
 	if selection.Full {
 		latest = overdue
 	}
-	dated := max(int64(c.forest.TipBlock().Time), min(int64(c.nextOnGrid()), latest), c.startOfDay(now))
-	reach := max(int64(c.nextOnGrid()), now.UnixMilli())
+	dated := max(int64(d.forest.TipBlock().Time), min(int64(d.nextOnGrid()), latest), d.startOfDay(now))
+	reach := max(int64(d.nextOnGrid()), now.UnixMilli())
 	switch {
-	case !c.yieldsToSlowClocks(iteration):
+	case !d.yieldsToSlowClocks(iteration):
 		dated = max(dated, overdue)
-	case iteration%2 == 1 && slices.ContainsFunc(c.height.candidates, isTicketBelow(iteration)):
-		reach = int64(c.nextOnGrid())
+	case iteration%2 == 1 && slices.ContainsFunc(d.height.candidates, isTicketBelow(iteration)):
+		reach = int64(d.nextOnGrid())
 	}
 	return uint64(max(dated, min(int64(selection.NeededTime), reach)))
 }
 
 // nextOnGrid is the tip's time plus one block interval. It is the latest time that validators accept however slow
 // their clocks are.
-func (c *Core) nextOnGrid() uint64 {
-	return c.forest.TipBlock().Time + uint64(c.network.Parameters.BlockInterval)
+func (d *dating) nextOnGrid() uint64 {
+	return d.forest.TipBlock().Time + uint64(d.network.Parameters.BlockInterval)
 }
 
 // yieldsToSlowClocks reports whether a candidate that is late should go no further than its contents need,
@@ -119,19 +141,24 @@ func (c *Core) nextOnGrid() uint64 {
 // A stall also leads to emergency mode and emergency blocks, whatever the clocks say. Without a jump, instructions
 // that were sent during the stall would be dated from before it. So in a stall, and at the height after a stall,
 // every candidate jumps.
-func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
-	if c.mustJump() {
+func (d *dating) yieldsToSlowClocks(iteration uint32) bool {
+	if d.height.mustJump() {
 		return false
 	}
-	return c.network.IsEmergency(c.forest.TipBlock().Iteration) ||
-		!c.network.IsSequential(iteration) && (iteration%2 == 1 || c.height.number < c.waryBelow)
+	return d.network.IsEmergency(d.forest.TipBlock().Iteration) ||
+		!d.network.IsSequential(iteration) && (iteration%2 == 1 || d.height.number < d.waryBelow)
 }
 
 // waryHeights is enough for what waited through a stall to settle.
 const waryHeights = 8
 
-// mayHaveStalled reports whether a height has lasted longer than it can with a quorum. It is also true if this
-// validator didn't see the height begin, and so can't tell.
-func (c *Core) mayHaveStalled(h *height) bool {
-	return h.beganUnseen || c.clock.Now.Sub(h.enteredAt) > c.waits.Interval()+c.waits.Stall()
+// isMisplaced reports whether the header of a child of the tip forbids a vote: it claims the wrong parent iteration
+// or electorate, or is misdated. That is all that a validator can tell by itself. For the block's contents and
+// results it has the ledger nodes' certificate.
+func (d *dating) isMisplaced(block *offer) bool {
+	// The Lock rule goes by the iteration that the block claims for its parent.
+	if block.ParentIteration != forest.PlaceOf(d.forest.Tip()).Iteration || block.Electorate != d.height.electorate {
+		return true
+	}
+	return !chain.IsClosing(block.Height) && d.isMisdated(block)
 }

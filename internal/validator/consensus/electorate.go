@@ -8,13 +8,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// electorates are the electorates that matter just now, which are called active. Outside a change of the table there
+// Electorates are the electorates that matter just now, which are called active. Outside a change of the table there
 // is only one.
 //
 // A change needs no pause because the electorates overlap. The relays of a proposed table join the other relays
 // before that table has any say, and the relays of a retired table stay until its last block is sealed.
-type electorates struct {
-	names electorateNames
+type Electorates struct {
+	history *epoch.History
+	// network is the electorate of the height above the tip: see followElectorate.
+	network *chain.Network
+	names   electorateNames
 	// latest is the newest table that a handover proves. active is every electorate that matters now, latest
 	// included.
 	latest *chain.Network
@@ -43,7 +46,7 @@ func (c *Core) followElectorate() {
 	}
 	latest := chain.Alone(c.history.Latest().Number)
 	names := electorateNames{latest, c.height.electorate, latest, latest, latest, true}
-	if joint := c.proposal.joint; joint != nil && joint.Electorate > latest {
+	if joint := c.changes.proposal.joint; joint != nil && joint.Electorate > latest {
 		names.proposed = joint.Electorate
 	}
 	if f := c.forest; f.Tip() != nil {
@@ -52,39 +55,38 @@ func (c *Core) followElectorate() {
 			names.final = f.Final().Electorate
 		}
 	}
-	if names != c.electorates.names {
+	if names != c.names {
 		c.seat(names)
+		c.waits.Follow(c.network.Parameters, len(c.network.Relays()))
 	}
 }
 
 // childElectorate returns the electorate of the height above the tip. Until the tip's header arrives it guesses the
 // tip's own electorate. That can be wrong only if the tip is a closing block.
-func (c *Core) childElectorate() chain.Electorate {
-	if tip := c.forest.TipBlock(); tip != nil {
+func (v *view) childElectorate() chain.Electorate {
+	if tip := v.forest.TipBlock(); tip != nil {
 		return tip.ChildElectorate()
 	}
-	return c.forest.Tip().Electorate
+	return v.forest.Tip().Electorate
 }
 
-func (c *Core) seat(names electorateNames) {
-	e := electorates{latest: c.history.Current()}
-	e.add(c.history, e.latest.Electorate, names.attempt, names.proposed, names.tip, names.final)
-	c.electorates = e
-	c.network, names.seated = c.Active(names.attempt)
+func (e *Electorates) seat(names electorateNames) {
+	*e = Electorates{history: e.history, latest: e.history.Current()}
+	e.add(e.latest.Electorate, names.attempt, names.proposed, names.tip, names.final)
+	e.network, names.seated = e.Active(names.attempt)
 	if !names.seated {
-		c.network = e.latest
+		e.network = e.latest
 	}
-	c.electorates.names = names
-	c.waits.Follow(c.network.Parameters, len(c.network.Relays()))
+	e.names = names
 }
 
 // add takes in the electorates that are known, and that no handover has left behind.
-func (e *electorates) add(history *epoch.History, names ...chain.Electorate) {
+func (e *Electorates) add(names ...chain.Electorate) {
 	for _, name := range names {
 		if name.Epoch() < e.latest.Electorate.Epoch() {
 			continue
 		}
-		network, err := history.Network(name)
+		network, err := e.history.Network(name)
 		if err != nil || slices.Contains(e.active, network) {
 			continue
 		}
@@ -95,14 +97,14 @@ func (e *electorates) add(history *epoch.History, names ...chain.Electorate) {
 }
 
 // Network returns the electorate of the height above the tip.
-func (c *Core) Network() *chain.Network { return c.network }
+func (e *Electorates) Network() *chain.Network { return e.network }
 
 // Latest returns the newest table that a handover proves.
-func (c *Core) Latest() *chain.Network { return c.electorates.latest }
+func (e *Electorates) Latest() *chain.Network { return e.latest }
 
 // Active returns an electorate if its votes are of any use now.
-func (c *Core) Active(electorate chain.Electorate) (*chain.Network, bool) {
-	for _, network := range c.electorates.active {
+func (e *Electorates) Active(electorate chain.Electorate) (*chain.Network, bool) {
+	for _, network := range e.active {
 		if network.Electorate == electorate {
 			return network, true
 		}
@@ -111,12 +113,14 @@ func (c *Core) Active(electorate chain.Electorate) (*chain.Network, bool) {
 }
 
 // Relays returns the relays of every active electorate. Don't modify the slice.
-func (c *Core) Relays() []stake.Index { return c.electorates.relays }
+func (e *Electorates) Relays() []stake.Index { return e.relays }
 
 // IsRelay reports whether a validator is one of Relays.
-func (c *Core) IsRelay(validator stake.Index) bool { return c.electorates.relaySet.Has(validator) }
+func (e *Electorates) IsRelay(validator stake.Index) bool {
+	return e.relaySet.Has(validator)
+}
 
 // IsValidator reports whether an active electorate has a place for the validator, with or without stake.
-func (c *Core) IsValidator(validator stake.Index) bool {
-	return uint64(validator) < uint64(c.electorates.validators)
+func (e *Electorates) IsValidator(validator stake.Index) bool {
+	return uint64(validator) < uint64(e.validators)
 }

@@ -16,36 +16,48 @@ const (
 	maxLedgerLag = 1024
 )
 
+// finality reports what has become final, forgets what is no longer needed, and looks out for a fork.
+type finality struct {
+	*view
+	out    *output
+	ledger *ledgerNode
+
+	// fork is set once two final blocks are known to conflict. From then on nothing is signed, or reported final.
+	fork *chain.Fork
+	// unreported are the attested blocks whose headers have yet to arrive.
+	unreported []chain.Hash
+}
+
 // finalize reports the blocks that are attested, and then those that are final: irrevocable, with an attested
 // descendant. It skips any final blocks that this validator has missed, since a validator has no ledger to apply them
 // to.
-func (c *Core) finalize() {
-	c.noteFork(c.forest.Fork())
-	if c.fork != nil {
+func (f *finality) finalize() {
+	f.noteFork(f.forest.Fork())
+	if f.fork != nil {
 		return
 	}
-	c.reportAttested()
-	before := c.forest.Final().Height
+	f.reportAttested()
+	before := f.forest.Final().Height
 	for {
-		proof, path := c.forest.NextFinality(c.history.Latest().Number)
+		proof, path := f.forest.NextFinality(f.history.Latest().Number)
 		if proof == nil {
 			if path.MissingHeight > 0 {
-				c.miss(path.Missing)
+				f.out.miss(path.Missing)
 			}
 			break
 		}
 		final := chain.FinalBlock{Block: path.Blocks[0].Outline(), Finality: proof}
 		if !path.Whole {
-			c.effects.Landmark = cmp.Or(c.effects.Landmark, c.forest.Final().Seal())
+			f.out.Landmark = cmp.Or(f.out.Landmark, f.forest.Final().Seal())
 		}
-		c.effects.Final = append(c.effects.Final, final)
-		c.forest.SetFinal(final)
+		f.out.Final = append(f.out.Final, final)
+		f.forest.SetFinal(final)
 	}
 	// A validator keeps no chain on disk, so it saves its newest final block. Its final height must not fall when it
 	// restarts.
-	if final := c.forest.Final(); final.Height > before {
-		c.save(Record{Final: &final})
-		c.prune()
+	if final := f.forest.Final(); final.Height > before {
+		f.out.save(Record{Final: &final})
+		f.prune()
 	}
 }
 
@@ -57,30 +69,30 @@ func (c *Core) learnFinal(final chain.FinalBlock) {
 	}
 	final.Block = final.Outline()
 	c.forest.SetFinal(final)
-	c.save(Record{Final: &final})
-	c.effects.Final = append(c.effects.Final, final)
+	c.out.save(Record{Final: &final})
+	c.out.Final = append(c.out.Final, final)
 	c.adoptFinality(final.Finality)
-	c.prune()
+	c.finality.prune()
 }
 
 // noticeRivalSeal looks for a fork in a seal that is no higher than the one that is held. Such a seal is otherwise
 // dropped unverified. It is verified here only if it names another block than one that is known to be irrevocable.
-func (c *Core) noticeRivalSeal(seal *chain.Certificate) (news bool, err error) {
-	fork := c.forest.ForkWith(seal)
+func (f *finality) noticeRivalSeal(seal *chain.Certificate) (news bool, err error) {
+	fork := f.forest.ForkWith(seal)
 	if fork == nil {
 		return false, nil
 	}
-	if err := c.network.VerifyCertificate(seal); err != nil {
+	if err := f.network.VerifyCertificate(seal); err != nil {
 		return false, err
 	}
-	c.noteFork(fork)
-	return c.fork != nil, nil
+	f.noteFork(fork)
+	return f.fork != nil, nil
 }
 
 // noteFork takes a conflict between two verified seals, or nil.
-func (c *Core) noteFork(fork *chain.Fork) {
-	if c.fork == nil && fork != nil && !fork.IsResolved(c.network) && c.network.AreCredible(fork.Lower, fork.Higher) {
-		c.fork = fork
+func (f *finality) noteFork(fork *chain.Fork) {
+	if f.fork == nil && fork != nil && !fork.IsResolved(f.network) && f.network.AreCredible(fork.Lower, fork.Higher) {
+		f.fork = fork
 	}
 }
 
@@ -89,40 +101,33 @@ func (c *Core) adoptFinality(finality *chain.Finality) {
 	c.adoptRatified(c.self, finality.Latest())
 }
 
-func (c *Core) reportAttested() {
-	for len(c.unreported) > 0 {
-		arrived := slices.IndexFunc(c.unreported, func(hash chain.Hash) bool { return c.forest.Block(hash) != nil })
+func (f *finality) reportAttested() {
+	for len(f.unreported) > 0 {
+		arrived := slices.IndexFunc(f.unreported, func(hash chain.Hash) bool { return f.forest.Block(hash) != nil })
 		if arrived < 0 {
 			return
 		}
-		c.effects.Attested = append(c.effects.Attested, c.forest.Block(c.unreported[arrived]).Header)
-		c.unreported = c.unreported[arrived+1:]
+		f.out.Attested = append(f.out.Attested, f.forest.Block(f.unreported[arrived]).Header)
+		f.unreported = f.unreported[arrived+1:]
 	}
 }
 
-// Dispensable returns the height below which no record is needed any more, as long as a higher Final has been saved.
+// dispensable returns the height below which no record is needed any more, as long as a higher Final has been saved.
 //
 // A block is final as soon as it has its certificates, and that may be before any ledger node has it on
 // disk. If all lose power just then, the only lists of its batches are those that relays saved with their votes.
-func (c *Core) Dispensable() uint64 {
-	final := c.forest.Final().Height
-	if !c.keepsContents() {
+func (f *finality) dispensable() uint64 {
+	final := f.forest.Final().Height
+	if !f.keepsContents() {
 		return final
 	}
-	return max(min(final, c.ledger.final), max(final, maxLedgerLag)-maxLedgerLag)
+	return max(min(final, f.ledger.final), max(final, maxLedgerLag)-maxLedgerLag)
 }
 
-func (c *Core) prune() {
-	floor := c.Dispensable()
-	if c.keepsContents() {
-		floor = min(floor, max(c.forest.Final().Height, recentHeights)-recentHeights)
+func (f *finality) prune() {
+	floor := f.dispensable()
+	if f.keepsContents() {
+		floor = min(floor, max(f.forest.Final().Height, recentHeights)-recentHeights)
 	}
-	c.forest.Prune(floor)
-}
-
-// miss notes a block, or a change, that this call of Advance has found it needs.
-func (c *Core) miss(hash chain.Hash) {
-	if !slices.Contains(c.missing, hash) {
-		c.missing = append(c.missing, hash)
-	}
+	f.forest.Prune(floor)
 }

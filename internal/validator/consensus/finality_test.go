@@ -60,7 +60,7 @@ func TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal(t *testing.T) {
 			t.Errorf("height %d: a seal without a quorum gives %v and %v", height, err, c.Status().Fork)
 		}
 		_, err := c.AddCertificate(1, c.chain.Certify(seal))
-		if c.finalize(); err != nil || c.Status().Fork == nil || c.Status().Fork.Verify(c.chain.Network) != nil || c.Status().Final != 1 {
+		if c.finality.finalize(); err != nil || c.Status().Fork == nil || c.Status().Fork.Verify(c.chain.Network) != nil || c.Status().Final != 1 {
 			t.Errorf("height %d: %v, %+v", height, err, c.Status())
 		}
 	}
@@ -77,7 +77,7 @@ func TestTheKeysOfARetiredTableCannotHaltAValidator(t *testing.T) {
 			c.forest.Add(forged)
 			_, _ = c.AddCertificate(1, c.chain.Certify(forged.Statement(chain.Seal)))
 		}
-		if c.finalize(); c.Status().Fork != nil {
+		if c.finality.finalize(); c.Status().Fork != nil {
 			t.Errorf("%s: %v", name, c.Status().Fork)
 		}
 	}
@@ -98,7 +98,7 @@ func TestABlockThatARetiredTableHasForgedCannotHaltAValidatorLater(t *testing.T)
 			genuine = c.chain.Child(genuine, chain.Results{})
 		}
 		_, err := c.AddCertificate(1, c.chain.Certify(genuine.Statement(chain.Seal)))
-		if c.finalize(); err != nil || c.Status().Fork != nil {
+		if c.finality.finalize(); err != nil || c.Status().Fork != nil {
 			t.Errorf("a seal of height %d: %v, %v", sealed, err, c.Status().Fork)
 		}
 	}

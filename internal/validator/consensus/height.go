@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // height is the attempt to ratify a block on the tip. A closing height has no proposers to wait for, so its pacemaker stands still.
@@ -16,7 +17,7 @@ type height struct {
 	electorate chain.Electorate
 	enteredAt  time.Time
 	inheritance
-	pacemaker pacemaker
+	turns
 
 	// unsealedAt is when the tip was first seen attested without a seal.
 	unsealedAt time.Time
@@ -25,17 +26,8 @@ type height struct {
 	request            *chain.Certificate
 	givenUp, requested bool
 
-	candidates, validated offers
 	// untimely is the lowest iteration that this validator's clock made it refuse, or the largest uint32.
 	untimely uint32
-	// ratifying spaces out the turns that validated blocks get.
-	ratifying turns
-	// firstBackedAt is when a candidate was first backed, and judgedAt when the ledger node first judged one, or zero.
-	firstBackedAt, judgedAt time.Time
-	// checkedAt is when Check was last signed for a candidate.
-	checkedAt time.Time
-	// pause is the last time for which a crowded machine held the winners of tickets back.
-	pause pause
 	// vouched are the Check and Execute statements that were signed at this height for blocks without a proposer. The
 	// closing height starts a new list. So an Execute vote that was sent and lost long before its block's parent won
 	// is signed again.
@@ -64,20 +56,19 @@ type inheritance struct {
 	jumpRefused bool
 }
 
-func (c *Core) newHeight(number uint64) *height {
-	return &height{
-		number: number, electorate: c.childElectorate(), enteredAt: c.clock.Now, untimely: math.MaxUint32,
-		inheritance: inheritance{transfersRatifiedAt: c.clock.Now, beganUnseen: number > 1},
-		pacemaker:   pacemaker{clock: c.clock, waits: &c.waits, opening: c.clock.Now},
+func (v *view) newHeight(number uint64) height {
+	return height{
+		number: number, electorate: v.childElectorate(), enteredAt: v.clock.Now, untimely: math.MaxUint32,
+		inheritance: inheritance{transfersRatifiedAt: v.clock.Now, beganUnseen: number > 1},
+		turns:       newTurns(v, v.clock.Now),
 	}
 }
 
 // restart forgets the height's blocks and waves, which were another electorate's.
 func (h *height) restart(electorate chain.Electorate) {
-	p := h.pacemaker
 	*h = height{
 		number: h.number, electorate: electorate, enteredAt: h.enteredAt, inheritance: h.inheritance, attested: h.attested, untimely: h.untimely,
-		pacemaker: pacemaker{clock: p.clock, waits: p.waits, opening: p.opening},
+		turns: newTurns(h.view, h.pacemaker.opening),
 	}
 }
 
@@ -88,31 +79,26 @@ func (h *height) endWave(request *chain.Certificate) {
 
 // moveToTip follows a new tip, which is higher or a lower iteration of the same height.
 func (c *Core) moveToTip() {
-	tip, left := c.forest.Tip(), c.height
+	tip, left := c.forest.Tip(), *c.height
 	if tip.Height < left.number {
 		if !chain.IsClosing(left.number) { // What was built on the old tip is dead, so turns start afresh. At a closing height they don't: see mayRatify.
-			left.ratifying = turns{}
+			c.height.ratifying = lastTurn{}
 		}
 		return
 	}
-	stalled := c.mayHaveStalled(left)
+	stalled := left.mayHaveStalled()
 	if winner := left.validated.find(tip.Block); winner != nil && winner.voted() {
 		c.waits.ObserveRound(c.clock.Now.Sub(winner.votedAt))
 	}
 	if left.pacemaker.contested {
 		c.waits.ObserveHeight(c.network.IsEmergency(tip.Iteration), c.clock.Now.Sub(left.pacemaker.opening))
 	}
-	if !chain.IsClosing(left.number) { // Any relay with a ticket can have a block refused that the winner would have beaten anyway.
-		c.refusesDates = left.untimely <= tip.Iteration
+	c.dating.leaveHeight(tip)
+	*c.height = c.newHeight(tip.Height + 1)
+	if tip.Height == left.number && c.admission.Connected() {
+		c.height.inherit(&left, stalled)
 	}
-	if c.network.IsEmergency(tip.Iteration) {
-		c.waryBelow = tip.Height + waryHeights
-	}
-	c.height = c.newHeight(tip.Height + 1)
-	if tip.Height == left.number && c.Connected() {
-		c.height.inherit(left, stalled)
-	}
-	c.rules.forgetBelow(tip.Height)
+	c.signer.rules.forgetBelow(tip.Height)
 }
 
 func (h *height) inherit(left *height, stalled bool) {
@@ -130,63 +116,59 @@ func (h *height) inherit(left *height, stalled bool) {
 // tip. So all validators follow the same timetable, which we call the grid. But a proposer could date
 // its block ahead to keep desks waiting. So a slot is never more than an interval and waits.Slip after
 // the last one.
-func (c *Core) nextSlot() time.Time {
-	now, h := c.clock.Now, c.height
-	slot := h.enteredAt.Add(c.waits.Interval())
-	if tip := c.forest.TipBlock(); tip != nil {
+func (h *height) nextSlot() time.Time {
+	now := h.clock.Now
+	slot := h.enteredAt.Add(h.waits.Interval())
+	if tip := h.forest.TipBlock(); tip != nil {
 		// This goes by the clock that dates blocks, or every height would open at once while that clock is the earlier.
 		// Adding to now keeps now's monotonic clock reading, if it has one.
-		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.waits.Interval()).Sub(c.clocks.Time().Earliest)))
+		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(h.waits.Interval()).Sub(h.clocks.Time().Earliest)))
 	}
 	if !h.lastSlot.IsZero() {
-		slot = timer.Earlier(slot, h.lastSlot.Add(c.waits.Interval()+c.waits.Slip()))
+		slot = timer.Earlier(slot, h.lastSlot.Add(h.waits.Interval()+h.waits.Slip()))
 	}
 	return timer.Later(h.enteredAt, slot)
 }
 
-// keepPace runs the pacemaker, and signs Request when the wave has failed.
+// advance runs the pacemaker, and reports whether the wave has failed. linked is set if the validator has a ledger node.
 //
 // There is one exception. If the tip may never get its seal, desks need the seal of a later block. A proposer could
 // spoil that block's seal in the same way, and an attacker can be the first proposer for many heights in a row. So no
 // iteration opens, and the height goes to the emergency block, which has no rival. If the tip's seal turns up after
 // all, the height opens as usual.
-func (c *Core) keepPace() {
-	h, p := c.height, &c.height.pacemaker
-	if chain.IsClosing(h.number) {
-		return
-	}
+func (h *height) advance(linked bool) (request bool) {
+	p := &h.pacemaker
 	if p.open == 0 {
-		p.opening = c.nextSlot()
+		p.opening = h.nextSlot()
 	}
-	c.tellOfRefusal()
-	var request bool
-	if p.open == 0 && c.awaitsSeal() {
-		request = c.isSealSpoilt()
-	} else {
-		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.waits.Timeout()), isChecking: c.isChecking(), isHopeless: c.isHopeless}) || c.isCutShort()
+	if p.open == 0 && h.awaitsSeal() {
+		return h.isSealSpoilt()
 	}
-	if h.givenUp = h.givenUp || request; request && !h.requested {
-		h.requested = c.vote(chain.RequestFor(h.electorate, h.number, p.emergencyIteration()))
-	}
+	return p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(h.waits.Timeout()), isChecking: h.isChecking(linked), isHopeless: h.isHopeless}) || h.isCutShort()
 }
 
 // isChecking reports whether this relay has backed a candidate, and its ledger node has yet to judge any, or did so only
 // lately. If the candidates are waiting for that node, so would an emergency block, which settles nothing and costs
 // a pair of heights. A relay that Check can't do without can't be spared from a Request either, so it holds that back.
-func (c *Core) isChecking() bool {
-	h := c.height
+func (h *height) isChecking(linked bool) bool {
 	if h.judgedAt.IsZero() {
-		return c.ledger.linked && slices.ContainsFunc(h.candidates, c.isBacked)
+		return linked && slices.ContainsFunc(h.candidates, h.isBacked)
 	}
-	return !c.clock.Due(h.judgedAt.Add(c.waits.Timeout()))
+	return !h.clock.Due(h.judgedAt.Add(h.waits.Timeout()))
+}
+
+// mayHaveStalled reports whether the height has lasted longer than it can with a quorum. It is also true if this
+// validator didn't see the height begin, and so can't tell.
+func (h *height) mayHaveStalled() bool {
+	return h.beganUnseen || h.clock.Now.Sub(h.enteredAt) > h.waits.Interval()+h.waits.Stall()
 }
 
 // awaitsSeal reports whether the tip has no seal, and may never get one. That can happen above iteration 0: if a
 // lower iteration was ratified too, validators that ratified its closing block may not seal this one. It is always
 // false if the tip's iteration is an emergency block's, or slow seals could make every block empty.
-func (c *Core) awaitsSeal() bool {
-	tip := forest.PlaceOf(c.forest.Tip())
-	return tip.Iteration > 0 && !c.network.IsEmergency(tip.Iteration) && tip.Height > c.forest.SealedHeight()
+func (v *view) awaitsSeal() bool {
+	tip := forest.PlaceOf(v.forest.Tip())
+	return tip.Iteration > 0 && !v.network.IsEmergency(tip.Iteration) && tip.Height > v.forest.SealedHeight()
 }
 
 // isSealSpoilt reports whether to give up on the tip's seal. Validators send Seal along with Attest if the rules
@@ -195,27 +177,68 @@ func (c *Core) awaitsSeal() bool {
 //
 // But that wait has an end too, since the tip may never be attested. The Lock rule bars those who ratified a child of
 // a higher rival, and a validator that has rejoined may not sign below its floor.
-func (c *Core) isSealSpoilt() bool {
-	h := c.height
-	if c.forest.Needs(c.forest.Tip().As(chain.Attest)) {
-		return c.clock.Due(h.enteredAt.Add(c.waits.Attestation()))
+func (h *height) isSealSpoilt() bool {
+	if h.forest.Needs(h.forest.Tip().As(chain.Attest)) {
+		return h.clock.Due(h.enteredAt.Add(h.waits.Attestation()))
 	}
 	if h.unsealedAt.IsZero() {
-		h.unsealedAt = c.clock.Now
+		h.unsealedAt = h.clock.Now
 	}
-	return c.clock.Due(timer.Later(h.unsealedAt.Add(c.waits.Seal()), h.enteredAt.Add(c.waits.SealRound())))
+	return h.clock.Due(timer.Later(h.unsealedAt.Add(h.waits.Seal()), h.enteredAt.Add(h.waits.SealRound())))
 }
 
 // isHopeless reports whether a sequential iteration may be given up before its timeout, because its candidate was
 // refused or its proposer seems absent. It is false on a leaf, which can't tell, and needn't: a leaf votes on
 // whatever its uplinks show it.
-func (c *Core) isHopeless(iteration uint32) bool {
-	h := c.height
-	if c.hints.Preselected() || !c.network.Parameters.RollCall {
+func (h *height) isHopeless(iteration uint32) bool {
+	if h.hints.Preselected() || !h.network.Parameters.RollCall {
 		return false
 	}
 	if candidates := h.candidates.at(iteration); len(candidates) > 0 {
 		return slices.ContainsFunc(candidates, func(candidate *offer) bool { return candidate.refused })
 	}
-	return !h.beganUnseen && c.hints.SkipProposer(h.number, iteration) || c.clock.Due(h.pacemaker.openedAt.Add(c.waits.Proposer()))
+	return !h.beganUnseen && h.hints.SkipProposer(h.number, iteration) || h.clock.Due(h.pacemaker.openedAt.Add(h.waits.Proposer()))
+}
+
+// adoptCandidate keeps a candidate that has been verified, and returns any evidence against its proposer.
+func (h *height) adoptCandidate(from stake.Index, block *chain.Block, proposal chain.Vote) (evidence []chain.Evidence) {
+	for _, rival := range h.candidates.at(block.Iteration) {
+		if rival.proposal.Signer == proposal.Signer && rival.hash != proposal.Block {
+			evidence = append(evidence, chain.Evidence{First: rival.proposal, Second: proposal})
+		}
+	}
+	if h.candidates.find(proposal.Block) == nil {
+		sentBy := h.clocks.Time().Latest
+		h.candidates.insert(&offer{Block: block, hash: proposal.Block, from: from, whole: block.HasItsContents(), proposal: proposal, arrivedAt: h.clock.Now, sentBy: sentBy})
+	}
+	return evidence
+}
+
+// expects reports whether a validated block that nobody asked for is worth checking and keeping. A closing block is
+// taken one height early too, since it may come just ahead of its parent's certificate. There can be only a few of
+// those, since an honest ledger node signed for each.
+func (h *height) expects(block *chain.Block) bool {
+	switch validation := h.network.ValidationFor(&block.Header); {
+	case block.Electorate != h.electorate || chain.IsClosing(block.Height) != (validation.Kind == chain.Execute):
+		return false
+	case validation.Kind == chain.Execute:
+		return block.Height == h.number || block.Height == h.number+1
+	case validation.Kind == chain.Request: // Its certificate may be what ends this wave.
+		return block.Height == h.number && h.validated.hasRoomFor(block.Iteration, block.Hash())
+	default:
+		return h.needs(validation)
+	}
+}
+
+func (h *height) needs(statement chain.Statement) bool {
+	ofTransfers := statement.Height == h.number && statement.Electorate == h.electorate && !chain.IsClosing(h.number)
+	switch statement.Kind {
+	case chain.Validate, chain.Check:
+		return ofTransfers && h.network.Wave(statement.Iteration) <= h.pacemaker.wave && h.validated.hasRoomFor(statement.Iteration, statement.Block)
+	case chain.Request:
+		return ofTransfers && h.network.Wave(statement.Iteration) >= h.pacemaker.wave
+	case chain.Execute: // It is gathered while the closing block's parent is being ratified.
+		return (statement.Height == h.number || statement.Height == h.number+1) && h.forest.Block(statement.Block) == nil
+	}
+	return h.forest.Needs(statement)
 }

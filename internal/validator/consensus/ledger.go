@@ -2,18 +2,22 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
-	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // ledgerNode is what a validator has heard from its own ledger node. It stays empty if there is none.
 // Only Check, Execute, Ready and candidates depend on it. No other vote ever waits for it.
 type ledgerNode struct {
+	*view
+	out *output
+
 	linked bool
 	// final is the height of the last final block on the ledger node's disk. executed is the highest height that it
 	// has executed.
@@ -21,12 +25,6 @@ type ledgerNode struct {
 	// executions are the ledger node's results for the blocks of the last few heights.
 	executions map[chain.Hash]execution
 	want       link.Want
-	// canvassedFor is the last turn to propose for which the ledger node was told to canvass.
-	canvassedFor forest.Place
-	// asked is the parent block for which the ledger node has been asked to select batches. selection is its answer,
-	// until that is used.
-	asked     chain.Hash
-	selection *link.Selection
 }
 
 type execution struct {
@@ -36,30 +34,27 @@ type execution struct {
 
 // Hear takes a report from the validator's own ledger node.
 func (c *Core) Hear(report link.Report) {
-	l := &c.ledger
+	l := c.ledger
 	switch report := report.(type) {
 	case link.Progress:
 		l.final = report.Final.Height
 		c.learnFinal(report.Final)
 		if report.Fresh {
-			c.link()
+			l.link(c.source)
+			c.proposer.selecting = selecting{}
+			for _, block := range slices.Concat(c.height.candidates, c.height.validated) {
+				block.asked = false
+			}
 		}
 	case link.Executed:
-		l.executed = max(l.executed, report.Height)
-		l.executions[report.Block] = execution{report, c.clock.Now}
-		maps.DeleteFunc(l.executions, func(_ chain.Hash, old execution) bool { return old.Height+keptExecutions < l.executed })
+		l.noteExecuted(report)
 	case link.Verdict:
-		if candidate := c.height.candidates.find(report.Candidate); candidate != nil {
-			candidate.fit, candidate.refused = report.Fit, candidate.refused || !report.Fit
-			c.height.judgedAt = timer.FirstDeadline(c.height.judgedAt, c.clock.Now)
-		}
+		c.height.judge(report)
 	case link.Selection:
-		if report.Parent == l.asked {
-			l.selection = &report
-		}
+		c.proposer.hear(report)
 	case link.Want:
 		l.want = report
-		c.showWanted()
+		l.showWanted(c.source)
 	}
 }
 
@@ -67,39 +62,45 @@ func (c *Core) Hear(report link.Report) {
 // it, and the seal may be that many heights behind.
 const keptExecutions = 4
 
+func (l *ledgerNode) noteExecuted(report link.Executed) {
+	l.executed = max(l.executed, report.Height)
+	l.executions[report.Block] = execution{report, l.clock.Now}
+	maps.DeleteFunc(l.executions, func(_ chain.Hash, old execution) bool { return old.Height+keptExecutions < l.executed })
+}
+
 // link starts afresh with a ledger node that has just connected. That node may know nothing above its final block, so
 // it is sent the newest certificates and the later blocks.
-func (c *Core) link() {
-	c.ledger = ledgerNode{linked: true, final: c.ledger.final, executions: map[chain.Hash]execution{}}
-	for _, certificate := range []*chain.Certificate{c.forest.Seal(), c.forest.Attested(), c.forest.Tip()} {
+func (l *ledgerNode) link(source stake.Index) {
+	l.unlink()
+	l.linked, l.executions = true, map[chain.Hash]execution{}
+	for _, certificate := range []*chain.Certificate{l.forest.Seal(), l.forest.Attested(), l.forest.Tip()} {
 		if certificate != nil {
-			c.tell(link.Certified{Certificate: certificate, From: c.source})
+			l.tell(link.Certified{Certificate: certificate, From: source})
 		}
 	}
-	for _, block := range c.forest.From(c.ledger.final + 1) {
-		c.show(block, c.source)
-	}
-	for _, candidate := range c.height.candidates {
-		candidate.asked = false
-	}
-	for _, validated := range c.height.validated {
-		validated.asked = false
+	for _, block := range l.forest.From(l.final + 1) {
+		l.show(block, source)
 	}
 }
+
+func (l *ledgerNode) unlink() { *l = ledgerNode{view: l.view, out: l.out, final: l.final} }
 
 // Unlink says that the ledger node has gone.
-func (c *Core) Unlink() { c.ledger = ledgerNode{final: c.ledger.final} }
+func (c *Core) Unlink() {
+	c.ledger.unlink()
+	c.proposer.selecting = selecting{}
+}
 
-func (c *Core) tell(notice link.Notice) {
-	if c.ledger.linked {
-		c.effects.Notices = append(c.effects.Notices, notice)
+func (l *ledgerNode) tell(notice link.Notice) {
+	if l.linked {
+		l.out.Notices = append(l.out.Notices, notice)
 	}
 }
 
-func (c *Core) showWanted() {
-	want := c.ledger.want
-	for block := c.forest.Block(want.Block); block != nil && block.HasItsContents(); block = c.forest.Block(block.Parent) {
-		c.show(block, c.source)
+func (l *ledgerNode) showWanted(source stake.Index) {
+	want := l.want
+	for block := l.forest.Block(want.Block); block != nil && block.HasItsContents(); block = l.forest.Block(block.Parent) {
+		l.show(block, source)
 		if want.Ancestors == 0 {
 			return
 		}
@@ -125,7 +126,22 @@ func (l *ledgerNode) change(hash chain.Hash) *epoch.Change {
 // Executed returns the highest height that the ledger node has executed.
 func (c *Core) Executed() uint64 { return c.ledger.executed }
 
-// HasCurrentLedger reports whether the ledger node has executed the chain to within a pair of heights of the tip.
-func (c *Core) HasCurrentLedger() bool {
-	return len(c.ledger.executions) > 0 && c.ledger.executed+2 >= forest.PlaceOf(c.forest.Tip()).Height
+// isCurrent reports whether the ledger node has executed the chain to within a pair of heights of the tip.
+func (l *ledgerNode) isCurrent() bool {
+	return len(l.executions) > 0 && l.executed+2 >= forest.PlaceOf(l.forest.Tip()).Height
+}
+
+// emptyChild returns the header of an empty block of transfers on the tip. It fails until the ledger node has executed the tip.
+func (l *ledgerNode) emptyChild(iteration uint32) (chain.Header, bool) {
+	results, executed := l.results(l.forest.TipHash())
+	if tip := l.forest.TipBlock(); tip != nil && executed {
+		return tip.Following(iteration, results), true
+	}
+	return chain.Header{}, false
+}
+
+func (l *ledgerNode) show(block *chain.Block, from stake.Index) {
+	if l.linked && block.HasItsContents() {
+		l.tell(link.Validated{Block: block, From: from})
+	}
 }

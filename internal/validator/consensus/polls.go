@@ -16,8 +16,8 @@ func (c *Core) DatedTip() clocks.Tip {
 // AnswerPoll signs Timely if this validator's clock agrees. No signing rule concerns that vote, so one that may not sign
 // yet gives it too.
 func (c *Core) AnswerPoll(poll *chain.Poll) (vote Vote, signed bool) {
-	signer := c.signerFor(poll.Electorate)
-	if c.fork != nil || signer == nil || !c.clocks.Agrees(poll) {
+	signer := c.signer.signerFor(poll.Electorate)
+	if c.finality.fork != nil || signer == nil || !c.clocks.Agrees(poll) {
 		return vote, false
 	}
 	statement := poll.Statement()

@@ -3,7 +3,6 @@ package consensus
 import (
 	"encoding/binary"
 
-	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -107,49 +106,34 @@ func DecodeRecord(data []byte) (record Record, err error) {
 	return record, r.Finish()
 }
 
-func (c *Core) save(record Record) { c.effects.Save = append(c.effects.Save, record) }
-
-// restore rebuilds the state that the records describe.
-func (c *Core) restore(config Config) {
+// lastFinal returns the newest final block that earlier runs saved, or else the origin.
+func lastFinal(config Config) chain.FinalBlock {
 	final := config.History.First().Origin
 	for _, record := range config.Records {
 		if record.Final != nil && record.Final.Height > final.Height {
 			final = *record.Final
 		}
 	}
-	c.forest, c.admission = forest.New(final), newAdmission(final.Height, config.Seed)
-	c.height = c.newHeight(final.Height + 1)
+	return final
+}
+
+// restore rebuilds the state that the records describe.
+func (c *Core) restore(records []Record) {
 	c.followElectorate()
-	c.restoreRules(config)
-	if final.Finality != nil {
+	c.admission.restore(records)
+	if final := c.forest.Final(); final.Finality != nil {
 		c.adoptFinality(final.Finality)
 	}
-	for _, record := range config.Records {
+	for _, record := range records {
 		if record.Tip != nil {
 			c.adoptRatified(c.self, record.Tip)
 		}
 	}
-	for _, record := range config.Records {
+	for _, record := range records {
 		if record.Block != nil {
 			c.AdoptBlock(c.self, record.Block)
 		}
 	}
-	c.unreported = nil // Restored blocks are not reported as attested again.
+	c.finality.unreported = nil // Restored blocks are not reported as attested again.
 	c.followElectorate()
-}
-
-func (c *Core) restoreRules(config Config) {
-	c.rules.breach = config.Breach
-	if config.Breach == nil {
-		c.rules.breach = chain.Breach
-	}
-	for _, record := range config.Records {
-		switch {
-		case record.Signed != nil:
-			c.rules.remember(*record.Signed)
-			c.admission.remembered[*record.Signed] = true
-		case record.Floor != nil:
-			c.admission.floor, c.admission.overridden = *record.Floor, record.Override
-		}
-	}
 }

@@ -19,7 +19,7 @@ import (
 // is news, and so should be passed on.
 func (c *Core) AddRefusal(height uint64) (news bool) {
 	h := c.height
-	news = height == h.number && !chain.IsClosing(height) && !h.jumpRefused && c.mustJump()
+	news = height == h.number && !chain.IsClosing(height) && !h.jumpRefused && c.height.mustJump()
 	h.jumpRefused = h.jumpRefused || news
 	return news
 }
@@ -29,27 +29,26 @@ func (c *Core) Refusal() (height uint64, refused bool) {
 	return c.height.number, c.height.jumpRefused && !chain.IsClosing(c.height.number)
 }
 
-// tellOfRefusal gives this validator's own word, if its clock has refused a block and a wave has lately failed. Others
+// noteOwnRefusal reports whether to give this validator's own word, if its clock has refused a block and a wave has lately failed. Others
 // may take that for a stall, as they do if they have just started.
-func (c *Core) tellOfRefusal() {
-	h := c.height
-	if h.untimely < math.MaxUint32 && !h.jumpRefused && (c.mustJump() || h.pacemaker.failed || h.afterFailure) {
-		h.jumpRefused, c.effects.Refused = true, h.number
-	}
+func (h *height) noteOwnRefusal() (news bool) {
+	news = h.untimely < math.MaxUint32 && !h.jumpRefused && (h.mustJump() || h.pacemaker.failed || h.afterFailure)
+	h.jumpRefused = h.jumpRefused || news
+	return news
 }
 
 // mustJump reports whether every candidate of the open height jumps towards its proposer's clock.
-func (c *Core) mustJump() bool { return c.height.afterStall || c.mayHaveStalled(c.height) }
+func (h *height) mustJump() bool { return h.afterStall || h.mayHaveStalled() }
 
 // isCutShort reports whether a refusal has made it time to request the first wave's emergency block.
 //
 // The wait is doubled after an emergency block in case blocks are slow to check. So a relay does without that only once it
 // has checked or refused one, and no quorum can do without the relays.
-func (c *Core) isCutShort() bool {
-	h, p := c.height, &c.height.pacemaker
-	if !h.jumpRefused || p.wave > 0 || !p.inEmergencyMode() || c.isRatifying() {
+func (h *height) isCutShort() bool {
+	p := &h.pacemaker
+	if !h.jumpRefused || p.wave > 0 || !p.inEmergencyMode() || h.isRatifying() {
 		return false
 	}
-	judged := c.hints.Preselected() || h.untimely < math.MaxUint32 || slices.ContainsFunc(h.candidates, func(o *offer) bool { return o.checked })
-	return c.mayHaveStalled(h) || judged && c.clock.Due(p.openedAt.Add(c.waits.ShortestRequest()))
+	judged := h.hints.Preselected() || h.untimely < math.MaxUint32 || slices.ContainsFunc(h.candidates, func(o *offer) bool { return o.checked })
+	return h.mayHaveStalled() || judged && h.clock.Due(p.openedAt.Add(h.waits.ShortestRequest()))
 }

@@ -21,9 +21,9 @@ const retryStep = 1024 * chain.WaveLength
 
 // retried returns a closing block's header, in the iteration after the highest in which its parent has two closing
 // blocks, if there is one.
-func (c *Core) retried(closing chain.Header) chain.Header {
-	for _, block := range c.childrenOf(closing.Parent) {
-		if c.IsDisputed(block.Block) && block.Iteration <= math.MaxUint32-retryStep {
+func (h *height) retried(closing chain.Header) chain.Header {
+	for _, block := range h.childrenOf(closing.Parent) {
+		if h.isDisputed(block.Block) && block.Iteration <= math.MaxUint32-retryStep {
 			closing.Iteration = block.Iteration + retryStep
 		}
 	}
@@ -32,15 +32,17 @@ func (c *Core) retried(closing chain.Header) chain.Header {
 
 // mayBeDisputed reports whether a closing block is worth showing even to a peer that has one of its iteration, since
 // the peer's may be another. That is so in a stall, for the blocks of the latest retry.
-func (c *Core) mayBeDisputed(block *offer) bool {
-	return chain.IsClosing(block.Height) && c.isStalled() && len(c.height.validated.at(block.Iteration+retryStep)) == 0
+func (h *height) mayBeDisputed(block *offer) bool {
+	return chain.IsClosing(block.Height) && h.isStalled() && len(h.validated.at(block.Iteration+retryStep)) == 0
 }
 
 // IsDisputed reports whether a block is one of two closing blocks here that have the same parent and iteration.
-func (c *Core) IsDisputed(block *chain.Block) bool {
-	return chain.IsClosing(block.Height) && len(c.childrenOf(block.Parent).at(block.Iteration)) > 1
+func (c *Core) IsDisputed(block *chain.Block) bool { return c.height.isDisputed(block) }
+
+func (h *height) isDisputed(block *chain.Block) bool {
+	return chain.IsClosing(block.Height) && len(h.childrenOf(block.Parent).at(block.Iteration)) > 1
 }
 
-func (c *Core) childrenOf(parent chain.Hash) offers {
-	return slices.DeleteFunc(slices.Clone(c.height.validated), func(block *offer) bool { return block.Parent != parent })
+func (h *height) childrenOf(parent chain.Hash) offers {
+	return slices.DeleteFunc(slices.Clone(h.validated), func(block *offer) bool { return block.Parent != parent })
 }

@@ -18,7 +18,7 @@ func TestOnlyTwoClosingBlocksOfOneParentLeadToARetry(t *testing.T) {
 		want      uint32
 	}{{right, 0}, {rival.Closing(chain.Results{}), 0}, {parent.Closing(chain.Results{State: chain.Hash{1}}), retryStep}} {
 		c.AdoptBlock(1, &chain.Block{Header: step.certified})
-		if iteration := c.retried(right).Iteration; iteration != step.want {
+		if iteration := c.height.retried(right).Iteration; iteration != step.want {
 			t.Errorf("with %d closing blocks it signs for iteration %d", len(c.height.validated), iteration)
 		}
 	}

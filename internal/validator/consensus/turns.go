@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
@@ -16,13 +17,33 @@ import (
 // honest relays. And if leaves did take turns, a faulty uplink could make a leaf hold back its vote, by showing it a
 // block that was kept from everyone else.
 
-// turns remembers the validated blocks of one height that have been chosen.
+// turns has the blocks of one height, and says whose turn it is.
 type turns struct {
+	*view
+	pacemaker pacemaker
+
+	candidates, validated offers
+	// ratifying spaces out the turns that validated blocks get.
+	ratifying lastTurn
+	// firstBackedAt is when a candidate was first backed, and judgedAt when the ledger node first judged one, or zero.
+	firstBackedAt, judgedAt time.Time
+	// checkedAt is when Check was last signed for a candidate.
+	checkedAt time.Time
+	// pause is the last time for which a crowded machine held the winners of tickets back.
+	pause pause
+}
+
+func newTurns(v *view, opening time.Time) turns {
+	return turns{view: v, pacemaker: pacemaker{clock: v.clock, waits: &v.waits, opening: opening}}
+}
+
+// lastTurn remembers the validated blocks of one height that have been chosen.
+type lastTurn struct {
 	lowest uint32
 	lastAt time.Time
 }
 
-func (t *turns) take(iteration uint32, now time.Time) {
+func (t *lastTurn) take(iteration uint32, now time.Time) {
 	if t.lastAt.IsZero() {
 		t.lowest = iteration
 	}
@@ -32,25 +53,26 @@ func (t *turns) take(iteration uint32, now time.Time) {
 // chooseCandidates backs the candidates whose turn it is. To back a candidate is to show it to its committee and vote
 // on it. One candidate of each sequential iteration is backed. In emergency mode the lowest is backed, once any lower
 // candidate would have arrived, and after waits.Favourite so are all the others: on a crowded machine, a few at a time.
-func (c *Core) chooseCandidates() {
-	h := c.height
-	for _, candidate := range h.candidates {
-		if candidate.chosen || candidate.refused || !c.buildsOnTip(candidate.Block) || slices.ContainsFunc(h.candidates.at(candidate.Iteration), isChosen) {
+// A misplaced candidate is refused.
+func (t *turns) chooseCandidates(isMisplaced func(*offer) bool) (backed []*Candidate) {
+	for _, candidate := range t.candidates {
+		if candidate.chosen || candidate.refused || !t.buildsOnTip(candidate.Block) || slices.ContainsFunc(t.candidates.at(candidate.Iteration), isChosen) {
 			continue
 		}
-		if c.isMisplaced(candidate) {
+		if isMisplaced(candidate) {
 			candidate.refused = true
-			c.clock.WakeAt(c.clock.Now) // The next iteration may open at once.
+			t.clock.WakeAt(t.clock.Now) // The next iteration may open at once.
 			continue
 		}
-		if !c.hints.Preselected() && !c.mayBack(candidate) {
-			return
+		if !t.hints.Preselected() && !t.mayBack(candidate) {
+			break
 		}
-		candidate.chosen, candidate.backedAt = true, c.clock.Now
-		h.firstBackedAt = timer.FirstDeadline(h.firstBackedAt, c.clock.Now)
-		c.notePause()
-		c.effects.Backed = append(c.effects.Backed, candidate.candidate())
+		candidate.chosen, candidate.backedAt = true, t.clock.Now
+		t.firstBackedAt = timer.FirstDeadline(t.firstBackedAt, t.clock.Now)
+		t.notePause()
+		backed = append(backed, candidate.candidate())
 	}
+	return backed
 }
 
 func isTicketBelow(iteration uint32) func(*offer) bool {
@@ -61,74 +83,80 @@ func isChosen(o *offer) bool { return o.chosen }
 
 func (o *offer) candidate() *Candidate { return &Candidate{o.Block, o.proposal.Signature} }
 
-func (c *Core) mayBack(candidate *offer) bool {
-	h := c.height
+func (t *turns) mayBack(candidate *offer) bool {
 	switch {
-	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
+	case candidate.Iteration >= t.pacemaker.open || t.isRatifying():
 		return false
-	case c.mendsSplit(candidate):
+	case t.mendsSplit(candidate):
 		return true
-	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
-		behind := c.timeoutsBehind(isTicketBelow(candidate.Iteration))
-		return c.clock.Due(h.ticketsBeginAt().Add(c.waits.Favourite(behind))) && !c.awaitsCheck()
+	case t.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
+		behind := t.timeoutsBehind(isTicketBelow(candidate.Iteration))
+		return t.clock.Due(t.ticketsBeginAt().Add(t.waits.Favourite(behind))) && !t.awaitsCheck()
 	case candidate.Ticket == nil:
 		return true
 	}
 	first := candidate.arrivedAt
-	for _, other := range h.candidates {
+	for _, other := range t.candidates {
 		if other.Ticket != nil {
 			first = timer.Earlier(first, other.arrivedAt)
 		}
 	}
 	// A candidate from nearby comes as its turn begins, and a lower one from far away may still need its whole trip.
-	turn := h.pacemaker.openedAt.Add(c.waits.Ticket(c.network.TicketRank(candidate.Iteration)))
-	nearness := min(max(turn.Add(c.waits.NearTicket()).Sub(first), 0), c.waits.NearTicket())
-	return c.clock.Due(first.Add(nearness + c.waits.LowestTicket()))
+	turn := t.pacemaker.openedAt.Add(t.waits.Ticket(t.network.TicketRank(candidate.Iteration)))
+	nearness := min(max(turn.Add(t.waits.NearTicket()).Sub(first), 0), t.waits.NearTicket())
+	return t.clock.Due(first.Add(nearness + t.waits.LowestTicket()))
 }
 
 // mendsSplit reports whether a ticket's candidate is lower than those that this relay backs, which have had a round since
 // its ledger node judged them. Other relays have then probably backed the lower one, and in an outage neither can win
 // until one side gives way. Giving way any sooner could have both validated.
-func (c *Core) mendsSplit(candidate *offer) bool {
-	h := c.height
-	lowest := slices.IndexFunc(h.candidates, func(o *offer) bool { return o.Ticket != nil && c.isBacked(o) })
-	if lowest < 0 || candidate.Ticket == nil || h.candidates[lowest].Iteration < candidate.Iteration || !h.candidates[lowest].fit {
+func (t *turns) mendsSplit(candidate *offer) bool {
+	lowest := slices.IndexFunc(t.candidates, func(o *offer) bool { return o.Ticket != nil && t.isBacked(o) })
+	if lowest < 0 || candidate.Ticket == nil || t.candidates[lowest].Iteration < candidate.Iteration || !t.candidates[lowest].fit {
 		return false
 	}
-	return c.clock.Due(timer.Later(h.candidates[lowest].backedAt, h.judgedAt).Add(c.waits.Round()))
+	return t.clock.Due(timer.Later(t.candidates[lowest].backedAt, t.judgedAt).Add(t.waits.Round()))
 }
 
 // hasFavouriteTicket reports whether a candidate of emergency mode is backed, and not known to be unfit.
-func (c *Core) hasFavouriteTicket() bool {
-	return slices.ContainsFunc(c.height.candidates, func(o *offer) bool { return o.Ticket != nil && c.isBacked(o) })
+func (t *turns) hasFavouriteTicket() bool {
+	return slices.ContainsFunc(t.candidates, func(o *offer) bool { return o.Ticket != nil && t.isBacked(o) })
 }
 
-func (c *Core) isBacked(o *offer) bool {
-	return o.chosen && !o.refused && o.Parent == c.forest.TipHash()
+func (t *turns) isBacked(o *offer) bool {
+	return o.chosen && !o.refused && o.Parent == t.forest.TipHash()
+}
+
+// judge takes the ledger node's verdict on a candidate.
+func (t *turns) judge(verdict link.Verdict) {
+	if candidate := t.candidates.find(verdict.Candidate); candidate != nil {
+		candidate.fit, candidate.refused = verdict.Fit, candidate.refused || !verdict.Fit
+		t.judgedAt = timer.FirstDeadline(t.judgedAt, t.clock.Now)
+	}
 }
 
 // mayCheck reports whether to sign Check for a fit candidate now. A ledger node that is late judges several rivals at
 // once, and if they all wait for it, its votes would validate them all. So its late verdicts take turns.
-func (c *Core) mayCheck(candidate *offer) bool {
-	return c.clock.Now.Sub(candidate.backedAt) < c.waits.Timeout() || c.clock.Due(c.height.checkedAt.Add(c.waits.Timeout()))
+func (t *turns) mayCheck(candidate *offer) bool {
+	return t.clock.Now.Sub(candidate.backedAt) < t.waits.Timeout() || t.clock.Due(t.checkedAt.Add(t.waits.Timeout()))
 }
 
 // isRatifying reports whether a validated block was chosen less than a timeout ago. That block will probably win.
-func (c *Core) isRatifying() bool {
-	return !c.clock.Due(c.height.ratifying.lastAt.Add(c.waits.Timeout()))
+func (t *turns) isRatifying() bool {
+	return !t.clock.Due(t.ratifying.lastAt.Add(t.waits.Timeout()))
 }
 
 // chooseValidated picks the validated blocks whose turn it is.
-func (c *Core) chooseValidated() {
-	h := c.height
-	for _, block := range h.validated {
-		if !block.chosen && block.Parent == c.forest.TipHash() && (c.hints.Preselected() || c.mayRatify(block)) {
+func (t *turns) chooseValidated() (chosen []Shown) {
+	for _, block := range t.validated {
+		if !block.chosen && block.Parent == t.forest.TipHash() && (t.hints.Preselected() || t.mayRatify(block)) {
 			block.chosen = true
-			h.ratifying.take(block.Iteration, c.clock.Now)
-			c.clock.After(c.waits.Timeout())
-			c.effects.Validated = append(c.effects.Validated, Shown{block.Block, block.from})
+			t.ratifying.take(block.Iteration, t.clock.Now)
+			t.clock.After(t.waits.Timeout())
+			chosen = append(chosen, Shown{block.Block, block.from})
 		}
 	}
+	return chosen
 }
 
 // mayRatify reports whether a validated block may have its turn now. The first block of a height may, and so may a
@@ -136,7 +164,7 @@ func (c *Core) chooseValidated() {
 //
 // The closing block of a lower iteration waits too. A validator that ratifies it can never seal the higher
 // iteration's closing block, which is probably about to be ratified.
-func (c *Core) mayRatify(block *offer) bool {
-	overtakes := block.Iteration < c.height.ratifying.lowest || c.network.IsEmergency(block.Iteration)
-	return overtakes && !chain.IsClosing(block.Height) || !c.isRatifying()
+func (t *turns) mayRatify(block *offer) bool {
+	overtakes := block.Iteration < t.ratifying.lowest || t.network.IsEmergency(block.Iteration)
+	return overtakes && !chain.IsClosing(block.Height) || !t.isRatifying()
 }

@@ -22,13 +22,13 @@ type iterations = []uint32
 func (c *testCore) playCandidates(t *testing.T, turns ...turn) {
 	t.Helper()
 	c.play(t, turns, func(block *chain.Block) {
-		c.adoptCandidate(1, block, chain.Vote{Statement: block.Statement(chain.Propose)})
-	}, c.chooseCandidates)
+		c.height.adoptCandidate(1, block, chain.Vote{Statement: block.Statement(chain.Propose)})
+	}, func() { c.out.Backed = c.height.chooseCandidates(c.dating.isMisplaced) })
 }
 
 func (c *testCore) playValidated(t *testing.T, turns ...turn) {
 	t.Helper()
-	c.play(t, turns, func(block *chain.Block) { c.AdoptBlock(1, block) }, c.chooseValidated)
+	c.play(t, turns, func(block *chain.Block) { c.AdoptBlock(1, block) }, func() { c.out.Validated = c.height.chooseValidated() })
 }
 
 func (c *testCore) play(t *testing.T, turns []turn, arrive func(*chain.Block), choose func()) {
@@ -38,13 +38,13 @@ func (c *testCore) play(t *testing.T, turns []turn, arrive func(*chain.Block), c
 		for _, iteration := range turn.arrive {
 			arrive(c.block(iteration))
 		}
-		c.effects = Effects{}
+		c.out.Effects = Effects{}
 		choose()
 		var chosen []uint32
-		for _, backed := range c.effects.Backed {
+		for _, backed := range c.out.Backed {
 			chosen = append(chosen, backed.Block.Iteration)
 		}
-		for _, shown := range c.effects.Validated {
+		for _, shown := range c.out.Validated {
 			chosen = append(chosen, shown.Block.Iteration)
 		}
 		if !slices.Equal(chosen, turn.want) {
@@ -60,7 +60,7 @@ func TestOneCandidateOfASequentialIterationIsBackedOnceThatOpens(t *testing.T) {
 	c.playCandidates(t, turn{want: iterations{0}})
 	twin := c.block(0)
 	twin.Time++
-	c.adoptCandidate(1, twin, chain.Vote{Statement: twin.Statement(chain.Propose)})
+	c.height.adoptCandidate(1, twin, chain.Vote{Statement: twin.Statement(chain.Propose)})
 	c.height.pacemaker.open = 2
 	c.playCandidates(t, turn{want: iterations{1}})
 }
@@ -96,10 +96,10 @@ func TestOnlyALateVerdictWaitsATimeoutAfterTheLastCheck(t *testing.T) {
 	c.wait(time.Second)
 	c.height.checkedAt = c.clock.Now
 	prompt := &offer{backedAt: c.clock.Now}
-	if c.wait(599 * ms); c.mayCheck(late) || !c.mayCheck(prompt) {
-		t.Errorf("it may check the late one: %t, and the prompt one: %t", c.mayCheck(late), c.mayCheck(prompt))
+	if c.wait(599 * ms); c.height.mayCheck(late) || !c.height.mayCheck(prompt) {
+		t.Errorf("it may check the late one: %t, and the prompt one: %t", c.height.mayCheck(late), c.height.mayCheck(prompt))
 	}
-	if c.wait(ms); !c.mayCheck(late) {
+	if c.wait(ms); !c.height.mayCheck(late) {
 		t.Error("the late one never has its turn")
 	}
 }
@@ -141,10 +141,10 @@ func TestATicketIsExcusedOnlyByAWaveThatRanOutHere(t *testing.T) {
 	c := newTestCore(t, aRelay)
 	c.height.pacemaker.endWave(emergency)
 	ticket := &offer{Block: c.block(emergency + 50)}
-	if c.owedBefore(ticket).IsZero() {
+	if c.height.owedBefore(ticket).IsZero() {
 		t.Error("others' requests excuse it")
 	}
-	if c.height.pacemaker.failed = true; !c.owedBefore(ticket).IsZero() {
+	if c.height.pacemaker.failed = true; !c.height.owedBefore(ticket).IsZero() {
 		t.Error("a wave that failed doesn't excuse it")
 	}
 }

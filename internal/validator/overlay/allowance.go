@@ -23,6 +23,8 @@ const (
 // validator's time. Syncs and block requests have separate limits, or a peer that repeats its Sync in a stall would get
 // no blocks. bulk is for large answers to each peer, and allBulk for those to all peers together.
 type allowances struct {
+	*station
+
 	syncs, blocks, bulk limiters
 	allBulk             *rate.Limiter
 	// served is the peers that have had a large answer since the last change was proposed or done. Other peers don't
@@ -45,33 +47,32 @@ func (all limiters) of(peer stake.Index, now time.Time, limit rate.Limit, burst 
 	return all[peer]
 }
 
-func newAllowances() allowances {
-	return allowances{syncs: limiters{}, blocks: limiters{}, bulk: limiters{}, allBulk: rate.NewLimiter(bulkInAll, bulkSeconds*bulkInAll)}
+func newAllowances(s *station) *allowances {
+	return &allowances{station: s, syncs: limiters{}, blocks: limiters{}, bulk: limiters{}, allBulk: rate.NewLimiter(bulkInAll, bulkSeconds*bulkInAll)}
 }
 
 // mayAnswer reports whether a peer's rate limit allows one more answer, and if so counts it.
-func (r *Router) mayAnswer(allowance limiters, peer stake.Index) bool {
-	limit, burst := rate.Every(r.waits.AnswerGap()), answerBurst
-	if r.core.IsRelay(peer) {
+func (a *allowances) mayAnswer(allowance limiters, peer stake.Index) bool {
+	limit, burst := rate.Every(a.waits.AnswerGap()), answerBurst
+	if a.core.IsRelay(peer) {
 		limit, burst = relayFactor*limit, relayFactor*burst
 	}
-	return allowance.of(peer, r.clock.Now, limit, burst).AllowN(r.clock.Now, 1)
+	return allowance.of(peer, a.clock.Now, limit, burst).AllowN(a.clock.Now, 1)
 }
 
-func (r *Router) bulkTo(peer stake.Index) *rate.Limiter {
-	return r.allowances.bulk.of(peer, r.clock.Now, bulkPerPeer, bulkSeconds*bulkPerPeer)
+func (a *allowances) bulkTo(peer stake.Index) *rate.Limiter {
+	return a.bulk.of(peer, a.clock.Now, bulkPerPeer, bulkSeconds*bulkPerPeer)
 }
 
-func (r *Router) maySendBulk(to stake.Index) bool {
-	a := &r.allowances
-	return r.bulkTo(to).TokensAt(r.clock.Now) >= 0 && (!a.served.Has(to) || a.allBulk.TokensAt(r.clock.Now) >= 0)
+func (a *allowances) maySendBulk(to stake.Index) bool {
+	return a.bulkTo(to).TokensAt(a.clock.Now) >= 0 && (!a.served.Has(to) || a.allBulk.TokensAt(a.clock.Now) >= 0)
 }
 
 // sendBulk sends a large message, and counts its size against the rate limits, which it may overdraw.
-func (r *Router) sendBulk(message Message, to stake.Index) {
-	a, size := &r.allowances, min(len(message.Append(nil)), bulkSeconds*bulkPerPeer)
-	r.bulkTo(to).ReserveN(r.clock.Now, size)
-	a.allBulk.ReserveN(r.clock.Now, size)
+func (a *allowances) sendBulk(message Message, to stake.Index) {
+	size := min(len(message.Append(nil)), bulkSeconds*bulkPerPeer)
+	a.bulkTo(to).ReserveN(a.clock.Now, size)
+	a.allBulk.ReserveN(a.clock.Now, size)
 	a.served.Add(to)
-	r.send(message, to)
+	a.send(message, to)
 }

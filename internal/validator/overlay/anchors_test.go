@@ -59,7 +59,7 @@ func TestAnAnchorThatHasAskedGetsTheCertificateInPlaceOfAnAppeal(t *testing.T) {
 	c.mustPlay("a relay votes", "await all attested 4.* within=20s\ndrop ratify 5.0\nawait all signs ratify 5.0")
 	ratify, anchor := c.blockNamed("5.0").Statement(chain.Ratify), c.Anchors()[0]
 	relay := c.validators[relayC].router
-	if relay.collects(ratify, nil) {
+	if relay.relay.duties.collects(ratify, nil) {
 		relay = c.validators[relayD].router
 	}
 	relay.Receive(c.now, anchor, &Sync{Progress: relay.core.Progress(), Standing: true})
@@ -102,7 +102,7 @@ func TestAnEmergencyBlocksVotesGoToTheLastProposerToo(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("emergency mode", "await all attested 4.* within=20s\ndrop propose 5.0\ndrop propose 5.1\nawait all attested 6.*")
 	relay := c.validators[relayA].router
-	proposer, known := relay.proposerOf(chain.RequestFor(0, 7, c.EmergencyIteration(0)), nil)
+	proposer, known := relay.relay.duties.proposerOf(chain.RequestFor(0, 7, c.EmergencyIteration(0)), nil)
 	if ticket := relay.core.Block(relay.core.Block(relay.core.Tip().Block).Parent).Ticket; !known || proposer != ticket.Proposer {
 		t.Errorf("they go to %s (%t), and the last proposer was %s", nameOf(proposer), known, nameOf(ticket.Proposer))
 	}
@@ -113,7 +113,7 @@ func TestALeafsEarlyVoteCountsThoughLiarsHaveCrowdedTheTallies(t *testing.T) {
 	c.mustPlay("c lags", "await all attested 4.* within=20s\nhold validate 5.0 to=c\ndrop ratify 5.0\nawait e signs ratify 5.0")
 	relay := c.validators[relayC].router
 	for n := range manyTallies {
-		relay.tallyOf(chain.Statement{Kind: chain.Ratify, Height: 6, Block: chain.Hash{byte(n), byte(n >> 8)}})
+		relay.relay.tallies.tallyOf(chain.Statement{Kind: chain.Ratify, Height: 6, Block: chain.Hash{byte(n), byte(n >> 8)}})
 	}
 	ratify := c.blockNamed("5.0").Statement(chain.Ratify)
 	relay.Receive(c.now, leafE, &Votes{Statement: ratify, Ballots: []Ballot{{Signer: leafE, Signature: c.Vote(ratify, leafE).Signature}}})
@@ -146,7 +146,7 @@ func TestAQuestionStandsUntilItIsAskedAgainHoweverLongAHeightLasts(t *testing.T)
 	c.mustPlay("a stall", "await all attested 4.* within=20s\nstop def\nrun 10s")
 	for range 50 {
 		c.mustPlay("a stall", "run 100ms")
-		if !slices.ContainsFunc(c.validators[relayA].router.relay.askers, func(a asker) bool { return a.relay == relayC && a.until.After(c.now) }) {
+		if !slices.ContainsFunc(c.validators[relayA].router.relay.appeals.askers, func(a asker) bool { return a.relay == relayC && a.until.After(c.now) }) {
 			t.Fatalf("c's question has lapsed at %v", c.now.Sub(c.start))
 		}
 	}
@@ -220,7 +220,7 @@ func TestTheStandInsOfAFlatTableAreNotKnownBeforeTheLastClosingBlock(t *testing.
 		config := consensus.Config{Self: network.Relays()[0], History: network.History, Keyring: network.Keyring}
 		relay := New(Config{Config: config, Health: new(health.View)}, now)
 		relay.Receive(now, network.Relays()[1], &Certified{network.Certify(chain.Statement{Kind: chain.Ratify, Height: 2, Block: closing})})
-		relay.ask(relay.anchors(false))
+		relay.relay.appeals.ask(relay.relay.duties.anchors(false))
 		return stake.SetOf(relay.takeEffects().Send[0].To...)
 	}
 	first, second := askedAfter(chain.Hash{1}), askedAfter(chain.Hash{2})

@@ -12,26 +12,27 @@ const mostHeldBack = 3
 
 // heldBack are the certificates of Attest and Seal that a relay has yet to send its leaves.
 type heldBack struct {
+	*station
+
 	news  []Message
 	until time.Time
 }
 
 // tellLeaves sends this relay's leaves a certificate or a validated block. An attestation is held back, unless it is the
 // first news that its block is ratified.
-func (r *Router) tellLeaves(news Message) {
-	held := &r.relay.heldBack
-	if certified, is := news.(*Certified); is && r.waits.SharesCores() && certified.Certificate.Kind.Attests() && certified.Certificate != r.core.Tip() {
-		held.news, held.until = append(held.news, news), r.clock.After(r.waits.Quiet())
+func (h *heldBack) tellLeaves(news Message) {
+	if certified, is := news.(*Certified); is && h.waits.SharesCores() && certified.Certificate.Kind.Attests() && certified.Certificate != h.core.Tip() {
+		h.news, h.until = append(h.news, news), h.clock.After(h.waits.Quiet())
 	} else {
-		r.send(news, r.relay.subscribers.list...)
+		h.send(news, h.subscribers.list...)
 	}
 }
 
-func (r *Router) sendHeldBack() {
-	if held := &r.relay.heldBack; len(held.news) > mostHeldBack || len(held.news) > 0 && r.clock.Due(held.until) {
-		for _, news := range held.news {
-			r.send(news, r.relay.subscribers.list...)
+func (h *heldBack) sendHeldBack() {
+	if len(h.news) > mostHeldBack || len(h.news) > 0 && h.clock.Due(h.until) {
+		for _, news := range h.news {
+			h.send(news, h.subscribers.list...)
 		}
-		held.news = nil
+		h.news = nil
 	}
 }

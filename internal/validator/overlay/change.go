@@ -8,17 +8,17 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// changes is what a validator keeps for following changes of the stake table.
+// readiness carries the sums of Ready votes for a change of the stake table.
 //
 // Ready votes travel as any other votes do. But their number matters even when they are too few for a certificate, so
 // collectors report their sum in a Roll message. Relays pass the sum on to their leaves once in a block interval.
-type changes struct {
+type readiness struct {
+	*station
+
 	// readyAt is when each peer's last sum of Ready votes was verified.
 	readyAt map[stake.Index]time.Time
 	// readyShown is the last sum that was sent to this relay's leaves.
 	readyShown *chain.Certificate
-	// stage is the latest epoch and the proposed change, as followStage last saw them.
-	stage stage
 }
 
 type stage struct {
@@ -30,13 +30,13 @@ type stage struct {
 // may again fetch the change or the handovers once without waiting for the shared bandwidth limit. And each validator
 // may be accused again, because the earlier evidence may name a key that is no longer in the table.
 func (r *Router) followStage() {
-	now := stage{r.core.Latest().Electorate, r.core.Proposed()}
-	if now == r.changes.stage {
+	now := stage{r.core.Latest().Electorate, r.core.Changes().Proposed()}
+	if now == r.stage {
 		return
 	}
-	r.changes.stage, r.allowances.served = now, nil
+	r.stage, r.allowances.served = now, nil
 	if r.relay != nil {
-		r.relay.accused, r.relay.suspected = nil, nil
+		r.relay.accuser.accused, r.relay.accuser.suspected = nil, nil
 	}
 }
 
@@ -57,57 +57,27 @@ func (r *Router) Successor() *Router {
 
 func (r *Router) fitsRole() bool { return r.core.IsRelay(r.self) == (r.relay != nil) }
 
-// reportReady has a collector tell every relay the sum of a tally's Ready votes, and again whenever more have come.
-// It usually waits waits.Roll for late votes. On a fast chain it doesn't wait, since a proposer can use the sum only
-// within three heights.
-func (r *Router) reportReady(t *tally) {
-	if t.Signers().Len() <= t.reported || !r.core.Knows(t.statement) {
-		return
-	}
-	if t.reportAt.IsZero() {
-		t.reportAt = r.clock.Now.Add(r.waits.Roll())
-	}
-	height := r.core.Attempt().Height
-	urgent := height >= t.statement.Height+2 && height > t.reportedIn
-	if !urgent && !r.clock.Due(t.reportAt) {
-		return
-	}
-	t.reported, t.reportedIn, t.reportAt = t.Signers().Len(), height, time.Time{}
-	if !r.collects(t.statement, nil) || !r.core.NeedsReady(&chain.Certificate{Statement: t.statement, Signers: t.Signers()}) {
-		return
-	}
-	votes, expelled := r.addUp(t)
-	if expelled { // Add up again without the liar, or one wrong vote would spoil the round.
-		votes, _ = r.addUp(t)
-		t.reported = t.Signers().Len()
-	}
-	if votes != nil && r.core.NeedsReady(votes) {
-		r.broadcast(&Roll{votes})
-		r.core.AdoptReady(votes)
-	}
-}
-
 // receiveReady takes a sum of Ready votes. It verifies the sum only if that is news, and at most once in
 // waits.LazyBundle for each sender.
-func (r *Router) receiveReady(from stake.Index, votes *chain.Certificate) error {
-	if r.clock.Now.Sub(r.changes.readyAt[from]) < r.waits.LazyBundle() || !r.core.NeedsReady(votes) {
+func (r *readiness) receiveReady(from stake.Index, votes *chain.Certificate) error {
+	if r.clock.Now.Sub(r.readyAt[from]) < r.waits.LazyBundle() || !r.core.Changes().NeedsReady(votes) {
 		return nil
 	}
-	r.changes.readyAt[from] = r.clock.Now
+	r.readyAt[from] = r.clock.Now
 	if !r.network().VerifySigners(votes) {
 		return errors.New("a roll with a wrong signature")
 	}
-	r.core.AdoptReady(votes)
+	r.core.Changes().AdoptReady(votes)
 	return nil
 }
 
 // showReady sends the leaves the sum of the last round of Ready votes. It does so just after a closing block's seal,
 // as the next round begins, when leaves have nothing else to check.
-func (r *Router) showReady() {
-	votes, attempt := r.core.Ready(), r.core.Attempt()
-	if votes != nil && votes != r.changes.readyShown && votes.Height+1 < attempt.Height && r.core.Progress().Sealed+1 == attempt.Height &&
+func (r *readiness) showReady() {
+	votes, attempt := r.core.Changes().Ready(), r.core.Attempt()
+	if votes != nil && votes != r.readyShown && votes.Height+1 < attempt.Height && r.core.Progress().Sealed+1 == attempt.Height &&
 		!chain.IsClosing(attempt.Height) {
-		r.changes.readyShown = votes
-		r.send(&Roll{votes}, r.relay.subscribers.list...)
+		r.readyShown = votes
+		r.send(&Roll{votes}, r.subscribers.list...)
 	}
 }

@@ -202,9 +202,9 @@ func TestARelayThatBecomesALeafStillRepeatsItsVotes(t *testing.T) {
 		votes, are := envelope.Message.(*Votes)
 		return are && votes.Statement.Kind == chain.Ratify
 	}
-	demoted.becomeLeaf()
+	demoted.leaf = newLeaf(demoted.station, demoted.allowances)
 	demoted.takeEffects()
-	demoted.leaf.uplinks.Repeat(1)
+	demoted.uplinks.Repeat(1)
 	if !slices.ContainsFunc(demoted.takeEffects().Send, repeats) {
 		t.Error("its Ratify is not sent again")
 	}
@@ -229,7 +229,7 @@ func TestValidatorsThatGetNewRoutersGoOnVotingAndLeaveTheirUplinks(t *testing.T)
 			t.Errorf("%s has its old router, or sits out", nameOf(promoted))
 		}
 		for _, uplink := range c.validators[relayB : relayD+1] {
-			if uplink.router.relay.subscribers.has(promoted) {
+			if uplink.router.subscribers.has(promoted) {
 				t.Errorf("%s still serves %s as a leaf", nameOf(uplink.self), nameOf(promoted))
 			}
 		}

@@ -14,43 +14,45 @@ import (
 // To skip a proposer, a relay only opens the next iteration early. It never refuses a block for a missing check-in,
 // and never requests an empty block sooner.
 
-// hints is what the router tells its core.
-type hints struct{ *Router }
+// checkIns knows which proposers are ready.
+type checkIns struct {
+	*station
 
-// Preselected implements consensus.Hints.
-func (h hints) Preselected() bool { return h.relay == nil }
-
-// SkipProposer reports whether an iteration's proposer has failed to check in, has lost its link or is banned. The
-// first check-in is enough if the height opened too soon for the second.
-func (h hints) SkipProposer(height uint64, iteration uint32) bool {
-	proposer, attempt := h.network().Proposer(height, iteration), h.core.Attempt()
-	if proposer == h.self {
-		return !h.core.MayPropose() || h.core.Executed()+2 < height
-	}
-	if attempt.Opening.Sub(attempt.EnteredAt) <= 2*h.waits.CheckInLead() {
-		height--
-	}
-	return h.relay.checkIns[proposer] < height || h.state(proposer) >= health.Broken
+	// heights has the height at which each relay last checked in.
+	heights map[stake.Index]uint64
 }
 
-func (r *Router) checkIn() {
-	attempt := r.core.Attempt()
+// skipsProposer reports whether an iteration's proposer has failed to check in, has lost its link or is banned. The
+// first check-in is enough if the height opened too soon for the second.
+func (c *checkIns) skipsProposer(height uint64, iteration uint32) bool {
+	proposer, attempt := c.network().Proposer(height, iteration), c.core.Attempt()
+	if proposer == c.self {
+		return !c.core.MayPropose() || c.core.Executed()+2 < height
+	}
+	if attempt.Opening.Sub(attempt.EnteredAt) <= 2*c.waits.CheckInLead() {
+		height--
+	}
+	return c.heights[proposer] < height || c.state(proposer) >= health.Broken
+}
+
+func (c *checkIns) checkIn() {
+	attempt := c.core.Attempt()
 	reached := attempt.Height
 	if attempt.Validated && !chain.IsClosing(reached) {
 		reached++
 	}
-	if r.relay.checkIns[r.self] >= reached || !r.isProposer(reached|1) || !r.core.MayPropose() || r.core.Executed()+2 < reached|1 {
+	if c.heights[c.self] >= reached || !c.isProposer(reached|1) || !c.core.MayPropose() || c.core.Executed()+2 < reached|1 {
 		return
 	}
-	if chain.IsClosing(reached) || r.clock.Due(attempt.Opening.Add(-r.waits.CheckInLead())) {
-		r.relay.checkIns[r.self] = reached
-		r.broadcast(&CheckIn{reached})
+	if chain.IsClosing(reached) || c.clock.Due(attempt.Opening.Add(-c.waits.CheckInLead())) {
+		c.heights[c.self] = reached
+		c.broadcast(&CheckIn{reached})
 	}
 }
 
-func (r *Router) isProposer(height uint64) bool {
-	for iteration := range r.network().Parameters.SequentialIterations {
-		if r.network().Proposer(height, iteration) == r.self {
+func (c *checkIns) isProposer(height uint64) bool {
+	for iteration := range c.network().Parameters.SequentialIterations {
+		if c.network().Proposer(height, iteration) == c.self {
 			return true
 		}
 	}
@@ -58,12 +60,12 @@ func (r *Router) isProposer(height uint64) bool {
 }
 
 // likelyProposer returns the first proposer of the next block of transfers that has checked in, or else the very first.
-func (r *Router) likelyProposer() stake.Index {
-	height := r.core.Attempt().Height | 1
-	for iteration := range r.network().Parameters.SequentialIterations {
-		if proposer := r.network().Proposer(height, iteration); r.relay.checkIns[proposer]+1 >= height {
+func (c *checkIns) likelyProposer() stake.Index {
+	height := c.core.Attempt().Height | 1
+	for iteration := range c.network().Parameters.SequentialIterations {
+		if proposer := c.network().Proposer(height, iteration); c.heights[proposer]+1 >= height {
 			return proposer
 		}
 	}
-	return r.network().Proposer(height, 0)
+	return c.network().Proposer(height, 0)
 }

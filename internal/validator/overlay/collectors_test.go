@@ -25,13 +25,13 @@ func amongRelays(t *testing.T) (*Router, chain.Statement) {
 func TestACollectorThatSeemsAbsentGetsASubstituteAndTheVotesToo(t *testing.T) {
 	relay, ratify := amongRelays(t)
 	drawn := relay.network().CollectorsOf(ratify)
-	if got := relay.collectors(ratify, nil); !slices.Equal(got, drawn) {
+	if got := relay.relay.duties.collectors(ratify, nil); !slices.Equal(got, drawn) {
 		t.Fatalf("votes go to %v, and %v are drawn", got, drawn)
 	}
 	others := slices.DeleteFunc(slices.Clone(relay.core.Relays()), func(other stake.Index) bool { return other == drawn[0] })
-	relay.joinRoll(&chain.Certificate{Signers: stake.SetOf(others...)})
+	relay.relay.presence.joinRoll(&chain.Certificate{Signers: stake.SetOf(others...)})
 	relay.Disconnected(relay.clock.Now, drawn[1])
-	if got := relay.collectors(ratify, nil); len(got) != 4 || !stake.SetOf(got...).HasAll(stake.SetOf(drawn...)) {
+	if got := relay.relay.duties.collectors(ratify, nil); len(got) != 4 || !stake.SetOf(got...).HasAll(stake.SetOf(drawn...)) {
 		t.Errorf("votes go to %v, and %v are drawn", got, drawn)
 	}
 }
@@ -46,7 +46,7 @@ func TestAFullRelayIsSparedForAWhileUnlessAllAreFull(t *testing.T) {
 		}
 	}
 	burdened := func() stake.Set {
-		return stake.SetOf(append(relay.collectors(ratify, nil), relay.anchors(false)...)...)
+		return stake.SetOf(append(relay.relay.duties.collectors(ratify, nil), relay.relay.duties.anchors(false)...)...)
 	}
 	if sayFull(full); slices.ContainsFunc(full, burdened().Has) || burdened().Len() < fitAnchors {
 		t.Errorf("%v are full, and votes go to %v", full, slices.Collect(burdened().All()))
@@ -82,8 +82,8 @@ func TestEachRegionHasAFitCollectorOfARoundThatDesksWaitFor(t *testing.T) {
 	relay.config.RegionOf = func(validator stake.Index) string { return string('a' + rune(validator%3)) }
 	drawn := relay.network().CollectorsOf(ratify)
 	relay.Disconnected(relay.clock.Now, drawn[0])
-	usual := relay.collectors(ratify, nil)
-	got, regions := relay.withLocal(slices.Clone(usual), ratify), map[string]bool{}
+	usual := relay.relay.duties.collectors(ratify, nil)
+	got, regions := relay.relay.duties.withLocal(slices.Clone(usual), ratify), map[string]bool{}
 	for _, collector := range got {
 		if collector != drawn[0] {
 			regions[relay.config.RegionOf(collector)] = true
@@ -92,11 +92,11 @@ func TestEachRegionHasAFitCollectorOfARoundThatDesksWaitFor(t *testing.T) {
 	if len(regions) != 3 || len(got) > len(usual)+2 || !slices.Equal(got[:len(usual)], usual) {
 		t.Errorf("votes go to %v, of which %v are the usual collectors", got, usual)
 	}
-	if got := relay.withLocal(nil, ratify.As(chain.Seal)); len(got) > 0 {
+	if got := relay.relay.duties.withLocal(nil, ratify.As(chain.Seal)); len(got) > 0 {
 		t.Errorf("%v collect a seal that no receipt needs", got)
 	}
 	relay.config.RegionOf = func(validator stake.Index) string { return string('a' + rune(validator)) }
-	if got := relay.withLocal(nil, ratify); len(got) != mostLocal {
+	if got := relay.relay.duties.withLocal(nil, ratify); len(got) != mostLocal {
 		t.Errorf("every relay claims a region of its own, and %v collect", got)
 	}
 }
@@ -107,7 +107,7 @@ func TestTheVotesOfNearbyLeavesLeaveAtOnceIfTheQuorumNeedsLeaves(t *testing.T) {
 		c.mustPlay("start", "await all attested 4.* within=20s\nrun 1s\ndrop ratify 5.0\nawait all signs ratify 5.0")
 		relay, ratify := c.validators[relayA].router, c.blockNamed("5.0").Statement(chain.Ratify)
 		if relay.config.Near = stake.SetOf(relayA, leafE); needed {
-			relay.relay.present = stake.SetOf(relayA, relayB, relayC, leafE)
+			relay.relay.presence.present = stake.SetOf(relayA, relayB, relayC, leafE)
 		}
 		relay.Receive(c.now, leafE, &Votes{Statement: ratify, Ballots: []Ballot{{Signer: leafE, Signature: c.Vote(ratify, leafE).Signature}}})
 		relay.Tick(c.now)

@@ -146,8 +146,8 @@ func TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked(t *testing.T) {
 	for _, rival := range relay.relay.tallies.all {
 		rival.Tally, rival.suspect = nil, true // so that a search panics
 	}
-	relay.relay.accusations = maxAccusations
-	relay.seekEvidence()
+	relay.relay.accuser.accusations = maxAccusations
+	relay.relay.accuser.seekEvidence()
 }
 
 func TestForgedAccusationsCostOneCheckAndABan(t *testing.T) {

@@ -15,24 +15,34 @@ import (
 // maxAccusations bounds the suspects that are accused at one height. Further suspects wait for the next.
 const maxAccusations = 8
 
+// An accuser looks for evidence in a relay's tallies.
+type accuser struct {
+	*station
+	tallies *tallies
+
+	// accused have had evidence reported against them, and suspected too, but under a change that has no handover yet.
+	accused, suspected stake.Set
+	accusations        int // at this height
+}
+
 // noteSuspects marks a tally that has just gained signers, if any of its signers is a suspect.
-func (r *Router) noteSuspects(t *tally) {
+func (a *accuser) noteSuspects(t *tally) {
 	if t.suspect {
 		return
 	}
-	if _, _, t.suspect = r.findSuspect(t); t.suspect {
-		r.clock.WakeAt(r.clock.Now)
+	if _, _, t.suspect = a.findSuspect(t); t.suspect {
+		a.clock.WakeAt(a.clock.Now)
 	}
 }
 
 // findSuspect returns a signer of a tally that has not been accused, and a conflicting tally in which it has a vote too.
 // It goes by sets of signers alone, since one message may have thousands of made-up ballots.
-func (r *Router) findSuspect(t *tally) (suspect stake.Index, rival *tally, found bool) {
-	for _, rival := range r.relay.tallies.all {
+func (a *accuser) findSuspect(t *tally) (suspect stake.Index, rival *tally, found bool) {
+	for _, rival := range a.tallies.all {
 		if _, broken := chain.Breach(t.statement, rival.statement); !broken {
 			continue
 		}
-		accused := r.accusedBy(chain.Evidence{First: chain.Vote{Statement: rival.statement}, Second: chain.Vote{Statement: t.statement}})
+		accused := a.accusedBy(chain.Evidence{First: chain.Vote{Statement: rival.statement}, Second: chain.Vote{Statement: t.statement}})
 		for signer := range t.Signers().Shared(rival.Signers()) {
 			if !accused.Has(signer) {
 				return signer, rival, true
@@ -43,47 +53,47 @@ func (r *Router) findSuspect(t *tally) (suspect stake.Index, rival *tally, found
 }
 
 // seekEvidence checks the suspects' votes, and rests after each that is false.
-func (r *Router) seekEvidence() {
-	for r.relay.accusations < maxAccusations {
-		place := slices.IndexFunc(r.relay.tallies.all, func(t *tally) bool { return t.suspect })
-		if place < 0 || !r.mayCheckLeaves() {
+func (a *accuser) seekEvidence() {
+	for a.accusations < maxAccusations {
+		place := slices.IndexFunc(a.tallies.all, func(t *tally) bool { return t.suspect })
+		if place < 0 || !a.tallies.mayCheckLeaves() {
 			return
 		}
-		t := r.relay.tallies.all[place]
-		suspect, rival, found := r.findSuspect(t)
+		t := a.tallies.all[place]
+		suspect, rival, found := a.findSuspect(t)
 		if t.suspect = found; found {
-			r.checkSuspect(suspect, rival, t)
+			a.checkSuspect(suspect, rival, t)
 		}
 	}
 }
 
-func (r *Router) checkSuspect(suspect stake.Index, first, second *tally) {
+func (a *accuser) checkSuspect(suspect stake.Index, first, second *tally) {
 	var both [2]chain.Vote
 	for i, t := range []*tally{first, second} {
 		var source stake.Index
 		if both[i], source = t.VoteOf(suspect); !t.VerifyEach([]Ballot{{Signer: suspect, Signature: both[i].Signature}}) {
-			r.expel(source)
-			r.restFromLeaves()
+			a.tallies.expel(source)
+			a.tallies.restFromLeaves()
 			return
 		}
 	}
-	r.accuse(chain.Evidence{First: both[0], Second: both[1]})
+	a.accuse(chain.Evidence{First: both[0], Second: both[1]})
 }
 
 // accuse reports evidence whose votes have been verified, once for each validator until the table changes.
-func (r *Router) accuse(evidence chain.Evidence) {
-	if accused := r.accusedBy(evidence); !accused.Has(evidence.First.Signer) {
+func (a *accuser) accuse(evidence chain.Evidence) {
+	if accused := a.accusedBy(evidence); !accused.Has(evidence.First.Signer) {
 		accused.Add(evidence.First.Signer)
-		r.relay.accusations++
-		r.effects.Evidence = append(r.effects.Evidence, evidence)
+		a.accusations++
+		a.effects.Evidence = append(a.effects.Evidence, evidence)
 	}
 }
 
 // accusedBy returns who has been reported on such evidence. Votes under a change that has no handover yet may never
 // convict, so that evidence counts apart, and can't be a decoy for the other kind.
-func (r *Router) accusedBy(evidence chain.Evidence) *stake.Set {
-	if evidence.Epoch() > r.core.Latest().Electorate.Epoch() {
-		return &r.relay.suspected
+func (a *accuser) accusedBy(evidence chain.Evidence) *stake.Set {
+	if evidence.Epoch() > a.core.Latest().Electorate.Epoch() {
+		return &a.suspected
 	}
-	return &r.relay.accused
+	return &a.accused
 }

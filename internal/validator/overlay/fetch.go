@@ -20,6 +20,14 @@ const (
 	maxAncestryBytes = 64 << 10
 )
 
+// A fetcher asks for the blocks that the core lacks, and serves those that peers ask for.
+type fetcher struct {
+	*station
+	allowances *allowances
+
+	wants []want
+}
+
 // A want is the search for a missing block or change, by its hash. A certificate or a ratified child named the block,
 // or a header named the change.
 type want struct {
@@ -29,75 +37,75 @@ type want struct {
 }
 
 // requestBlocks asks the peer that named a missing block, and then others.
-func (r *Router) requestBlocks() {
-	missing := r.core.Missing()
-	r.wants = slices.DeleteFunc(r.wants, func(w want) bool { return !slices.Contains(missing, w.block) })
+func (f *fetcher) requestBlocks() {
+	missing := f.core.Missing()
+	f.wants = slices.DeleteFunc(f.wants, func(w want) bool { return !slices.Contains(missing, w.block) })
 	for _, block := range missing {
-		if !slices.ContainsFunc(r.wants, func(w want) bool { return w.block == block }) {
-			r.wants = append(r.wants, want{block: block})
+		if !slices.ContainsFunc(f.wants, func(w want) bool { return w.block == block }) {
+			f.wants = append(f.wants, want{block: block})
 		}
 	}
-	for i := range r.wants {
-		w := &r.wants[i]
-		if !r.clock.Due(w.askAt) {
+	for i := range f.wants {
+		w := &f.wants[i]
+		if !f.clock.Due(w.askAt) {
 			continue
 		}
-		source, ancestors := r.core.Lead(w.block)
+		source, ancestors := f.core.Lead(w.block)
 		request := &BlockRequest{w.block, uint8(min(ancestors, maxAncestors))}
-		if w.attempts == 0 && source != r.self && r.core.IsRelay(source) {
-			r.send(request, source)
+		if w.attempts == 0 && source != f.self && f.core.IsRelay(source) {
+			f.send(request, source)
 		} else {
-			r.send(request, r.holders(w.block)...)
+			f.send(request, f.holders(w.block)...)
 		}
 		w.attempts++
-		w.askAt = r.clock.After(r.waits.AskAgain(w.attempts))
+		w.askAt = f.clock.After(f.waits.AskAgain(w.attempts))
 	}
 }
 
 // holders returns whom to ask for a block. A leaf asks its uplinks, and a relay draws other relays in secret. If
 // relays were asked in a public order, a faulty proposer could show the whole of its block only to those that come
 // last, and stall the closing height.
-func (r *Router) holders(block chain.Hash) []stake.Index {
-	if r.leaf != nil {
-		return r.leaf.uplinks.List()
+func (f *fetcher) holders(block chain.Hash) []stake.Index {
+	if !f.isRelay() {
+		return f.uplinks.List()
 	}
-	table, signers := r.network().Table, r.core.Signers(block)
+	table, signers := f.network().Table, f.core.Signers(block)
 	// During a change, a relay of the new table may have no stake to be drawn by.
-	relays := slices.DeleteFunc(slices.Clone(r.network().Relays()), func(relay stake.Index) bool { return table.Of(relay) == 0 })
-	relays = table.Order(r.seeds.Next(), relays)
+	relays := slices.DeleteFunc(slices.Clone(f.network().Relays()), func(relay stake.Index) bool { return table.Of(relay) == 0 })
+	relays = table.Order(f.seeds.Next(), relays)
 	first := min(askAnyone, len(relays))
 	others := slices.DeleteFunc(relays[first:], func(relay stake.Index) bool { return !signers.Has(relay) })
 	return relays[:first+min(askSigners, len(others))]
 }
 
 // serveBlock sends a relay the whole of a block, and a leaf its outline.
-func (r *Router) serveBlock(to stake.Index, request *BlockRequest) {
-	block, candidate := r.core.Block(request.Block), r.core.Candidate(request.Block)
+func (f *fetcher) serveBlock(to stake.Index, request *BlockRequest) {
+	block, candidate := f.core.Block(request.Block), f.core.Candidate(request.Block)
 	switch {
 	case block == nil && candidate == nil:
-		r.serveChange(to, request.Block)
-	case !r.mayAnswer(r.allowances.blocks, to):
-	case block == nil && r.core.IsRelay(to):
-		r.send(&Candidate{Candidate: *candidate}, to)
+		f.serveChange(to, request.Block)
+	case !f.allowances.mayAnswer(f.allowances.blocks, to):
+	case block == nil && f.core.IsRelay(to):
+		f.send(&Candidate{Candidate: *candidate}, to)
 	case block == nil:
-	case !r.core.IsRelay(to):
-		r.send(&Validated{block.Outline()}, to)
-	case request.Ancestors > 0 && r.maySendBulk(to):
-		r.sendBulk(r.ancestry(block, min(int(request.Ancestors), maxAncestors)), to)
+	case !f.core.IsRelay(to):
+		f.send(&Validated{block.Outline()}, to)
+	case request.Ancestors > 0 && f.allowances.maySendBulk(to):
+		f.allowances.sendBulk(f.ancestry(block, min(int(request.Ancestors), maxAncestors)), to)
 	default:
-		r.send(&Validated{block}, to)
+		f.send(&Validated{block}, to)
 	}
 }
 
-func (r *Router) serveChange(to stake.Index, hash chain.Hash) {
-	if change := r.core.Change(hash); change != nil && r.maySendBulk(to) && r.mayAnswer(r.allowances.blocks, to) {
-		r.sendBulk(&Proposed{change}, to)
+func (f *fetcher) serveChange(to stake.Index, hash chain.Hash) {
+	if change := f.core.Changes().Change(hash); change != nil && f.allowances.maySendBulk(to) && f.allowances.mayAnswer(f.allowances.blocks, to) {
+		f.allowances.sendBulk(&Proposed{change}, to)
 	}
 }
 
-func (r *Router) ancestry(block *chain.Block, ancestors int) *Ancestry {
+func (f *fetcher) ancestry(block *chain.Block, ancestors int) *Ancestry {
 	var blocks []*chain.Block
-	for size := 0; block != nil && len(blocks) <= ancestors && size < maxAncestryBytes; block = r.core.Block(block.Parent) {
+	for size := 0; block != nil && len(blocks) <= ancestors && size < maxAncestryBytes; block = f.core.Block(block.Parent) {
 		blocks, size = append(blocks, block), size+len(block.Append(nil))
 	}
 	return &Ancestry{blocks}

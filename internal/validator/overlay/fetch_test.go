@@ -34,7 +34,7 @@ func TestWhomARelayAsksForABlockCannotBeForeseen(t *testing.T) {
 	network := chaintest.New(t, slices.Repeat([]uint64{1}, 80))
 	asked := func(secret byte) stake.Set {
 		config := consensus.Config{History: network.History, Self: network.Relays()[0], Keyring: network.Keyring, Seed: stake.Seed{secret}}
-		return stake.SetOf(New(Config{Config: config, Health: new(health.View)}, time.Time{}).holders(chain.Hash{1})...)
+		return stake.SetOf(New(Config{Config: config, Health: new(health.View)}, time.Time{}).fetcher.holders(chain.Hash{1})...)
 	}
 	if first, second := asked(1), asked(2); first.Len() != askAnyone || slices.Equal(first, second) {
 		t.Errorf("one relay asks %v, and another in its place %v", first, second)

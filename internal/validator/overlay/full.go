@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/uplinks"
@@ -32,76 +31,57 @@ import (
 // take a ninth of a slow core.
 const recallsPerCore = 32
 
-// recalls are the leaves that a relay has turned away and not called back, and when it may next call some.
-type recalls struct {
-	turnedAway []stake.Index
-	recallAt   time.Time
-}
-
 // isFull reports whether this relay serves as many leaves as its cores allow. It is never true on a machine that
 // could serve the usual leaves of the table's busiest relay. Faulty leaves can take every place, so if large machines
 // had a limit too, faulty leaves could push the honest leaves to faulty relays.
-func (r *Router) isFull() bool {
+func (r *room) isFull() bool {
 	room := uplinks.LeavesPerCore * r.config.Cores
-	return room > 0 && len(r.relay.subscribers.list) >= room && room < r.core.Latest().MostLeaves()
+	return room > 0 && len(r.subscribers.list) >= room && room < r.core.Latest().MostLeaves()
 }
 
-func (r *Router) hasRoomFor(leaf stake.Index) bool {
-	return !r.isFull() || r.relay.subscribers.has(leaf)
-}
-
-func (r *Router) askToBeSpared() {
-	if s := r.relay; r.isFull() && r.clock.Now.Sub(s.fullAt[r.self]) >= r.waits.Spared()/3 {
-		s.fullAt[r.self] = r.clock.Now
-		r.broadcast(new(Full))
-	}
+func (r *room) hasRoomFor(leaf stake.Index) bool {
+	return !r.isFull() || r.subscribers.has(leaf)
 }
 
 func (r *Router) receiveFull(from stake.Index) (news bool) {
 	if r.leaf != nil {
-		return r.leaf.uplinks.TurnedAway(from)
+		return r.uplinks.TurnedAway(from)
 	}
-	r.relay.fullAt[from] = r.clock.Now
+	r.relay.duties.fullAt[from] = r.clock.Now
 	return false
 }
 
-func (r *Router) isSpared(relay stake.Index) bool {
-	at, said := r.relay.fullAt[relay]
-	return said && r.clock.Now.Sub(at) < r.waits.Spared()
-}
-
-func (r *Router) turnAway(leaf stake.Index) {
-	if s := r.relay; r.mayInsist(leaf) && !slices.Contains(s.turnedAway, leaf) {
-		s.turnedAway = append(s.turnedAway, leaf)
+func (r *room) turnAway(leaf stake.Index) {
+	if r.mayInsist(leaf) && !slices.Contains(r.turnedAway, leaf) {
+		r.turnedAway = append(r.turnedAway, leaf)
 	}
 	r.send(new(Full), leaf)
 }
 
 // recallLeaves calls back some of the leaves that were turned away, if a round has long lacked their votes. Each full
 // relay draws its own order, by stake, so that they don't all call the same ones.
-func (r *Router) recallLeaves() {
-	s := r.relay
-	if len(s.turnedAway) == 0 || !r.clock.Due(s.recallAt) {
+func (r *room) recallLeaves() {
+	if len(r.turnedAway) == 0 || !r.clock.Due(r.recallAt) {
 		return
 	}
-	stuck := slices.IndexFunc(s.tallies.all, r.lacksOnlyLeaves)
+	stuck := slices.IndexFunc(r.tallies.all, r.lacksOnlyLeaves)
 	if stuck < 0 {
 		return
 	}
-	t := s.tallies.all[stuck]
+	t := r.tallies.all[stuck]
 	scale := t.network.Scale(t.statement)
-	missing := slices.DeleteFunc(slices.Clone(s.turnedAway), func(leaf stake.Index) bool {
-		return t.Signers().Has(leaf) || s.subscribers.has(leaf) || scale.WeightOf(leaf).Old == 0
+	missing := slices.DeleteFunc(slices.Clone(r.turnedAway), func(leaf stake.Index) bool {
+		return t.Signers().Has(leaf) || r.subscribers.has(leaf) || scale.WeightOf(leaf).Old == 0
 	})
 	called := t.network.Table.Order(r.seeds.Next(), missing)[:min(len(missing), recallsPerCore*r.config.Cores)]
-	s.turnedAway = slices.DeleteFunc(s.turnedAway, func(leaf stake.Index) bool { return slices.Contains(called, leaf) })
-	s.recallAt = r.clock.After(r.waits.Collectors())
+	r.turnedAway = slices.DeleteFunc(r.turnedAway, func(leaf stake.Index) bool { return slices.Contains(called, leaf) })
+	r.recallAt = r.clock.After(r.waits.Collectors())
 	r.send(new(Recall), called...)
 }
 
 // lacksOnlyLeaves reports whether a round is long overdue, although enough relays have voted. It is false while this
 // relay is merely behind with its reading, since the relays' votes are then missing too.
-func (r *Router) lacksOnlyLeaves(t *tally) bool {
+func (r *room) lacksOnlyLeaves(t *tally) bool {
 	if t.bundles == 0 || t.HasQuorum() || t.statement.Kind.NeedsLedger() || !r.holdsUpDesks(t.statement) || !r.clock.Due(t.beganAt.Add(r.waits.Recall())) {
 		return false
 	}

@@ -18,6 +18,9 @@ const maxHandovers = 64
 // has most stake. A peer that has sent a false handover gets no second try. So each liar can delay the validator only
 // once, and only if it has more stake than the honest senders.
 type handovers struct {
+	*station
+	allowances *allowances
+
 	history    *epoch.History
 	background func(work func())
 	// checking is the offer that is being checked in the background, and waiting is the next. Either may be nil.
@@ -36,28 +39,27 @@ type offer struct {
 
 // sendHandovers answers a peer that knows only an earlier table. A leaf does so too,
 // since it may have been a relay when that peer last looked.
-func (r *Router) sendHandovers(to stake.Index, after uint32) {
+func (h *handovers) sendHandovers(to stake.Index, after uint32) {
 	message, size := new(Handovers), 0
-	for _, handover := range r.handovers.history.Handovers(after, maxHandovers) {
+	for _, handover := range h.history.Handovers(after, maxHandovers) {
 		size += len(handover.Append(nil))
 		if size > epoch.MaxHandoverSize {
 			break
 		}
 		message.List = append(message.List, handover)
 	}
-	r.sendBulk(message, to)
+	h.allowances.sendBulk(message, to)
 }
 
 // receiveHandovers queues a peer's handovers for checking. It takes them only while this validator may be behind: it
 // has just started, or its height is overdue. A validator that keeps up makes its own handovers, from the joint seal.
-func (r *Router) receiveHandovers(from stake.Index, list []*epoch.Handover) (news bool) {
-	h := &r.handovers
-	if _, returning := r.core.Nonce(); !returning && r.resends.count == 0 || h.liars.Has(from) || h.checking != nil && h.checking.from == from {
+func (h *handovers) receiveHandovers(from stake.Index, list []*epoch.Handover) (news bool) {
+	if _, returning := h.core.Admission().Nonce(); !returning && h.resends.count == 0 || h.liars.Has(from) || h.checking != nil && h.checking.from == from {
 		return false
 	}
 	latest := h.history.Latest().ID
 	next := slices.IndexFunc(list, func(handover *epoch.Handover) bool { return handover.Change.Base == latest })
-	if next < 0 || h.waiting != nil && r.largestFirst(h.waiting.from, from) < 0 {
+	if next < 0 || h.waiting != nil && h.largestFirst(h.waiting.from, from) < 0 {
 		return false
 	}
 	h.waiting = &offer{from: from, list: list[next:]}
@@ -65,12 +67,11 @@ func (r *Router) receiveHandovers(from stake.Index, list []*epoch.Handover) (new
 }
 
 // checkHandovers takes the verdict on one offer, and starts on the next.
-func (r *Router) checkHandovers() {
-	h := &r.handovers
+func (h *handovers) checkHandovers() {
 	for h.checking == nil && h.waiting != nil || h.checking != nil && h.checking.checked.Load() {
 		if done := h.checking; done != nil && done.err != nil {
 			h.liars.Add(done.from)
-			r.ban(done.from, "a false handover")
+			h.ban(done.from, "a false handover")
 		}
 		next, history := h.waiting, h.history
 		h.checking, h.waiting = next, nil

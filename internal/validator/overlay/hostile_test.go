@@ -147,7 +147,7 @@ func (a attacker) message(from stake.Index) Message {
 		progress := consensus.Progress{Tip: place(), Attested: place(), Sealed: a.height(), Wave: a.iteration(), Lowest: a.iteration()}
 		return &Sync{progress, pick(a, true, false), pick(a, true, false), pick(a, true, false), pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
 	case 10:
-		nonce, _ := a.validators[leafE].router.core.Nonce()
+		nonce, _ := a.validators[leafE].router.core.Admission().Nonce()
 		return &Readmission{&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: a.certificate(statement)}}
 	case 9:
 		return &Reminder{chain.Vote{Statement: statement, Signer: a.signer(), Signature: a.signature(statement, relayD)}}
@@ -292,7 +292,7 @@ func TestKeysThatCancelDoNotFrameARelay(t *testing.T) {
 	collector := c.validators[relayA].router
 	collector.Receive(c.now, relayB, &Votes{Statement: statement, Ballots: []Ballot{first, opposite}})
 	collector.Receive(c.now, relayC, &Votes{Statement: statement, Ballots: []Ballot{ballot(relayC)}})
-	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{ballot(relayA)}})
+	collector.relay.counter.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{ballot(relayA)}})
 	offences := collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayD, Signature: first.Signature}}}).Offences
 	if len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)
@@ -413,9 +413,9 @@ func TestKeysThatCancelAcrossTwoRelaysFrameNeither(t *testing.T) {
 	collector := c.validators[relayA].router
 	collector.Receive(c.now, relayB, &Votes{Statement: statement, Ballots: []Ballot{first}})
 	collector.Receive(c.now, relayC, &Votes{Statement: statement, Ballots: []Ballot{opposite}})
-	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayA, Signature: c.Vote(statement, relayA).Signature}}})
+	collector.relay.counter.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayA, Signature: c.Vote(statement, relayA).Signature}}})
 	collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayD, Signature: first.Signature}}})
-	collector.addUp(collector.relay.tallies.byStatement[statement])
+	collector.relay.tallies.addUp(collector.relay.tallies.byStatement[statement])
 	if offences := collector.takeEffects().Offences; len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)
 	}

@@ -78,7 +78,7 @@ func TestAClosingBlockCannotBeGivenATicket(t *testing.T) {
 	c.validate(closing) // As d could, were it a collector of that round.
 	victim := c.validators[relayB]
 	victim.carryOut(victim.router.Receive(c.now, relayD, &Validated{closing}))
-	if proposer, known := victim.router.proposerOf(closing.Statement(chain.Ratify), nil); known && proposer != parent.Ticket.Proposer {
+	if proposer, known := victim.router.relay.duties.proposerOf(closing.Statement(chain.Ratify), nil); known && proposer != parent.Ticket.Proposer {
 		t.Errorf("%s won the ticket, but b sends its votes to %s", nameOf(parent.Ticket.Proposer), nameOf(proposer))
 	}
 }

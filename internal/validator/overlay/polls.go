@@ -24,8 +24,19 @@ import (
 // Neither kind may use up the other's turn. After a stall over a day's end every pollster objects until there is a new
 // block, which may need the votes of those who are waiting for an answer. And liars can always keep a query waiting.
 
+// polls is a validator's part in polls of the clocks.
+type polls struct {
+	*station
+	shown *shownPolls
+
+	pollster // zero on a leaf
+}
+
 // A pollster is a relay's part in taking polls.
 type pollster struct {
+	tallies *tallies
+	counter *counter
+
 	// queries has the nonces for its next answer.
 	queries           map[stake.Index]chain.Nonce
 	answer, objection ownPoll
@@ -49,126 +60,127 @@ type shownPoll struct {
 	upheld bool
 }
 
+// shownPolls are those of the last few heights. A relay carries votes only for these.
+type shownPolls struct{ list []shownPoll }
+
+func (s *shownPolls) has(statement chain.Statement) bool {
+	return slices.ContainsFunc(s.list, func(shown shownPoll) bool { return shown.statement == statement })
+}
+
 // askTime sends the core's question, if it has one.
-func (r *Router) askTime() {
-	if !r.core.Connected() {
+func (p *polls) askTime() {
+	if !p.core.Admission().Connected() {
 		return
 	}
-	nonce, due := r.core.Clocks().Ask(r.core.DatedTip(), r.core.Attempt().Height|1)
+	nonce, due := p.core.Clocks().Ask(p.core.DatedTip(), p.core.Attempt().Height|1)
 	if !due {
 		return
 	}
-	pollsters := r.core.Latest().Pollsters(r.core.Attempt().Height | 1)
-	if r.leaf != nil {
-		pollsters = slices.DeleteFunc(slices.Clone(pollsters), func(relay stake.Index) bool { return !r.leaf.uplinks.Has(relay) })
+	pollsters := p.core.Latest().Pollsters(p.core.Attempt().Height | 1)
+	if !p.isRelay() {
+		pollsters = slices.DeleteFunc(slices.Clone(pollsters), func(relay stake.Index) bool { return !p.uplinks.Has(relay) })
 	}
-	query := &TimeQuery{nonce, r.core.Clocks().Time()}
-	r.send(query, pollsters...)
-	if r.relay != nil && slices.Contains(pollsters, r.self) { // It may be the only relay whose machine's clock is right.
-		r.receiveTimeQuery(r.self, query)
+	query := &TimeQuery{nonce, p.core.Clocks().Time()}
+	p.send(query, pollsters...)
+	if p.isRelay() && slices.Contains(pollsters, p.self) { // It may be the only relay whose machine's clock is right.
+		p.receiveTimeQuery(p.self, query)
 	}
 }
 
-func (r *Router) receiveTimeQuery(from stake.Index, query *TimeQuery) {
-	if r.core.Clocks().NeedsPoll(query.Span, r.core.DatedTip()) {
-		r.relay.queries[from] = query.Nonce
-		r.takePolls()
+func (p *polls) receiveTimeQuery(from stake.Index, query *TimeQuery) {
+	if p.core.Clocks().NeedsPoll(query.Span, p.core.DatedTip()) {
+		p.queries[from] = query.Nonce
+		p.takePolls()
 	}
 }
 
 // takePolls answers the queries that are waiting, and objects if there is reason to.
-func (r *Router) takePolls() {
-	s := r.relay
-	if r.isPollDue(&s.answer, len(s.queries) > 0) {
-		askers := slices.SortedFunc(maps.Keys(s.queries), r.largestFirst)[:min(len(s.queries), nonces.MaxListed)]
-		s.answer = ownPoll{recipients: askers}
+func (p *polls) takePolls() {
+	if p.isPollDue(&p.answer, len(p.queries) > 0) {
+		askers := slices.SortedFunc(maps.Keys(p.queries), p.largestFirst)[:min(len(p.queries), nonces.MaxListed)]
+		p.answer = ownPoll{recipients: askers}
 		for _, asker := range askers {
-			s.answer.taken.Nonces = append(s.answer.taken.Nonces, s.queries[asker])
+			p.answer.taken.Nonces = append(p.answer.taken.Nonces, p.queries[asker])
 		}
-		clear(s.queries)
-		r.startPoll(&s.answer.taken, false)
+		clear(p.queries)
+		p.startPoll(&p.answer.taken, false)
 	}
-	if r.isPollDue(&s.objection, r.core.Clocks().Objects(r.core.DatedTip())) {
-		s.objection = ownPoll{recipients: r.core.Relays()}
-		r.startPoll(&s.objection.taken, true)
+	if p.isPollDue(&p.objection, p.core.Clocks().Objects(p.core.DatedTip())) {
+		p.objection = ownPoll{recipients: p.core.Relays()}
+		p.startPoll(&p.objection.taken, true)
 	}
 }
 
 // isPollDue reports whether a poll has been wanted for waits.Poll in a turn of this relay's that has had none of its kind.
-func (r *Router) isPollDue(last *ownPoll, wanted bool) bool {
-	height := r.core.Attempt().Height | 1
-	if !wanted || last.taken.Poll.Height == height || !slices.Contains(r.core.Latest().Pollsters(height), r.self) {
+func (p *polls) isPollDue(last *ownPoll, wanted bool) bool {
+	height := p.core.Attempt().Height | 1
+	if !wanted || last.taken.Poll.Height == height || !slices.Contains(p.core.Latest().Pollsters(height), p.self) {
 		last.nextAt = time.Time{}
 		return false
 	}
 	if last.nextAt.IsZero() {
-		last.nextAt = r.clock.Now.Add(r.waits.Poll())
+		last.nextAt = p.clock.Now.Add(p.waits.Poll())
 	}
-	return r.clock.Due(last.nextAt)
+	return p.clock.Due(last.nextAt)
 }
 
 // startPoll fills in the poll for a proof's nonces, and sends it out.
-func (r *Router) startPoll(proof *chain.TimeProof, objects bool) {
+func (p *polls) startPoll(proof *chain.TimeProof, objects bool) {
 	proof.Poll = chain.Poll{
-		Pollster: r.self, Electorate: r.core.Latest().Electorate, Height: r.core.Attempt().Height | 1,
-		Time: uint64(r.core.Clocks().PollTime().UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(proof.Nonces),
+		Pollster: p.self, Electorate: p.core.Latest().Electorate, Height: p.core.Attempt().Height | 1,
+		Time: uint64(p.core.Clocks().PollTime().UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(proof.Nonces),
 	}
 	poll := &Poll{proof.Poll}
-	r.broadcast(poll)
-	r.receivePoll(r.self, poll)
+	p.broadcast(poll)
+	p.receivePoll(p.self, poll)
 }
 
 // receivePoll answers a poll, and passes it on to this relay's leaves.
 //
 // A leaf can't tell whether an uplink has made a poll up. So it answers each uplink by itself, and a faulty one can use
 // up nothing that the leaf needs with the others.
-func (r *Router) receivePoll(from stake.Index, poll *Poll) {
-	statement, network := poll.Statement(), r.core.Latest()
-	r.polls = slices.DeleteFunc(r.polls, func(shown shownPoll) bool { return !r.isTimely(shown.statement) })
-	isRepeat := slices.ContainsFunc(r.polls, func(shown shownPoll) bool {
+func (p *polls) receivePoll(from stake.Index, poll *Poll) {
+	statement, network := poll.Statement(), p.core.Latest()
+	p.shown.list = slices.DeleteFunc(p.shown.list, func(shown shownPoll) bool { return !p.isTimely(shown.statement) })
+	isRepeat := slices.ContainsFunc(p.shown.list, func(shown shownPoll) bool {
 		return shown.from == from && shown.objects == poll.Objects &&
 			shown.statement.Height == statement.Height && shown.statement.Iteration == statement.Iteration
 	})
-	isRouted := r.relay != nil && from == poll.Pollster || r.leaf != nil && r.leaf.uplinks.Has(from)
-	if isRepeat || !isRouted || poll.Electorate != network.Electorate || !r.isTimely(statement) || !network.Votable(statement) ||
+	isRouted := p.isRelay() && from == poll.Pollster || !p.isRelay() && p.uplinks.Has(from)
+	if isRepeat || !isRouted || poll.Electorate != network.Electorate || !p.isTimely(statement) || !network.Votable(statement) ||
 		!slices.Contains(network.Pollsters(poll.Height), poll.Pollster) {
 		return
 	}
-	r.polls = append(r.polls, shownPoll{from: from, statement: statement, objects: poll.Objects})
-	vote, signed := r.core.AnswerPoll(&poll.Poll)
-	if r.relay != nil {
-		r.send(poll, r.relay.subscribers.list...)
+	p.shown.list = append(p.shown.list, shownPoll{from: from, statement: statement, objects: poll.Objects})
+	vote, signed := p.core.AnswerPoll(&poll.Poll)
+	if p.isRelay() {
+		p.send(poll, p.subscribers.list...)
 	}
-	if signed && r.relay != nil {
-		r.sendOwnVote(vote)
+	if signed && p.isRelay() {
+		p.counter.count(p.self, votesOf(vote))
 	} else if signed {
-		r.send(votesOf(vote), from)
+		p.send(votesOf(vote), from)
 	}
-}
-
-// isPolled reports whether a statement is that of a poll which this relay has passed on.
-func (r *Router) isPolled(statement chain.Statement) bool {
-	return slices.ContainsFunc(r.polls, func(shown shownPoll) bool { return shown.statement == statement })
 }
 
 // reportPoll sends the sum of the votes in a poll of this relay's to its recipients. It does so when they pass a third of
 // stake, and again when they are a quorum.
-func (r *Router) reportPoll(own *ownPoll) {
+func (p *polls) reportPoll(own *ownPoll) {
 	if len(own.recipients) == 0 {
 		return
 	}
-	t := r.relay.tallies.byStatement[own.taken.Poll.Statement()]
+	t := p.tallies.byStatement[own.taken.Poll.Statement()]
 	if t == nil || !t.HasQuorum() && (own.taken.Certificate != nil || !t.Weight().Reaches(t.network.OverAThird(t.statement))) {
 		return
 	}
-	sum, _ := r.addUp(t)
+	sum, _ := p.tallies.addUp(t)
 	if sum == nil {
 		return
 	}
 	own.taken.Certificate = sum
 	proof := &TimeProof{new(own.taken)}
-	r.send(proof, own.recipients...)
-	_, _ = r.receiveTimeProof(r.self, proof) // Its votes have been checked.
+	p.send(proof, own.recipients...)
+	_, _ = p.receiveTimeProof(p.self, proof) // Its votes have been checked.
 	if t.HasQuorum() {
 		own.recipients = nil
 	}
@@ -176,21 +188,21 @@ func (r *Router) reportPoll(own *ownPoll) {
 
 // receiveTimeProof takes the result of a poll. A relay passes an objection on to its leaves, once. An old one doesn't count,
 // or liars could keep using what fast clocks signed before they were put right.
-func (r *Router) receiveTimeProof(from stake.Index, message *TimeProof) (news bool, err error) {
+func (p *polls) receiveTimeProof(from stake.Index, message *TimeProof) (news bool, err error) {
 	proof, statement := message.Proof, message.Proof.Poll.Statement()
-	if proof.Poll.Objects && (len(proof.Nonces) > 0 || !r.isTimely(statement)) {
+	if proof.Poll.Objects && (len(proof.Nonces) > 0 || !p.isTimely(statement)) {
 		return false, nil
 	}
-	if place := slices.Index(r.polls, shownPoll{from: from, statement: statement, objects: true}); r.relay != nil && place >= 0 {
-		if err := proof.Verify(r.core.Latest()); err != nil {
+	if place := slices.Index(p.shown.list, shownPoll{from: from, statement: statement, objects: true}); p.isRelay() && place >= 0 {
+		if err := proof.Verify(p.core.Latest()); err != nil {
 			return false, err
 		}
-		r.polls[place].upheld = true
-		r.send(message, r.relay.subscribers.list...)
+		p.shown.list[place].upheld = true
+		p.send(message, p.subscribers.list...)
 	}
-	network, active := r.core.Active(proof.Poll.Electorate)
+	network, active := p.core.Active(proof.Poll.Electorate)
 	if !active {
 		return false, nil
 	}
-	return r.core.Clocks().AddProof(network, proof)
+	return p.core.Clocks().AddProof(network, proof)
 }

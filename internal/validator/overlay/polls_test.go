@@ -413,7 +413,7 @@ func TestRightClocksTakeNoPollsThoughBlocksAreOld(t *testing.T) {
 // For 10 s, f keeps saying that its clock is wrong, and d keeps polling in everyone's name.
 func TestFalseQueriesAndPollsCostFewVotes(t *testing.T) {
 	a := newAttacker(t, 5)
-	uplinks := a.validators[leafE].router.leaf.uplinks.List()
+	uplinks := a.validators[leafE].router.uplinks.List()
 	for n := range 500 {
 		tomorrow := a.now.Add(24 * time.Hour)
 		for _, relay := range []stake.Index{relayA, relayB, relayC} {

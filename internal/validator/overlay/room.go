@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/entitlement"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/nonces"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/quota"
 )
 
@@ -26,7 +27,7 @@ func (r *Router) Charge(from stake.Index, size int) time.Duration {
 	allowed := strangerQuota
 	if r.core.IsRelay(from) {
 		allowed = relayQuota
-	} else if r.relay != nil && (r.relay.subscribers.has(from) || r.mayInsist(from)) {
+	} else if r.relay != nil && (r.subscribers.has(from) || r.relay.room.mayInsist(from)) {
 		allowed = leafQuota
 	}
 	// The timeout that this validator goes by may have stretched further than the peer's.
@@ -34,22 +35,65 @@ func (r *Router) Charge(from stake.Index, size int) time.Duration {
 	return r.quotas.Charge(from, size, allowed, quota.Moment{Now: r.clock.Now, Height: r.core.Attempt().Height, Timeout: timeout})
 }
 
+// A room chooses which leaves a relay serves.
+type room struct {
+	*station
+	tallies *tallies
+	nonces  *nonces.Book
+
+	// turnedAway are the leaves that it had no room for and has not called back. recallAt is when it may next call some.
+	turnedAway []stake.Index
+	recallAt   time.Time
+}
+
 // mayInsist reports whether a leaf is entitled to this relay, and so could insist on being served even if the relay
 // is full. Such a leaf gets leafQuota even if it has been turned away, since it may not have heard the refusal.
-func (r *Router) mayInsist(leaf stake.Index) bool {
+func (r *room) mayInsist(leaf stake.Index) bool {
 	return r.core.IsValidator(leaf) && r.isEntitled(r.core.Latest(), leaf)
 }
 
 // isEntitled reports whether a leaf is entitled to this relay in a table.
-func (r *Router) isEntitled(network *chain.Network, leaf stake.Index) bool {
+func (r *room) isEntitled(network *chain.Network, leaf stake.Index) bool {
 	return entitlement.TermsFor(network, leaf).Entitle(r.self, func() entitlement.Draw { return r.config.DrawWith(leaf) })
 }
 
 // admit serves a leaf from now on, if the leaf is entitled to this relay or there is room for a guest. If a change
 // ends the leaf's entitlement, it is still served until it has moved on. Another relay is served too if it takes
 // itself for a leaf, since it has yet to hear of the change that promotes it.
-func (r *Router) admit(leaf stake.Index) {
-	if served := &r.relay.subscribers; !served.has(leaf) {
+func (r *room) admit(leaf stake.Index) {
+	if served := &r.subscribers; !served.has(leaf) {
 		served.add(leaf, r.core.IsRelay(leaf) || r.isEntitled(r.core.Latest(), leaf) || r.isEntitled(r.network(), leaf))
+	}
+}
+
+// noteRole keeps track of which peers this relay serves as leaves. A leaf that a change makes a relay goes on acting
+// as a leaf until it has heard of the change, so its Sync says which role it is in.
+func (r *room) noteRole(peer stake.Index, message Message) {
+	sync, isSync := message.(*Sync)
+	switch {
+	case !r.core.IsValidator(peer):
+	case !r.core.IsRelay(peer) || isSync && sync.Leaf:
+		if r.hasRoomFor(peer) || isSync && sync.Insists {
+			r.admit(peer)
+		} else if isSync && !sync.Reply {
+			r.turnAway(peer)
+		}
+	case isSync:
+		r.unsubscribe(peer)
+	}
+}
+
+func (r *room) unsubscribe(leaf stake.Index) {
+	if r.subscribers.has(leaf) {
+		r.subscribers.remove(leaf)
+		r.nonces.Remove(leaf)
+	}
+}
+
+func (r *room) expireSubscribers() {
+	for _, leaf := range r.subscribers.list {
+		if r.clock.Now.Sub(r.health.HeardAt(leaf)) > r.waits.Subscription() {
+			r.unsubscribe(leaf)
+		}
 	}
 }

@@ -249,12 +249,12 @@ func TestOnlyARatifiedBlockWithItsOwnNonceReadmitsAValidator(t *testing.T) {
 	c.mustPlay("begin", "await all attested 4.0 within=20s\nstop e\nwipe e\nstart e")
 	c.faulty = stake.SetOf(relayD)
 	leaf := c.validators[leafE].router
-	nonce, _ := leaf.core.Nonce()
+	nonce, _ := leaf.core.Admission().Nonce()
 	readmitted := func(kind chain.Kind, inBlock, claimed chain.Nonce) bool {
 		block := c.forgeBlock([]string{"5.0", "on", "4.0"})
 		block.Nonces = []chain.Hash{chain.NoncesHash([]chain.Nonce{inBlock})}
 		block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
-		leaf.core.AddNonceProof(&chain.NonceProof{Nonces: []chain.Nonce{claimed}, Block: block, Certificate: c.Certify(block.Statement(kind))})
+		leaf.core.Admission().AddNonceProof(&chain.NonceProof{Nonces: []chain.Nonce{claimed}, Block: block, Certificate: c.Certify(block.Statement(kind))})
 		return leaf.Status().NonceAt != 0
 	}
 	if readmitted(chain.Validate, nonce, nonce) || readmitted(chain.Ratify, chain.Nonce{1}, nonce) || readmitted(chain.Ratify, chain.Nonce{1}, chain.Nonce{1}) {
@@ -318,14 +318,14 @@ func TestANonceCountsOnlyUnderAQuorumsSignature(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "await all attested 4.0 within=20s\nstop e\nwipe e\nstart e")
 	leaf := c.validators[leafE].router
-	nonce, _ := leaf.core.Nonce()
+	nonce, _ := leaf.core.Admission().Nonce()
 	block := c.forgeBlock([]string{"5.0", "on", "4.0"})
 	block.Nonces = []chain.Hash{chain.NoncesHash([]chain.Nonce{nonce})}
 	block.Contents = chain.ContentsHash(block.Batches, block.Nonces...)
 	short, padded := c.Certify(block.Statement(chain.Ratify), relayD), c.Certify(block.Statement(chain.Ratify))
 	padded.Sum = short.Sum
 	for _, forged := range []*chain.Certificate{short, padded} {
-		if _, err := leaf.core.AddNonceProof(&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: forged}); err == nil || leaf.Status().NonceAt != 0 {
+		if _, err := leaf.core.Admission().AddNonceProof(&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: forged}); err == nil || leaf.Status().NonceAt != 0 {
 			t.Errorf("it was readmitted on the word of one relay, for %d", forged.Signers.Len())
 		}
 	}
@@ -334,11 +334,11 @@ func TestANonceCountsOnlyUnderAQuorumsSignature(t *testing.T) {
 func TestARollCannotMakeAValidatorUp(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("begin", "stop f\nawait abcde attested 4.0 within=20s\nrun 1s")
-	collector := c.validators[relayA].router.collectors(chain.Statement{Height: 4}, nil)[0]
+	collector := c.validators[relayA].router.relay.duties.collectors(chain.Statement{Height: 4}, nil)[0]
 	receiver := c.validators[(collector+1)%4].router
 	roll := c.Certify(c.blockNamed("4.0").Statement(chain.Seal), relayA, relayB, relayC, relayD, leafE)
 	roll.Signers.Add(leafF)
-	clear(receiver.relay.rolledAt)
+	clear(receiver.relay.rollCall.rolledAt)
 	err := receiver.receiveRoll(collector, roll)
 	if present, _ := receiver.Presence(); err == nil || present.Has(leafF) {
 		t.Errorf("%v are present, and the error is %v", present, err)

@@ -1,0 +1,20 @@
+package overlay
+
+import "github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+
+// hints implements consensus.Hints. A leaf's core calls only Preselected.
+type hints struct{ *Router }
+
+func (h hints) Preselected() bool { return h.relay == nil }
+
+func (h hints) SkipProposer(height uint64, iteration uint32) bool {
+	return h.relay.checkIns.skipsProposer(height, iteration)
+}
+
+func (h hints) Nonces() []chain.Hash {
+	return h.relay.nonces.For(h.core.Attempt().Height, h.network().Relays())
+}
+
+func (h hints) OmitsNonces(candidate *chain.Block) bool {
+	return h.network().IsRelay(h.self) && h.relay.nonces.IsOmittedBy(candidate)
+}
