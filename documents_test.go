@@ -85,7 +85,7 @@ func TestTheDocumentsLinkOnlyToHeadingsThatExist(t *testing.T) {
 
 // An old config.toml could turn an archive into a relay that prunes, and is healthy without its history.
 func TestTheGuidesRestoreBringsBackTheDataButNoOldSettingsOrSigningRecord(t *testing.T) {
-	commands := regexp.MustCompile(`(?m)^    tar -C /var/lib/tidewater( .*backup\.tar.*)$`).FindAllStringSubmatch(readAll(t, ".md")["docs/operating.md"], -1)
+	commands := regexp.MustCompile(`(?m)^    tar -C /var/lib/tidewater( .*backup\.tar.*)$`).FindAllStringSubmatch(readAll(t, ".md")["docs/recovery.md"], -1)
 	if len(commands) != 2 {
 		t.Fatalf("the guide has %d commands to back up and restore", len(commands))
 	}
@@ -134,8 +134,9 @@ func TestThePageOnReceiptsGivesTheRangeOfEveryParameter(t *testing.T) {
 
 func TestTheGuideMakesEachHomeWhereTheUnitLooks(t *testing.T) {
 	home := regexp.MustCompile(`--home (\S+)`).FindSubmatch(must.Get(os.ReadFile("deploy/tidewater.service")))[1]
+	guides := append(must.Get(os.ReadFile("docs/operating.md")), must.Get(os.ReadFile("docs/observers.md"))...)
 	// The commands for real machines are indented. Those in fenced blocks make a network on one machine.
-	inits := regexp.MustCompile(`(?m)^    \S.*tidewater init --home (\S+)|^    tidewater init --home (\S+)`).FindAllSubmatch(must.Get(os.ReadFile("docs/operating.md")), -1)
+	inits := regexp.MustCompile(`(?m)^    \S.*tidewater init --home (\S+)|^    tidewater init --home (\S+)`).FindAllSubmatch(guides, -1)
 	for _, command := range inits {
 		if string(command[1])+string(command[2]) != string(home) {
 			t.Errorf("the unit runs %s, and the guide says\n%s", home, command[0])
@@ -148,7 +149,7 @@ func TestTheGuideMakesEachHomeWhereTheUnitLooks(t *testing.T) {
 
 // Without the file, it would trust each address of --join for a list that has no proof.
 func TestTheGuideGivesANewcomerTheFoundersAddressesAndOneValidatorToJoinBy(t *testing.T) {
-	joining := regexp.MustCompile(`(?m)^tidewater init .*--join .*$`).FindString(readAll(t, ".md")["docs/operating.md"])
+	joining := regexp.MustCompile(`(?m)^tidewater init .*--join .*$`).FindString(readAll(t, ".md")["docs/changing.md"])
 	if !strings.Contains(joining, `--addresses addresses.csv --join "$(grep '^0,' `) {
 		t.Errorf("it says %q", joining)
 	}

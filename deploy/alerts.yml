@@ -1,5 +1,5 @@
 # Prometheus alert rules for validators, ledger nodes and observers that are scraped as the job "tidewater",
-# every 15 s or more often. docs/operating.md says what to do about each.
+# every 15 s or more often. docs/monitoring.md says what to do about each.
 groups:
   - name: tidewater
     rules:

@@ -4,7 +4,7 @@ A bad upgrade is one way in which stake drops out. We had rehearsed only a build
 A build that runs and computes wrong results is worse, because every node that has it is wrong in the same way, and they vouch for each other.
 
 So the bench and the simulator now have one: `miscompute` in [faults.json](../docs/bench.md). It refuses every transfer that would open a position, so its receipts and its positions are really wrong.
-[operating.md](../docs/operating.md#a-bad-upgrade) has the ways back that came of this.
+[operating.md](../docs/recovery.md#a-bad-upgrade) has the ways back that came of this.
 
 ## The flaw must go by the block
 

@@ -1,6 +1,6 @@
 # Limit: a third of stake that has forgotten its votes can't safely resume
 
-**Known issue.** If a third of stake or more loses its signing records at once, the chain stalls until operators [override enough of them](../docs/operating.md#a-stall). Keep validators' disks independent of each other.
+**Known issue.** If a third of stake or more loses its signing records at once, the chain stalls until operators [override enough of them](../docs/recovery.md#a-stall). Keep validators' disks independent of each other.
 
 Let `L` (36%) have lost its records. Split the rest into `M` (31%) and `H` (33%). Everyone is connected, and `M` and `H` both say that the last votes were at height 100.
 

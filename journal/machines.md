@@ -78,3 +78,37 @@ So at a slowness of 1 the waits are too short. At 1.5, `57e7f02` gave 3.9 and 5.
 - **It flatters a design that passes.** Two changes in the table of waits cured the late rows: free signatures, and voting without waiting for the ledger. Both did better in the simulator than on real machines, and the second had half the real wait.
 - **It has not reproduced a failure under equivocation.** Real machines kept desks waiting for 26 s in a workload with partitions and two spells of equivocation. We simulated its first 100 s, at `5bb0e0a` and a slowness of 1.5,
   and the worst wait in the first spell was 9.2 s. We did not simulate the second.
+
+## The table of costs
+
+The costs are all in `internal/lab/sim/costs/table.go`, and `--cost NAME=DURATION` changes a time. The costs are meant for a core whose neighbouring cores are busy, so most are above what a benchmark's tight loop gives.
+The last column is one later run of `go test -run - -bench NAME`, on an AMD EPYC that others were using. It is a check on the table, whose first measurements were not kept.
+
+| Name | For | In the table | A measurement |
+|---|---|---|---|
+| `Send`, `Receive` | A packet, with waking a thread | 35 and 45 µs | 110 µs together: `BenchmarkPacket` in `peer`, less its pause |
+| `Kilobyte` | TLS and copying, at each end | 1 µs | 1.3 µs: the same, with 30 KB |
+| `Dial`, `Handshake` | Calling, and each side's TLS | 100 and 500 µs | 1.3 ms for all three: `BenchmarkConnect` |
+| `Tunnel`, `TunnelKilobyte` | A packet outside the process, at each end | 75 and 3 µs | **Fitted** to the waits. Real VMs took roughly 100 µs a packet |
+| `Sign` | Making a vote | 370 µs | 160 µs: `BenchmarkSign` in `bls` |
+| `Pairing` | The least that checking votes takes | 1.5 ms | 1.1 ms: `BenchmarkVerifyEach/1` |
+| `Weighing`, `Vote` | Checking votes together, and each of them | 500 and 110 µs | 70 to 100 µs a vote: `BenchmarkVerifyEach` |
+| `Key` | Each key that a certificate's check adds up | 1.4 µs | [Up to 1 ms for 600](starts.md#checking-a-certificate) |
+| `Add` | Each signature in a sum | 2 µs | 0.8 µs: `BenchmarkAddAHundred` |
+| `Equation`, `Signature` | Checking desks' signatures together, and each of them | 100 and 19 µs | 60 µs for two, and 15 to 19 µs each: `BenchmarkVerifyAll` in `instruction` |
+| `Instruction`, `BatchKilobyte` | The mempool's other work, on what desks submit and on other relays' batches | 3.5 and 20 µs | 3.5 µs a transfer, in a real relay's profile at `62eb38a` |
+| `Unpacking` | Parsing an instruction of an envelope, and hashing it into its signers' trees | 1.2 µs | 1.3 µs: `open` in `BenchmarkRecorded` |
+| `Submission`, `Receipt` | The API's work for each | 60 and 2 µs | 5 µs a transfer in all, in that profile |
+| `Jobs`, for executing | 1.6 times the 3 µs that the job declares | 4.8 µs a transfer | 3.5 µs: `BenchmarkBlocks` in `replica` |
+| `Jobs`, for checkpoints | 1.8 times the 250 ms that the job declares | 450 ms for 3 million positions | 8 µs a transfer in that profile, which is 380 ms |
+| `Sync`, `DiskKilobyte` | The processor's part of a sync, and of writing | 200 and 1 µs | 670 µs with the wait: `BenchmarkSync` in `signing` |
+| `Start`, `Row` | Starting, and each validator in the table | 15 ms and 20 µs | [52 to 65 ms](starts.md#what-a-start-costs) with 2,000 |
+| `Position` | Opening a ledger, for each position | 200 ns | 390 to 450 ms for a relay's start with 2.5 million, on the same page |
+| `Event`, `Height` | A call of the engine, and a final height's work outside it | 8 µs and 3.5 ms | None by themselves: only the totals below check them |
+
+## Against the peak day
+
+**It gets CPU about right at a slowness of 1.** In the first 12 s of the real peak day, at `0a0ba585`, a leaf took 0.012 core and a ledger node 0.20, which is 17 µs a row. Simulated on 40 validators they took 0.013 and, with the API's work spread over 198 relays, about 0.19.
+But it charged half as much for executing as real profiles show, and more for signatures and the mempool.
+
+**It gets the rounds of votes right at 1.5.** With 30% of stake away and little load, a pair of heights was sealed 0.86 s after its opening, against 0.77 to 0.9 s on real machines. It has also [ranked four designs](machines.md#ranking-designs) as real machines did.

@@ -11,7 +11,7 @@ apart only by address, and a firm's desks may share theirs with the flooder, as 
 | Hang up on the flooder | It comes back with a TLS handshake, which costs more than the call. |
 
 **The decision.** Stop reading, since a call that is not read costs nothing. The address runs up the debt, but only a connection that has had far more refused
-than accepted waits for it. A closed connection keeps its place in the limiter of connections until its part is paid. [api.md](../docs/api.md#errors-and-limits) has the rates.
+than accepted waits for it. A closed connection keeps its place in the limiter of connections until its part is paid. [api.md](../docs/specification/api.md#limits) has the rates.
 
 **Measured** with four validators, 1,000 transfers a second and 30 hostile observers, for 40 s, both versions at once on a busy machine. The victim used 1.03 cores before and 0.53 after,
 of which most is the streams that it does serve. Desks' p99 was 2.65 s before and 2.46 s after.

@@ -1,6 +1,6 @@
 # Where a pair of heights spends its time
 
-**The problem.** For a p99 of 4.0 s, a block must be answered within about 1.5 s of its opening. We had no view of that on real machines, so relays now [log each step](../docs/operating.md#where-the-time-goes).
+**The problem.** For a p99 of 4.0 s, a block must be answered within about 1.5 s of its opening. We had no view of that on real machines, so relays now [log each step](../docs/monitoring.md#where-the-time-goes).
 On the real peak day at `0a0ba585` a pair took 0.8 s when idle, 1.0 s with 30% away, 1.3 to 2.0 s in a peak, and up to 3.9 s during a return. Everything beyond the first second was the ledger nodes': the closing block waits for the slowest tenth of them.
 The votes took 160 ms a round when all were present and 220 ms in an outage, and five rounds follow one another.
 

@@ -26,7 +26,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// These tests follow "A bad upgrade" in docs/operating.md, step by step, on real processes.
+// These tests follow "A bad upgrade" in docs/recovery.md, step by step, on real processes.
 
 var (
 	everyone = []int{0, 1, 2, 3}
@@ -83,7 +83,7 @@ func (r *rehearsal) goBackFromACheckpoint() {
 
 // startLedgerAfresh runs the very commands that the guide gives.
 func (r *rehearsal) startLedgerAfresh(validator int) {
-	guide := must.Get(os.ReadFile("../../docs/operating.md"))
+	guide := must.Get(os.ReadFile("../../docs/recovery.md"))
 	commands := regexp.MustCompile(`(?s)\n## Starting a ledger afresh\n.*?\n((?:    [^\n]*\n)+)`).FindSubmatch(guide)
 	if commands == nil {
 		r.Fatal("the guide doesn't say how to start a ledger afresh")

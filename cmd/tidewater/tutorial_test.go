@@ -22,12 +22,17 @@ var fencedBlock = regexp.MustCompile("(?s)```(\\w*)\n(.*?)```")
 func TestTutorial(t *testing.T) { followGuide(t, "tutorial.md", 18) }
 
 func TestOperatorsGuide(t *testing.T) {
-	port, claim, err := devnet.ReservePorts()
-	if err != nil {
-		t.Fatal(err)
+	t.Parallel()
+	for document, blocks := range map[string]int{"operating.md": 4, "changing.md": 6} {
+		t.Run(document, func(t *testing.T) {
+			port, claim, err := devnet.ReservePorts()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer claim.Close()
+			followGuide(t, document, blocks, fmt.Sprint("PORT=", port))
+		})
 	}
-	defer claim.Close()
-	followGuide(t, "operating.md", 6, fmt.Sprint("PORT=", port))
 }
 
 // followGuide runs a document's sh blocks in one shell. The lines of a text

@@ -187,7 +187,7 @@ func (s Status) Reason() string {
 	case !s.Relay && !s.Observer && s.Condition == condition.Retired:
 		return "its validator is no relay, so this ledger node follows the chain no further, and only serves its old blocks"
 	case s.lacking != store.Gap{}:
-		return fmt.Sprintf("%s; this ledger node lacks blocks %d to %d, and if no other has them, one must be given a copy: see \"Lost blocks\" in the operator's guide",
+		return fmt.Sprintf("%s; this ledger node lacks blocks %d to %d, and if no other has them, one must be given a copy: see \"Lost blocks\" in docs/recovery.md",
 			theirs, s.lacking.First, s.lacking.Last)
 	case s.Condition == condition.Stalled && s.unreached.count > 0:
 		return fmt.Sprintf("%s; relays that answered the last roll call, but whose ledger nodes are out of reach: %d, of which validator %d is the largest",

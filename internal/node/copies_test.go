@@ -36,7 +36,7 @@ func TestASigningRecordThatIsPutBackFromABackupCountsAsLost(t *testing.T) {
 	n.transfer("after")
 }
 
-// This rehearses "Lost blocks" in docs/operating.md.
+// This rehearses "Lost blocks" in docs/recovery.md.
 func TestAnObserversCopyGetsTheChainGoingWhenEveryLedgerIsLost(t *testing.T) {
 	n := startNetwork(t, 4)
 	observer, desk := n.startObserver()

@@ -7,7 +7,7 @@
 **Cause.** A Check certificate needed only enough stake to have one honest signer. But Check is also the only promise of storage, and the chain never waits for the other ledger nodes. The documents' "round trip or two" had no bound.
 
 **Fix.** Check needs all the relays' stake, less what a quorum can spare: 41.7% by default, and more wherever the relays hold more. Relays that are added as [a reserve](bug-105-crashed-ledger-nodes-in-an-outage.md) are left out of that sum. [No protocol can ask for more](../limit-copies-of-a-block.md).
-Beyond that, a relay's status says which blocks its ledger node lacks, and [any copy gets the chain going](../../docs/operating.md#lost-blocks).
+Beyond that, a relay's status says which blocks its ledger node lacks, and [any copy gets the chain going](../../docs/recovery.md#lost-blocks).
 
 **Cost.** Slack. A ledger node that is down or behind now counts like stake that is offline. With 30% away at random, 79% of the remaining ledger nodes must keep up, where it was 70%. If all that is away is relays, it is 93%, where it was 82%. Of four equal relays it takes three.
 All validators must have the same threshold. Receipts and their verifiers are unchanged.

@@ -11,7 +11,7 @@
 The first fix missed that each placeholder still took over 500 bytes, and that a slowed connection's streams went on with the 20,000 requests that net/http may have read already. Both are mended.
 
 It also missed a stranger with 230 connections to each relay, in place of 230 streams on one. With requests of one bad byte most transfers waited over 15 s, since each connection had credit of its own, and frames and handshakes cost nothing.
-So the debt for refusals has made way for [one budget](../../docs/api.md#errors-and-limits), of about a quarter of a core. Everything that a connection makes the node do has a price, and a connection that owes is not read. Turns to pay, to have signatures checked and to reach the pool go by address and proven member, so a desk doesn't queue behind a stranger at its own address. New instructions earn more than they cost.
+So the debt for refusals has made way for [one budget](../../docs/specification/api.md#limits), of about a quarter of a core. Everything that a connection makes the node do has a price, and a connection that owes is not read. Turns to pay, to have signatures checked and to reach the pool go by address and proven member, so a desk doesn't queue behind a stranger at its own address. New instructions earn more than they cost.
 A connection that has proved nothing has eight signatures checked at a time, and each connection may have one request however full the node is.
 
 The budget missed two ways round it. A faulty relay has every member's signature, so one address could be 180 parties, with 180 of 181 turns and as much of the memory. Now the parties at an address share what it has.

@@ -65,7 +65,7 @@ class Desk:
 
 
 class Observer:
-    """A member's own observer, set up as docs/operating.md says."""
+    """A member's own observer, set up as docs/observers.md says."""
 
     def __init__(self, desk):
         self.program, self.process = desk.program, None

@@ -37,7 +37,7 @@ func describe(service *protogen.Service) object {
 		"openapi": "3.1.0",
 		"info": object{
 			"title": "Tidewater's API for desks", "version": "1",
-			"description": "Generated from tidewater/v1/desk.proto by `make generate`. The streams are not here: docs/api.md describes them.",
+			"description": "Generated from tidewater/v1/desk.proto by `make generate`. The streams are not here: docs/specification/api.md describes them.",
 		},
 		"servers": []object{{"url": "https://{node}", "variables": object{"node": object{"default": "127.0.0.1:7401"}}}},
 		"paths":   paths,

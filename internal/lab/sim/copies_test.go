@@ -71,7 +71,7 @@ func TestAReceiptOutlastsTheDiskOfTheLargestRelay(t *testing.T) {
 }
 
 // Ledger nodes with 45% of stake confirm transfers alone, and then lose their disks, which is more than any protocol
-// survives. One of them has a backup, and puts it back as "Lost blocks" in docs/operating.md says.
+// survives. One of them has a backup, and puts it back as "Lost blocks" in docs/recovery.md says.
 func TestABackupGetsTheChainGoingWhenAllWhoCheckedItsBlocksLoseTheirDisks(t *testing.T) {
 	w, holders := unstarted(t, withRelays(15), slices.Repeat([]uint64{100}, 20)...), stake.SetOf(0, 1, 2, 3, 4, 5, 6, 7, 8)
 	receipted := confineContents(w, holders, 0, 15*time.Second)

@@ -72,7 +72,7 @@ func (s *Store) checkOrder(segments []uint64) error {
 		case err != nil:
 			return err
 		case first < reached:
-			return fmt.Errorf("%w: %s begins at height %d, but %s before it at %d. Move aside any files that were copied into that folder: see \"Backups\" in the operator's guide",
+			return fmt.Errorf("%w: %s begins at height %d, but %s before it at %d. Move aside any files that were copied into that folder: see \"Backups\" in docs/recovery.md",
 				ErrUnusable, s.path(segmentFolder, segment), first, s.path(segmentFolder, before), reached)
 		default:
 			before, reached = segment, first

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
-// These measure the simulator's costs for the network (docs/simulator.md). Each figure is for both ends together.
+// These measure the simulator's costs for the network (journal/machines.md). Each figure is for both ends together.
 
 // BenchmarkPacket pauses after each packet, since most of a real one's cost is in waking the threads that had gone to sleep.
 // The case of no bytes sends nothing, and shows what the pause itself costs.

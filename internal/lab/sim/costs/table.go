@@ -49,7 +49,7 @@ type Table struct {
 	Start, Row, Position time.Duration
 }
 
-// Measured returns the costs on a core of an AMD EPYC (Zen 5) whose other cores were busy too. docs/simulator.md says where each comes from.
+// Measured returns the costs on a core of an AMD EPYC (Zen 5) whose other cores were busy too. journal/machines.md says where each comes from.
 func Measured() Table {
 	const nanosecond, microsecond = time.Nanosecond, time.Microsecond
 	return Table{
