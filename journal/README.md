@@ -18,6 +18,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
+| [timers](timers.md) | What each wait of consensus guards against, the sum of the longest wait, and how we relate to other designs |
+| [transport](transport.md) | Each limit on links and batches, and how files are synced, mended and fetched |
 | [entitlement](entitlement.md) | A leaf may use only a few relays, and every link has a quota |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
 | [network](network.md) | Links, and batches against their erasure-coded rival |

@@ -129,7 +129,7 @@ On 2,000 validators the worst waits were [up to 9 s](performance/earlier.md#othe
 - Everyone can work out who will propose, sit on the committee and collect the votes in a height's first iteration, so an attacker knows whom to knock out. That costs the height its
   first iteration. In emergency mode, which follows, [secret tickets](../docs/specification/protocol.md#4-sortition) choose the proposers. [The protocol](../docs/specification/protocol.md#the-longest-wait) adds up the longest wait that this can cause.
 - A faulty relay can show a batch to the proposer alone, so that the other relays must fetch it once the block names it. That costs the height a round trip, or a second or two for a whole block of such batches.
-- A faulty relay that answers a fetch very slowly can hold that fetch up for 2 s. Whom a relay asks next is drawn at random, so the whole search has [no fixed bound](../docs/specification/protocol.md#what-the-sum-does-not-cover).
+- A faulty relay that answers a fetch very slowly can hold that fetch up for 2 s. Whom a relay asks next is drawn at random, so the whole search has [no fixed bound](timers.md#what-the-sum-does-not-cover).
 - Faulty proposers in a row can leave out the instructions that were sent in the last 2 s. With members' keys, or in a burst, they can also fill only three-eighths of a block, and [leave out the other bulk lanes](../docs/specification/network.md#censorship). A busy member then gets only its part of its relays' express lanes: about 1,500 transfers a block.
 - With a member's key, an attacker can show batches to some relays and not to others. Those relays then take an honest proposer that lacks the batches for a censor. That can get the first honest candidate of emergency mode refused.
 - A relay can send a desk one block's receipts very slowly. The client takes each receipt as a sign that the relay works.

@@ -37,7 +37,7 @@ That is about 50 s of a core, on two cores, and nearly all of it was for 343 rel
 |---|---|
 | **Beyond 200 relays, add only as many as the promises need** (chosen: `preferred_relays`) | The last 205 relays held under 5% of stake, and were only slack for Check. This table now has 238, of which 96 return. A table that is flat all through gains nothing |
 | No full mesh for small relays (not built) | They would vote through uplinks and get batches from a few neighbours. That would bound every node's links on any table, but it is a third role, and the bound on a round would need a new argument |
-| **A relay takes only the leaves that its cores can serve** (chosen: [full relays](../docs/specification/protocol.md#the-rest)) | The largest had 450 leaves, and 800 in an outage. The price is a weaker promise against an attacker, on machines that are too small for their table |
+| **A relay takes only the leaves that its cores can serve** (chosen: [full relays](timers.md#the-rest)) | The largest had 450 leaves, and 800 in an outage. The price is a weaker promise against an attacker, on machines that are too small for their table |
 
 With those two, and fewer introductions after a start, the simulator still had no receipt for 6 s after the return, and a worst wait of 11.7 s.
 

@@ -130,7 +130,7 @@ In the scenario `deadlines`, 20,000 trades fall due just as 30% of stake freezes
 ## 2,000 equal stakes
 
 This table has 1,407 relays, all linked to each other. With 1,000 equal stakes the simulated network was already 100% busy at its first height, because 704 relays appealed to 334 anchors.
-So on such a table [a few drawn relays stand in for the anchors](../docs/specification/protocol.md#flat-stake-tables). The price is that the bound on a round doesn't hold there against an attacker.
+So on such a table [a few drawn relays stand in for the anchors](timers.md#flat-stake-tables). The price is that the bound on a round doesn't hold there against an attacker.
 
     tidelab workload --out W --validators 2000 --stake equal --rate R --duration 20s
     tidelab sim play --workload W --slowness 1

@@ -8,7 +8,7 @@
 
 **Cause.** A quorum was 27, and 28 validators were honest. Two of those were leaves whose four uplinks were all attackers. So the relays' appeals brought the anchors only 26 votes, and only the attackers could make a certificate. They made those of Ratify, and no seal.
 
-[The bound on a round](../../docs/specification/protocol.md#the-bound) assumes that the quorum can do without such leaves. Where it can't, spare uplinks are meant to end the wait. But a leaf took a spare only when one height was long overdue, or went to an emergency block, and here every height ended in time. And a leaf gives up its oldest uplink only at a seal. So the two leaves kept the same uplinks throughout.
+[The bound on a round](../timers.md#the-bound) assumes that the quorum can do without such leaves. Where it can't, spare uplinks are meant to end the wait. But a leaf took a spare only when one height was long overdue, or went to an emergency block, and here every height ended in time. And a leaf gives up its oldest uplink only at a seal. So the two leaves kept the same uplinks throughout.
 
 **Fix.** In part. A leaf also takes a spare uplink at each new height while over three ratified blocks lack a seal. That seed's longest wait is now 4.6 s, and the longest of the 48 seeds is 5.3 s.
 

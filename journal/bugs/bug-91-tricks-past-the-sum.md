@@ -1,6 +1,6 @@
 # Bug 91: a forged ticket on a closing block, and other tricks that take the sum past 10 s
 
-**Known issue.** By arithmetic, an attacker with 30% of stake can now and then keep a transfer waiting for a few seconds over 10, by [combining known tricks](../../docs/specification/protocol.md#what-the-sum-does-not-cover). No answer is wrong: wait for the receipt, and don't send the transfer again under a new ref.
+**Known issue.** By arithmetic, an attacker with 30% of stake can now and then keep a transfer waiting for a few seconds over 10, by [combining known tricks](../timers.md#what-the-sum-does-not-cover). No answer is wrong: wait for the receipt, and don't send the transfer again under a new ref.
 
 **Found by.** The review of consensus, and the review of the limits that our documents admitted.
 
