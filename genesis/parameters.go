@@ -116,7 +116,7 @@ func DefaultParameters() Parameters {
 		Uplinks:              4,
 		Collectors:           2,
 		MaxBlockBatches:      MaxBlockBatchesLimit,
-		MaxBlockBytes:        24 << 20,
+		MaxBlockBytes:        48 << 20,
 		CheckpointInterval:   8,
 		RefsKept:             1 << 21,
 	}

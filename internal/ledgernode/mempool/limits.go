@@ -13,6 +13,8 @@ const (
 	lifetime = 16
 	// minSlots and maxSlots bound the batches that may wait in a lane. The least lasts two block intervals.
 	minSlots, maxSlots = 8, 64
+	// mostUnpaid is the largest block that the guards against faulty relays grow with.
+	mostUnpaid = 24 << 20
 	// longestRoundTrip is between the regions that are furthest apart.
 	longestRoundTrip = 160 * time.Millisecond
 	// catchUpPoll is how soon checks and fetches go on once catching up has ended, or is stuck.
@@ -23,10 +25,12 @@ const (
 type limits struct {
 	// blockBatches and block are the most batches and load in a block.
 	blockBatches, block int
+	// unpaid is the part of a block that sizes what needs no member's key: the express lanes, and a link's waste.
+	unpaid int
 	// slots is how many batches may wait in each lane. A block has a place for all of them, if it has 16 for each relay.
 	slots int
 	// express and bulk are the lanes' credit: a lane takes another batch while less than this waits in it. All express
-	// lanes together have a quarter of a block. The bulk lanes have far more than a block, since few are busy at once.
+	// lanes together have a quarter of unpaid. The bulk lanes have far more than a block, since few are busy at once.
 	express, bulk int
 
 	interval, timeout, clockTolerance time.Duration
@@ -35,7 +39,8 @@ type limits struct {
 func newLimits(network *chain.Network) limits {
 	p, relays := network.Parameters, max(len(network.Relays()), 1)
 	l := limits{blockBatches: int(p.MaxBlockBatches), block: int(p.MaxBlockBytes)}
-	l.slots, l.express, l.bulk = min(max(l.blockBatches/(2*relays), minSlots), maxSlots), l.block/4/relays, max(l.block/4, 4*l.block/relays)
+	l.unpaid = min(l.block, mostUnpaid)
+	l.slots, l.express, l.bulk = min(max(l.blockBatches/(2*relays), minSlots), maxSlots), l.unpaid/4/relays, max(l.block/4, 4*l.block/relays)
 	l.interval, l.timeout, l.clockTolerance = p.BlockInterval.Duration(), p.IterationTimeout.Duration(), p.ClockTolerance.Duration()
 	return l
 }

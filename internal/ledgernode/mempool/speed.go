@@ -48,8 +48,8 @@ func (p *Pool) Executed(batches []*Batch, took time.Duration) {
 }
 
 // window is the load that honest relays together let wait in their bulk lanes: what this one can check and execute in
-// windowTime, from a sixteenth of a block to three. The rest of a backlog waits at the desks, where it costs nothing.
+// windowTime, up to three blocks. The rest of a backlog waits at the desks, where it costs nothing.
 func (p *Pool) window() int {
 	speed := 1 / (p.checker.speed.secondsPerByte() + p.executing.secondsPerByte())
-	return max(int(min(windowTime.Seconds()*speed, float64(3*p.limits.block))), p.limits.block/16, MaxSize)
+	return max(int(min(windowTime.Seconds()*speed, float64(3*p.limits.block))), p.limits.unpaid/16, MaxSize)
 }

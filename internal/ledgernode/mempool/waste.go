@@ -16,7 +16,7 @@ const (
 )
 
 // Lanes bound what is of use. Whatever else is read counts against the link that it came on, whatever name it bears, and
-// is forgiven at a sixty-fourth of a block in each interval. Liars can make an honest forwarder send copies. So a link is
+// is forgiven at a sixty-fourth of limits.unpaid in each interval. Liars can make an honest forwarder send copies. So a link is
 // first told to stop pushing, which an honest relay does, and is left unread only if it goes on.
 type wasteMeter struct {
 	*surroundings
@@ -39,7 +39,7 @@ func (m *wasteMeter) charge(peer stake.Index, load int) (isFull bool) {
 	if m.links[peer] == nil {
 		m.links[peer] = new(waste)
 	}
-	w, full := m.links[peer], float64(max(m.limits.block/32, MaxSize))
+	w, full := m.links[peer], float64(max(m.limits.unpaid/32, MaxSize))
 	rate := full / 2 / m.limits.interval.Seconds()
 	w.level, w.asOf = max(w.level-rate*m.now.Sub(w.asOf).Seconds(), 0)+float64(load), m.now
 	if excess := w.level - 4*full; excess > 0 {
