@@ -54,18 +54,20 @@ func (s *Store) Vouch(height uint64, batches map[chain.Hash][]byte) error {
 	if err := s.rollIfFull(); err != nil {
 		return err
 	}
-	if err := s.writeVouched(height, batches, s.findCopies(batches)); err != nil {
+	digests := inOrder(batches)
+	if err := s.writeVouched(height, digests, batches, s.findCopies(digests, batches)); err != nil {
 		return err
 	}
 	return s.Sync()
 }
 
 // findCopies returns the places of those of the batches that the store can read, byte for byte.
-func (s *Store) findCopies(batches map[chain.Hash][]byte) map[chain.Hash]location {
+func (s *Store) findCopies(digests []chain.Hash, batches map[chain.Hash][]byte) map[chain.Hash]location {
 	reader := s.newReader()
 	defer reader.close()
-	copies := map[chain.Hash]location{}
-	for _, digest := range inOrder(batches) {
+	copies := make(map[chain.Hash]location, len(digests))
+	for _, digest := range digests {
+		reader.buffer = slices.Grow(reader.buffer, len(digest)+len(batches[digest]))
 		if batch, held := s.lookUp(digest); held {
 			if stored, err := reader.batch(batch.location, digest); err == nil && bytes.Equal(stored, batches[digest]) {
 				copies[digest] = batch.location
@@ -75,14 +77,14 @@ func (s *Store) findCopies(batches map[chain.Hash][]byte) map[chain.Hash]locatio
 	return copies
 }
 
-func (s *Store) writeVouched(height uint64, batches map[chain.Hash][]byte, copies map[chain.Hash]location) error {
+func (s *Store) writeVouched(height uint64, digests []chain.Hash, batches map[chain.Hash][]byte, copies map[chain.Hash]location) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	t, vouched := s.tail, map[chain.Hash]heldBatch{}
-	for _, digest := range inOrder(batches) {
+	t, vouched := s.tail, make(map[chain.Hash]heldBatch, len(digests))
+	for _, digest := range digests {
 		if batch, held := t.held[digest]; !held || batch.location != copies[digest] {
 			if _, err := t.writeBatch(digest, batches[digest]); err != nil {
 				return s.fail(err)
@@ -149,6 +151,8 @@ type segmentReader struct {
 
 	segment uint64
 	file    disk.File
+	// buffer, unless it is nil, is used for each record that fits it, which is then valid only until the next is read.
+	buffer []byte
 }
 
 func (s *Store) newReader() *segmentReader {
@@ -202,7 +206,7 @@ func (r *segmentReader) readRecord(at location, want byte) ([]byte, error) {
 	if err := r.open(at.segment); err != nil {
 		return nil, err
 	}
-	kind, payload, err := record.Read(r.file, at.offset, nil)
+	kind, payload, err := record.Read(r.file, at.offset, r.buffer)
 	if err == nil && kind != want {
 		return nil, ErrCorrupt
 	}

@@ -100,10 +100,25 @@ func (t *tail) evict() {
 }
 
 func oldestFirst(held map[chain.Hash]heldBatch) []chain.Hash {
-	return slices.SortedFunc(maps.Keys(held), func(a, b chain.Hash) int {
-		x, y := held[a], held[b]
-		return cmp.Or(cmp.Compare(x.segment, y.segment), cmp.Compare(x.offset, y.offset))
+	type place struct {
+		location
+		index int
+	}
+	places, digests := make([]place, 0, len(held)), make([]chain.Hash, 0, len(held))
+	for digest, batch := range held {
+		places, digests = append(places, place{batch.location, len(digests)}), append(digests, digest)
+	}
+	slices.SortFunc(places, func(a, b place) int {
+		if a.segment != b.segment {
+			return cmp.Compare(a.segment, b.segment)
+		}
+		return cmp.Compare(a.offset, b.offset)
 	})
+	sorted := make([]chain.Hash, len(places))
+	for i, p := range places {
+		sorted[i] = digests[p.index]
+	}
+	return sorted
 }
 
 func (t *tail) noteBlock(block storedBlock, offset int64) {
@@ -136,7 +151,7 @@ func (s *Store) beginSegment(segment uint64, h segmentHeader, blocks []int64, he
 	if err := disk.WriteFile(s.fs, s.path(segmentFolder, segment), contents); err != nil {
 		return err
 	}
-	t := &tail{segmentHeader: h, segment: segment, held: map[chain.Hash]heldBatch{}}
+	t := &tail{segmentHeader: h, segment: segment, held: make(map[chain.Hash]heldBatch, len(held))}
 	maps.Copy(t.held, held)
 	if err := s.resume(t); err != nil {
 		return err
