@@ -74,7 +74,7 @@ const layers = `
 	storage/datadir storage/disk storage/record storage/refindex
 	format1
 	protocol/access protocol/chain/chaintest protocol/epoch protocol/versions
-	protocol/chain protocol/history protocol/portfolio
+	protocol/chain protocol/equation protocol/history protocol/portfolio
 	protocol/bls protocol/curvelanes protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
 	protocol/hashqueue
 	machine/job machine/timer storage/durable storage/filelock keyfile
@@ -185,7 +185,7 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/curvelanes", "internal/protocol/epoch", "internal/protocol/hashqueue", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/curvelanes", "internal/protocol/epoch", "internal/protocol/equation", "internal/protocol/hashqueue", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)

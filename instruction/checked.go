@@ -1,26 +1,20 @@
 package instruction
 
 import (
-	"crypto/sha512"
 	"encoding/binary"
 	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/equation"
 )
 
 // checkedPlaces is the number of slots in checkedSignatures. At 3,000 transfers a second it is about fifteen seconds'
 // worth of signatures, if no desk signs in groups.
 const checkedPlaces = 1 << 16
 
-// A challenge is the hash of a signature's R, a key and a message, as RFC 8032 defines it.
-type challenge = [sha512.Size]byte
-
-func challengeOf(key *verifyingKey, signature, message []byte) challenge {
-	return sha512.Sum512(append(append(append(make([]byte, 0, 288), signature[:32]...), key.encoded[:]...), message...))
-}
-
 // A claim is half of a signature's challenge, and its s: all that decides whether the signature is right.
 type claim [64]byte
 
-func claimOf(of *challenge, signature []byte) (c claim) {
+func claimOf(of *equation.Challenge, signature []byte) (c claim) {
 	copy(c[:32], of[:])
 	copy(c[32:], signature[32:])
 	return c

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/equation"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -78,7 +79,7 @@ func TestASignatureIsCheckedOnceAndOnlyRememberedIfRight(t *testing.T) {
 	}
 	must.Succeed(t, verifier.verifyEncoded(encoded))
 	for _, key := range verifier.cache {
-		key.fixed, key.expanded = nil, nil // Any further check would fail.
+		*key = equation.Key{Encoded: key.Encoded} // Any further check would fail.
 	}
 	if err := verifier.verifyEncoded(encoded); err != nil || verifier.checked.count() != 3 {
 		t.Errorf("got %v, and %d signatures for three signers", err, verifier.checked.count())

@@ -245,7 +245,7 @@ func (n *Node) start(now time.Time) {
 		Network: c.History.Current(), Self: n.self, Final: n.final.Height, FinalTime: n.final.Time,
 		Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &n.health,
 		Jobs: jobs{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
-		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: batchers{n},
+		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: newBatchers(n),
 		CatchingUp:  func(now time.Time) bool { return n.catchUp.Progressing(now) },
 		MayDispatch: n.replica.MayDispatch,
 		TrueTime:    n.TrueTime,

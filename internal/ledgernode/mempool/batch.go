@@ -53,7 +53,9 @@ type Batch struct {
 	// serial and isSigned give its slot. Decode doesn't check its batcher's signature.
 	serial   uint64
 	isSigned bool
-	encoded  []byte
+	// signedHash is the SHA-256 of what comes before that signature.
+	signedHash chain.Hash
+	encoded    []byte
 }
 
 // Encode makes a signed batch of encoded envelopes. If any is malformed, so is the batch.
@@ -130,8 +132,17 @@ func Decode(data []byte) (*Batch, error) {
 	if err := b.readSeals(); err != nil {
 		return nil, fmt.Errorf("a batch's seals: %w", err)
 	}
-	b.Digest = sha256.Sum256(unsigned)
+	b.hash()
 	return b, nil
+}
+
+// hash works out both of a batch's hashes in one pass.
+func (b *Batch) hash() {
+	hash, signed := sha256.New(), max(len(b.Data)-ed25519.SignatureSize, 0)
+	hash.Write(b.Data[:signed])
+	hash.Sum(b.signedHash[:0])
+	hash.Write(b.Data[signed:])
+	hash.Sum(b.Digest[:0])
 }
 
 func (b *Batch) readEnvelopes(r *wire.Reader) {

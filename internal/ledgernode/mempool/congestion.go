@@ -64,7 +64,7 @@ func (p *pace) room(now time.Time) int {
 // outrunsLinks reports whether a payer must wait because the links are full. The room is shared as in fitsBulk.
 func (p *Pool) outrunsLinks(payer uint64) bool {
 	isSlow := func(h *heldBatch) bool { return !h.own.isReplicated && p.now.Sub(h.checkedAt) > slowReplication }
-	if p.isCongested() && slices.ContainsFunc(p.ownWaiting(), isSlow) {
+	if slices.ContainsFunc(p.ownWaiting(), isSlow) && p.isCongested() {
 		p.pace.slowedTo, p.pace.slowedAt = max(backOff*p.pace.usual, leastRoom), p.now
 		return true
 	}

@@ -3,6 +3,7 @@ package mempool
 import (
 	"crypto/sha256"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -47,8 +48,7 @@ func (f *faults) advance(final uint64) {
 func (p *Pool) receivePush(from stake.Index, m message) {
 	var kept []Slot
 	vain := 0
-	for _, data := range m.batches {
-		h, wasted := p.receiveBatch(from, data, false)
+	for h, wasted := range p.receiveBatches(from, m) {
 		if vain += wasted; h == nil || h.Batcher != from || h.slot == noSlot {
 			continue
 		}
@@ -70,22 +70,38 @@ func (p *Pool) receivePush(from stake.Index, m message) {
 }
 
 func (p *Pool) receiveAnswer(from stake.Index, m message) {
-	for _, data := range m.batches {
-		if _, wasted := p.receiveBatch(from, data, true); wasted > 0 {
+	for _, wasted := range p.receiveBatches(from, m) {
+		if wasted > 0 {
 			p.waste.charge(from, wasted)
 		}
 	}
 	p.checker.start()
 }
 
+// receiveBatches yields what receiveBatch returns for each of a message's.
+func (p *Pool) receiveBatches(from stake.Index, m message) iter.Seq2[*heldBatch, int] {
+	return func(yield func(*heldBatch, int) bool) {
+		decoded := make([]*Batch, len(m.batches))
+		for i, data := range m.batches {
+			p.stats.ReceivedBytes += uint64(len(data))
+			decoded[i] = p.decode(from, data)
+		}
+		provenSlot := p.proveTogether(slices.DeleteFunc(slices.Clone(decoded), func(b *Batch) bool { return b == nil || p.shelf.byDigest[b.Digest] != nil }))
+		for i, b := range decoded {
+			h, wasted := (*heldBatch)(nil), instruction.SealWeight*len(m.batches[i])
+			if b != nil && p.faults.bad[b.Digest] == nil {
+				h, wasted = p.receiveBatch(from, b, m.kind == kindAnswer, provenSlot)
+			}
+			if !yield(h, wasted) {
+				return
+			}
+		}
+	}
+}
+
 // receiveBatch takes a batch if a block names it, or its lane has room. It returns the batch if that is now in memory, and
 // the load that has been read in vain. A copy is excused if this relay has asked for it, and once in any case.
-func (p *Pool) receiveBatch(from stake.Index, data []byte, isAnswer bool) (_ *heldBatch, wasted int) {
-	p.stats.ReceivedBytes += uint64(len(data))
-	b := p.decode(from, data)
-	if b == nil || p.faults.bad[b.Digest] != nil {
-		return nil, instruction.SealWeight * len(data)
-	}
+func (p *Pool) receiveBatch(from stake.Index, b *Batch, isAnswer bool, provenSlot func(*Batch) Slot) (_ *heldBatch, wasted int) {
 	wasAsked := isAnswer && p.requests.answered(from, b)
 	if h := p.shelf.byDigest[b.Digest]; h != nil {
 		if p.stats.DuplicateBytes += uint64(b.Size); !wasAsked {
@@ -110,7 +126,7 @@ func (p *Pool) receiveBatch(from stake.Index, data []byte, isAnswer bool) (_ *he
 		p.keep(h, waits)
 		return h, 0
 	}
-	if h.slot = p.provenSlot(b); h.slot == noSlot && h.namedAt == 0 {
+	if h.slot = provenSlot(b); h.slot == noSlot && h.namedAt == 0 {
 		return nil, b.Load + forgeryCost
 	}
 	p.keep(h, waits && h.slot != noSlot)

@@ -49,7 +49,7 @@ func TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain(t *testing.T) 
 		}
 		first := load()
 		w.run(10 * second)
-		if block := victim.pool.limits.block; first > block/4 || load()-first > block/4 || victim.checked > 0 || w.relays[2].pool.Stats().ReceivedBytes > 0 {
+		if block := victim.pool.limits.unpaid; first > block/4 || load()-first > block/4 || victim.checked > 0 || w.relays[2].pool.Stats().ReceivedBytes > 0 {
 			t.Errorf("%s: it read %d KB at first and %d KB in all, and checked %d", name, first>>10, load()>>10, victim.checked)
 		}
 	}
@@ -66,6 +66,22 @@ func TestNobodyCanFillAnothersSlot(t *testing.T) {
 	}
 	if w.give(PushOf(nil, forged), n); len(n.pool.lanes.waiting) > 0 {
 		t.Error("a batch that a block names has filled the slot")
+	}
+}
+
+func TestAForgeryAmongAMessagesBatchesSpoilsOnlyItself(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	n := w.relays[0]
+	batchOf := func(batcher stake.Index, signer *node) []byte {
+		return WithSignature(Encode(batcher, NewSlot(0, batcher, false, 0).Serial(), [][]byte{w.makeUp(1, sound).encoded}), w.network.ID, signer.Sign)
+	}
+	batches := [][]byte{batchOf(1, w.relays[1]), batchOf(2, w.relays[1]), batchOf(3, w.relays[3])}
+	w.relays[1].sendTo(PushOf(nil, batches...), n)
+	w.run(second)
+	for i, batch := range batches {
+		if taken := n.pool.Arrived(digestOf(batch)) != nil; taken != (i != 1) {
+			t.Errorf("batch %d was taken: %v", i, taken)
+		}
 	}
 }
 
@@ -134,7 +150,7 @@ func TestAProposerReadsLittleOfTheReplaysThatALiarOffers(t *testing.T) {
 	proposer.do(func() { proposer.pool.Canvass(w.now) })
 	w.run(second)
 	read := int(proposer.pool.Stats().ReceivedBytes)
-	if read == 0 || read > proposer.pool.limits.block/8 || proposer.checked > 0 || proposer.pool.AwaitsOffers() {
+	if read == 0 || read > proposer.pool.limits.unpaid/8 || proposer.checked > 0 || proposer.pool.AwaitsOffers() {
 		t.Errorf("it read %d KB, and checked %d envelopes", read>>10, proposer.checked)
 	}
 }

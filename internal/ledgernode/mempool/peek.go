@@ -10,10 +10,8 @@ import (
 // A Peek is what a message says.
 type Peek struct {
 	IsPush, IsAnswer, IsRequest, IsCanvass bool
-	// IsToForward says that a push asks to be passed on.
-	IsToForward bool
-	Digests     []chain.Hash
-	Batches     [][]byte
+	Digests                                []chain.Hash
+	Batches                                [][]byte
 }
 
 // PeekAt returns the zero value for a malformed message.
@@ -22,7 +20,7 @@ func PeekAt(payload []byte) Peek {
 	if err != nil {
 		return Peek{}
 	}
-	return Peek{m.kind == kindPush, m.kind == kindAnswer, m.kind == kindRequest || m.kind == kindSmallRequest, m.kind == kindCanvass, m.group.Len() > 0, m.digests, m.batches}
+	return Peek{m.kind == kindPush, m.kind == kindAnswer, m.kind == kindRequest || m.kind == kindSmallRequest, m.kind == kindCanvass, m.digests, m.batches}
 }
 
 // PushOf returns the message that gives a relay some batches, and asks it to pass them on to a group.

@@ -57,7 +57,14 @@ type Roster interface {
 	// Region is empty if it is not known.
 	Region(relay stake.Index) string
 	Sign(message []byte) []byte
-	Verify(signer stake.Index, message, signature []byte) bool
+	// Verify reports whether all are right. Each after the first takes about a tenth as long.
+	Verify(all ...Signature) bool
+}
+
+// A Signature is a relay's, by its network key.
+type Signature struct {
+	Signer         stake.Index
+	Message, Bytes []byte
 }
 
 // Verifier is the part of *instruction.Verifier that a pool uses. Jobs call it concurrently.
@@ -195,8 +202,8 @@ func New(config Config, now time.Time) *Pool {
 		p.weights[member.ID] = member.Weight
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
-	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, speed: newSpeedometer(p.limits.block / 2)}
-	p.executing = newSpeedometer(4 * p.limits.block)
+	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, speed: newSpeedometer(p.limits.unpaid / 2)}
+	p.executing = newSpeedometer(4 * p.limits.unpaid)
 	if config.Final > config.Network.Origin.Height {
 		p.chain.forgetUpTo(config.Final, config.FinalTime, p.limits)
 	}

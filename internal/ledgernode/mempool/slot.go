@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -66,20 +67,43 @@ func WithSignature(data []byte, chainID chain.Hash, sign func(message []byte) []
 	size := len(Unsigned(data))
 	out := slices.Concat(data[:size], make([]byte, ed25519.SignatureSize), data[size:])
 	binary.BigEndian.PutUint32(out, uint32(size+ed25519.SignatureSize))
-	copy(out[size:], sign(batchStatement(chainID, out[:size])))
+	copy(out[size:], sign(batchStatement(chainID, sha256.Sum256(out[:size]))))
 	return out
 }
 
-func batchStatement(chainID chain.Hash, signed []byte) []byte {
-	digest := sha256.Sum256(signed)
-	return slices.Concat([]byte("tidewater/batch\x00"), chainID[:], digest[:])
+func batchStatement(chainID, signed chain.Hash) []byte {
+	return slices.Concat([]byte("tidewater/batch\x00"), chainID[:], signed[:])
+}
+
+// signatureOf takes a batch that claims a slot.
+func (s *surroundings) signatureOf(b *Batch) Signature {
+	return Signature{b.Batcher, batchStatement(s.Network.ID, b.signedHash), b.Data[len(b.Data)-ed25519.SignatureSize:]}
 }
 
 // provenSlot returns a batch's slot if its batcher has signed it, and otherwise noSlot.
 func (s *surroundings) provenSlot(b *Batch) Slot {
-	slot, size := b.claimedSlot(), len(b.Data)-ed25519.SignatureSize
-	if slot == noSlot || !s.Roster.Verify(b.Batcher, batchStatement(s.Network.ID, b.Data[:size]), b.Data[size:]) {
-		return noSlot
+	if slot := b.claimedSlot(); slot != noSlot && s.Roster.Verify(s.signatureOf(b)) {
+		return slot
 	}
-	return slot
+	return noSlot
+}
+
+// proveTogether returns a provenSlot that checks all of some batches at once, when it is first asked about one of them.
+// A forwarder's message has a whole group's. If any is wrong, each is checked alone when its turn comes.
+func (s *surroundings) proveTogether(batches []*Batch) func(*Batch) Slot {
+	allSigned := sync.OnceValue(func() bool {
+		var signatures []Signature
+		for _, b := range batches {
+			if b.claimedSlot() != noSlot {
+				signatures = append(signatures, s.signatureOf(b))
+			}
+		}
+		return len(signatures) > 1 && s.Roster.Verify(signatures...)
+	})
+	return func(b *Batch) Slot {
+		if slices.Contains(batches, b) && allSigned() {
+			return b.claimedSlot()
+		}
+		return s.provenSlot(b)
+	}
 }

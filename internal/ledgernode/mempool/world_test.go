@@ -416,8 +416,8 @@ func (n *node) Region(relay stake.Index) string { return string(rune('a' + relay
 
 func (n *node) Sign(message []byte) []byte { return signatureOf(n.index, message) }
 
-func (n *node) Verify(signer stake.Index, message, signature []byte) bool {
-	return bytes.Equal(signature, signatureOf(signer, message))
+func (n *node) Verify(all ...Signature) bool {
+	return !slices.ContainsFunc(all, func(s Signature) bool { return !bytes.Equal(s.Bytes, signatureOf(s.Signer, s.Message)) })
 }
 
 func signatureOf(signer stake.Index, message []byte) []byte {

@@ -117,6 +117,15 @@ func (e Epochs) entries(validator stake.Index) (entries []*epoch.Validator) {
 	return entries
 }
 
+// SoleKey returns a validator's network key, if it has one, and the same in all the epochs.
+func (e Epochs) SoleKey(validator stake.Index) (_ genesis.Key, isSole bool) {
+	entries := e.entries(validator)
+	if len(entries) == 0 || slices.ContainsFunc(entries, func(entry *epoch.Validator) bool { return entry.NetworkKey != entries[0].NetworkKey }) {
+		return genesis.Key{}, false
+	}
+	return entries[0].NetworkKey, true
+}
+
 // HasKey reports whether a network key is a validator's in any of the epochs.
 func (e Epochs) HasKey(validator stake.Index, key genesis.Key) bool {
 	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool { return entry.NetworkKey == key })

@@ -91,8 +91,10 @@ func (s *Sum) AddEncoded(encoded [][32]byte, factors [][16]byte) bool {
 	return valid
 }
 
-// order is that of the base point.
-var order = littleEndian(number("7237005577332262213973186563042994240857116359379907606001950938285454250989"))
+// Order is that of the base point.
+var Order = number("7237005577332262213973186563042994240857116359379907606001950938285454250989")
+
+var order = littleEndian(Order)
 
 // AddFixed adds a point times a factor that is below 2^255.
 func (s *Sum) AddFixed(p *Fixed, factor [32]byte) {
