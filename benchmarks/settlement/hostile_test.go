@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A load is how a hostile member keeps the clock busy, within its own accounts.
@@ -128,9 +127,6 @@ func BenchmarkHostile(b *testing.B) {
 // A sixteenth of the spare room is enough to show it.
 func TestOneHostileMemberAtMidnightDelaysAStrangerByAtMostFourSeconds(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 284, "s late") {
-		return
-	}
 	h := &hostile{Rand: rand.New(rand.NewPCG(3, 3)), load: gridlock, members: 1}
 	m := h.openMarket()
 	m.Limits.Borrowed /= 16

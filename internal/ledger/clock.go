@@ -51,6 +51,15 @@ func (at *layer) describeClock() Clock {
 	return Clock{uint64(at.Clock), uint64(max(at.Time-at.Clock, 0)), at.isBehind()}
 }
 
+// beginBlock is what a block does before its instructions.
+func (x *execution) beginBlock() {
+	if x.runClockTo(state.BlockBegins); x.Overtaking {
+		begins := x.Retract()
+		x.trading.Overtake(trades.Hazards{Record: x.payouts.NextRecord(x.Clock), Repayment: x.payouts.NextRepayment(), CutOff: x.Hours().NextCutOff(x.Clock - 1)})
+		x.Note(begins)
+	}
+}
+
 // endBlock is what a block does after its instructions.
 func (x *execution) endBlock() {
 	x.vetting.EndExpired()
@@ -119,10 +128,14 @@ func (x *execution) reach(e state.Event) {
 // beginLastCall begins the next moment that must come before a block of some time, and reports whether there is one.
 func (x *execution) beginLastCall(block int64) bool {
 	call, cutOff := x.trading.NextLastCall(min(block, x.payouts.NextLastCall())), x.Hours().NextCutOff(x.Clock)
+	due := x.trading.NextDue()
 	switch record := min(x.payouts.NextRecord(x.Clock), x.NextChangeOfHours(x.Clock)); {
-	case record <= call && record < cutOff:
+	case record <= min(call, due) && record < cutOff:
 		x.SetClock(record)
 		x.trading.BeginRecord()
+	case due <= call && due < cutOff:
+		x.SetClock(due)
+		x.trading.BeginDue()
 	case x.Clock != 0 && cutOff <= block && cutOff-1 <= call:
 		x.Charge(state.ChangeWork)
 		x.beginMoment(cutOff-1, trades.BeforeCutOff)
@@ -137,6 +150,11 @@ func (x *execution) beginLastCall(block int64) bool {
 // CouponsOf implements trades.Rest.
 func (r *registry) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
 	return r.payouts.CouponsOf(bond)
+}
+
+// IsPayoutDue implements trades.Rest.
+func (r *registry) IsPayoutDue(from state.PositionKey, time int64, onClock bool) bool {
+	return r.payouts.IsDue(from, time, onClock)
 }
 
 func (x *execution) beginMoment(time int64, cycle trades.CycleKind) {

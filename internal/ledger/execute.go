@@ -41,7 +41,7 @@ func (l *Ledger) begin(block Block) *execution {
 func (x *execution) run() {
 	x.forgetRefs()
 	x.trading.ForgetSettlements()
-	x.runClockTo(state.BlockBegins)
+	x.beginBlock()
 	x.followHeader()
 	x.executeAll()
 	x.endBlock()

@@ -120,7 +120,7 @@ func TestAgreesWithNaiveLedgerOnUsersWhoseRefsAreForgotten(t *testing.T) {
 }
 
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
-var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Unagreed: 2, Payouts: 3, Work: state.StandardLimits.Work,
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Unagreed: 2, Payouts: 3, Owed: state.StandardLimits.Owed, Work: state.StandardLimits.Work,
 	Window: state.StandardLimits.Window, Misses: 2, Places: 2, Budget: math.MaxInt}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {

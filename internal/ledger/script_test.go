@@ -80,7 +80,7 @@ func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 		l := &d.Limits
 		l.Budget = math.MaxInt
 		for name, limit := range map[string]*int{"budget": &l.Budget, "window": &l.Window, "work": &l.Work, "misses": &l.Misses, "places": &l.Places,
-			"open": &l.Open, "spare": &l.SpareOpen, "borrowed": &l.Borrowed} {
+			"owed": &l.Owed, "open": &l.Open, "spare": &l.SpareOpen, "borrowed": &l.Borrowed} {
 			command.MaybeScanArgs(t, name, limit)
 		}
 		return d

@@ -31,7 +31,7 @@ func (r *run) onWorkloadsClock(unixMilli int64) millis {
 
 // checkDue checks that each ending counts as of a time that its row allows. It goes by the settlement clock, and also
 // by when the desk got the receipt, since a false time would excuse anything. That clock may be behind the blocks'
-// time, but never ahead of it, and never goes back.
+// time, but never ahead of it, and never goes back. Only a trade that settles by itself, as of its due time, may overtake it.
 func (r *run) checkDue(t *Tally) {
 	tolerance, clock := millis(r.record.Runs[0].Parameters.ClockTolerance), -never
 	for _, o := range r.executed {
@@ -45,10 +45,13 @@ func (r *run) checkDue(t *Tally) {
 		if o.answer.Clock == 0 {
 			continue
 		}
+		isFunded := at == o.Due && o.answer.Outcome == record.Settled && !o.answer.Netted
 		if t.fails(at < clock || at > o.answer.BlockTime) {
 			t.example("%s, dated %s, with the clock at %s after %s", describeAnswer(o.answer), seconds(o.answer.BlockTime), seconds(at), seconds(max(0, clock)))
 		}
-		clock = at
+		if !isFunded {
+			clock = at
+		}
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 // cycles is what one cycle leaves to the next.
 type cycles struct {
 	lastRegular int64
+	// judged is the last due time whose funded trades have settled.
+	judged int64
 	// missed and placed count each member's misses and sure places since the last regular cycle began.
 	missed, placed map[uint64]int
 	nextSweep      int64
@@ -36,24 +38,24 @@ func (n *Ledger) lastCalls(parentTime int64) {
 	for n.now = parentTime; n.refs.height > 1; {
 		cutOff, change := n.hours().NextCutOff(n.now), n.nextChangeOfHours(n.now)
 		if change <= min(cutOff, blockTime) {
-			n.lastCallsBefore(change - 1)
+			n.lastCallsBefore(change-1, change-1)
 			if n.isLastCall() {
 				n.moment(occasion{isCycle: true})
 			}
 			n.inForce = n.cutOffs[n.file.Calendar().DateAt(change)]
-			n.lastCallsBefore(change)
+			n.lastCallsBefore(change, change-1)
 			n.followNewHours()
 			continue
 		}
 		if cutOff > blockTime {
 			break
 		}
-		n.lastCallsBefore(cutOff - 1)
+		n.lastCallsBefore(cutOff-1, cutOff-1)
 		n.moment(occasion{isCycle: true})
 		n.now = cutOff
 		n.moment(occasion{isCutOff: true})
 	}
-	n.lastCallsBefore(blockTime)
+	n.lastCallsBefore(blockTime, blockTime)
 }
 
 func (n *Ledger) isLastCall() bool {
@@ -61,9 +63,10 @@ func (n *Ledger) isLastCall() bool {
 		slices.ContainsFunc(n.payouts, func(p *payout) bool { return p.step == instruction.AwaitingDate && p.lapse == n.now })
 }
 
-// lastCallsBefore moves the time on to an end.
-func (n *Ledger) lastCallsBefore(end int64) {
+// lastCallsBefore moves the time on to an end. On the way it sees to the due times up to lastDue.
+func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 	for {
+		reached := n.now
 		n.now = end
 		for _, t := range n.where(func(t *trade) bool { return t.step == instruction.AwaitingDate }) {
 			n.now = min(n.now, n.lapse(t))
@@ -73,7 +76,15 @@ func (n *Ledger) lastCallsBefore(end int64) {
 				n.now = min(n.now, p.lapse)
 			}
 		}
+		due, isDue := n.nextDue(reached, min(n.now, lastDue))
+		if isDue {
+			n.now = due
+		}
 		if n.recordUntil(n.now) {
+			continue
+		}
+		if isDue {
+			n.settleFunded()
 			continue
 		}
 		if n.now == end {

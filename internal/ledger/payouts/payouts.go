@@ -168,7 +168,7 @@ func (x *Run) advancePayout(p *payout) {
 	x.Charge(state.TryWork)
 	if due := x.AfterHolidays(p.due); due != p.due {
 		p = x.ownPayout(p.Newest.Key)
-		if p.due = due; due > p.lapse {
+		if p.due, x.payouts.outlook = due, nil; due > p.lapse {
 			x.reportPayout(p, instruction.Lapsed, instruction.Progress{})
 			return
 		}
@@ -220,7 +220,7 @@ func (x *Run) cashOf(p *payout, account state.Party) state.Place {
 
 // reportPayout writes a payout's next leaf, and removes the payout if it has ended. p must be this block's own copy.
 func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress instruction.Progress) {
-	p.step = outcome
+	p.step, x.payouts.outlook = outcome, nil
 	x.EmitFor(&p.OpenInstruction, outcome, x.Said(progress))
 	if outcome.Ended() {
 		x.ownPayouts().remove(p)
@@ -241,7 +241,7 @@ func (x *Run) TryDeferred(subject uint64) {
 	for _, key := range x.payouts.byBond[uint32(subject&state.UnknownAsset)] {
 		if x.payouts.byKey[key].number == subject>>state.AssetBits {
 			p := x.ownPayout(key)
-			if p.deferred = false; x.Terms.Of(p.bond).Repaid {
+			if p.deferred, x.payouts.outlook = false, nil; x.Terms.Of(p.bond).Repaid {
 				x.reportPayout(p, instruction.Repaid, instruction.Progress{})
 			} else {
 				x.advancePayout(p)

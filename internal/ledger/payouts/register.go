@@ -3,7 +3,6 @@ package payouts
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -17,6 +16,8 @@ type Register struct {
 	counts map[uint32]int // by the payer's member
 	// numbered is how many payouts there have ever been.
 	numbered uint64
+	// outlook is nil if it is out of date. Only execution uses it.
+	outlook *outlook
 }
 
 func NewRegister() *Register {
@@ -26,6 +27,7 @@ func NewRegister() *Register {
 func (all *Register) add(p *payout) {
 	all.byKey[p.Newest.Key], all.byBond[p.bond] = p, append(slices.Clip(all.byBond[p.bond]), p.Newest.Key)
 	all.counts[p.payer.Member]++
+	all.outlook = nil
 }
 
 func (all *Register) remove(p *payout) {
@@ -49,27 +51,6 @@ func (all *Register) where(wanted func(*payout) bool) (found []*payout) {
 }
 
 func byAge(a, b *payout) int { return cmp.Compare(a.number, b.number) }
-
-func (all *Register) NextLastCall() int64 {
-	call := int64(math.MaxInt64)
-	for _, p := range all.byKey {
-		if p.step == instruction.AwaitingDate {
-			call = min(call, p.lapse)
-		}
-	}
-	return call
-}
-
-// NextRecord returns the first record time of a coupon that is after a time, or math.MaxInt64.
-func (all *Register) NextRecord(after int64) int64 {
-	next := int64(math.MaxInt64)
-	for _, p := range all.byKey {
-		if p.terms.Kind == instruction.Coupon && p.terms.Record > after {
-			next = min(next, p.terms.Record)
-		}
-	}
-	return next
-}
 
 // CouponsOf yields the terms of a bond's open coupons, oldest first. They must not be changed.
 func (all *Register) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {

@@ -15,6 +15,7 @@ type EventKind uint8
 
 const (
 	// BlockBegins comes before a block's instructions, and tick or ClosingTick after them. The value is the block's time.
+	// A trade that has settled ahead of the clock is behind a BlockBegins of its own, with its due time.
 	BlockBegins EventKind = iota
 	Tick
 	ClosingTick
@@ -70,6 +71,8 @@ const (
 	assetsFigure
 	// cashFigure is an account's CashAccount.
 	cashFigure
+	// OwedFigure is what the open trades would take from a position.
+	OwedFigure
 )
 
 func (at Place) Figure() Figure {
@@ -171,6 +174,13 @@ func (l *leads) store(f Figure, ahead lead) {
 func (u *Update) Note(e Event) {
 	u.Agenda.Events = append(u.Agenda.Events, e)
 	u.leads.push(e)
+}
+
+// Retract takes the last event off the agenda. The block must have noted it, and it must be no change.
+func (u *Update) Retract() (last Event) {
+	kept := len(u.Agenda.Events) - 1
+	last, u.Agenda.Events, u.leads.credits = u.Agenda.Events[kept], u.Agenda.Events[:kept], u.leads.credits[:kept]
+	return last
 }
 
 // PassEvent takes the first event off the agenda.

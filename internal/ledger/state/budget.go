@@ -9,6 +9,7 @@ const (
 	ScanWork      = 5
 	NettingWork   = 16
 	EventWork     = 200
+	JudgeWork     = 500
 	SeekWork      = 600
 	AdmitWork     = 2500
 	LeafWork      = 1500
@@ -19,7 +20,7 @@ const (
 
 // SpareRoomWork is added for a dated trade in spare room, as it is admitted, and twice for each outcome. On a night all
 // desks fetch receipts at once, and leave execution only part of a core. Its trades may take longer, and transfers not.
-const SpareRoomWork = 4000
+const SpareRoomWork = 6000
 
 // standardBudget is about a second, so that a closing block is done before the next height gives up on its proposers.
 const standardBudget, hurriedShare = 1_000_000_000, 16
@@ -70,10 +71,12 @@ func BudgetOf(limit int, hurried bool) Budget {
 
 func (b *Budget) IsSpent() bool { return b.spent >= b.limit }
 
+func (b *Budget) Left() int { return b.limit - b.spent }
+
 // Admits reports whether a piece of work may start that can't be paused. Any piece may start in the first half of a
 // whole budget, so the clock always gets on.
 func (b *Budget) Admits(expected int) bool {
-	return expected <= b.limit-b.spent || !b.hurried && b.spent <= b.limit/2
+	return expected <= b.Left() || !b.hurried && b.spent <= b.limit/2
 }
 
 // Charge counts work against the budget, if it is the clock's.

@@ -44,6 +44,8 @@ type Limits struct {
 	// Misses and Places are what each member may use from one regular cycle to the next: retries that fail, and places
 	// in windows that are full.
 	Misses, Places int
+	// Owed is what a position must owe less than, for a trade that debits it to count as funded.
+	Owed int
 	// Budget is the clock's work in a block without instructions. It must be positive. Unlike all the above, it decides
 	// only when outcomes come. With math.MaxInt the clock is never behind.
 	Budget int
@@ -56,7 +58,7 @@ var StandardLimits = Limits{
 	Members: 1 << 16, Assets: UnknownAsset, AssetsMade: mostAssetsMade, SpareAssets: UnknownAsset - allAssetsMade,
 	Accounts: genesis.MostAccounts, Positions: genesis.MostPositions, Unsolicited: genesis.MostPositions / 2,
 	KeyVersions: instruction.FirstUser, Open: genesis.DefaultMaxOpen, Unagreed: genesis.DefaultMaxOpen / UnagreedParts,
-	Payouts: 4096, Work: 4096, Window: 1 << 15, Budget: standardBudget,
+	Payouts: 4096, Work: 4096, Window: 1 << 15, Owed: 1 << 47, Budget: standardBudget,
 }
 
 // The founding members have equal shares of these, unless the genesis file sets their quotas. A fixed share, unlike a

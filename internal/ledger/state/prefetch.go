@@ -99,6 +99,14 @@ func (u *Update) ReachExchange(seller, buyer Party, bond, cash uint64) {
 	u.Books[buyer.Member].table(buyer.Account).prefetch(bondIndex, cashIndex)
 }
 
+// ResolvePosition and ReachPosition are the same for one position.
+func (u *Update) ResolvePosition(key PositionKey) { u.Books[key.Member].prefetchExtent(key.Account) }
+
+func (u *Update) ReachPosition(key PositionKey) {
+	asset := u.Assets.Index(key.Asset)
+	u.Books[key.Member].table(key.Account).prefetch(asset, asset)
+}
+
 func (b *Book) prefetchExtent(account uint64) {
 	if account < uint64(len(b.extents)) {
 		prefetch.Start(&b.extents[account])

@@ -58,7 +58,7 @@ func (u *Update) SessionOf(due int64, withCash bool) Session {
 		*known = knownSession{first, u.Now, u.sessionFrom(first, withCash)}
 	}
 	if known.Due == first {
-		return Session{due, known.CutOff}
+		return Session{u.AfterHolidays(due), known.CutOff}
 	}
 	return known.Session
 }

@@ -148,6 +148,8 @@ func (u *Update) End(count int) {
 	}
 }
 
+func (u *Update) ParentTime() int64 { return u.parent.Time }
+
 // EnterClock has all that follows happen as of the settlement clock's time.
 func (u *Update) EnterClock() { u.Now, u.OnClock, u.Overtaking = u.Clock, true, false }
 

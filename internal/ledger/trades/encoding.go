@@ -40,7 +40,11 @@ func (r *Register) Changed(since *Register) rowlog.Rows {
 func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
 	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling))
-	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:])...)
+	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:], r.judged[:])...)
+	e.Numbers(uint64(r.noCallBefore), uint64(len(r.funded)))
+	for _, entry := range r.funded {
+		e.Numbers(entry>>numberBits, entry%(1<<numberBits))
+	}
 	e.Number(len(r.repayments))
 	for _, body := range r.repayments {
 		e.Sized(body)
@@ -119,6 +123,11 @@ func (d *registerDecoder) clock(r *Register) {
 	d.Words(r.pass.next[:])
 	d.Words(r.admitted[:])
 	d.Words(r.swept[:])
+	d.Words(r.judged[:])
+	r.noCallBefore = int64(d.Number())
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		r.funded = append(r.funded, d.Number()<<numberBits|d.Number())
+	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		r.repayments = append(r.repayments, d.body())
 	}

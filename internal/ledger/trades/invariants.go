@@ -8,7 +8,7 @@ import (
 // Keys counts the keys in all the queues.
 func (q *Queues) Keys() int {
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
-		q.awaited.counts.Len() + q.untried.Len()
+		q.awaited.counts.Len() + q.untried.Len() + q.debts.owed.Len() + q.debts.feared.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.
@@ -26,6 +26,11 @@ func (x *Run) CheckInvariants() {
 		"the queues differ from those that the open trades make")
 	for _, t := range x.register.byNumber.All() {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
+		for leg := range t.owing {
+			kept, made := &q.debts, &rebuilt.debts
+			invariant.Check(kept.owed.Get(kept.wordOf(leg.from)) == made.owed.Get(made.wordOf(leg.from)) && *kept.risksOf(leg.from.Member) == *made.risksOf(leg.from.Member) &&
+				kept.feared.Get(kept.wordOf(leg.from)) == made.feared.Get(made.wordOf(leg.from)), "the debts beside trade %d are miscounted", t.number)
+		}
 	}
 	if x.Overtaking {
 		return

@@ -18,6 +18,9 @@ const (
 	admitting
 	nettingWindows
 	draining
+	// These two are all that a due time has.
+	judging
+	settlingFunded
 	phases
 )
 
@@ -40,6 +43,9 @@ type moment struct {
 	phase phase
 	cycle CycleKind
 	pass  pass
+	// funded has the senders and numbers of the trades that have yet to be settled as funded. Successive versions share an
+	// array, in which a block only ever writes beyond its parent's.
+	funded []uint64
 	// reviewing is the number from which a review goes on, or 0 if there is none.
 	reviewing uint64
 	// recording says that the review is that of a record time. rolling says that it is for new cut-offs, and follows that.
@@ -62,8 +68,12 @@ func (x *Run) BeginMoment(cycle CycleKind) {
 	}
 }
 
-// NextLastCall returns the earliest last moment of any trade that awaits its date, but at most some time.
+// NextLastCall returns the earliest last moment of any trade that awaits its date, but at most some time. If NextDue
+// is no later, it may return that instead, which spares each due time a search through the trades of the earlier ones.
 func (x *Run) NextLastCall(latest int64) int64 {
+	if due := x.NextDue(); due <= min(latest, x.register.noCallBefore) {
+		return due
+	}
 	for key, dated := range x.queues.dated.All() {
 		if key.time() >= latest {
 			break
@@ -71,6 +81,7 @@ func (x *Run) NextLastCall(latest int64) int64 {
 		x.Charge(state.ScanWork)
 		latest = min(latest, dated.lapse)
 	}
+	x.register.noCallBefore = latest
 	return latest
 }
 
@@ -100,10 +111,18 @@ func (x *Run) Step() bool {
 		x.reviewNext()
 		return true
 	}
-	if r.notices.Len() > 0 && x.passNotice() {
+	if r.phase < judging && r.notices.Len() > 0 && x.passNotice() {
 		return true
 	}
 	switch r.phase {
+	case judging:
+		if !x.judgeNext() {
+			r.phase, r.funded = settlingFunded, inRounds(r.funded)
+		}
+	case settlingFunded:
+		if !x.settleNextFunded() {
+			x.endMoment()
+		}
 	case lapsing:
 		if x.ringNextAlarm() {
 			break

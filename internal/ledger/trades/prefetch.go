@@ -89,4 +89,22 @@ func (x *Run) prefetchLacked(t *trade) {
 
 // resolveTrade and reachTrade are the two steps to an open trade's positions.
 func (x *Run) resolveTrade(t *trade) { x.ResolveExchange(t.seller, t.buyer, t.bond) }
-func (x *Run) reachTrade(t *trade)   { x.ReachExchange(t.seller, t.buyer, t.bond, t.cash) }
+
+func (x *Run) reachTrade(t *trade) {
+	x.ReachExchange(t.seller, t.buyer, t.bond, t.cash)
+	x.queues.debts.prefetch(t)
+}
+
+// resolveDebits and reachDebits are the same for only those that it debits.
+func (x *Run) resolveDebits(t *trade) {
+	for leg := range t.moving {
+		x.ResolvePosition(leg.from)
+	}
+}
+
+func (x *Run) reachDebits(t *trade) {
+	for leg := range t.moving {
+		x.ReachPosition(leg.from)
+	}
+	x.queues.debts.prefetch(t)
+}

@@ -27,10 +27,11 @@ func priorityIn(word uint64) instruction.Priority {
 // A datedKey is a trade's due time, bond and number.
 type datedKey [3]uint64
 
-// A datedTrade has a copy of the trade's lapse, so that the search for a last call need not load the trades.
+// A datedTrade has a copy of the trade's lapse and sender, so that going through a night's need not load them.
 type datedTrade struct {
-	trade *trade
-	lapse int64
+	trade  *trade
+	lapse  int64
+	sender uint32
 }
 
 func (t *trade) datedKey() datedKey { return datedKey{uint64(t.due), t.bond, t.number} }

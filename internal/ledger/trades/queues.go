@@ -35,6 +35,7 @@ type Queues struct {
 	urgent int
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
 	unagreed hashtable.Map[int]
+	debts    debts
 	links    linkIndex
 	awaited  awaited
 	recent   recentIndex
@@ -81,7 +82,10 @@ func (x *Run) replace(old, next *trade) {
 	r := x.register
 	x.Charge(state.ChangeWork)
 	r.replace(old, next)
-	x.refile(r.filingOf(old), r.filingOf(next))
+	if x.refile(r.filingOf(old), r.filingOf(next)); x.Overtaking && !owesAlike(old, next) {
+		x.noteDebts(old, -1)
+		x.noteDebts(next, 1)
+	}
 	if next != nil && next.deferredTo != 0 && (old == nil || old.deferredTo != next.deferredTo) {
 		x.Note(state.Event{Kind: state.TradeDeferred, Subject: next.number, Value: next.deferredTo})
 	}
@@ -157,8 +161,9 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 		q.fresh.Put(is.fresh, next.trade)
 	}
 	if vacate(&q.dated, was.dated, is.dated) {
-		q.dated.Put(is.dated, datedTrade{next.trade, next.lapse})
+		q.dated.Put(is.dated, datedTrade{next.trade, next.lapse, next.sides[0].Sender})
 	}
+	q.debts.replace(old.trade, next.trade)
 	q.count(old.trade, was.short, -1)
 	q.count(next.trade, is.short, 1)
 	if old.trade != nil && old.step == instruction.Unmatched {

@@ -35,6 +35,10 @@ type Register struct {
 	recent  recent
 	// admitted is the key of the last trade that the clock has admitted.
 	admitted datedKey
+	// judged is how far it has got in looking for funded trades. None that it has left to a cycle has its last moment
+	// before noCallBefore.
+	judged       datedKey
+	noCallBefore int64
 	// lastCycle is the time of the last regular cycle. nextSweep is the earliest time for the next sweep, and swept is
 	// where that goes on.
 	lastCycle, nextSweep int64

@@ -15,6 +15,8 @@ type Rest interface {
 	IsTaken(sender uint64, ref string) bool
 	// CouponsOf yields a bond's open coupons, oldest first.
 	CouponsOf(bond uint32) iter.Seq[*instruction.Instruction]
+	// IsPayoutDue reports whether a payout is due by some time, and has yet to take its cash from a position.
+	IsPayoutDue(from state.PositionKey, time int64, onClock bool) bool
 }
 
 // A Run is one block's work for open trades.
@@ -26,6 +28,8 @@ type Run struct {
 	rest     Rest
 	// signed is memory for reading who has signed an open instruction.
 	signed instruction.Instruction
+	// some is memory for the trades of one step.
+	some []*trade
 }
 
 // A UndoLog is what it takes to undo one block's changes to the queues.

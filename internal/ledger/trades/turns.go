@@ -23,6 +23,8 @@ type turn struct {
 	names [2]instruction.RefKey
 	// taken says which of its links' refs had been used.
 	taken [2]bool
+	// matches says that it is a side whose other side was open.
+	matches bool
 }
 
 func namesOf(in *instruction.Instruction) (names [2]instruction.RefKey) {
@@ -142,7 +144,7 @@ func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction
 
 func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
 	own := t.ownExtras()
-	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p)}
+	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil}
 	t.step, t.deferredTo = instruction.AwaitingTurn, x.Now
 	x.number(t, x.Calendar.DateAt(max(t.due, x.Now)))
 	x.report(nil, t, t.step, instruction.Progress{})

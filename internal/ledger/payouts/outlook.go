@@ -1,0 +1,79 @@
+package payouts
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// An outlook has the payouts' times. The clock asks for those at each due time of a trade, of which a block may have
+// thousands, so they are worked out only after a payout has changed.
+type outlook struct {
+	lastCall, repayment int64
+	// records are the coupons' record times, in order.
+	records []int64
+	// due has the first due time of the payouts that have yet to take their cash from a position. reached is the same
+	// without those that are deferred.
+	due, reached map[state.PositionKey]int64
+}
+
+func (all *Register) look() *outlook {
+	if all.outlook != nil {
+		return all.outlook
+	}
+	o := &outlook{lastCall: math.MaxInt64, repayment: math.MaxInt64, due: map[state.PositionKey]int64{}, reached: map[state.PositionKey]int64{}}
+	for _, p := range all.byKey {
+		o.add(p)
+	}
+	slices.Sort(o.records)
+	all.outlook = o
+	return o
+}
+
+func (o *outlook) add(p *payout) {
+	if p.step == instruction.AwaitingDate {
+		o.lastCall = min(o.lastCall, p.lapse)
+	}
+	if p.terms.Kind == instruction.Coupon {
+		o.records = append(o.records, p.terms.Record)
+	} else {
+		o.repayment = min(o.repayment, p.due)
+	}
+	lower := func(times map[state.PositionKey]int64) {
+		from := state.PositionKey{Party: p.payer, Asset: state.AssetCode(p.terms.Currency)}
+		if first, known := times[from]; p.step != instruction.Paying && (!known || p.due < first) {
+			times[from] = p.due
+		}
+	}
+	if lower(o.due); !p.deferred {
+		lower(o.reached)
+	}
+}
+
+// NextLastCall returns the earliest last moment of any payout that awaits its date, or math.MaxInt64.
+func (all *Register) NextLastCall() int64 { return all.look().lastCall }
+
+// NextRepayment returns the first due time of an open repayment, or math.MaxInt64.
+func (all *Register) NextRepayment() int64 { return all.look().repayment }
+
+// NextRecord returns the first record time of a coupon that is after a time, or math.MaxInt64.
+func (all *Register) NextRecord(after int64) int64 {
+	records := all.look().records
+	if next, _ := slices.BinarySearch(records, after+1); next < len(records) {
+		return records[next]
+	}
+	return math.MaxInt64
+}
+
+// IsDue reports whether a payout is due by some time, and has yet to take its cash from a position. The clock doesn't see
+// those that it has not reached.
+func (all *Register) IsDue(from state.PositionKey, time int64, onClock bool) bool {
+	times := all.look().due
+	if onClock {
+		times = all.outlook.reached
+	}
+	first, known := times[from]
+	return known && first <= time
+}

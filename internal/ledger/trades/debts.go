@@ -1,0 +1,123 @@
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// debts sums up what the open trades may take from each position.
+type debts struct {
+	// owed is what their legs would take. feared is what they may come to want beyond that, without a further instruction.
+	owed, feared hashtable.Table
+	// assets has a short number for each asset's code, so that a position fits in a word.
+	assets hashtable.Table
+	// risks is by member index, and may be shorter than the members.
+	risks []risks
+}
+
+// risks count a member's open trades by which the clock may take an amount that is not known yet.
+type risks struct {
+	// A sale may raise a market claim at a record time, and a repo at a repayment.
+	sales, repos int
+	sweeps       int
+	// turns are the instructions that await their turn, if the member has signed them or a side that they match.
+	turns int
+}
+
+func (t *trade) isOwed() bool {
+	return t != nil && t.step != instruction.Unmatched && !t.awaitsTurn() && t.kind != instruction.Sweep
+}
+
+// owing yields the legs that count as owed. The trade may be nil. A leg counts for at most maxNetted, so a sum overflows
+// only if its own member has signed for 131,072 absurd trades.
+func (t *trade) owing(yield func(movement) bool) {
+	if !t.isOwed() {
+		return
+	}
+	for leg := range t.moving {
+		if leg.quantity = min(leg.quantity, maxNetted); !yield(leg) {
+			return
+		}
+	}
+}
+
+// mayClaimBoth reports whether netting may keep both legs for a part of the trade, beside the trade itself.
+func (t *trade) mayClaimBoth() bool { return t.wishes.parts != 0 && t.bond != 0 && t.cash != 0 }
+
+func (d *debts) wordOf(key state.PositionKey) uint64 {
+	asset := d.assets.Get(key.Asset)
+	if asset == 0 {
+		asset = uint64(d.assets.Len() + 1)
+		d.assets.Set(key.Asset, asset)
+	}
+	return key.Word()<<classBits | asset
+}
+
+// owesAlike reports whether two versions of a trade count the same, as they do after most steps. Either may be nil.
+func owesAlike(old, next *trade) bool {
+	return old == next || old.isOwed() && next.isOwed() && old.total == next.total && old.closing == next.closing && old.wishes == next.wishes
+}
+
+func (d *debts) replace(old, next *trade) {
+	if owesAlike(old, next) {
+		return
+	}
+	if old != nil && old.step != instruction.Unmatched {
+		d.count(old, -1)
+	}
+	if next != nil && next.step != instruction.Unmatched {
+		d.count(next, 1)
+	}
+}
+
+// count adds a trade if change is 1, and takes it off if change is -1.
+func (d *debts) count(t *trade, change int) {
+	add := func(sums *hashtable.Table, key state.PositionKey, quantity uint64) {
+		word := d.wordOf(key)
+		sums.Set(word, sums.Get(word)+uint64(change)*quantity)
+	}
+	for leg := range t.owing {
+		if add(&d.owed, leg.from, leg.quantity); t.mayClaimBoth() {
+			add(&d.feared, leg.from, leg.quantity)
+		}
+	}
+	switch {
+	case t.awaitsTurn():
+		for _, member := range t.members {
+			if t.sidesOf(member) != 0 || t.extras.turn.matches {
+				d.risksOf(member).turns += change
+			}
+		}
+	case t.kind == instruction.Sweep:
+		d.risksOf(t.buyer.Member).sweeps += change
+	case t.isRepo():
+		d.risksOf(t.seller.Member).repos += change
+		if d.risksOf(t.buyer.Member).repos += change; !t.closing {
+			add(&d.feared, t.legs()[0].to, min(t.whole.Quantity, maxNetted))
+			add(&d.feared, t.legs()[1].to, min(t.extras.repo.Amount, maxNetted))
+		}
+	case t.bond != 0:
+		d.risksOf(t.seller.Member).sales += change
+	}
+}
+
+func (d *debts) risksOf(member uint32) *risks {
+	for len(d.risks) <= int(member) {
+		d.risks = append(d.risks, risks{})
+	}
+	return &d.risks[member]
+}
+
+func (d *debts) prefetch(t *trade) {
+	for leg := range t.moving {
+		d.owed.Prefetch(d.wordOf(leg.from))
+	}
+}
+
+// noteDebts puts on the agenda how an instruction has changed what is owed, so that the clock sees that in its turn.
+func (x *Run) noteDebts(t *trade, change int64) {
+	for leg := range t.owing {
+		x.Note(state.Event{Kind: state.Changed, Subject: uint64(state.OwedFigure | x.PlaceOf(leg.from).Figure()), Value: change * int64(leg.quantity)})
+	}
+}

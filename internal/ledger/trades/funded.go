@@ -1,0 +1,120 @@
+package trades
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A dated trade is funded if each position that it debits holds enough for all the open trades that debit it. Such a trade
+// needs no netting, and can take nothing from another, so it settles as it falls due and never joins a queue.
+//
+// The trades of one due time are all judged before any of them settles. So their order decides nothing, and some may
+// settle ahead of a clock that is behind: see overtaking.go.
+
+const (
+	// judgedAtOnce and settledAtOnce are how many trades a step takes, so that their memory can be fetched together.
+	judgedAtOnce, settledAtOnce = 256, 128
+	// A member has fundedPerRound of its trades settled before any other has more, so no member's night holds up a small one's.
+	fundedPerRound = 1024
+)
+
+// NextDue returns the next time at which the clock is to judge trades, or math.MaxInt64.
+func (x *Run) NextDue() int64 {
+	if next, found := x.queues.dated.Seek(x.firstUnjudged()); found {
+		return next.time()
+	}
+	return math.MaxInt64
+}
+
+func (x *Run) firstUnjudged() datedKey {
+	return datedKey{uint64(max(x.register.judged.time()+1, x.Clock))}
+}
+
+// BeginDue has the clock do nothing but settle the funded trades that fall due at the time at which it stands.
+func (x *Run) BeginDue() { x.register.phase, x.register.judged = judging, datedKey{uint64(x.Now)} }
+
+// judgeNext judges the next few trades of the due time in hand, and reports false if there are none.
+func (x *Run) judgeNext() bool {
+	r, some := x.register, x.some[:0]
+	for key, dated := range x.queues.dated.From(r.judged) {
+		if key.time() != x.Now || len(some) == judgedAtOnce {
+			break
+		}
+		some, r.judged = append(some, dated.trade), datedKey{key[0], key[1], key[2] + 1}
+	}
+	x.some = some
+	x.Charge(state.SeekWork + len(some)*state.JudgeWork)
+	for _, t := range x.warmed(&x.some, x.resolveDebits, x.reachDebits) {
+		if x.isFunded(t) {
+			r.funded = append(r.funded, uint64(t.sides[0].Sender)<<numberBits|t.number)
+		} else {
+			r.noCallBefore = min(r.noCallBefore, t.lapse)
+		}
+	}
+	return len(some) > 0
+}
+
+func (x *Run) isFunded(t *trade) bool {
+	for leg := range t.moving {
+		at := x.PlaceOf(leg.from)
+		owed := uint64(x.AsOfNow(state.OwedFigure|at.Figure(), int(x.queues.debts.owed.Get(x.queues.debts.wordOf(leg.from)))))
+		if owed >= uint64(x.Limits.Owed) || int(owed) > x.AsOfNow(at.Figure(), int(x.Read(&at))) || x.rest.IsPayoutDue(leg.from, x.Now, x.OnClock) {
+			return false
+		}
+	}
+	return true
+}
+
+// inRounds sorts funded trades by the round in which their member's turn comes to them.
+func inRounds(funded []uint64) []uint64 {
+	if len(funded) <= fundedPerRound {
+		return funded
+	}
+	var rounds [][]uint64
+	var counts hashtable.Map[int]
+	for _, entry := range funded {
+		count := counts.Get(entry >> numberBits)
+		if counts.Set(entry>>numberBits, count+1); count == len(rounds)*fundedPerRound {
+			rounds = append(rounds, nil)
+		}
+		rounds[count/fundedPerRound] = append(rounds[count/fundedPerRound], entry)
+	}
+	return slices.Concat(rounds...)
+}
+
+// settleNextFunded settles the next few funded trades, and reports false if there are none.
+func (x *Run) settleNextFunded() bool {
+	r := x.register
+	count := min(len(r.funded), settledAtOnce, 1+x.Budget.Left()/state.ChangeWork)
+	x.some = x.some[:0]
+	for _, entry := range r.funded[:count] {
+		if t := r.trade(entry % (1 << numberBits)); t != nil {
+			x.some = append(x.some, t)
+		}
+	}
+	r.funded = r.funded[count:]
+	for _, t := range x.warmed(&x.some, x.resolveTrade, x.reachTrade) {
+		if !x.settleFunded(t) {
+			r.noCallBefore = min(r.noCallBefore, t.lapse)
+		}
+	}
+	return count > 0
+}
+
+// settleFunded reports whether the trade has settled. If anything stands in its way, it is left to its cycle.
+func (x *Run) settleFunded(old *trade) bool {
+	if old.step != instruction.AwaitingDate || old.due != x.Now || old.lapse < x.Now || old.hasLinks() || x.revokedSides(old) != 0 || x.IsAddedHoliday(x.Now) {
+		return false
+	}
+	t := *old
+	outcome, progress := x.try(&t, t.remaining(), false)
+	if progress.Clock = x.Now; outcome != instruction.Settled && outcome != instruction.RepoOpened {
+		return false
+	}
+	x.report(old, &t, outcome, progress)
+	return true
+}

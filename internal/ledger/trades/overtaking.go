@@ -1,0 +1,104 @@
+package trades
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A backlog can only pay or end a position's debts, and add to what it holds. So a trade that is funded now will still be
+// funded when the clock reaches its due time, and need not wait for that. It settles at once, as of that time, and what it
+// moves goes on the agenda like an instruction's. That is how one member's million trades delay no stranger's funded one.
+//
+// No rule depends on this file: whatever it leaves out, the clock settles in the same way later. So it leaves out any trade
+// of which it can't be sure.
+
+// mostOvertaking is how many trades a block looks at for this. The members that have more share it equally.
+const mostOvertaking = 1 << 14
+
+// Hazards are the first times at which the backlog may do more than settle and end the trades that are open.
+type Hazards struct{ Record, Repayment, CutOff int64 }
+
+// Overtake settles funded trades that have fallen due since the parent block's time, while the clock is behind.
+func (x *Run) Overtake(h Hazards) {
+	parent, last := x.ParentTime(), min(x.Time, x.NextChangeOfHours(x.Clock)-1)
+	if r := x.register; r.reviewing != 0 {
+		h.Record, h.Repayment, last = x.Clock, x.Clock, min(last, x.NextChangeOfHours(x.Clock-1)-1)
+	}
+	x.some = x.fallenDue(max(parent+1, x.firstUnjudged().time()), last)
+	var funded []*trade
+	for _, t := range x.warmed(&x.some, x.resolveDebits, x.reachDebits) {
+		if x.Now = t.due; x.isFunded(t) && x.staysFunded(t, h) {
+			funded = append(funded, t)
+		}
+	}
+	noted := parent
+	for _, t := range x.warmed(&funded, x.resolveTrade, x.reachTrade) {
+		if x.Now = t.due; noted != t.due { // The clock must have judged the others of this time before it sees what this one moves.
+			noted = t.due
+			x.Note(state.Event{Kind: state.BlockBegins, Value: t.due})
+		}
+		x.settleFunded(t)
+	}
+	x.Now = x.Time
+}
+
+// fallenDue returns each member's share of the trades that await a due time from first to last, in the order of those.
+func (x *Run) fallenDue(first, last int64) (trades []*trade) {
+	each := func(yield func(datedTrade) bool) {
+		for key, dated := range x.queues.dated.From(datedKey{uint64(first)}) {
+			if key.time() > last || !yield(dated) {
+				return
+			}
+		}
+	}
+	counts := make([]int, len(x.Members.List))
+	for dated := range each {
+		counts[dated.sender]++
+	}
+	share := fairShare(counts, mostOvertaking)
+	clear(counts)
+	for dated := range each {
+		if counts[dated.sender]++; counts[dated.sender] <= share {
+			trades = append(trades, dated.trade)
+		}
+	}
+	return trades
+}
+
+// fairShare returns the most that each may get of a total, if none gets more than it wants. It sorts the wants.
+func fairShare(wants []int, total int) int {
+	slices.Sort(wants)
+	for i, want := range wants {
+		if share := total / (len(wants) - i); want > share {
+			return max(share, 1)
+		}
+		total -= want
+	}
+	return wants[len(wants)-1]
+}
+
+// staysFunded reports whether nothing in the backlog can change a funded trade, or make new debts for its positions.
+func (x *Run) staysFunded(t *trade, h Hazards) bool {
+	d := &x.queues.debts
+	for _, member := range t.members {
+		if t.sidesOf(member) != 0 && d.risksOf(member).turns > 0 {
+			return false
+		}
+	}
+	for leg := range t.moving {
+		word := d.wordOf(leg.from)
+		feared := d.feared.Get(word)
+		if t.mayClaimBoth() {
+			feared -= leg.quantity
+		}
+		if feared >= maxNetted || d.owed.Get(word)+feared > x.Balance(leg.from) {
+			return false
+		}
+	}
+	if payer := d.risksOf(t.buyer.Member); t.cash != 0 &&
+		(h.Record <= x.Now && payer.sales+payer.repos > 0 || h.Repayment <= x.Now && payer.repos > 0 || h.CutOff <= x.Now && payer.sweeps > 0) {
+		return false
+	}
+	return t.request == nil && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0
+}
