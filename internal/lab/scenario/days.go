@@ -64,8 +64,11 @@ func (g *generator) peakDay() error {
 // night kills the victims as the dated trades fall due, and has them return in the midst of those.
 func (g *generator) night() error {
 	const away workload.Millis = 15_000
-	g.lastAtLeast((nightDue + away).Duration())
-	g.add(g.dropOut(g.victims(g.Victims, g.Recipe.Share), g.Means, nightDue, nightDue+away)...)
+	due := g.nightDue()
+	if g.lastAtLeast((due + away).Duration()); g.nightEntry() > nightEntry {
+		g.lastAtLeast(2 * due.Duration()) // Its trades are allowed as long as they took to enter.
+	}
+	g.add(g.dropOut(g.victims(g.Victims, g.Recipe.Share), g.Means, due, due+away)...)
 	return nil
 }
 

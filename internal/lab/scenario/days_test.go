@@ -78,7 +78,7 @@ func TestTheNightsEndingsAddUp(t *testing.T) {
 	}
 	for _, row := range made.Transfers {
 		covered := held[position{row.From, row.ISIN}] >= int64(row.Quantity) && held[position{row.To, row.Currency}] >= int64(row.Amount)
-		if row.Expected != 0 && row.Expected != instruction.Settled && covered || (row.Expected != 0) != (row.Due == nightDue && row.At < nightEntry) {
+		if row.Expected != 0 && row.Expected != instruction.Settled && covered || (row.Expected != 0) != (row.Due == 90_000 && row.At < nightEntry) {
 			t.Fatalf("%+v", row)
 		}
 	}

@@ -32,6 +32,7 @@ type Recipe struct {
 	// Waiting is how many trades are entered first, WaitingRate a second, to wait for the whole run.
 	Waiting, WaitingRate int
 	// Dated is how many trades with certain endings enter in the first 80 s, and fall due together at 90 s.
+	// Over 800,000 take longer to enter.
 	Dated int
 	// Repos is how many repos open in the same 80 s, and close at 90 s.
 	Repos int

@@ -12,12 +12,19 @@ import (
 // Every other position that it debits is one of the market's, which hold far more than all rows take.
 
 const (
-	// The trades enter during nightEntry. They fall due when the last is owed its first receipt.
-	nightEntry, nightDue workload.Millis = 80_000, 90_000
-	// nearGiveUp is long before a large night can be over. A circle has until lateGiveUp, since netting takes only so
-	// many trades at a time, and may need a second look to find one.
-	nearGiveUp, lateGiveUp = nightDue + 3_000, nightDue + 20_000
+	// The trades enter during nightEntry, or at mostEntries a second if that takes longer.
+	nightEntry, mostEntries = 80_000, 10_000
+	// nearGiveUp after the due time is long before a large night can be over. A circle has until lateGiveUp, since netting
+	// takes only so many trades at a time, and may need a second look to find one.
+	nearGiveUp, lateGiveUp workload.Millis = 3_000, 20_000
 )
+
+func (r *Recipe) nightEntry() workload.Millis {
+	return max(nightEntry, workload.Millis((r.Dated+r.Repos)/mostEntries*1000))
+}
+
+// nightDue is when the last trade is owed its first receipt.
+func (r *Recipe) nightDue() workload.Millis { return r.nightEntry() + workload.PromisedWait }
 
 // groupKinds are the kinds of group, each with its share of the night's trades.
 var groupKinds = []struct {
@@ -51,13 +58,15 @@ func (m *market) night() []workload.Transfer {
 	}
 	m.random.Shuffle(len(n.rows), func(a, b int) { n.rows[a], n.rows[b] = n.rows[b], n.rows[a] })
 	for row := range n.rows {
-		n.rows[row].At, n.rows[row].Ref = nightEntry*workload.Millis(row)/workload.Millis(len(n.rows)), "N"+strconv.Itoa(row)
+		n.rows[row].At, n.rows[row].Ref = n.nightEntry()*workload.Millis(row)/workload.Millis(len(n.rows)), "N"+strconv.Itoa(row)
 	}
 	return n.rows
 }
 
 func (n *night) add(terms workload.Terms, giveUp workload.Millis, ending instruction.Outcome) {
-	terms.Due, terms.GiveUp = nightDue, giveUp
+	if terms.Due = n.nightDue(); giveUp != 0 {
+		terms.GiveUp = terms.Due + giveUp
+	}
 	n.rows = append(n.rows, workload.Transfer{Terms: terms, Expected: ending})
 }
 
