@@ -8,7 +8,7 @@ import (
 )
 
 // unusualDecimals lists ISO 4217's currencies whose minor unit is not a hundredth. Currencies that have no minor unit,
-// such as gold, are counted in whole units.
+// such as gold, are counted in whole units. The ledger bounds market claims by it, so a change needs a new protocol version.
 var unusualDecimals = map[int][]string{
 	0: strings.Fields("BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF XAG XAU XBA XBB XBC XBD XDR XPD XPT XSU XTS XUA XXX"),
 	3: strings.Fields("BHD IQD JOD KWD LYD OMR TND"),

@@ -55,7 +55,7 @@ func oneOfEachKind() []Instruction {
 		{Kind: AddHoliday, By: 3, Date: MaxDate},
 		{Kind: SetCutOffs, By: 3, Date: MaxDate, CutOffs: CutOffs{DvP: 1, FoP: 1439}},
 		{Kind: Modify, By: 3, Target: "T-1", Change: Change{new(Normal), new(true)}},
-		{Kind: Deliver, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2, Schedule: Schedule{Links: Links{"a", "b"}, Repo: Repo{MaxTime, 3}}},
+		{Kind: Deliver, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2, Schedule: Schedule{Links: Links{"a", "b", true}, Repo: Repo{MaxTime, 3}}},
 		{Kind: Pledge, From: to, To: to.PledgedTo(3), ISIN: isin, Quantity: 1, Subject: 3},
 		{Kind: EndPledge, By: 3, From: to.PledgedTo(3), To: to, Currency: "EUR", Amount: 2},
 		{Kind: Void, By: 3},

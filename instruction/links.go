@@ -11,7 +11,7 @@ const Modify Kind = 21
 
 // The outcomes of links and repos. docs/specification/collateral.md has the rules.
 const (
-	// LinkNotOpen refuses a link to a ref that is used, and is not that of an open trade.
+	// LinkNotOpen refuses a link to a ref that is not an open trade's, and can't become one.
 	LinkNotOpen Outcome = iota + 45
 	// LinkFailed ends a trade whose linked instruction has ended without settling.
 	LinkFailed
@@ -34,12 +34,31 @@ func (o Outcome) IsPreliminary() bool { return o == AwaitingApproval || o == Awa
 // MaxGroup is how many trades can settle together by their links.
 const MaxGroup = 8
 
-// Links name other instructions of the same sender, by their refs. Either may be empty.
+// Links name other trades of the same sender, by their refs. Either may be empty.
+//
+// A ref that has been used stands for its terms for ever, but an unused one is a blank that anybody could fill with a
+// payment of one cent. So a link binds only to a trade that the same key sends. Whoever else relies on it, as an approver
+// or by ToColleague, must have been able to read that trade: its ref must have been used by then.
 type Links struct {
 	// With settles together with this trade, or neither does.
 	With string
 	// After must settle first. If it ends in another way, so does this trade.
 	After string
+	// ToColleague lets both name trades that the member's other keys have sent already.
+	ToColleague bool
+}
+
+// Named yields the refs of the links that are given.
+func (l Links) Named(yield func(string) bool) {
+	_ = (l.With == "" || yield(l.With)) && (l.After == "" || yield(l.After))
+}
+
+// SendingUser returns the number of the user that has signed for the sender, or 0 for any version of the member's own key.
+func (in *Instruction) SendingUser() uint64 {
+	if len(in.Signatures) == 0 || in.Signatures[0].KeyVersion < FirstUser {
+		return 0
+	}
+	return in.Signatures[0].KeyVersion
 }
 
 // A Repo has a trade come back: at the time Due, the buyer returns the securities for Amount. The zero value is none.
@@ -56,7 +75,7 @@ func (l Links) append(b []byte) []byte {
 }
 
 func readLinks(r *wire.Reader) Links {
-	l := Links{readText(r), readText(r)}
+	l := Links{With: readText(r), After: readText(r)}
 	if l == (Links{}) {
 		r.Fail("empty links")
 	}
@@ -69,6 +88,8 @@ func (in *Instruction) validateLinks() error {
 		return nil
 	case !in.Kind.IsTrade():
 		return invalid("schedule", "a %v has no links", in.Kind)
+	case s.Links == Links{ToColleague: true}:
+		return invalid("link_colleague", "needs with or after")
 	case s.With == in.Ref || s.After == in.Ref || s.With == s.After:
 		return invalid("schedule", "its own ref, with and after must all differ")
 	case IsClaimRef(s.With) || IsClaimRef(s.After):

@@ -129,7 +129,7 @@ const (
 )
 
 // The bits of a schedule's second byte.
-const noClaimsBit, repoBit = 1, 2
+const noClaimsBit, repoBit, colleagueBit = 1, 2, 4
 
 func bitIf(set bool, bit byte) byte {
 	if set {
@@ -147,7 +147,7 @@ func (in *Instruction) kindByte() byte {
 
 func (s *Schedule) append(b []byte) []byte {
 	flags := bitIf(s.Wait, waitBit) | bitIf(s.Hold, holdBit) | bitIf(s.Partial, partialBit) | bitIf(s.Matching != Matching{}, matchingBit)
-	more := bitIf(s.NoClaims, noClaimsBit) | bitIf(s.Repo != Repo{}, repoBit)
+	more := bitIf(s.NoClaims, noClaimsBit) | bitIf(s.Repo != Repo{}, repoBit) | bitIf(s.ToColleague, colleagueBit)
 	if b = append(b, flags|byte(s.Priority)<<priorityShift|bitIf(s.Links != Links{}, linksBit)|bitIf(more != 0, moreBit)); more != 0 {
 		b = append(b, more)
 	}
@@ -161,7 +161,7 @@ func (s *Schedule) append(b []byte) []byte {
 func readSchedule(r *wire.Reader) Schedule {
 	bits, more := r.Byte(), byte(0)
 	if bits&moreBit != 0 {
-		if more = r.Byte(); more == 0 || more&^(noClaimsBit|repoBit) != 0 {
+		if more = r.Byte(); more == 0 || more&^(noClaimsBit|repoBit|bitIf(bits&linksBit != 0, colleagueBit)) != 0 {
 			r.Fail("bad flags")
 		}
 	}
@@ -172,6 +172,7 @@ func readSchedule(r *wire.Reader) Schedule {
 	}
 	if bits&linksBit != 0 {
 		s.Links = readLinks(r)
+		s.ToColleague = more&colleagueBit != 0
 	}
 	if s.NoClaims = more&noClaimsBit != 0; more&repoBit != 0 {
 		if s.Repo = (Repo{int64(r.Uvarint()), r.Uvarint()}); s.Repo == (Repo{}) {

@@ -15,5 +15,4 @@ and a user with only some accounts can't hold one. For the same reason a repo's 
 | Par, for all of a trade's claims together | **Chosen.** The quantity is what the seller's limit has counted. It costs one number in a trade that has had claims. |
 | Nothing: every claim starts on hold | Sound, but every ordinary coupon would need a person. |
 
-**What is left.** Par is 100 minor units, which is too generous for a currency that has none, such as the yen. A user who may sell 100 bonds can so cost its firm 100 in cash, though it has no limit for cash.
-Any user with the account can hold a closing leg until it lapses, as can the counterparty. Its colleagues have 60 business days to release it.
+**What is left.** A user who may sell 100 bonds can cost its firm 100 in cash, though it has no limit for cash. [Bug 282](bugs/bug-282-link-to-a-ref-taken-first.md) mended par for the yen, and holds that let a debt lapse.

@@ -390,7 +390,7 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.SetCutOffs, Ref: "CUT", By: 1, Date: 21_000, CutOffs: instruction.CutOffs{DvP: 9*60 + 5, FoP: 18 * 60}},
 		{Kind: instruction.Modify, Ref: "MOD", By: 3, Target: "T-1", Change: instruction.Change{Priority: new(instruction.Normal), Partial: new(false)}},
 		{Kind: instruction.Deliver, Ref: "REPO", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2,
-			Schedule: instruction.Schedule{Links: instruction.Links{With: "T-1", After: "é"}, Repo: instruction.Repo{Due: 1_799_107_200_000, Amount: 3}, NoClaims: true}},
+			Schedule: instruction.Schedule{Links: instruction.Links{With: "T-1", After: "é", ToColleague: true}, Repo: instruction.Repo{Due: 1_799_107_200_000, Amount: 3}, NoClaims: true}},
 		{Kind: instruction.Pledge, Ref: "PLG", From: b, To: b.PledgedTo(most), ISIN: bond, Quantity: 1, Subject: most},
 		{Kind: instruction.EndPledge, Ref: "REL", By: 2, From: b.PledgedTo(2), To: b, ISIN: bond, Quantity: 1},
 		{Kind: instruction.EndPledge, Ref: "TAKE", By: most, From: b.PledgedTo(most), To: a, Currency: "EUR", Amount: 1},

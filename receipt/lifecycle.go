@@ -70,6 +70,7 @@ func describeSchedule(s instruction.Schedule) (fields fieldList) {
 	fields.add(s.Matching.ToClient != "", "to_client", s.Matching.ToClient)
 	fields.add(s.With != "", "with", s.With)
 	fields.add(s.After != "", "after", s.After)
+	fields.add(s.ToColleague, "link_colleague", "true")
 	fields.add(s.NoClaims, "no_claims", "true")
 	fields.add(s.Repo.Due != 0, "closing_due", formatTime(s.Repo.Due))
 	fields.add(s.Repo.Amount != 0, "closing_amount", decimal(s.Repo.Amount))

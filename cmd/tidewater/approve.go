@@ -68,7 +68,7 @@ func (a *approving) approve(command *cobra.Command, ref string) error {
 	case in.IsSignedWith(signer.Member, signer.KeyVersion):
 		return errors.New("this key has instructed it, so another must approve it")
 	}
-	if err := a.showReleased(command, signer, &step.Instruction); err != nil {
+	if err := a.showNamed(command, signer, &step.Instruction); err != nil {
 		return err
 	}
 	if err := a.confirm(command, &step.Instruction); err != nil {
@@ -140,21 +140,30 @@ func (a *approving) confirm(command *cobra.Command, in *instruction.Instruction)
 	return nil
 }
 
-// showReleased prints the trade that a Release would let go, since its own terms say only the ref.
-func (a *approving) showReleased(command *cobra.Command, signer instruction.Signer, release *instruction.Instruction) error {
-	verb, isRequest := map[instruction.Kind]string{instruction.Release: "releases", instruction.Cancel: "cancels"}[release.Kind]
-	if !isRequest {
+// showNamed prints the trades of which an instruction's own terms say only the ref.
+func (a *approving) showNamed(command *cobra.Command, signer instruction.Signer, in *instruction.Instruction) error {
+	if verb, isRequest := map[instruction.Kind]string{instruction.Release: "releases", instruction.Cancel: "cancels", instruction.Hold: "holds"}[in.Kind]; isRequest {
+		sender, ref := in.TargetName()
+		return a.showTrade(command, signer, verb, sender, ref)
+	}
+	if in.Sender() != signer.Member { // Its links are the other member's own business.
+		return nil
+	}
+	return errors.Join(a.showTrade(command, signer, "settles with", signer.Member, in.Schedule.With), a.showTrade(command, signer, "settles after", signer.Member, in.Schedule.After))
+}
+
+func (a *approving) showTrade(command *cobra.Command, signer instruction.Signer, verb string, sender uint64, ref string) error {
+	if ref == "" {
 		return nil
 	}
 	if a.step != "" {
-		command.PrintErrf("This %s a trade that can't be shown without the network. Verify that trade's receipt first.\n", verb)
+		command.PrintErrf("This %s a trade that can't be shown without the network. Verify the receipt of %q first.\n", verb, ref)
 		return nil
 	}
-	sender, ref := release.TargetName()
 	trade, err := a.newestReceipt(command, signer, sender, ref)
 	if err != nil {
-		return fmt.Errorf("the trade that it %s: %w", verb, err)
+		return fmt.Errorf("nothing was signed, since %q, the trade that it %s, can't be shown: %w", ref, verb, err)
 	}
 	command.PrintErrf("It %s this trade, which is %v:\n", verb, trade.Outcome)
-	return printFields(command.ErrOrStderr(), append(receipt.Describe(&trade.Instruction), receipt.Field{}))
+	return printFields(command.ErrOrStderr(), append(describeUnsettled(&trade.Instruction), receipt.Field{}))
 }

@@ -76,6 +76,9 @@ func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt
 	if err := d.show(command, c, r); err != nil || !r.Outcome.Refused() {
 		return err
 	}
+	if links := r.Instruction.Schedule.Links; r.Outcome == instruction.NotPermitted && links != (instruction.Links{}) && !links.ToColleague {
+		return fmt.Errorf("refused: %v. If another key has sent the linked trade, read that, and then give a new ref and --link-colleague", r.Outcome)
+	}
 	return fmt.Errorf("refused: %v", r.Outcome)
 }
 

@@ -32,8 +32,9 @@ func (s *submission) addSchedule(command *cobra.Command) {
 	s.addSwitch(command, "hold", "hold", "keep it from settling until you release it")
 	s.addSwitch(command, "partial", "partial", "let it settle in parts while securities are lacking, if the other side does too")
 	s.addText(command, "priority", "priority", "its `RANK` among trades that wait for the same position: normal, high or top")
-	s.addText(command, "with", "with", "the `REF` of another trade of yours: both settle together, or neither does")
-	s.addText(command, "after", "after", "the `REF` of another trade of yours, which must settle first; if it fails, so does this")
+	s.addText(command, "with", "with", "the `REF` of another trade of this key's: both settle together, or neither does")
+	s.addText(command, "after", "after", "the `REF` of another trade of this key's, which must settle first; if it fails, so does this")
+	s.addSwitch(command, "link-colleague", "link_colleague", "let --with and --after name a trade that another of your member's keys has sent; read its terms first")
 }
 
 // addRepo declares the flags of a repo's closing leg, and of market claims.

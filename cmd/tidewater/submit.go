@@ -33,7 +33,7 @@ The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELE
 MODIFY, PAY, ISSUE, REDEEM, FUND, WITHDRAW, and the others of docs/specification/ledger.md.
 A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client,
-  with,after,closing_date,closing_due,closing_amount,no_claims
+  with,after,link_colleague,closing_date,closing_due,closing_amount,no_claims
 An amount is in its currency's decimals, such as 497.50.
 
 Lines settle independently and in any order, unless --in-order is given. That goes on after a line

@@ -165,3 +165,19 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 	f.run("authorisation A-1 --key third.key", "signer_1_name anna", "no approver")
 	f.run("user revoke --key third.key --public-key "+f.run("public-key anna.key"), "outcome settled")
 }
+
+func TestALinkBindsOnlyToWhatItsSenderAndApproverCanHaveRead(t *testing.T) {
+	f := openFirm(t)
+	f.run("user add --key members/2.key --name anna --role instruct --limit USD=100 --public-key " + f.run("keygen user --member 2 --out anna.key --plain"))
+	const cent, bonds = "pay --key anna.key --from 2/1 --to 4/1 --currency USD --amount 0.01 --no-wait ", "transfer --from 2/1 --to 4/1 --isin XS0000000017 --quantity 5000 --no-wait "
+
+	f.run(cent+"--ref OLD --hold", "step on hold")
+	f.run(bonds+"--key members/2.key --ref NEW --with OLD", fails, "refused: not permitted", "--link-colleague")
+	f.run(bonds+"--key members/2.key --ref MEANT --with OLD --link-colleague", "step awaiting a linked trade", "link_colleague true")
+
+	f.run(bonds+"--key anna.key --ref SWAP --with BACK", "step awaiting approval")
+	f.run("approve SWAP --key members/2.key", fails, "nothing was signed")
+	f.run(cent+"--ref BACK --with SWAP", "step awaiting a linked trade")
+	f.run("approve SWAP --key members/2.key", "It settles with this trade", "amount 0.01")
+	f.run("status SWAP --key members/2.key --wait", "outcome settled")
+}

@@ -59,11 +59,17 @@ func (x *execution) showLeaves() {
 }
 
 // decide carries out an instruction that has not expired, and whose ref is unused.
-func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
+func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) instruction.Outcome {
+	if movesAlone(p.Kind) && x.trading.IsNamed(p.OwnKey) {
+		return instruction.LinksContradict
+	}
 	if p.Kind.IsPayout() {
 		return x.paying.Announce(p, body)
 	}
 	if p.Scheduled() || p.Kind.OneSided() || x.trading.IsNamed(p.OwnKey) && p.Kind.IsTrade() {
+		if refusal := x.checkLinks(p, wasApproved); refusal != state.Unrefused {
+			return refusal
+		}
 		return x.trading.Enter(p, body)
 	}
 	switch p.Kind {

@@ -43,7 +43,7 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	default:
 		var stopped bool
 		if leaf.Outcome, stopped = x.vetting.Admit(p, leaf.Body); !stopped {
-			leaf.Outcome = x.decide(p, leaf.Body)
+			leaf.Outcome = x.decide(p, leaf.Body, false)
 		}
 	}
 	if leaf.Outcome != state.Reported {

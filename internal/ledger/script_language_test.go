@@ -121,6 +121,8 @@ func setSchedule(s *instruction.Schedule, name, value string) (known bool) {
 		s.With = value
 	case "after":
 		s.After = value
+	case "colleague":
+		s.ToColleague = true
 	case "repo":
 		due, amount, _ := strings.Cut(value, "@")
 		s.Repo = instruction.Repo{Due: parseTime(due), Amount: parseNumber(amount)}

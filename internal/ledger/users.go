@@ -21,7 +21,7 @@ func (x *execution) CarryOut(body []byte) {
 	approved, approval := make([]state.Prepared, 1), x.Source
 	state.Prepare(approved, [][]byte{body}, true)
 	x.Source = Earlier
-	if outcome := x.decide(&approved[0], body); outcome != state.Reported {
+	if outcome := x.decide(&approved[0], body, true); outcome != state.Reported {
 		x.Emit(Leaf{Body: body, Source: Earlier, Outcome: outcome}, approved[0].OwnKey)
 		x.trading.NoteEnding(approved[0].OwnKey, false)
 	}

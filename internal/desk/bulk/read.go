@@ -77,7 +77,7 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("currency"))))
 		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date":
 			text = row.Date(column)
-		case "wait", "hold", "partial", "unsolicited", "no_claims":
+		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague":
 			if !row.Bool(column) {
 				continue // A spreadsheet may say FALSE on every line, whatever its kind.
 			}

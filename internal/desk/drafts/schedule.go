@@ -12,7 +12,7 @@ import (
 )
 
 // scheduleNames lists the fields of a schedule. The last three are only for one side of a trade.
-var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority", "with", "after", "closing_due", "closing_amount", "no_claims",
+var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority", "with", "after", "link_colleague", "closing_due", "closing_amount", "no_claims",
 	"common_ref", "from_client", "to_client"}
 
 // RecordDate names a field in which people give a payout's record date. ResolveDates replaces it with the field record,
@@ -39,7 +39,8 @@ func (r *reader) schedule() instruction.Schedule {
 	r.err = cmp.Or(r.err, err)
 	return instruction.Schedule{Traded: r.date("trade_date"), Due: r.time("due"), GiveUp: r.time("give_up"),
 		Wait: r.flag("wait"), Hold: r.flag("hold"), Partial: r.flag("partial"), Priority: priority, NoClaims: r.flag("no_claims"),
-		Links: instruction.Links{With: r.fields["with"], After: r.fields["after"]}, Repo: instruction.Repo{Due: r.time("closing_due"), Amount: r.number("closing_amount")},
+		Links:    instruction.Links{With: r.fields["with"], After: r.fields["after"], ToColleague: r.flag("link_colleague")},
+		Repo:     instruction.Repo{Due: r.time("closing_due"), Amount: r.number("closing_amount")},
 		Matching: instruction.Matching{CommonRef: r.fields["common_ref"], FromClient: r.fields["from_client"], ToClient: r.fields["to_client"]}}
 }
 

@@ -54,7 +54,7 @@ func (g *Gateway) takeInstruction(a arrival) (trouble error) {
 	case a.overtakes && isTwoSided(&in):
 		return errWait
 	}
-	if trouble := g.dropSettledLink(&in.Schedule.Links); trouble != nil {
+	if trouble := g.dropSettledLink(&in.Schedule.Links, in.SendingUser()); trouble != nil {
 		return trouble
 	}
 	// During a replay this may be a repeat, which takes the first one's outcomes for its own.
@@ -62,9 +62,9 @@ func (g *Gateway) takeInstruction(a arrival) (trouble error) {
 	return nil
 }
 
-// dropSettledLink spares an instruction the wait for one that has settled. The ledger would refuse that link, since it
-// doesn't remember how an instruction has ended.
-func (g *Gateway) dropSettledLink(links *instruction.Links) (trouble error) {
+// dropSettledLink spares an instruction the wait for one of the same key that has settled. The ledger would refuse that
+// link, since it doesn't remember how an instruction has ended.
+func (g *Gateway) dropSettledLink(links *instruction.Links, user uint64) (trouble error) {
 	if links.After == "" {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (g *Gateway) dropSettledLink(links *instruction.Links) (trouble error) {
 		return errWait
 	}
 	switch r, err := g.newestReceipt(links.After); {
-	case r != nil && r.Outcome == instruction.Settled && r.Instruction.Kind.IsTrade():
+	case r != nil && r.Outcome == instruction.Settled && r.Instruction.Kind.IsTrade() && r.Instruction.SendingUser() == user:
 		links.After = ""
 	case !errors.Is(err, client.ErrPruned):
 		return err

@@ -27,9 +27,9 @@ func (s *Source) collateral(in instruction.Instruction, now int64) instruction.I
 	case choice == 3 && in.Quantity > 0 && in.Amount > 0:
 		schedule.Partial, schedule.Repo = false, instruction.Repo{Due: max(now, schedule.Due) + 1000*(1+s.Int64N(8)), Amount: in.Amount + 1}
 	case choice == 4:
-		schedule.Links = instruction.Links{After: s.neighbourOf(in)}
+		schedule.Links = instruction.Links{After: s.neighbourOf(in), ToColleague: len(s.earlier)%3 == 0}
 	case choice == 5:
-		schedule.Partial, schedule.Links = false, instruction.Links{With: s.neighbourOf(in)}
+		schedule.Partial, schedule.Links = false, instruction.Links{With: s.neighbourOf(in), ToColleague: len(s.earlier)%3 == 0}
 	}
 	return in
 }

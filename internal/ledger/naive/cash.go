@@ -38,7 +38,7 @@ func (n *Ledger) settlePlain(in instruction.Instruction) instruction.Outcome {
 	cash := n.cashAccountsOf(in)
 	outcome := n.settle(in, cash)
 	if outcome == instruction.Settled && in.Kind.IsTrade() {
-		n.settled[nameOf(in)] = n.now
+		n.settled[sending{nameOf(in), userOf(in)}] = n.now
 	}
 	if outcome != instruction.Settled || cash == (cashAccounts{in.From, in.To}) {
 		return outcome

@@ -32,7 +32,7 @@ type lifecycle struct {
 	inForce instruction.CutOffs
 	tidings []tiding
 	// settled has the time at which each trade that has settled had entered, or was matched or opened.
-	settled map[name]int64
+	settled map[sending]int64
 	cycles
 }
 
@@ -48,7 +48,7 @@ func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle 
 func (l lifecycle) clone(now int64) lifecycle {
 	l.now, l.trades, l.admitted, l.opened = now, slices.Clone(l.trades), slices.Clip(l.admitted), slices.Clip(l.opened)
 	l.cycles, l.revokers, l.settled = l.cycles.clone(), map[uint64]bool{}, copyOf(l.settled)
-	maps.DeleteFunc(l.settled, func(_ name, since int64) bool { return l.lastRegular-since > 10_000 })
+	maps.DeleteFunc(l.settled, func(_ sending, since int64) bool { return l.lastRegular-since > 10_000 })
 	for i, t := range l.trades {
 		l.trades[i] = new(*t)
 	}
@@ -56,8 +56,11 @@ func (l lifecycle) clone(now int64) lifecycle {
 }
 
 // carryOut gives an instruction its first leaf.
-func (n *Ledger) carryOut(in instruction.Instruction, now int64) {
-	outcome := n.decide(in, now)
+func (n *Ledger) carryOut(in instruction.Instruction, wasApproved bool) {
+	outcome := n.refuseForLinks(in, wasApproved)
+	if outcome == 0 {
+		outcome = n.decide(in, n.now)
+	}
 	if outcome != reported {
 		n.addLeaf(in, outcome)
 		n.giveNotice(in, false)
@@ -93,10 +96,10 @@ func (n *Ledger) lapse(t *trade) int64 {
 		days = 20
 	}
 	lapse := n.file.Calendar().Start(n.file.Calendar().AddBusinessDays(t.day, days+t.spared)+1) - 1
-	if t.isSweep() {
+	if t.isSweep() || t.progress.Closing {
 		return instruction.MaxTime
 	}
-	if t.progress.Closing || t.isClaim() {
+	if t.isClaim() {
 		return lapse
 	}
 	for _, in := range t.sides {
@@ -122,9 +125,9 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 	if max(n.now, n.onBusinessDay(in.Schedule.Due)) > giveUpOf(in) {
 		return instruction.Lapsed
 	}
-	own, areOpen := n.linksOf(in)
-	if !areOpen {
-		return instruction.LinkNotOpen
+	own, refusal := n.linksOf(in)
+	if refusal != 0 {
+		return refusal
 	}
 	if n.takesAnothersRef(in) {
 		return instruction.NotPermitted
@@ -343,7 +346,7 @@ func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instru
 	for _, in := range t.sides {
 		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), map[bool]instruction.Outcome{false: outcome, true: instruction.RepoOpened}[opens], progress})
 		if outcome == instruction.Settled && !opens {
-			n.settled[nameOf(in)] = t.since
+			n.settled[sending{nameOf(in), userOf(in)}] = t.since
 		}
 		if outcome.Ended() {
 			n.giveNotice(in, outcome == instruction.Settled)

@@ -53,16 +53,18 @@ func (n *Ledger) isNamedByALink(ref name) bool {
 }
 
 // linksOf returns an entering instruction's own links, and those back to the trades that name it.
-func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
+func (n *Ledger) linksOf(in instruction.Instruction) (l links, refusal instruction.Outcome) {
 	with, after := name{in.Sender(), in.Schedule.With}, name{in.Sender(), in.Schedule.After}
-	if since, hasSettled := n.settled[after]; hasSettled && n.now-since <= 10_000 {
+	if since, hasSettled := n.settled[sending{after, userOf(in)}]; hasSettled && n.now-since <= 10_000 {
 		after = name{}
 	}
 	for _, link := range []name{with, after} {
 		t := n.tradeNamed(link)
-		awaitsApproval := slices.ContainsFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == link })
-		if link.ref != "" && n.isUsed(link) && !awaitsApproval && (t == nil || t.isSweep() || n.overdue(t) || t.revoked != 0) {
-			return l, false
+		if link.ref != "" && n.isUsed(link) && n.waiterNamed(link) == nil && (t == nil || t.isSweep() || n.overdue(t) || t.revoked != 0) {
+			return l, instruction.LinkNotOpen
+		}
+		if t != nil && slices.ContainsFunc(t.sides, func(side instruction.Instruction) bool { return nameOf(side) == link && !mayBind(in, side) }) {
+			return l, instruction.NotPermitted
 		}
 	}
 	if with.ref != "" {
@@ -74,14 +76,55 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, areOpen bool) {
 	for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.tiedTo(), nameOf(in)) && !t.isAmong([]name{with}) }) {
 		l.with = append(l.with, tie{nameOf(*t.terms()), true, in.Sender()})
 	}
-	return l, true
+	return l, 0
+}
+
+// A sending is a ref and the user that sent it, or 0 for the member's own key.
+type sending struct {
+	name
+	user uint64
+}
+
+func userOf(in instruction.Instruction) uint64 {
+	if signers := signersOf(in); len(signers) > 0 && signers[0].isUser() {
+		return signers[0].version
+	}
+	return 0
+}
+
+func mayBind(linking, named instruction.Instruction) bool {
+	return linking.Schedule.ToColleague || userOf(linking) == userOf(named)
+}
+
+func (n *Ledger) waiterNamed(ref name) *Waiter {
+	if i := slices.IndexFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == ref }); i >= 0 {
+		return &n.Waiting[i]
+	}
+	return nil
+}
+
+// refuseForLinks comes before all other rules for an instruction that is carried out.
+func (n *Ledger) refuseForLinks(in instruction.Instruction, wasApproved bool) instruction.Outcome {
+	movesAssets := in.Kind.HasFrom() != in.Kind.HasTo() && in.Kind != instruction.Open || in.Kind == instruction.AskWithdrawal
+	if movesAssets && n.isNamedByALink(nameOf(in)) {
+		return instruction.LinksContradict
+	}
+	for _, link := range []name{{in.Sender(), in.Schedule.With}, {in.Sender(), in.Schedule.After}} {
+		switch w := n.waiterNamed(link); {
+		case link.ref == "":
+		case !n.isUsed(link) && (wasApproved || in.Schedule.ToColleague), w != nil && !w.Kind.IsTrade():
+			return instruction.LinkNotOpen
+		case w != nil && !mayBind(in, w.Instruction):
+			return instruction.NotPermitted
+		}
+	}
+	return 0
 }
 
 func (n *Ledger) takesAnothersRef(in instruction.Instruction) bool {
-	k := signersOf(in)[0]
-	return k.isUser() && slices.ContainsFunc(n.trades, func(t *trade) bool {
+	return slices.ContainsFunc(n.trades, func(t *trade) bool {
 		return slices.Contains(slices.Concat(t.tiedTo(), t.after), nameOf(in)) && slices.ContainsFunc(t.sides, func(side instruction.Instruction) bool {
-			return side.Sender() == k.member && (side.Schedule.With == in.Ref || side.Schedule.After == in.Ref) && !k.hasSigned(side)
+			return side.Sender() == in.Sender() && (side.Schedule.With == in.Ref || side.Schedule.After == in.Ref) && !mayBind(side, in)
 		})
 	})
 }

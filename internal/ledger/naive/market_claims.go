@@ -35,7 +35,8 @@ func (n *Ledger) bearsClaim(t *trade) bool {
 
 func (n *Ledger) raiseClaim(of *trade, coupon *payout) {
 	if claim, isOwed := n.claimFor(of, coupon); isOwed {
-		of.claimedAtPar = min(of.claimedAtPar+(claim.Amount+99)/100, 1e18)
+		par, _ := instruction.ParseAmount(claim.Currency, "1")
+		of.claimedAtPar = min(of.claimedAtPar+(claim.Amount+par-1)/par, 1e18)
 		n.enterClaim(claim, of, links{after: []name{nameOf(coupon.Instruction)}})
 	}
 }

@@ -86,7 +86,7 @@ func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
 
 func (n *Ledger) stakeInRequest(k keyName, request instruction.Instruction) stake {
 	if strings.HasPrefix(request.Target, "~claim-") {
-		if request.Kind == instruction.Hold || request.Kind == instruction.Modify {
+		if request.Kind == instruction.Modify {
 			return stake{allAccounts: true}
 		}
 		return stake{allAccounts: true, gives: map[string]uint64{"any claim": math.MaxInt64}}
@@ -142,7 +142,7 @@ func (n *Ledger) judge(in instruction.Instruction) {
 			}
 		}
 		if lacking == nil {
-			n.carryOut(in, n.now)
+			n.carryOut(in, false)
 		} else {
 			n.await(in, lacking)
 		}

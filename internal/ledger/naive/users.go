@@ -97,7 +97,8 @@ func (n *Ledger) maySign(in instruction.Instruction) bool {
 		return strings.HasSuffix(in.Ref, approvalHash(in))
 	}
 	for _, link := range []string{in.Schedule.With, in.Schedule.After} {
-		if link != "" && len(n.users[sender].Accounts) > 0 && !strings.HasPrefix(link, n.users[sender].Prefix) {
+		isOwn := strings.HasPrefix(link, n.users[sender].Prefix) || sender.hasMadeUp(link)
+		if in.Schedule.ToColleague && len(n.users[sender].Accounts) > 0 || !in.Schedule.ToColleague && link != "" && !isOwn {
 			return false
 		}
 	}

@@ -69,9 +69,10 @@ func (n *Ledger) approve(in instruction.Instruction) instruction.Outcome {
 	}
 	if target := w.Instruction; n.hasEnough(w) {
 		if n.stopWaiting(target); n.authorised(target) && n.allHaveAccounts(target) {
-			n.carryOut(target, n.now)
+			n.carryOut(target, true)
 		} else {
 			n.addLeaf(target, instruction.NotPermitted)
+			n.giveNotice(target, false)
 		}
 	}
 	return instruction.Settled
@@ -108,6 +109,7 @@ func (n *Ledger) endWaiters(some []Waiter, ending instruction.Outcome) {
 	for _, w := range some {
 		n.stopWaiting(w.Instruction)
 		n.addLeaf(w.Instruction, ending)
+		n.giveNotice(w.Instruction, false)
 	}
 }
 

@@ -62,10 +62,12 @@ type OpenInstruction struct {
 	// Newest is the instruction's newest leaf. Its height is zero until the instruction has had a leaf.
 	Newest Ref
 	Sender uint32
+	// User is its SendingUser.
+	User uint32
 }
 
 func NewOpenInstruction(in *instruction.Instruction, body []byte, sender uint32) OpenInstruction {
-	return OpenInstruction{bytes.Clone(body), NameOf(in), sender}
+	return OpenInstruction{bytes.Clone(body), NameOf(in), sender, uint32(in.SendingUser())}
 }
 
 // NameOf returns an instruction's Ref, without the height and index of an outcome.

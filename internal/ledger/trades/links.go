@@ -136,9 +136,11 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 		}
 		l := link{key: instruction.KeyOfRef(p.Sender(), ref), after: i == 1}
 		switch target, open := x.register.findEntered(l.key); {
-		case target == nil && taken[i] && l.after && x.hasJustSettled(l.key):
+		case target == nil && taken[i] && l.after && x.hasJustSettled(l.key, p.SendingUser()):
 		case target == nil && taken[i], target != nil && (open == target.request || target.kind == instruction.Sweep || !x.isLive(target)):
 			return instruction.LinkNotOpen
+		case target != nil && uint64(open.User) != p.SendingUser() && !p.Schedule.ToColleague:
+			return instruction.NotPermitted
 		case target == nil || !l.after || !target.closing:
 			t.addLink(l)
 		}
@@ -157,18 +159,12 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 	return state.Unrefused
 }
 
-// isPromisedToAnother reports whether a user has taken a ref that another key's link names. A payment of one cent could
-// otherwise set that key's trade free.
+// isPromisedToAnother reports whether a trade has taken a ref that a link keeps for another key.
 func (x *Run) isPromisedToAnother(p *state.Prepared) bool {
-	signer := p.Signatures[0]
-	if signer.KeyVersion < instruction.FirstUser {
-		return false
-	}
 	for key := range x.queues.links.from(link{key: p.OwnKey}) {
 		for _, side := range x.register.trade(key.number()).instructions() {
-			in := &x.signed
-			_ = in.ParseBody(side.Body) // It has parsed before.
-			if in.Sender() == signer.Member && (in.Schedule.With == p.Ref || in.Schedule.After == p.Ref) && !in.IsSignedWith(signer.Member, signer.KeyVersion) {
+			if in := &x.signed; uint64(side.User) != p.SendingUser() && in.ParseBody(side.Body) == nil &&
+				in.Sender() == p.Sender() && (in.Schedule.With == p.Ref || in.Schedule.After == p.Ref) && !in.Schedule.ToColleague {
 				return true
 			}
 		}

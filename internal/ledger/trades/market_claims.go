@@ -2,6 +2,7 @@ package trades
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -14,10 +15,14 @@ import (
 // maxClaims bounds one trade's open claims. Otherwise an issuer could multiply the open trades by paying tiny coupons.
 const maxClaims = 4
 
+// atPar returns the face amount that a claim comes to, rounded up.
+//
 // An issuer declares coupons alone, and could take all the cash of anyone who fails to deliver to it. So once a trade's
 // claims add up to more than its quantity at par, each waits for its payer's release. The trade's amount would be no
 // bound: it counts against no limit of the seller's, and need never be paid.
-const minorUnitsAtPar = 100
+func atPar(claim *instruction.Instruction) uint64 {
+	return (claim.Amount-1)/uint64(math.Pow10(instruction.Decimals(claim.Currency))) + 1
+}
 
 // becomeClaim gives a trade that tradeOf has made of a Claim what its terms imply.
 func (t *trade) becomeClaim() {
@@ -51,7 +56,7 @@ func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) {
 	for _, coupon := range coupons {
 		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
 		if key := claim.RefKey(); isOwed && len(own.claims) < maxClaims && !slices.Contains(own.claims, key) {
-			own.claims, own.claimed = append(own.claims, key), min(own.claimed+(claim.Amount-1)/minorUnitsAtPar+1, t.whole.Quantity+1)
+			own.claims, own.claimed = append(own.claims, key), min(own.claimed+atPar(&claim), t.whole.Quantity+1)
 			x.raise(&claim, t, t.closing, link{key: coupon.RefKey(), after: true})
 		}
 	}
@@ -80,13 +85,18 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 	x.admit(&t, x.Calendar.DateAt(claim.Record)-1)
 }
 
-// claimAhead raises the claims of a trade that an instruction has just settled, if the clock has yet to review it.
-func (x *Run) claimAhead(settled *trade) {
+// couponsUnreviewed returns those that a trade owes claims for, and whose record times the clock has yet to review.
+func (x *Run) couponsUnreviewed(t *trade) []*instruction.Instruction {
 	first := x.Clock + 1
 	if x.register.recording {
 		first = x.Clock
 	}
-	if coupons := x.couponsOwed(settled, first); len(coupons) > 0 {
-		x.raiseClaims(new(*settled), coupons)
+	return x.couponsOwed(t, first)
+}
+
+// claimAhead raises the claims of a trade that a request has just ended, since it had no room to await its turn.
+func (x *Run) claimAhead(ended *trade) {
+	if coupons := x.couponsUnreviewed(ended); len(coupons) > 0 {
+		x.raiseClaims(new(*ended), coupons)
 	}
 }

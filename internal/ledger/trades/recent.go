@@ -15,7 +15,8 @@ import (
 // recentTime is how many milliseconds after its entry or match a trade is remembered. It is the longest wait of a transfer.
 const recentTime = 10_000
 
-// A settlement has the first word of a ref's key. To collide with another member's would take 2^64 tries.
+// A settlement has the first word of a ref's key, plus its sending user, so that only that user's links find it. To collide
+// with another's would take 2^64 tries.
 type settlement struct {
 	word  uint64
 	since int64
@@ -42,14 +43,14 @@ func (x *Run) TransferPlainly(p *state.Prepared, body []byte) instruction.Outcom
 
 func (x *Run) notePlain(p *state.Prepared, outcome instruction.Outcome) instruction.Outcome {
 	if outcome == instruction.Settled || outcome == state.Reported { // Only one that settles writes its own leaf.
-		x.noteSettlement(p.OwnKey, x.Now)
+		x.noteSettlement(p.OwnKey, p.SendingUser(), x.Now)
 	}
 	return outcome
 }
 
-func (x *Run) noteSettlement(key instruction.RefKey, since int64) {
+func (x *Run) noteSettlement(key instruction.RefKey, user uint64, since int64) {
 	if r := &x.register.recent; x.Now-since <= recentTime {
-		r.settlements = append(r.settlements, settlement{wordOf(key), since})
+		r.settlements = append(r.settlements, settlement{wordOf(key) + user, since})
 	}
 }
 
@@ -61,7 +62,7 @@ func (x *Run) ForgetSettlements() {
 	}
 }
 
-func (x *Run) hasJustSettled(key instruction.RefKey) bool {
+func (x *Run) hasJustSettled(key instruction.RefKey, user uint64) bool {
 	r, index := &x.register.recent, &x.queues.recent
 	if index.next < r.forgotten || index.since.Len() > 2*len(r.settlements) {
 		*index = recentIndex{next: r.forgotten}
@@ -70,7 +71,7 @@ func (x *Run) hasJustSettled(key instruction.RefKey) bool {
 		index.since.Set(s.word, s.since)
 	}
 	index.next = r.forgotten + len(r.settlements)
-	return x.Now-index.since.Get(wordOf(key)) <= recentTime
+	return x.Now-index.since.Get(wordOf(key)+user) <= recentTime
 }
 
 func (r *recent) encode(e codec.Encoder) {

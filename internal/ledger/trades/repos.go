@@ -3,7 +3,6 @@ package trades
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -13,6 +12,7 @@ import (
 
 // A repo is one trade that settles twice. When its opening leg has settled, it turns round and awaits its closing date.
 // So no closing leg can exist without its opening, and it needs no room, ref or match of its own.
+// That leg is a debt, and never lapses. Otherwise whoever could hold it could make the loan a gift.
 
 func (t *trade) isRepo() bool { return t.extra().repo != instruction.Repo{} }
 
@@ -36,7 +36,7 @@ func (t *trade) matchedTimes() int64 {
 func (t *trade) turnRound() {
 	t.seller, t.buyer, t.whole.Amount = t.buyer, t.seller, t.extras.repo.Amount
 	t.sellersCash, t.buyersCash = t.buyersCash, t.sellersCash
-	t.closing, t.wait, t.immediate, t.giveUp = true, true, false, math.MaxInt64
+	t.closing, t.wait, t.immediate, t.giveUp = true, true, false, instruction.MaxTime
 }
 
 // open has a repo await its closing leg, now that its opening leg has settled.
@@ -49,7 +49,7 @@ func (x *Run) open(t *trade) {
 	}
 	t.awaitDate()
 	t.setDay(x.Calendar.DateAt(t.due), x.Calendar)
-	x.roll(t) // It has 60 days, so this can't end it.
+	x.roll(t) // It never lapses.
 }
 
 // closeInCash follows the ending of a closing leg whose bond has been repaid. Its two claims settle together.

@@ -145,7 +145,7 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 			open.Body = bytes.Clone(open.Body) // The body must outlive its block.
 		}
 		if x.EmitFor(open, outcome, shared); outcome == instruction.Settled {
-			x.noteSettlement(open.Newest.Key, t.since)
+			x.noteSettlement(open.Newest.Key, uint64(open.User), t.since)
 		}
 	}
 	request := t.request
@@ -165,7 +165,7 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 	for i := 0; t.followed && i < len(t.instructions()); i++ {
 		x.NoteEnding(t.sides[i].Newest.Key, !outcome.Refused())
 	}
-	if x.Overtaking && old != nil && outcome == instruction.Settled {
+	if x.Overtaking && old != nil && outcome.Ended() {
 		x.claimAhead(old)
 	}
 }

@@ -143,7 +143,7 @@ func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to 
 	if t.wishes.set(instruction.BothSides, instruction.Change{Priority: &s.Priority, Partial: &s.Partial}); s.Repo != (instruction.Repo{}) {
 		t.setRepo(s.Repo)
 	}
-	t.sides[0] = state.OpenInstruction{Body: body, Newest: name, Sender: sender}
+	t.sides[0] = state.OpenInstruction{Body: body, Newest: name, Sender: sender, User: uint32(in.SendingUser())}
 	return t
 }
 
@@ -214,7 +214,7 @@ func (t *trade) setLapse(calendar genesis.Calendar) {
 	}
 	days, t.lapse = days+t.extra().holidays, t.giveUp
 	// Most trades give up sooner than that, which saves counting the business days.
-	if t.kind != instruction.Sweep && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
+	if t.kind != instruction.Sweep && !t.closing && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
 		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
 	}
 }

@@ -121,7 +121,8 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	}
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
-	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey))
+	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
+		len(x.couponsUnreviewed(target)) > 0)
 }
 
 func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction.Outcome {

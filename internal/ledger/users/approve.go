@@ -110,6 +110,7 @@ func (x *Run) release(w *waiter) {
 func (x *Run) end(w *waiter, ending instruction.Outcome) {
 	x.register.remove(w)
 	x.EmitFor(new(w.OpenInstruction), ending, nil)
+	x.CreditWatcher.NoteEnding(w.Newest.Key, false)
 }
 
 // Cancel cancels the target if it awaits approval, and the key has signed it or could approve it for one that has. It

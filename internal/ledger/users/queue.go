@@ -118,3 +118,11 @@ func (q *queue) AppendListed(items []state.OpenTrade, member, first uint64, limi
 	}
 	return items, 0
 }
+
+// TermsUnder returns the instruction that awaits approval under a ref, or nil. It must not be changed.
+func (q *queue) TermsUnder(key instruction.RefKey) *instruction.Instruction {
+	if w := q.byRef.Get(wordsOf(key)); w != nil {
+		return w.terms
+	}
+	return nil
+}

@@ -6,7 +6,6 @@
 package users
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"strings"
@@ -129,21 +128,34 @@ func (r *Register) Authorise(in *instruction.Instruction, now int64) error {
 		case rights == ownKeysRights:
 		case rights.Role < leastRole(in, i):
 			return fault(instruction.SignerNotPermitted, s.Member, s.KeyVersion, fmt.Sprintf("has the role %v, which may not sign this %v", rights.Role, in.Kind))
-		case i == 0 && in.Kind != instruction.Approve && !strings.HasPrefix(in.Ref, rights.Prefix) && !hasMadeUpRef(in):
+		case i == 0 && in.Kind != instruction.Approve && !mayUse(in, in.Ref, rights):
 			return instruction.SignerNotPermitted.At("ref", "this user's refs must begin with %q", rights.Prefix)
-		case i == 0 && !rights.HasAllAccounts() && !linksWithin(in, rights.Prefix): // A link can keep a colleague's trade from settling.
-			return instruction.SignerNotPermitted.At("schedule", "this user may link only to refs that begin with %q", rights.Prefix)
+		case i == 0 && !mayLink(in, rights):
+			return instruction.SignerNotPermitted.At("schedule", "this user may link only to its own refs, which begin with %q, and link_colleague takes all accounts", rights.Prefix)
 		}
 	}
 	return nil
 }
 
-func linksWithin(in *instruction.Instruction, prefix string) bool {
-	return strings.HasPrefix(cmp.Or(in.Schedule.With, prefix), prefix) && strings.HasPrefix(cmp.Or(in.Schedule.After, prefix), prefix)
+// mayLink keeps a user to its own refs, since a link claims a ref that is unused, and can keep a trade from settling.
+func mayLink(in *instruction.Instruction, rights *instruction.Rights) bool {
+	if in.Schedule.ToColleague {
+		return rights.HasAllAccounts()
+	}
+	for ref := range in.Schedule.Named {
+		if !mayUse(in, ref, rights) {
+			return false
+		}
+	}
+	return true
 }
 
-func hasMadeUpRef(in *instruction.Instruction) bool {
-	return strings.HasPrefix(in.Ref, "~") && in.Ref == instruction.Signer{KeyVersion: in.Signatures[0].KeyVersion}.OwnRef(in.Ref)
+func mayUse(in *instruction.Instruction, ref string, rights *instruction.Rights) bool {
+	return strings.HasPrefix(ref, rights.Prefix) || isMadeUpBySender(in, ref)
+}
+
+func isMadeUpBySender(in *instruction.Instruction, ref string) bool {
+	return strings.HasPrefix(ref, "~") && ref == instruction.Signer{KeyVersion: in.Signatures[0].KeyVersion}.OwnRef(ref)
 }
 
 // leastRole returns the role that it takes to be one of an instruction's signers. A kind that is not named here takes the
@@ -163,7 +175,7 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	case instruction.Approve:
 		return instruction.Approver
 	case instruction.RevokeUser:
-		if in.Version == in.Signatures[0].KeyVersion && hasMadeUpRef(in) {
+		if in.Version == in.Signatures[0].KeyVersion && isMadeUpBySender(in, in.Ref) {
 			return instruction.Reader
 		}
 		return instruction.Root

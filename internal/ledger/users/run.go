@@ -105,8 +105,9 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 	if in.Kind == instruction.Cancel && terms.Kind != instruction.Claim {
 		terms = forgoneByCancelling(terms, signer.Member)
 	}
-	// To hold or modify gives nothing away. To release does, unless the same key has already answered for the trade.
-	if terms == nil || in.Kind == instruction.Hold || in.Kind == instruction.Modify || in.Kind == instruction.Release && terms.IsSignedWith(signer.Member, signer.KeyVersion) {
+	// To hold or modify gives nothing away, though a claim that is held lapses. To release does, unless the same key has
+	// already answered for the trade.
+	if terms == nil || in.Kind == instruction.Hold && terms.Kind != instruction.Claim || in.Kind == instruction.Modify || in.Kind == instruction.Release && terms.IsSignedWith(signer.Member, signer.KeyVersion) {
 		return true
 	}
 	s := stakeOf(terms, signer.Member)

@@ -30,6 +30,7 @@ export function checkLinksAndRepo({ kind, ref, schedule = {} }: Terms): void {
   const { due = 0n, partial, closingDue = 0n, closingAmount = 0n } = schedule;
   const links = [schedule.with, schedule.after].filter(Boolean) as string[];
   for (const link of links) checkRef(link, "a link");
+  check(!schedule.linkColleague || links.length > 0, "linkColleague needs with or after");
   check(new Set([ref, ...links]).size === 1 + links.length, "ref, with and after must all differ");
   check(!partial || !(schedule.with || closingDue), "a repo, or a trade that settles with another, can't settle in parts");
   if (!closingDue && !closingAmount) return;

@@ -32,6 +32,8 @@ export interface Schedule {
   /** The sender's other refs: it settles together with one, and only after the other. See docs/specification/collateral.md. */
   with?: string;
   after?: string;
+  /** Both name trades of the same key. With this they may be those of the member's other keys, if they have been sent already. */
+  linkColleague?: boolean;
   /** These make it a repo. At that time the securities go back, for that amount. Both sides must give the same. */
   closingDue?: bigint;
   closingAmount?: bigint;
@@ -41,8 +43,8 @@ export interface Schedule {
 
 /** Set in a schedule's flags when the optional matching terms follow. */
 const matchingBit = 32;
-/** Likewise for the links, and for a second byte of flags, which has the last two. */
-const [linksBit, moreBit, noClaimsBit, repoBit] = [64, 128, 1, 2];
+/** Likewise for the links, and for a second byte of flags, which has the last three. */
+const [linksBit, moreBit, noClaimsBit, repoBit, colleagueBit] = [64, 128, 1, 2, 4];
 const maxClientSize = 71;
 
 export const dayMs = 86_400_000;
@@ -91,7 +93,7 @@ export function encodeSchedule(schedule: Schedule = {}): Uint8Array {
   const texts = (...terms: (string | undefined)[]) => (terms.some(Boolean) ? terms.map((term) => sized(term ?? "")) : []);
   const [matching, links] = [texts(commonRef, fromClient, toClient), texts(schedule.with, after)];
   const repo = closingDue || closingAmount ? [varint(closingDue ?? 0n), varint(closingAmount ?? 0n)] : [];
-  const more = (repo.length > 0 ? repoBit : 0) | (schedule.noClaims ? noClaimsBit : 0);
+  const more = (repo.length > 0 ? repoBit : 0) | (schedule.noClaims ? noClaimsBit : 0) | (schedule.linkColleague ? colleagueBit : 0);
   const bits = (wait ? 1 : 0) | (hold ? 2 : 0) | (partial ? 4 : 0) | (priorities.indexOf(priority ?? "normal") << 3)
     | (matching.length > 0 ? matchingBit : 0) | (links.length > 0 ? linksBit : 0) | (more ? moreBit : 0);
   const bytes = join([u8(bits), more ? u8(more) : "", varint(tradeDate === undefined ? 0 : dayOf(tradeDate)), varint(due ?? 0n), varint(giveUp ?? 0n), ...matching, ...links, ...repo]);
@@ -108,7 +110,7 @@ export function readSchedule(reader: Reader): Schedule {
   const bits = reader.u8();
   const [more, day, due, giveUp] = [bits & moreBit ? reader.u8() : 0, reader.varint(), reader.varint(), reader.varint()];
   const rank = (bits % matchingBit) >> 3;
-  check(rank < priorities.length && day <= maxDay && more <= (noClaimsBit | repoBit) && (more > 0) === (bits >= moreBit), "the schedule is malformed");
+  check(rank < priorities.length && day <= maxDay && more <= (noClaimsBit | repoBit | colleagueBit) && (more > 0) === (bits >= moreBit), "the schedule is malformed");
   const [commonRef, fromClient, toClient] = readTexts(reader, bits & matchingBit ? 3 : 0);
   const [together, after] = readTexts(reader, bits & linksBit ? 2 : 0);
   const [closingDue, closingAmount] = more & repoBit ? [reader.varint(), reader.varint()] : [];
@@ -116,7 +118,7 @@ export function readSchedule(reader: Reader): Schedule {
   const schedule = withoutBlanks<Schedule>({
     tradeDate: day > 0n ? dateOf(Number(day)) : undefined, due, giveUp,
     wait: (bits & 1) > 0, hold: (bits & 2) > 0, partial: (bits & 4) > 0, priority: rank > 0 ? priorities[rank] : undefined,
-    commonRef, fromClient, toClient, with: together, after, closingDue, closingAmount, noClaims: (more & noClaimsBit) > 0,
+    commonRef, fromClient, toClient, with: together, after, closingDue, closingAmount, noClaims: (more & noClaimsBit) > 0, linkColleague: (more & colleagueBit) > 0,
   });
   check(Object.keys(schedule).length > 0, "the schedule is empty");
   return schedule;
@@ -141,7 +143,7 @@ export const changeCodec: Codec<Change> = {
 const withoutBlanks = <T extends object>(values: T): T => Object.fromEntries(Object.entries(values).filter(([, value]) => value)) as T;
 
 export function checkSchedule(schedule: Schedule, ofSecurities: boolean, oneSided: boolean): void {
-  const { tradeDate, due = 0n, giveUp = 0n, wait, hold, partial, priority = "normal", commonRef, fromClient, toClient, with: _with, after: _after, closingDue: _due, closingAmount: _amount, noClaims: _noClaims, ...others } = schedule;
+  const { tradeDate, due = 0n, giveUp = 0n, wait, hold, partial, priority = "normal", commonRef, fromClient, toClient, with: _with, after: _after, closingDue: _due, closingAmount: _amount, noClaims: _noClaims, linkColleague: _colleague, ...others } = schedule;
   check(Object.keys(others).length === 0, `a schedule has no ${Object.keys(others)[0]}`);
   check(priorities.includes(priority), "priority must be normal, high or top");
   check(due <= maxTime && giveUp <= maxTime, "due and giveUp must be between the years 1970 and 9999");
@@ -209,7 +211,7 @@ export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial,
   return withoutBlanks({
     trade_date: tradeDate, due: describeTime(due), give_up: describeTime(giveUp), wait: wait && "true", hold: hold && "true", partial: partial && "true", priority,
     common_ref: commonRef, from_client: fromClient, to_client: toClient,
-    with: more.with, after: more.after, closing_due: describeTime(more.closingDue), closing_amount: more.closingAmount, no_claims: more.noClaims && "true",
+    with: more.with, after: more.after, closing_due: describeTime(more.closingDue), closing_amount: more.closingAmount, link_colleague: more.linkColleague && "true", no_claims: more.noClaims && "true",
     ...(progress && {
       moved_quantity: progress.moved.quantity, moved_amount: progress.moved.amount,
       total_quantity: total("quantity"), total_amount: total("amount"),

@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// instruction.Links says what a link may bind to. Package trades sees to that among open trades. This is the part that
+// depends on refs and approvals, and so on no backlog.
+
+// checkLinks refuses links to refs that are still blank, if someone is to have read their trades. It also keeps a link
+// from claiming a ref that awaits approval, if that instruction would be refused for it.
+func (x *execution) checkLinks(p *state.Prepared, wasApproved bool) instruction.Outcome {
+	for ref := range p.Schedule.Named {
+		waiting := x.users.TermsUnder(instruction.KeyOfRef(p.Sender(), ref))
+		switch {
+		case waiting == nil && (wasApproved || p.Schedule.ToColleague) && !x.IsTaken(p.Sender(), ref), waiting != nil && !waiting.Kind.IsTrade():
+			return instruction.LinkNotOpen
+		case waiting != nil && waiting.SendingUser() != p.SendingUser() && !p.Schedule.ToColleague:
+			return instruction.NotPermitted
+		}
+	}
+	return state.Unrefused
+}
+
+// movesAlone reports whether a kind moves assets, and can't wait for a trade that is linked to it. The open trades see to a Sweep.
+func movesAlone(kind instruction.Kind) bool {
+	switch kind {
+	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw, instruction.AskWithdrawal, instruction.Coupon, instruction.Repay:
+		return true
+	}
+	return false
+}
