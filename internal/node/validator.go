@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +46,7 @@ type validator struct {
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
 	v := &validator{peerNode: newPeerNode(newFront(options, options.Home.Paths.Data, "listen.admin", options.Home.Listen.Admin)), self: self}
 	defer v.close()
-	if err := startUp(v.prepare, v.identify, v.listenForAdmin, v.openEngine, v.listenForPeers); err != nil {
+	if err := v.startUpQuietly(v.prepare, v.identify, v.listenForAdmin, v.openEngine, v.listenForPeers); err != nil {
 		return err
 	}
 	v.assemble()
@@ -57,6 +59,22 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 	}
 	v.log.Info("stopped", "final", v.engine.Status().Final)
 	return nil
+}
+
+// startUpQuietly is startUp at the priority of a background job, with few collections of garbage. When 20 validators start on
+// one small machine, they then take little from those that are voting there. After a stall nobody is, and they lose nothing.
+// Whatever follows runs at the usual priority, since a validator that stood back would be the last to learn that it is needed.
+func (v *validator) startUpQuietly(steps ...func() error) error {
+	const startPercent = 300 // Go then collects from 12 MB on.
+	if !v.OwnsProcess {
+		return startUp(steps...)
+	}
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(startPercent))
+	}
+	var quiet background
+	defer quiet.stop()
+	return quiet.run(func() error { return startUp(steps...) })
 }
 
 // identify reads the validator's keys, and looks for them in the genesis to find its index. If the validator joined

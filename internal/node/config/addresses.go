@@ -44,7 +44,7 @@ func ReadAddresses(path string) ([]Address, error) {
 func parseAddresses(text []byte) (addresses []Address, err error) {
 	format := csvfile.Format{Columns: []string{"validator", "peer", "api", "region?", "ledger?"}, NoOthers: true, NoShortLines: true}
 	err = format.Read(bytes.NewReader(text), func(row *csvfile.Row) {
-		address := Address{Peer: row.Word("peer"), API: row.Word("api"), Region: row.Word("region"), Ledger: row.Word("ledger")}
+		address := Address{Peer: row.Trimmed("peer"), API: row.Trimmed("api"), Region: row.Word("region"), Ledger: row.Trimmed("ledger")}
 		row.Refuse(errors.Join(
 			demand(row.Trimmed("validator") == strconv.Itoa(len(addresses)), "validator: expected %d, since validators count from 0 in the order of genesis", len(addresses)),
 			checkAddress("peer", address.Peer),

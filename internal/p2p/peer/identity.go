@@ -83,7 +83,7 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index)
 		}
 		return nil
 	}, t.protocols.link, newPass(known.Key, t.protocols.link, want)))
-	err := s.handshake(ctx)
+	err := s.handshake(ctx, t.handshakes)
 	if err == nil && !known.allows(want, s.theirs) {
 		s.close()
 		err = fmt.Errorf("validator %d shows a key that it has replaced", want)
@@ -117,18 +117,25 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		if b, found := t.bearerOf(hello.SupportedProtos); found && visit.sit(b) {
 			return nil, nil
 		}
+		s.socket.shift.pause()
+		defer s.socket.shift.resume()
 		return nil, visit.stand(ctx)
 	}
 	s.tls = gate.Server(&s.socket, config)
-	err = s.handshake(ctx)
+	err = s.handshake(ctx, t.handshakes)
 	return s, caller, err
 }
 
 // handshake closes the stream if it fails.
-func (s *stream) handshake(ctx context.Context) error {
+func (s *stream) handshake(ctx context.Context, bench workbench) error {
 	if err := tune(s.socket.Conn); err != nil {
 		s.close()
 		return err
 	}
+	s.socket.shift = bench.begin(ctx)
+	defer func() {
+		s.socket.shift.pause()
+		s.socket.shift = nil
+	}()
 	return s.tls.Handshake(ctx, maxHandshakeBytes)
 }

@@ -95,6 +95,14 @@ type corkedSocket struct {
 	// Any other write is TLS answering the peer, which no honest peer asks for. It could wait for good, with the locks
 	// that the sender of the next vote needs, so it ends the connection instead.
 	linked bool
+	// shift is nil once the handshake is over. A handshake never waits to write, since the kernel has room for all of it.
+	shift *shift
+}
+
+func (s *corkedSocket) Read(into []byte) (int, error) {
+	s.shift.pause()
+	defer s.shift.resume()
+	return s.Conn.Read(into)
 }
 
 // cork sets the buffer that collects writes, and returns what the previous buffer collected.

@@ -81,6 +81,7 @@ type Transport struct {
 	links               map[stake.Index]*link
 	linking             sync.RWMutex
 	firstDials, redials turns
+	handshakes          workbench
 
 	introducer Introducer
 	caller     atomic.Value
@@ -109,6 +110,7 @@ func New(config Config) *Transport {
 		links:           map[stake.Index]*link{},
 		firstDials:      turns{free: maxFirstDials, longest: firstDialTurn},
 		redials:         turns{free: maxRedials, longest: redialTurn, chargesFailures: true},
+		handshakes:      newWorkbench(),
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
 		banWarnings:     rate.NewLimiter(rate.Every(banWarningGap), banWarningBurst),

@@ -293,10 +293,7 @@ func (r *Roster) Retired() []stake.Index { return slices.Collect(r.retired.All()
 // Addresses returns where a validator may be found, the likeliest first. What the chain says overrides the founders'
 // list. As in that list, the API's address is a URL.
 func (r *Roster) Addresses(validator stake.Index) (all []epoch.Addresses) {
-	var founded epoch.Addresses
-	if int(validator) < len(r.founders) {
-		founded = r.founders[validator]
-	}
+	founded := r.founded(validator)
 	for _, entry := range r.entries(validator) {
 		given := entry.Addresses
 		if given.API != "" {
@@ -329,7 +326,10 @@ func PortsAbove(address string, ports int) string {
 // ledgerAddress returns the address of a validator's ledger node: the one given, or else LedgerPortOffset ports above
 // its peer address. So a leaf that grows into a relay need not publish a new address.
 func ledgerAddress(given epoch.Addresses) string {
-	return cmp.Or(given.Ledger, PortsAbove(given.Peer, LedgerPortOffset))
+	if given.Ledger != "" || given.Peer == "" {
+		return given.Ledger
+	}
+	return PortsAbove(given.Peer, LedgerPortOffset)
 }
 
 // Len returns the number of validators in the roster's longest table.
@@ -337,10 +337,20 @@ func (r *Roster) Len() int { return len(cmp.Or(r.Proposed, r.Latest).Validators)
 
 // Region returns a validator's region, which is empty if nobody has said.
 func (r *Roster) Region(validator stake.Index) string {
-	if all := r.Addresses(validator); len(all) > 0 {
-		return all[0].Region
+	for _, each := range r.all() {
+		if each != nil && int(validator) < len(each.Validators) {
+			return cmp.Or(each.Validators[validator].Addresses.Region, r.founded(validator).Region)
+		}
 	}
 	return ""
+}
+
+// founded returns a validator's addresses in the founders' list, if it is there.
+func (r *Roster) founded(validator stake.Index) (founded epoch.Addresses) {
+	if int(validator) < len(r.founders) {
+		return r.founders[validator]
+	}
+	return founded
 }
 
 // Near returns the validators of one's own region.
