@@ -43,24 +43,28 @@ type bucketHome struct {
 func newBucketCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bucket",
-		Short: "Prepare and check the bucket that has an archive's history, and recover its key",
+		Short: "Prepare and check the bucket that has an archive's history, and recover or rotate its key",
 		Long:  "These commands use the section [bucket] of a node's config.toml. The node may be running. docs/bucket.md has the steps.",
 	}
 	h := new(bucketHome)
 	var recipients []string
 	var from uint64
 	create := h.command("init", "Make a new bucket's key, and a recovery key to keep offline", func(command *cobra.Command) error { return h.create(command, recipients) })
-	create.Flags().StringArrayVar(&recipients, "also", nil, "a further post-quantum age `RECIPIENT`, whose identity can recover the key too")
+	rotate := h.command("rotate", "Change the key that new objects are encrypted with, and who can recover it", func(command *cobra.Command) error { return h.rotate(command, recipients) })
+	for _, each := range []*cobra.Command{create, rotate} {
+		each.Flags().StringArrayVar(&recipients, "also", nil, "a further post-quantum age `RECIPIENT`, whose identity can recover the key too")
+	}
+	reencrypt := h.command("reencrypt", "Encrypt the objects from before a rotation again, so that the old key opens none", h.reencrypt)
 	check := h.command("check", "Read the whole bucket, and check it against the chain's proofs", func(command *cobra.Command) error { return h.check(command, from) })
 	check.Flags().Uint64Var(&from, "from", 0, "the first `VOLUME`, to go on with a check that was cut short")
 	restore := h.command("recover", "Get the bucket's key back from the bucket, with the recovery key", h.restore)
 	rehearse := h.command("rehearse", "Recover the key in memory and read history with it, changing nothing", h.rehearse)
-	for _, each := range []*cobra.Command{create, restore, rehearse} {
+	for _, each := range []*cobra.Command{create, rotate, restore, rehearse} {
 		each.Use += " --recovery-key FILE"
 		each.Flags().StringVar(&h.recoveryKey, "recovery-key", "", "the `FILE` of the recovery key, which is an age identity")
 		cli.Require(each, "recovery-key")
 	}
-	command.AddCommand(create, rehearse, restore, check)
+	command.AddCommand(create, rehearse, restore, check, rotate, reencrypt)
 	return command
 }
 
@@ -99,13 +103,9 @@ func (h *bucketHome) load() error {
 
 // create saves both keys before it writes to the bucket, so it can be run again if it is cut short.
 func (h *bucketHome) create(command *cobra.Command, others []string) error {
-	var recipients []age.Recipient
-	for _, text := range others {
-		recipient, err := age.ParsePostQuantumRecipients(strings.NewReader(text))
-		if err != nil {
-			return fmt.Errorf("--also: %w", err)
-		}
-		recipients = append(recipients, recipient...)
+	recipients, err := parseRecipients(others)
+	if err != nil {
+		return err
 	}
 	if err := bucket.CheckUnused(command.Context(), h.store, h.network); errors.Is(err, bucket.ErrExists) {
 		return fmt.Errorf("%w: to share it, copy its key, or run `tidewater bucket recover`", err)
@@ -130,6 +130,64 @@ func (h *bucketHome) create(command *cobra.Command, others []string) error {
 		return err
 	}
 	command.Printf("Move %s offline, and restart the node. If both that and %s are lost, nobody can read the bucket.\n", h.recoveryKey, h.Key)
+	return nil
+}
+
+func parseRecipients(texts []string) (recipients []age.Recipient, _ error) {
+	for _, text := range texts {
+		recipient, err := age.ParsePostQuantumRecipients(strings.NewReader(text))
+		if err != nil {
+			return nil, fmt.Errorf("--also: %w", err)
+		}
+		recipients = append(recipients, recipient...)
+	}
+	return recipients, nil
+}
+
+func (h *bucketHome) rotate(command *cobra.Command, others []string) error {
+	recipients, err := parseRecipients(others)
+	if err != nil {
+		return err
+	}
+	old, err := h.ReadKey()
+	if err != nil {
+		return err
+	}
+	recovery, err := h.makeRecoveryKey()
+	if err != nil {
+		return fmt.Errorf("--recovery-key: %w", err)
+	}
+	if err := bucket.Rotate(command.Context(), h.store, h.network, old, h.replaceKey, append(recipients, recovery)...); err != nil {
+		return err
+	}
+	command.Printf("%s has the new key. Copy it to every node that uses this bucket, and restart them and this one.\n", h.Key)
+	command.Printf("Keep %s offline. Only that, and any that you gave with --also, can recover the key from now on.\n", h.recoveryKey)
+	return h.rehearse(command)
+}
+
+func (h *bucketHome) replaceKey(key vault.Key) error { return durable.WriteFile(h.Key, key.Text()) }
+
+func (h *bucketHome) reencrypt(command *cobra.Command) error {
+	key, err := h.ReadKey()
+	if err != nil {
+		return err
+	}
+	var written, damaged int
+	err = bucket.Open(command.Context(), h.store, h.network, key).Reencrypt(func(name string, damage error) {
+		if damage != nil {
+			command.Println(damage)
+			damaged++
+		} else {
+			command.Printf("%s is under the new key\n", name)
+			written++
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("%w: run it again to go on", err)
+	} else if damaged > 0 {
+		return fmt.Errorf("%d objects are damaged, and were left as they are: run it again once an archive has mended them", damaged)
+	}
+	command.Printf("Encrypted %d objects again. No older key opens any that the store lists.\n", written)
 	return nil
 }
 
@@ -181,7 +239,7 @@ func (h *bucketHome) recoverKey(ctx context.Context) (vault.Key, error) {
 	if _, err := bucket.Open(ctx, h.store, h.network, key).Limits(); err != nil {
 		return key, err
 	}
-	if own, err := h.ReadKey(); err == nil && own != key {
+	if own, err := h.ReadKey(); err == nil && !key.Follows(own) {
 		return key, fmt.Errorf("%s is not the key that the bucket gives. If that file is another bucket's, move it aside", h.Key)
 	}
 	return key, nil
@@ -192,8 +250,12 @@ func (h *bucketHome) restore(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if own, _ := h.ReadKey(); own != key {
-		if err := h.saveKey(key); err != nil {
+	if own, unread := h.ReadKey(); own != key {
+		save := h.saveKey
+		if unread == nil { // It is from before a rotation.
+			save = h.replaceKey
+		}
+		if err := save(key); err != nil {
 			return fmt.Errorf("%s can't be written, or must be moved aside: %w", h.Key, err)
 		}
 	}

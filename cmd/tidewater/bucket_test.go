@@ -54,6 +54,16 @@ func TestABucketsKeyIsRecoveredWithTheRecoveryKeyAlone(t *testing.T) {
 		}
 		self.Succeed(t, dir, "bucket check")
 	}
+	self.Succeed(t, dir, "bucket rotate --recovery-key next.txt")
+	self.Succeed(t, dir, "bucket reencrypt")
+	self.Fail(t, dir, "bucket rehearse --recovery-key auditor.txt", "not this bucket's")
+	self.Succeed(t, dir, "bucket rotate --recovery-key offline.txt")
+	rotated := must.Get(os.ReadFile(path))
+	must.Do(os.WriteFile(path, key, 0o600))
+	self.Fail(t, dir, "bucket rotate --recovery-key offline.txt", "has been rotated")
+	if self.Succeed(t, dir, "bucket recover --recovery-key offline.txt"); !bytes.Equal(must.Get(os.ReadFile(path)), rotated) {
+		t.Error("a home with the old key doesn't get the new one")
+	}
 	must.Do(os.WriteFile(path, vault.NewKey().Text(), 0o600))
 	self.Fail(t, dir, "bucket check", "not this bucket's")
 	self.Fail(t, dir, "bucket recover --recovery-key offline.txt", "move it aside")

@@ -103,16 +103,21 @@ func Recover(ctx context.Context, in objects.Store, network *chain.Network, iden
 }
 
 // Limits reads the settings. Nothing is written to a bucket until that has shown the key to be its own.
-func (b *Bucket) Limits() (Limits, error) {
+func (b *Bucket) Limits() (Limits, error) { return b.readLimits(false) }
+
+// readLimits demands of a writer that its newest secret has sealed the settings. Only then is that secret sure to be recoverable.
+func (b *Bucket) readLimits(toWrite bool) (Limits, error) {
 	const guess = 1 << 10
 	object, err := b.vault.Open(settingsName, guess)
 	switch {
 	case errors.Is(err, vault.ErrMissing):
 		return Limits{}, errors.New("the bucket has no settings for this chain: if it is new, run `tidewater bucket init`")
 	case errors.Is(err, vault.ErrDamaged):
-		return Limits{}, errors.New("the key is not this bucket's, or the bucket's settings are damaged")
+		return Limits{}, errors.New("the key is not this bucket's, or has been rotated since, or the bucket's settings are damaged")
 	case err != nil:
 		return Limits{}, err
+	case toWrite && !object.HasNewestSeal():
+		return Limits{}, errors.New("a rotation of the key was cut short: run `tidewater bucket rotate` again")
 	}
 	var read settings
 	if err := json.Unmarshal(object.Label, &read); err != nil || read.Format != format || read.Heights == 0 || read.Bytes <= 0 {

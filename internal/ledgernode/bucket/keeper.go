@@ -155,7 +155,7 @@ func (k *Keeper) rest(worked time.Duration) {
 
 // connect is repeated, so that a bucket which has been emptied or replaced stops all else, and the status shows an outage.
 func (k *Keeper) connect() (worked bool, err error) {
-	if k.limits, err = k.Limits(); err == nil {
+	if k.limits, err = k.readLimits(true); err == nil {
 		err = k.listFiles()
 	}
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -17,33 +19,52 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 )
 
-// A Key is a vault's secret.
-type Key [32]byte
+// A Key is a vault's secrets, oldest first. The newest seals what is written, and each opens what it has sealed.
+type Key struct{ secrets string }
 
-const keyLead = "tidewater-bucket-key-1:"
+const keyLead, secretSize = "tidewater-bucket-key-1:", 32
 
 // NewKey draws a key.
-func NewKey() (key Key) {
-	rand.Read(key[:])
-	return key
+func NewKey() Key { return Key{}.Rotated() }
+
+// Rotated returns the key with a new secret added.
+func (k Key) Rotated() Key {
+	secret := make([]byte, secretSize)
+	rand.Read(secret)
+	return Key{k.secrets + string(secret)}
 }
 
-// Text returns what a key's file holds.
-func (k Key) Text() []byte { return fmt.Appendf(nil, "%s%x\n", keyLead, k[:]) }
+// Follows reports whether a key is another, or has come from it by rotations.
+func (k Key) Follows(earlier Key) bool { return strings.HasPrefix(k.secrets, earlier.secrets) }
+
+func (k Key) each() iter.Seq[[]byte] { return slices.Chunk([]byte(k.secrets), secretSize) }
+
+// Text returns what a key's file holds: a line for each secret.
+func (k Key) Text() (text []byte) {
+	for secret := range k.each() {
+		text = fmt.Appendf(text, "%s%x\n", keyLead, secret)
+	}
+	return text
+}
 
 // ParseKey reads what Text wrote.
-func ParseKey(text []byte) (Key, error) {
-	digits, found := strings.CutPrefix(strings.TrimSpace(string(text)), keyLead)
-	key, err := hex.DecodeString(digits)
-	if !found || err != nil || len(key) != len(Key{}) {
-		return Key{}, errors.New("it is not a bucket's key")
+func ParseKey(text []byte) (key Key, _ error) {
+	for line := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n") {
+		digits, found := strings.CutPrefix(strings.TrimSpace(line), keyLead)
+		secret, err := hex.DecodeString(digits)
+		if !found || err != nil || len(secret) != secretSize {
+			return Key{}, errors.New("it is not a bucket's key")
+		}
+		key.secrets += string(secret)
 	}
-	return Key(key), nil
+	return key, nil
 }
 
-// Derive returns 32 bytes for one purpose, which tell nothing of those for another.
-func (k Key) Derive(purpose string) []byte {
-	derived, _ := hkdf.Key(sha256.New, k[:], nil, "tidewater/bucket "+purpose, len(k)) // Can't fail at this length.
+// Derive returns 32 bytes for one purpose, which tell nothing of those for another. A rotation doesn't change them.
+func (k Key) Derive(purpose string) []byte { return derive([]byte(k.secrets[:secretSize]), purpose) }
+
+func derive(secret []byte, purpose string) []byte {
+	derived, _ := hkdf.Key(sha256.New, secret, nil, "tidewater/bucket "+purpose, secretSize) // Can't fail at this length.
 	return derived
 }
 

@@ -66,7 +66,7 @@ func (d *Draft) Add(frame []byte) {
 
 func (d *Draft) seal(slot uint64, plain []byte) []byte {
 	d.scratch = compressor().EncodeAll(plain, d.scratch[:0])
-	return d.vault.aead.Seal(nil, d.id.nonce(slot), d.scratch, []byte(d.vault.prefix+d.name))
+	return d.vault.ciphers[0].Seal(nil, d.id.nonce(slot), d.scratch, []byte(d.vault.prefix+d.name))
 }
 
 // Finish returns the object, which is in memory until it is given to Put. The draft can't be used again.
@@ -98,6 +98,8 @@ type Object struct {
 // A layout is of one writing of an object.
 type layout struct {
 	id objectID
+	// cipher is the index of the one that has sealed it.
+	cipher int
 	// bounds has where each frame starts, and then where the object ends.
 	bounds []uint32
 	// held is all of the object's bytes, or nil.
@@ -117,7 +119,12 @@ func (v *Vault) Open(name string, guess int) (*Object, error) {
 	if end := int(l.bounds[0]); end > len(data) && len(data) == lead+guess {
 		return v.Open(name, 2*end)
 	}
-	head, err := o.unseal(l, headSlot, data[lead:min(len(data), int(l.bounds[0]))])
+	sealed := data[lead:min(len(data), int(l.bounds[0]))]
+	head, err := o.unseal(l, headSlot, sealed)
+	for err != nil && l.cipher+1 < len(v.ciphers) {
+		l.cipher++
+		head, err = o.unseal(l, headSlot, sealed)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +166,7 @@ func (l *layout) size() int { return int(l.bounds[len(l.bounds)-1]) }
 func (o *Object) damaged() error { return fmt.Errorf("%s is %w", o.name, ErrDamaged) }
 
 func (o *Object) unseal(l *layout, slot uint64, sealed []byte) ([]byte, error) {
-	plain, err := o.vault.aead.Open(nil, l.id.nonce(slot), sealed, []byte(o.vault.prefix+o.name))
+	plain, err := o.vault.ciphers[l.cipher].Open(nil, l.id.nonce(slot), sealed, []byte(o.vault.prefix+o.name))
 	if err == nil {
 		plain, err = decompressor().DecodeAll(plain, nil)
 	}

@@ -14,6 +14,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,15 +38,20 @@ type Vault struct {
 	ctx    context.Context
 	store  objects.Store
 	prefix string
-	aead   cipher.AEAD
+	// ciphers are those of the key's secrets, newest first.
+	ciphers []cipher.AEAD
 
 	requests, failures, read, written atomic.Uint64
 }
 
 // New makes no request. All requests end with ctx.
 func New(ctx context.Context, store objects.Store, prefix string, key Key) *Vault {
-	aead, _ := chacha20poly1305.NewX(key.Derive("objects")) // Can't fail: the key has 32 bytes.
-	return &Vault{ctx: ctx, store: store, prefix: prefix, aead: aead}
+	v := &Vault{ctx: ctx, store: store, prefix: prefix}
+	for secret := range key.each() {
+		aead, _ := chacha20poly1305.NewX(derive(secret, "objects")) // Can't fail: the key has 32 bytes.
+		v.ciphers = slices.Insert(v.ciphers, 0, aead)
+	}
+	return v
 }
 
 // Traffic counts a vault's requests, those that the store did not answer properly, and their bytes.
@@ -103,8 +109,9 @@ func (v *Vault) Delete(name string) error {
 	return v.request(name, 0, func(ctx context.Context) error { return v.store.Delete(ctx, v.prefix+name) })
 }
 
+// list takes the empty folder for the whole vault.
 func (v *Vault) list(folder, after string, limit int) (names []string, _ error) {
-	prefix := v.prefix + folder + "/"
+	prefix := v.prefix + strings.TrimPrefix(folder+"/", "/")
 	err := v.request(folder, 0, func(ctx context.Context) (err error) {
 		names, err = v.store.List(ctx, prefix, prefix+after, limit)
 		return err

@@ -1,0 +1,62 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+)
+
+// Rotate adds a secret to a bucket's key, and has save keep the result. From then on only the recipients can recover it.
+//
+// Sealing the settings comes last. It stops the archives that have the old key, and lets those with the new one write. So whenever
+// Rotate is cut short, no object is under a secret that could be lost, and it can be called again.
+func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old vault.Key, save func(vault.Key) error, recipients ...age.Recipient) error {
+	if _, err := Open(ctx, in, network, old).Limits(); err != nil {
+		return err
+	}
+	key := old.Rotated()
+	if err := vault.Escrow(ctx, in, prefixOf(network), key, recipients...); err != nil {
+		return err
+	} else if err := save(key); err != nil {
+		return err
+	}
+	_, err := Open(ctx, in, network, key).vault.Reseal(settingsName)
+	return err
+}
+
+// Reencrypt writes every object that is under an older secret again. It tells of each that it has written, or found damaged, one at
+// a time. Archives may go on meanwhile.
+func (b *Bucket) Reencrypt(tell func(name string, damage error)) error {
+	const atOnce = 8
+	if _, err := b.readLimits(true); err != nil {
+		return err
+	}
+	var telling sync.Mutex
+	working, ctx := errgroup.WithContext(b.ctx)
+	working.SetLimit(atOnce)
+	for name, err := range b.vault.All() {
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(err, working.Wait(), b.ctx.Err())
+		}
+		working.Go(func() error {
+			switch written, err := b.vault.Reseal(name); {
+			case errors.Is(err, vault.ErrMissing): // An old checkpoint has gone since it was listed.
+			case written || errors.Is(err, vault.ErrDamaged):
+				telling.Lock()
+				defer telling.Unlock()
+				tell(name, err)
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	return working.Wait()
+}

@@ -1,0 +1,105 @@
+package bucket
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"filippo.io/age"
+
+	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func (w *world) rotate(in objects.Store, recovery *age.HybridIdentity) error {
+	return Rotate(w.Context(), in, w.Network.Network, w.key, func(key vault.Key) error { w.key = key; return nil }, recovery.Recipient())
+}
+
+func (w *world) reencrypt() (written int) {
+	must.Do(Open(w.Context(), w.bucket, w.Network.Network, w.key).Reencrypt(func(name string, damage error) {
+		if written++; damage != nil {
+			w.Error(damage)
+		}
+	}))
+	return written
+}
+
+// opened counts the objects that a key opens.
+func (w *world) opened(key vault.Key) (count int) {
+	v := Open(w.Context(), w.bucket, w.Network.Network, key).vault
+	for name := range v.All() {
+		if _, err := v.Fetch(name); err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAnOldKeyOpensNothingNewAfterARotationAndNothingAtAllAfterReencrypting(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 72)
+	old := a.key
+	must.Do(a.rotate(a.bucket, must.Get(age.GenerateHybridIdentity())))
+	before, height := a.opened(old), a.keeper.Status().Height
+	a.world.grow(24, a)
+	if err := a.keeper.Settle(); err == nil || !strings.Contains(err.Error(), "rotated") {
+		t.Errorf("an archive with the old key says %v", err)
+	}
+	a.losePower()
+	a.settle()
+	if a.expectAllAnswers(); a.keeper.Status().Height <= height || a.opened(old) > before {
+		t.Errorf("the old key opened %d objects, and now opens %d of %+v", before, a.opened(old), a.keeper.Status())
+	}
+	if left := a.opened(old); left == 0 || a.reencrypt() != left || a.opened(old) > 0 || a.reencrypt() > 0 {
+		t.Errorf("the old key still opens %d of %d objects", a.opened(old), left)
+	}
+	a.expectAllAnswers()
+	a.expectSoundBucket()
+}
+
+func TestAnArchiveThatGetsTheNewKeyLateHarmsNothing(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 72)
+	old := a.key
+	must.Do(a.rotate(a.bucket, must.Get(age.GenerateHybridIdentity())))
+	a.reencrypt()
+	a.keeper.forget()
+	if lacking, _ := a.expectAnswers(); lacking == 0 || a.keeper.Settle() == nil {
+		t.Errorf("with the old key it lacks %d answers, and has %+v", lacking, a.keeper.Status())
+	}
+	if Rotate(t.Context(), a.bucket, a.Network.Network, old, nil) == nil {
+		t.Error("the old key is rotated again")
+	}
+	a.losePower()
+	a.settle()
+	a.expectAllAnswers()
+	if a.expectSoundBucket(); a.opened(old) > 0 || a.keeper.Status().Reason() != "" {
+		t.Errorf("the old key opens %d objects of %+v", a.opened(old), a.keeper.Status())
+	}
+}
+
+func TestAllThatIsWrittenAfterARotationWasCutShortCanBeRecovered(t *testing.T) {
+	t.Parallel()
+	a, recovery := filled(t, new(objects.Memory), 8), must.Get(age.GenerateHybridIdentity())
+	must.Do(a.rotate(a.bucket, recovery))
+	for allowed, err := 0, errDown; err != nil; allowed++ {
+		failing, requests := &link{Store: a.bucket}, 0
+		failing.intercept(func(context.Context, string, string) error {
+			if requests++; requests > allowed {
+				return errDown
+			}
+			return nil
+		})
+		err = a.rotate(failing, recovery)
+		a.losePower()
+		a.world.grow(4, a)
+		if failure := a.keeper.Settle(); failure != nil && (err == nil || !strings.Contains(failure.Error(), "cut short")) {
+			t.Fatal(failure)
+		}
+		if recovered := must.Get(Recover(t.Context(), a.bucket, a.Network.Network, recovery)); !recovered.Follows(a.key) {
+			t.Fatalf("after %d requests the archive has a secret that can't be recovered", allowed)
+		}
+	}
+	a.expectSoundBucket()
+}
