@@ -67,7 +67,7 @@ func (l *Ledger) Advance(since *Snapshot, plan Plan, from Source) (Saved, error)
 		l.store.Revert(&top.undo, &l.tip().Version)
 		return Saved{}, err
 	}
-	top.register.Follow(since.at.register, l.tip().register, l.queues)
+	top.register.Follow(since.at.register, l.tip().register, l.queues, from.Beside)
 	top.snapshots, l.layers, l.final = 1, append(l.layers, top), l.final+1
 	l.store.Resume(&top.Version)
 	l.publishMembership(top)
@@ -145,10 +145,14 @@ func (l *loading) loadTables(read func(table int, put rowlog.Put) error) error {
 	}
 	if l.beside == nil {
 		return load(0, len(tables))
-	} else if err := load(0, positionsTable); err != nil {
+	} else if err := load(accountsTable, positionsTable); err != nil {
 		return err
 	}
 	last := make(chan error, 1)
 	l.beside(func() { last <- load(len(tables)-1, len(tables)) })
-	return cmp.Or(load(positionsTable, len(tables)-1), <-last)
+	err := load(0, accountsTable)
+	if err == nil {
+		err = load(positionsTable, len(tables)-1)
+	}
+	return cmp.Or(err, <-last)
 }

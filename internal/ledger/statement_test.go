@@ -116,9 +116,9 @@ func TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook(t *testing.T) {
 	c := newCustodian(300_000)
 	c.pay(1)
 	book, read := c.save(0), 0
-	_, _, err := c.List(c.saved.Checkpoint, book, book.positions-1, 1, func(hash rowlog.Hash) ([]byte, error) {
+	_, _, err := c.List(c.saved.Checkpoint, book, book.positions-1, 1, func(hash rowlog.Hash, room []byte) ([]byte, error) {
 		read += len(c.pieces[hash])
-		return c.pieces.Fetch(hash)
+		return c.pieces.Fetch(hash, room)
 	})
 	if whole := rowlog.SizeOf(c.saved.logs[positionsTable].Pieces()); err != nil || read > whole/2 {
 		t.Errorf("%d bytes of %d were read for one position: %v", read, whole, err)

@@ -17,12 +17,12 @@ type table struct {
 	load func(l *loading, read func(rowlog.Put) error) error
 }
 
-// tables are loaded in this order, but for the last, which is loaded beside those from positionsTable on.
+// A table needs only those before it to have been loaded. The accounts need none, and the last needs only the accounts.
 var tables = [...]table{{
 	from:    func(s *Snapshot, key uint64) rowlog.Rows { return s.at.AssetsFrom(key) },
 	changed: func(s, since *Snapshot) rowlog.Rows { return s.at.ChangedAssets(&since.at.Version) },
 	load:    func(l *loading, read func(rowlog.Put) error) error { return l.LoadAssets(read, &l.base.Version) },
-}, {
+}, accountsTable: {
 	from: func(s *Snapshot, key uint64) rowlog.Rows {
 		return state.AccountsFrom(key, len(s.at.Members.List), s.accounts)
 	},
@@ -68,7 +68,7 @@ var tables = [...]table{{
 	},
 }}
 
-const positionsTable = 2
+const accountsTable, positionsTable = 1, 2
 
 func (s *Snapshot) positionsFrom(key uint64) rowlog.Rows {
 	return func(yield func(uint64, []byte) bool) {

@@ -107,9 +107,9 @@ type Config struct {
 	Listener  Listener
 	// Congested is as in mempool.Config.
 	Congested func() stake.Set
-	// Beside is as in replica.Config.
-	Beside func(work func())
-	Log    *slog.Logger
+	// Beside and WhileLoading are as in replica.Config.
+	Beside, WhileLoading func(work func())
+	Log                  *slog.Logger
 
 	// WrapHost, if not nil, lets a test come between the follower and the blocks' contents.
 	WrapHost func(Host) Host
@@ -202,8 +202,8 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	settings := replica.Config{
-		Beside: n.config.Beside,
-		Store:  n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
+		Beside: c.Beside, WhileLoading: c.WhileLoading,
+		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
 		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: c.Observer,
 	}
 	switch opening, err := c.Files.Open(c.Opening); {

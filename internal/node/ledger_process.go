@@ -31,7 +31,7 @@ type ledgerProcess struct {
 // settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.
 func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config {
 	settings := ledgernode.Config{
-		Beside:  func(work func()) { go work() },
+		Beside: func(work func()) { go work() }, WhileLoading: l.whileLoading,
 		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
 		Store: store.Options{
 			Archive: l.Home.History.Archive || l.Home.Bucket.IsSet(), Bucket: l.older.id(), KeepHeights: l.Home.History.KeepBlocks, KeepCheckpoints: keptCheckpoints,

@@ -34,6 +34,6 @@ var checkpointMutants = []mutant{
 		`return steps, l.since <= after`, `return steps, true`, []string{rowlog}},
 	{"checkpoint: a run is dropped while its sweep is needed", rowlog + "/log.go",
 		` && runs[0].span.isEmpty() {`, ` {`, []string{rowlog}},
-	{"checkpoint: a fetched piece is not checked", catchup + "/snapshot_sync.go",
-		`return sha256.Sum256(piece) == hash`, `return sha256.Sum256(piece) == hash || true`, []string{catchup}},
+	{"checkpoint: a fetched piece is not checked", store + "/piece_file.go",
+		`return err == nil && sha256.Sum256(*room) == hash`, `return err == nil && sha256.Sum256(*room) == hash || true`, []string{catchup}},
 }

@@ -191,7 +191,10 @@ func (t *Tree[Key, Value]) Put(key Key, value Value) {
 // putUnder puts a key and value in the subtree under n. If n had to split, it returns the new node to the right of n.
 // isLast says that n is the rightmost node of its level.
 func (t *Tree[Key, Value]) putUnder(n *node[Key, Value], key *Key, value Value, isLast bool) (split *node[Key, Value]) {
-	at := n.rank(key)
+	at := n.count // Many keys come in order.
+	if !isLast || at == 0 || !precedes(&n.keys[at-1], key) {
+		at = n.rank(key)
+	}
 	switch {
 	case n.children != nil:
 		child := t.putUnder(t.own(&n.children[at-1]), key, value, isLast && at == n.count)

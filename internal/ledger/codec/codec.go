@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/bits"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -96,14 +97,33 @@ func (d *Decoder) Number() uint64 {
 		d.Window, d.Remaining = d.Window[1:], d.Remaining-1
 		return value
 	}
-	d.Want(binary.MaxVarintLen64)
-	value, size := binary.Uvarint(d.Window)
+	if len(d.Window) < binary.MaxVarintLen64 {
+		d.Want(binary.MaxVarintLen64)
+	}
+	value, size := Uvarint(d.Window)
 	if size <= 0 {
 		d.Fail("bad number")
 		return 0
 	}
 	d.Window, d.Remaining = d.Window[size:], d.Remaining-int64(size)
 	return value
+}
+
+// Uvarint is binary.Uvarint. It takes eight bytes at once, so the processor needn't guess the number's length. They may lie beyond
+// the data's end, if they are within its capacity.
+func Uvarint(data []byte) (value uint64, size int) {
+	const marks = 0x8080808080808080
+	if cap(data) >= 8 {
+		word := binary.LittleEndian.Uint64(data[:8])
+		ends := ^word & marks
+		if size = bits.TrailingZeros64(ends)/8 + 1; size <= min(len(data), 8) {
+			word &= (ends - 1) ^ ends
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4, size
+		}
+	}
+	return binary.Uvarint(data)
 }
 
 // Unlimited is the bound for decoding a list whose length only the Limits restrict. Execution enforces the Limits, and

@@ -13,9 +13,9 @@ type Pieces map[rowlog.Hash][]byte
 func (p Pieces) Keep(hash rowlog.Hash, data []byte) { p[hash] = data }
 
 // Fetch is a rowlog.Fetch.
-func (p Pieces) Fetch(hash rowlog.Hash) ([]byte, error) {
+func (p Pieces) Fetch(hash rowlog.Hash, room []byte) ([]byte, error) {
 	if data, kept := p[hash]; kept {
-		return data, nil
+		return append(room[:0], data...), nil
 	}
 	return nil, fs.ErrNotExist
 }

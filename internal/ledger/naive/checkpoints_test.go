@@ -52,11 +52,11 @@ func (k *keeper) state() []byte {
 // source gives only the pieces that a plan says it needs, and at most so many.
 func (k *keeper) source(plan ledger.Plan, most int) ledger.Source {
 	needs := plan.Needs()
-	return ledger.Source{Fetch: func(hash rowlog.Hash) ([]byte, error) {
+	return ledger.Source{Fetch: func(hash rowlog.Hash, room []byte) ([]byte, error) {
 		if most--; most < 0 || !slices.ContainsFunc(needs, func(p rowlog.Piece) bool { return p.Hash == hash }) {
 			return nil, fs.ErrNotExist
 		}
-		return k.pieces.Fetch(hash)
+		return k.pieces.Fetch(hash, room)
 	}}
 }
 

@@ -163,7 +163,7 @@ func Take(steps []Step, fetch Fetch, put Put) (err error) {
 	var data []byte
 	for i, step := range steps {
 		if i == 0 || step.Hash != steps[i-1].Hash {
-			if data, err = fetch(step.Hash); err != nil {
+			if data, err = fetch(step.Hash, data); err != nil {
 				return err
 			}
 		}

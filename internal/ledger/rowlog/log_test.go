@@ -50,7 +50,7 @@ func newSaver(first table) *saver {
 
 func (s *saver) keep(hash Hash, data []byte) { s.pieces[hash], s.written = data, s.written+len(data) }
 
-func (s *saver) fetch(hash Hash) ([]byte, error) {
+func (s *saver) fetch(hash Hash, _ []byte) ([]byte, error) {
 	if data, kept := s.pieces[hash]; kept {
 		return data, nil
 	}

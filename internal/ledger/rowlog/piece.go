@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -28,8 +29,8 @@ type Put = func(key uint64, value []byte) error
 // A Keep takes a new piece, and owns its bytes.
 type Keep func(hash Hash, data []byte)
 
-// A Fetch returns a piece's bytes, once it has checked them against the hash.
-type Fetch func(hash Hash) ([]byte, error)
+// A Fetch returns a piece's bytes, once it has checked them. It may put them in room, which is nil or what it has returned before.
+type Fetch func(hash Hash, room []byte) ([]byte, error)
 
 // A Span is the keys from First to Last, both included. It is empty if First is above Last.
 type Span struct{ First, Last uint64 }
@@ -78,7 +79,7 @@ func Cut(data []byte, keep Keep) (pieces []Piece) {
 // Join is the reverse of Cut.
 func Join(pieces []Piece, fetch Fetch) (data []byte, _ error) {
 	for _, p := range pieces {
-		part, err := fetch(p.Hash)
+		part, err := fetch(p.Hash, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +124,7 @@ func piecesOf(rows Rows, keep Keep) (pieces []Piece) {
 // Unpack puts those of a piece's rows that are in a span.
 func Unpack(data []byte, wanted Span, put Put) error {
 	for key, first := uint64(0), true; len(data) > 0; first = false {
-		step, stepSize := binary.Uvarint(data)
+		step, stepSize := codec.Uvarint(data)
 		length, lengthSize := binary.Uvarint(data[max(stepSize, 0):])
 		if stepSize <= 0 || lengthSize <= 0 || length > uint64(len(data)-stepSize-lengthSize) || !first && key+step <= key {
 			return fmt.Errorf("%w: a row is cut short or out of order", wire.ErrMalformed)

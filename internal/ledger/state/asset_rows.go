@@ -41,22 +41,28 @@ func (v *Version) assetRows(first uint64, since *Version) rowlog.Rows {
 // LoadAssets gives a version an earlier one's assets, and the rows that read puts.
 func (v *Version) LoadAssets(read func(rowlog.Put) error, earlier *Version) error {
 	v.Assets, v.Supplies = earlier.Assets, earlier.Supplies
-	return read(func(index uint64, value []byte) error {
+	err := read(func(index uint64, value []byte) error {
 		if v.Assets == earlier.Assets {
 			v.Assets, v.Supplies = v.Assets.clone(), slices.Clone(v.Supplies)
 			v.Assets.Owners = slices.Clone(v.Assets.Owners)
 		}
 		a, d := v.Assets, codec.DecoderOf(value)
 		code, owner, supply := d.Number(), d.Number(), Supply{d.Number(), d.Number()}
-		switch count := uint64(len(a.Codes)); {
-		case index < count && a.Codes[index] == code:
+		switch count := len(a.Codes); {
+		case index < uint64(count) && a.Codes[index] == code:
 			a.Owners[index], v.Supplies[index] = owner, supply
-		case index == count && index < UnknownAsset:
-			a.Add(code)
-			a.Owners, v.Supplies = append(a.Owners, owner), append(v.Supplies, supply)
+		case index == uint64(count) && index < UnknownAsset:
+			if more := min(count, UnknownAsset-count); count == cap(a.Codes) { // By itself a long list grows by only a quarter.
+				a.Codes, a.Owners, v.Supplies = slices.Grow(a.Codes, more), slices.Grow(a.Owners, more), slices.Grow(v.Supplies, more)
+			}
+			a.Codes, a.Owners, v.Supplies = append(a.Codes, code), append(a.Owners, owner), append(v.Supplies, supply)
 		default:
 			d.Fail("bad asset")
 		}
 		return d.Finish()
 	})
+	if len(v.Assets.Codes) > len(earlier.Assets.Codes) {
+		v.Assets.indexAfresh()
+	}
+	return err
 }

@@ -40,6 +40,15 @@ func (a *Assets) Add(code uint64) uint32 {
 	return uint32(len(a.Codes) - 1)
 }
 
+func (a *Assets) indexAfresh() {
+	const ahead = 16
+	a.indexes = hashtable.New(len(a.Codes))
+	for index, code := range a.Codes {
+		a.indexes.Prefetch(a.Codes[min(index+ahead, len(a.Codes)-1)])
+		a.indexes.Set(code, uint64(index+1))
+	}
+}
+
 func (a *Assets) clone() *Assets {
 	return &Assets{slices.Clip(a.Codes), a.indexes.Clone(), slices.Clip(a.Owners)}
 }

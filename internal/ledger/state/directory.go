@@ -5,10 +5,12 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // Directory numbers one member's accounts in the order in which they were opened. A position names its account by that
@@ -164,6 +166,14 @@ func (d *Directory) Find(id string) (account uint64, open bool) {
 	return slot.account(), !slot.isEmpty()
 }
 
+// Prefetch asks for what Find will read.
+func (d *Directory) Prefetch(id string) {
+	if d.count > 0 {
+		at := d.home(nameOf(id).hash)
+		prefetch.Slice(d.slots[at:min(at+3, len(d.slots))])
+	}
+}
+
 // Add opens an account, unless it is open already, and returns its number. The identifier must be valid.
 func (d *Directory) Add(id string) (account uint64, added bool) {
 	if 4*d.count >= 3*len(d.slots) {
@@ -296,7 +306,7 @@ func decodeAccounts(d *codec.Decoder, into *Directory) {
 func decodeIdentifier(d *codec.Decoder, length int, room *idBuffer) (code, id []byte) {
 	if code = decodeIdentifierAfter(d, length); d.Err == nil {
 		id = room[:int(code[0])+copy(room[code[0]:], code[1:])]
-		if id[len(id)-1] &^= lastCharacter; instruction.CheckAccountID(string(id)) != nil {
+		if id[len(id)-1] &^= lastCharacter; instruction.CheckAccountID(unsafe.String(&id[0], len(id))) != nil {
 			d.Fail("bad account")
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -95,11 +94,9 @@ func EncodeAssets(e codec.Encoder, a *Assets) {
 }
 
 func DecodeAssets(d *codec.Decoder) *Assets {
-	count := d.Count(UnknownAsset)
-	a := &Assets{Codes: make([]uint64, 0, count), indexes: hashtable.New(count)}
-	for range count {
-		a.Add(d.Number())
-	}
+	a := &Assets{Codes: make([]uint64, d.Count(UnknownAsset))}
+	d.Words(a.Codes)
+	a.indexAfresh()
 	return a
 }
 

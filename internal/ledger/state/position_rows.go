@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -28,7 +29,7 @@ func AppendQuantity(out []byte, quantity uint64) []byte {
 
 // ReadQuantity is the reverse of AppendQuantity.
 func ReadQuantity(value []byte) (uint64, error) {
-	quantity, size := binary.Uvarint(value)
+	quantity, size := codec.Uvarint(value)
 	if size != len(value) || quantity > MaxPosition {
 		return 0, fmt.Errorf("%w: bad quantity", wire.ErrMalformed)
 	}
@@ -154,26 +155,46 @@ func LoadPositions(read func(rowlog.Put) error, books []*Book, assets int, undo 
 // A bookFiller gives books that have no positions all of them, in order. It fills each in the same large array, and then
 // copies it to one of the right size. So a ledger that is being loaded leaves no garbage.
 type bookFiller struct {
-	book    *Book
-	account []Entry
-	cells   []cell
+	book *Book
+	// cells ends with a plain list of account's positions, from start on.
+	cells, spare []cell
+	account      uint64
+	start        int
 }
 
 func (f *bookFiller) add(to *Book, e Entry) {
-	if to != f.book {
-		f.end()
-		f.book, to.cells, to.extents = to, f.cells[:0], make([]extent, 0, to.Accounts.Size())
-	} else if e.Account != f.account[0].Account {
-		to.Extend(f.account)
-		f.account = f.account[:0]
+	if to != f.book || e.Account != f.account {
+		f.begin(to, e.Account)
 	}
-	f.account = append(f.account, e)
+	f.cells = append(f.cells, cellOf(e.Asset, e.Quantity))
+}
+
+func (f *bookFiller) begin(to *Book, account uint64) {
+	if to == f.book {
+		f.endAccount()
+	} else {
+		f.end()
+		f.book, to.extents = to, make([]extent, to.Accounts.Size())
+	}
+	f.account, f.start = account, len(f.cells)
+}
+
+func (f *bookFiller) endAccount() {
+	count := len(f.cells) - f.start
+	if count > listSize {
+		f.spare = append(f.spare[:0], f.cells[f.start:]...)
+		f.cells = append(f.cells[:f.start], make([]cell, sizeFor(count))...)
+		for _, c := range f.spare {
+			table(f.cells[f.start:]).put(c)
+		}
+	}
+	f.book.extents[f.account], f.book.Size = extent{uint32(f.start), uint32(sizeFor(count)), uint32(count)}, f.book.Size+count
 }
 
 func (f *bookFiller) end() {
 	if b := f.book; b != nil {
-		b.Extend(f.account)
-		f.book, f.account, f.cells = nil, f.account[:0], b.cells
-		b.compact(len(b.cells) - b.gaps)
+		f.endAccount()
+		f.book, f.cells, b.cells = nil, f.cells[:0], f.cells
+		b.compact(len(b.cells))
 	}
 }

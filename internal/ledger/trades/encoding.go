@@ -195,7 +195,7 @@ func (d *registerDecoder) trade(number uint64) *trade {
 // body reads an instruction's body, and parses it into d.in.
 func (d *registerDecoder) body() []byte {
 	body := d.Take(d.Count(codec.BufferSize))
-	if d.in.ParseBody(body) != nil {
+	if d.in.ParseValidBody(body) != nil {
 		d.Fail("bad open instruction")
 	}
 	return body

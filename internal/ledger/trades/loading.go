@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
@@ -56,8 +57,12 @@ type loadingRow struct {
 }
 
 func (d *registerDecoder) rows(rows []loadingRow, data []byte, numbered uint64) (err error) {
+	const ahead = 2
 	d.Decoder = new(codec.Decoder)
 	for i := 0; i < len(rows) && err == nil; i++ {
+		if later := rows[min(i+ahead, len(rows)-1)]; later.size > 0 {
+			d.prefetchAccounts(data[later.start:][:later.size])
+		}
 		if row := &rows[i]; row.size > 0 {
 			if *d.Decoder = codec.DecoderOf(data[row.start:][:row.size]); row.number == 0 || row.number > numbered {
 				d.Fail("an open trade has a number that was never given")
@@ -68,6 +73,16 @@ func (d *registerDecoder) rows(rows []loadingRow, data []byte, numbered uint64) 
 	return err
 }
 
+// prefetchAccounts takes a row, whose first body follows the count of its sides and that body's length.
+func (d *registerDecoder) prefetchAccounts(row []byte) {
+	_, size := codec.Uvarint(row[1:])
+	for _, account := range instruction.AccountsOf(row[1+max(size, 0):]) {
+		if member, known := d.members.Index(account.Member); known {
+			d.books[member].Accounts.Prefetch(account.ID)
+		}
+	}
+}
+
 // Index makes the totals and indexes of a register that has been loaded whole, and returns its queues.
 func (r *Register) Index(beside func(func())) *Queues {
 	queues := make(chan *Queues, 1)
@@ -76,10 +91,18 @@ func (r *Register) Index(beside func(func())) *Queues {
 	} else {
 		beside(func() { queues <- QueuesOf(&frozen) })
 	}
+	var sizes []int
 	for _, t := range r.byNumber.All() {
 		r.count(t, 1)
+		for _, member := range t.members {
+			sizes = append(sizes, make([]int, max(int(member)+1-len(sizes), 0))...)
+			sizes[member]++
+		}
 	}
-	r.indexAfresh()
+	for _, size := range sizes {
+		r.byMember = append(r.byMember, make([]uint64, 0, size+size/8))
+	}
+	r.fillIndexes()
 	return <-queues
 }
 
@@ -104,8 +127,12 @@ func QueuesOf(r *Register) *Queues {
 }
 
 // Follow gives a register that was loaded on top of base the totals and indexes of tip, which also comes from base. It then
-// changes those and tip's queues, trade by trade, as one block would have.
-func (r *Register) Follow(base, tip *Register, q *Queues) {
+// changes those and tip's queues, trade by trade, as one block would have. If most trades are new, it is quicker to start afresh.
+func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
+	if r.Len() > 2*tip.Len() {
+		*q = *r.Index(beside)
+		return
+	}
 	loaded := r.byNumber
 	q.recent = recentIndex{}
 	var numbers []uint64

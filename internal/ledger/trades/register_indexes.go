@@ -108,7 +108,13 @@ func (r *Register) index(old, next *trade) {
 }
 
 func (r *Register) indexAfresh() {
-	r.byRef, r.byMember = newRefIndex(r.refs), make([][]uint64, len(r.byMember))
+	r.byMember = make([][]uint64, len(r.byMember))
+	r.fillIndexes()
+}
+
+// fillIndexes needs byMember's lists to be empty.
+func (r *Register) fillIndexes() {
+	r.byRef = newRefIndex(r.refs)
 	all := make([]*trade, 0, r.Len())
 	for _, t := range r.byNumber.All() {
 		all = append(all, t)

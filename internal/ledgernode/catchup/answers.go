@@ -96,12 +96,13 @@ func (s *server) signedBatches(height uint64, first, count int) (body []byte, er
 }
 
 func (s *server) pieces(hashes []chain.Hash) (body []byte, _ error) {
+	total := 0
 	for _, hash := range hashes {
-		piece, err := s.Store.Piece(hash)
-		if err != nil || len(body) > 0 && len(body)+len(piece) > fullAnswer {
+		longer, read, err := s.Store.AppendPackedPiece(body, hash)
+		if total += read; err != nil || len(body) > 0 && total > fullAnswer {
 			break
 		}
-		body = wire.AppendBytes(body, piece)
+		body = longer
 	}
 	if len(body) == 0 {
 		return nil, errLacking

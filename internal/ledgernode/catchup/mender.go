@@ -74,6 +74,6 @@ func (m *mender) fetch(now time.Time, lacking []chain.Hash) {
 // keep stores one piece in each job, since each is synced, and a long job on a slow disk looks like a hang.
 func (m *mender) keep(hashes []chain.Hash, pieces [][]byte) {
 	if m.working = len(pieces) > 0; m.working {
-		m.start(job.Repair, answerCost, func() error { return m.Store.PutPiece(hashes[0], pieces[0]) }, func(time.Time) { m.keep(hashes[1:], pieces[1:]) })
+		m.start(job.Repair, answerCost, func() error { return m.Store.PutPackedPiece(hashes[0], pieces[0]) }, func(time.Time) { m.keep(hashes[1:], pieces[1:]) })
 	}
 }

@@ -29,7 +29,7 @@ const (
 	askOutcomes
 	// askManifest is answered with the manifest of a checkpoint at height or above.
 	askManifest
-	// askState is answered with the pieces of a checkpoint that it names, up to the first that the peer lacks.
+	// askState is answered with the pieces of a checkpoint that it names, packed, up to the first that the peer lacks.
 	askState
 	// askFile is answered with the size of a replica.File, of the kind count, and its piece index, counted from the end.
 	askFile

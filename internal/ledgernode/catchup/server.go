@@ -18,7 +18,7 @@ const (
 	// Each relay's budget, in bytes a second, is networkRate divided by the number of relays, but at least leastRate
 	// and at most mostRate. It needs a limit because hundreds of relays that return together would take whatever is
 	// offered, and a small machine that sends 12 MB a second has little time left for votes.
-	networkRate, leastRate, mostRate = 640 << 20, 1 << 20, 16 << 20
+	networkRate, leastRate, mostRate = 1280 << 20, 1 << 20, 16 << 20
 	// requestCost is charged, as bytes, for the work of any request, however small its answer.
 	requestCost = 32 << 10
 	// rateForEachWaiting sets the length of the queue: one request for every 2 MiB a second of the budget, so 8 at 16

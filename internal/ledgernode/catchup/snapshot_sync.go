@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -175,6 +174,9 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 	s.skipTo(now, manifest.Height+1)
 	s.watchForFork()
 	s.findWantedPieces(snapshot)
+	if !errand.Whole {
+		s.start(job.Upkeep, 0, func() error { s.Replica.PrepareImport(); return nil }, func(time.Time) {})
+	}
 }
 
 // watchForFork asks for the child of this ledger's final block, and raises the alarm if that has another parent. A
@@ -280,12 +282,12 @@ func (s *syncSession) piecesRequest(snapshot *snapshotSync, indexes []int) *requ
 	return r
 }
 
-// requestPieces gives accept those of the first pieces that have come.
+// requestPieces gives accept those of the first pieces that have come, packed.
 func requestPieces(hashes []chain.Hash, accept func(pieces [][]byte)) *request {
 	r := &request{query: message{kind: askState, pieces: hashes}, cost: answerCost}
 	r.check = func(body []byte) (func(time.Time), error) {
 		pieces, err := decodeList(body, len(hashes), func(r *wire.Reader) []byte { return r.Bytes(len(body)) })
-		if err != nil || !slices.EqualFunc(pieces, hashes[:len(pieces)], func(piece []byte, hash chain.Hash) bool { return sha256.Sum256(piece) == hash }) {
+		if err != nil || !slices.EqualFunc(pieces, hashes[:len(pieces)], store.IsPackedPiece) {
 			return nil, errors.New("it sent a piece that is not the checkpoint's")
 		}
 		return func(time.Time) { accept(pieces) }, nil
@@ -296,7 +298,7 @@ func requestPieces(hashes []chain.Hash, accept func(pieces [][]byte)) *request {
 func (s *syncSession) stage(snapshot *snapshotSync, indexes []int, pieces [][]byte) {
 	s.start(job.Ledger, answerCost, func() (err error) {
 		for i := 0; i < len(pieces) && err == nil; i++ {
-			err = s.Store.PutPiece(snapshot.manifest.Pieces[indexes[i]], pieces[i])
+			err = s.Store.PutPackedPiece(snapshot.manifest.Pieces[indexes[i]], pieces[i])
 		}
 		return err
 	}, func(now time.Time) {

@@ -123,6 +123,16 @@ func (q *booksQueue) next() (books *dayBooks) {
 	return books
 }
 
+// drop gives up the books of a height, if they are the next.
+func (q *booksQueue) drop(height uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.waiting) > 0 && q.waiting[0].Height == height {
+		q.waiting[0].release()
+		q.waiting = q.waiting[1:]
+	}
+}
+
 func (q *booksQueue) has(height uint64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -54,6 +54,11 @@ func (e *execution) checkpointInterval() uint64 {
 // checkpoint interval it takes a checkpoint, and half an interval later it puts that checkpoint's roots in the summary.
 func (r *Replica) followCheckpoints(e *execution) error {
 	interval, c := e.checkpointInterval(), &e.commitment
+	if e.block.Height == r.network.Origin.Height+1 {
+		if err := c.vouchForBooks(); err != nil {
+			return err
+		}
+	}
 	switch age := e.block.Height % interval; {
 	case age == 0:
 		r.takeBooksIfDue(c, r.ledger, &e.block.Header)
@@ -114,7 +119,7 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 		upkeep.Cost, upkeep.Work = cutCost, func() error { taken.cut(); return nil }
 	} else if upkeep.Work != nil && r.indexTurns > 0 {
 		r.indexTurns--
-	} else if books := r.dueBooks.next(); books != nil { // These go before a checkpoint, since no start replays what is before that.
+	} else if books := r.nextBooksToSave(); books != nil {
 		upkeep.Cost, upkeep.Work = booksCost, func() error { return books.save(r.shelves.books) }
 		r.indexTurns = indexTurnsPerCheckpoint
 	} else if r.saving != nil || r.due.Load() != nil {
@@ -128,12 +133,29 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 	}
 	upkeep.Done = func(time.Time) {
 		if r.upkeeping = false; saved {
-			r.saving, r.indexTurns = nil, indexTurnsPerCheckpoint
+			r.saving, r.indexTurns, r.booksAhead = nil, indexTurnsPerCheckpoint, 0
 		}
 		r.StartUpkeep(jobs)
 	}
 	r.upkeeping = true
 	jobs.Start(upkeep)
+}
+
+// mostBooksAhead is how many days' books a checkpoint that is due waits for. Books go first, since no start replays what is before
+// a checkpoint, and a crash would then leave this node without them. But where days pass faster than their books can be saved,
+// some are always waiting.
+const mostBooksAhead = 2
+
+// nextBooksToSave returns nil if none wait, or it is a checkpoint's turn.
+func (r *Replica) nextBooksToSave() *dayBooks {
+	if r.booksAhead == mostBooksAhead {
+		return nil
+	}
+	books := r.dueBooks.next()
+	if books != nil && (r.saving != nil || r.due.Load() != nil) {
+		r.booksAhead++
+	}
+	return books
 }
 
 // indexTurnsPerCheckpoint is how many jobs for the ref indexes may run between the saving of two checkpoints. On a

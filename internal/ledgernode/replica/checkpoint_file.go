@@ -135,7 +135,7 @@ func (r *Replica) load(f checkpointFile, plan ledger.Plan, follow func(ledger.So
 	if slices.ContainsFunc(f.needs(plan), func(p rowlog.Piece) bool { return !r.store.HasPiece(p.Hash) }) {
 		return nil, store.ErrNotFound
 	}
-	data, err := rowlog.Join(f.past, r.store.Piece)
+	data, err := rowlog.Join(f.past, r.store.PieceIn)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,9 @@ func (r *Replica) load(f checkpointFile, plan ledger.Plan, follow func(ledger.So
 	if err := past.Finish(); err != nil {
 		return nil, err
 	}
-	loaded, saved, err := follow(ledger.Source{Fetch: r.store.Piece, Beside: r.beside})
+	var loaded *ledger.Ledger
+	var saved ledger.Saved
+	r.whileLoading(func() { loaded, saved, err = follow(ledger.Source{Fetch: r.store.PieceIn, Beside: r.beside}) })
 	if err != nil {
 		return nil, err
 	}

@@ -117,6 +117,10 @@ func (r *Replica) ErrandFor(m *Manifest, whole bool) Errand {
 	return errand
 }
 
+// PrepareImport cuts the checkpoint that the changes start from, which Import would otherwise have to. At the chain's origin that
+// is the whole ledger, so it is best done while the changes are on their way.
+func (r *Replica) PrepareImport() { r.view.Load().commitment.last.cut() }
+
 // Import jumps to a checkpoint above the final height, skipping the blocks before it. The store must have been told that its
 // pieces are wanted, and given those of an errand. If one is damaged or missing, the replica stays as it was.
 func (r *Replica) Import(m *Manifest) error {
@@ -145,6 +149,9 @@ func (r *Replica) Import(m *Manifest) error {
 	}
 	if err := r.fail(r.store.WriteCheckpoint(m.file.stored(), fresh)); err != nil {
 		return err
+	}
+	if !r.store.IsArchive() { // It has skipped the movements that follow the opening books.
+		r.dueBooks.drop(r.network.Origin.Height)
 	}
 	return r.fail(r.adopt(start))
 }

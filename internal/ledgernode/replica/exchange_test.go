@@ -18,7 +18,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func (v *validator) manifest() (*Manifest, []byte) {
@@ -338,9 +337,6 @@ type oneAtATime struct{ next *job.Job }
 func (o *oneAtATime) Start(next job.Job) { o.next = &next }
 
 func TestACheckpointIsSavedThoughDaysPassFasterThanTheirBooksAreSaved(t *testing.T) {
-	if openbug.Fails(t, 283, "no checkpoint is saved") {
-		return
-	}
 	w := newWorldOf(t, func(file *genesis.File) { file.Settlement.DayLength = file.Parameters.BlockInterval })
 	v, jobs := w.validator(), new(oneAtATime)
 	for range 30 * testInterval {

@@ -52,6 +52,8 @@ type Config struct {
 	ReplayAll bool
 	// Beside, unless it is nil, starts some work on another core. That changes how soon a block is executed, and no result.
 	Beside func(work func())
+	// WhileLoading, unless it is nil, runs the work of making a ledger from its files. Nearly all that this allocates stays.
+	WhileLoading func(load func())
 	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
 	NewVerifier func(instruction.KeySource) Verifier
 }
@@ -71,6 +73,9 @@ func Open(config Config) (*Replica, error) {
 	r.saveTurn, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64(), config.Versions
 	if r.versions == nil {
 		r.versions = versions.Released()
+	}
+	if r.whileLoading = config.WhileLoading; r.whileLoading == nil {
+		r.whileLoading = func(load func()) { load() }
 	}
 	r.store.CheckOutcomesWith(CheckOutcomes)
 	r.store.TellUnsignedWith(isUnsigned)
@@ -207,14 +212,16 @@ func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened, err := ledger.Open(&file, opening, opening.Size())
+	var opened *ledger.Ledger
+	r.whileLoading(func() { opened, err = ledger.Open(&file, opening, opening.Size()) })
 	if err != nil {
 		return nil, err
 	}
 	hash := r.network.Genesis.Opening
 	start := &base{final: r.network.Origin, results: chain.Results{State: hash}, ledger: opened, commitment: commitment{Summary: Summary{running: hash}}}
 	start.commitment.last = &checkpoint{height: start.final.Height, snapshot: opened.Snapshot()}
-	return start, start.begin(inherited)
+	start.begin(inherited)
+	return start, nil
 }
 
 // checkChain finds out whether a stored checkpoint is from another chain's data directory, which checksums don't show.

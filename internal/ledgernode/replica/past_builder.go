@@ -107,11 +107,11 @@ func readOriginPast(file *genesis.File, opening *io.SectionReader) (past, *io.Se
 	return inherited, io.NewSectionReader(opening, start, opening.Size()-start), err
 }
 
-// begin gives the state at the chain's origin its past, and adds the opening books to that.
-func (b *base) begin(with past) error {
+// begin gives the state at the chain's origin its past, and takes the opening books. The first block adds them to the days. So a
+// node that skips that block never hashes them.
+func (b *base) begin(with past) {
 	c := &b.commitment
 	c.past, c.roots = with, pastRoots{heads: with.headsTree.Root()}
 	c.takeBooks(b.ledger, &b.final.Header)
 	b.books = c.past.nextBooks
-	return c.vouchForBooks()
 }

@@ -51,6 +51,7 @@ type Replica struct {
 	mistakes       Mistakes
 	verifier       Verifier
 	beside         func(work func())
+	whileLoading   func(load func())
 	view           atomic.Pointer[view]
 	preview        atomic.Pointer[Preview]
 	archive        archive
@@ -89,6 +90,8 @@ type Replica struct {
 	saving *checkpoint
 	// indexTurns is how many more jobs for the ref indexes may run before a checkpoint that is due is saved.
 	indexTurns int
+	// booksAhead counts the days' books that have gone before the checkpoint that is due.
+	booksAhead int
 	// indexJobs counts the jobs for the indexes that have run.
 	indexJobs atomic.Uint64
 }

@@ -73,7 +73,7 @@ func (r *Replica) Statement(checkpoint, member uint64, skip, limit int) (page St
 	if err != nil {
 		return page, err
 	}
-	books, err := file.state.Summaries(file.final.Time, r.store.Piece)
+	books, err := file.state.Summaries(file.final.Time, r.store.PieceIn)
 	index := slices.IndexFunc(books, func(book ledger.BookSummary) bool { return book.Member == member })
 	if err != nil || index < 0 {
 		return page, cmp.Or(err, store.ErrNotFound)
@@ -84,7 +84,7 @@ func (r *Replica) Statement(checkpoint, member uint64, skip, limit int) (page St
 		file, err = r.readCheckpoint(page.Leaf.Height)
 	}
 	if limit > 0 && err == nil {
-		page.List, page.More, err = view.ledger.List(file.state, books[index], skip, limit, r.store.Piece)
+		page.List, page.More, err = view.ledger.List(file.state, books[index], skip, limit, r.store.PieceIn)
 	}
 	return page, err
 }

@@ -11,7 +11,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
@@ -106,7 +109,7 @@ func (p *pieceShelf) isListed(hash chain.Hash) bool {
 }
 
 // put syncs a piece at once if a checkpoint lists it already, since the next start will take its file for synced.
-func (p *pieceShelf) put(hash chain.Hash, data []byte) error {
+func (p *pieceShelf) put(hash chain.Hash, piece pieceFile) error {
 	p.changing.Lock()
 	defer p.changing.Unlock()
 	if p.has(hash) {
@@ -114,7 +117,7 @@ func (p *pieceShelf) put(hash chain.Hash, data []byte) error {
 	}
 	if p.isListed(hash) {
 		for _, path := range p.paths(hash) {
-			if err := disk.WriteFile(p.fs, path, data); err != nil {
+			if err := disk.WriteFile(p.fs, path, slices.Concat(piece.data, piece.trailer(hash))); err != nil {
 				return err
 			}
 		}
@@ -126,7 +129,9 @@ func (p *pieceShelf) put(hash chain.Hash, data []byte) error {
 		if err != nil {
 			return err
 		}
-		_, err = file.Write(data)
+		if _, err = file.Write(piece.data); err == nil {
+			_, err = file.Write(piece.trailer(hash))
+		}
 		file.StartSync()
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
@@ -136,35 +141,29 @@ func (p *pieceShelf) put(hash chain.Hash, data []byte) error {
 	return nil
 }
 
-// read returns a piece from any of its files that is sound. spoilt are the files that are not.
-func (p *pieceShelf) read(hash chain.Hash) (sound []byte, spoilt []string, err error) {
+// read returns a piece from any of its files that is sound, in room. spoilt are the files that are not.
+func (p *pieceShelf) read(hash chain.Hash, room *[]byte) (sound pieceFile, spoilt []string, err error) {
 	for _, path := range p.paths(hash) {
-		data, fault := disk.ReadFile(p.fs, path)
-		if errors.Is(fault, fs.ErrNotExist) {
-			fault = ErrNotFound
-		} else if fault == nil && sha256.Sum256(data) != hash {
-			fault = ErrCorrupt
-		}
-		if fault != nil {
+		if piece, fault := readPieceFile(p.fs, path, hash, room); fault != nil {
 			spoilt, err = append(spoilt, path), fault
-		} else {
-			sound = data
+		} else if sound.data == nil {
+			sound, room = piece, new([]byte)
 		}
 	}
-	if sound != nil {
+	if sound.data != nil {
 		err = nil
 	}
 	return sound, spoilt, err
 }
 
 // mend writes one of a piece's files again.
-func (p *pieceShelf) mend(hash chain.Hash, path string, data []byte) error {
+func (p *pieceShelf) mend(hash chain.Hash, path string, piece pieceFile) error {
 	p.changing.Lock()
 	defer p.changing.Unlock()
 	if !p.has(hash) {
 		return nil
 	}
-	return disk.WriteFile(p.fs, path, data)
+	return disk.WriteFile(p.fs, path, slices.Concat(piece.data, piece.trailer(hash)))
 }
 
 // sync makes the contents of some pieces durable, but not their names.
@@ -237,31 +236,69 @@ func (p *pieceShelf) dropLeftover(hash chain.Hash) error {
 // HasPiece reports whether the store has a piece of a checkpoint, as far as it knows. It never waits for the disk.
 func (s *Store) HasPiece(hash chain.Hash) bool { return s.pieces.has(hash) }
 
-// Piece returns a piece of a checkpoint, checked against its hash. A piece that can't be read is lacking from then on,
-// until it is put again.
-func (s *Store) Piece(hash chain.Hash) ([]byte, error) {
-	if !s.pieces.has(hash) {
-		return nil, fmt.Errorf("piece %v: %w", hash, ErrNotFound)
+// Piece returns a piece of a checkpoint. One that can't be read, or is damaged, is lacking from then on, until it is put again.
+func (s *Store) Piece(hash chain.Hash) ([]byte, error) { return s.PieceIn(hash, nil) }
+
+// PieceIn is Piece, but overwrites room if that is large enough.
+func (s *Store) PieceIn(hash chain.Hash, room []byte) ([]byte, error) {
+	piece, err := s.readPiece(hash, &room)
+	if !piece.packed {
+		return piece.data, err
 	}
-	data, spoilt, err := s.pieces.read(hash)
+	packed := pieceRooms.Get().(*[]byte)
+	defer pieceRooms.Put(packed)
+	*packed = append((*packed)[:0], piece.data...)
+	return s2.Decode(room, *packed)
+}
+
+// AppendPackedPiece appends a piece as it travels, after its length. It also says how many bytes it has read for that.
+func (s *Store) AppendPackedPiece(out []byte, hash chain.Hash) (_ []byte, read int, _ error) {
+	room, packed := pieceRooms.Get().(*[]byte), pieceRooms.Get().(*[]byte)
+	defer pieceRooms.Put(room)
+	defer pieceRooms.Put(packed)
+	piece, err := s.readPiece(hash, room)
+	if err != nil {
+		return out, 0, err
+	} else if read = len(piece.data); !piece.packed {
+		*packed = s2.Encode(*packed, piece.data)
+		piece.data = *packed
+	}
+	return wire.AppendBytes(out, piece.data), read, nil
+}
+
+func (s *Store) readPiece(hash chain.Hash, room *[]byte) (pieceFile, error) {
+	if !s.pieces.has(hash) {
+		return pieceFile{}, fmt.Errorf("piece %v: %w", hash, ErrNotFound)
+	}
+	piece, spoilt, err := s.pieces.read(hash, room)
 	if err == nil && len(spoilt) > 0 && s.Err() == nil {
-		err = s.fail(s.pieces.mend(hash, spoilt[0], data))
+		err = s.fail(s.pieces.mend(hash, spoilt[0], piece))
 	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) {
 		s.pieces.set(hash, absent)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("piece %v: %w", hash, err)
+		return pieceFile{}, fmt.Errorf("piece %v: %w", hash, err)
 	}
-	return data, nil
+	return piece, nil
 }
 
 // PutPiece keeps a piece that a checkpoint lists, and syncs it. One that is only wanted is synced with the first that lists it.
+// The caller must have checked its hash.
 func (s *Store) PutPiece(hash chain.Hash, data []byte) error {
+	return s.putPiece(hash, pieceFile{data: data})
+}
+
+// PutPackedPiece is PutPiece for one that has passed IsPackedPiece.
+func (s *Store) PutPackedPiece(hash chain.Hash, packed []byte) error {
+	return s.putPiece(hash, pieceFile{packed, true})
+}
+
+func (s *Store) putPiece(hash chain.Hash, piece pieceFile) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return s.fail(s.pieces.put(hash, data))
+	return s.fail(s.pieces.put(hash, piece))
 }
 
 // WantPieces says which pieces to keep for a checkpoint that is being fetched, in place of any earlier ones. Those that an
@@ -270,13 +307,14 @@ func (s *Store) WantPieces(hashes []chain.Hash) error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	wanted := make(map[chain.Hash]bool, len(hashes))
+	var room []byte
 	for _, hash := range hashes {
 		if wanted[hash] = true; s.pieces.state(hash) != leftover {
 			continue
 		}
 		// It is written again, since a sync of it may have failed: see disk.DropCache.
-		if data, _, err := s.pieces.read(hash); err == nil {
-			_ = s.PutPiece(hash, data) // A failure is the store's, and is returned below.
+		if piece, _, err := s.pieces.read(hash, &room); err == nil {
+			_ = s.putPiece(hash, piece) // A failure is the store's, and is returned below.
 		} else {
 			_ = s.fail(s.pieces.dropLeftover(hash))
 		}

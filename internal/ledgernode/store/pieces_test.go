@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -167,4 +168,30 @@ func TestEachStepOfPreparingACheckpointSyncsOnlyAFewPieces(t *testing.T) {
 		t.Errorf("%d pieces were left", left)
 	}
 	expectLetters(t, s, letters, 1)
+}
+
+func TestAPieceTravelsPackedAndIsPassedOnAsItCame(t *testing.T) {
+	piece := slices.Repeat([]byte("a row"), 1000)
+	hash, from := chain.Hash(sha256.Sum256(piece)), open(t, disk.NewMemory(), small)
+	must.Do(from.PutPiece(hash, piece))
+	for range 2 {
+		answer, _, err := from.AppendPackedPiece(nil, hash)
+		packed := wire.NewReader(answer).Bytes(len(piece) / 10)
+		if err != nil || !IsPackedPiece(packed, hash) || IsPackedPiece(packed, chain.Hash{}) || IsPackedPiece(packed[:len(packed)-1], hash) {
+			t.Fatalf("it is packed as %q: %v", answer, err)
+		}
+		from = open(t, disk.NewMemory(), small)
+		must.Do(from.PutPackedPiece(hash, packed))
+		if got, err := from.PieceIn(hash, make([]byte, 2*len(piece))); !slices.Equal(got, piece) {
+			t.Fatalf("it reads as %q: %v", got, err)
+		}
+	}
+}
+
+func TestAPiecesFileIsDamagedUnderAnotherName(t *testing.T) {
+	files, hashes := disk.NewMemory(), hashesOf("ab")
+	s := open(t, files, small)
+	writeLetters(s, 1, "ab", "ab")
+	must.Do(disk.WriteFile(files, s.pieces.path(hashes[1]), must.Get(disk.ReadFile(files, s.pieces.path(hashes[0])))))
+	expectLetters(t, s, "a", 1)
 }
