@@ -395,7 +395,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [280](bugs/bug-280-no-whole-checkpoint.md) | a new relay could restart at height 0 | fixed |
 | [281](bugs/bug-281-replicated-by-another-batch.md) | a restarted relay could wrongly say that a submission was replicated | fixed |
 | [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | open |
-| [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | **open** |
+| [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | fixed |
 | [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
 | [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | mended |
 | [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | **open** |

@@ -135,7 +135,7 @@ func New(config Config) *Service {
 	s.archives = archives{Service: s, claims: map[stake.Index]claim{}}
 	s.challenger = challenger{Service: s, audit: custody.NewAudit()}
 	s.collector = collector{Service: s}
-	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1}
+	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1, budget: newBudget(gapRate, scrubInterval)}
 	return s
 }
 

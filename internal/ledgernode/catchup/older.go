@@ -21,7 +21,7 @@ func (s *server) needsBucket(request message) bool {
 }
 
 func (s *server) serveFromBucket(now time.Time, request queued) {
-	if s.older == maxOlderAnswers || now.Before(s.paidAt.Add(-burstTime)) {
+	if s.older == maxOlderAnswers || s.budget.isSpent(now) {
 		s.Peers.Send(request.by, message{kind: busy, id: request.id}.encode())
 		return
 	}

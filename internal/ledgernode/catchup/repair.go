@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
-	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -48,8 +47,8 @@ type repairs struct {
 	looking         bool
 	// failed is set if this pass has given up on a height.
 	failed bool
-	// paidAt is when everything that was fetched so far will have been paid for, at gapRate or signatureRate.
-	paidAt time.Time
+	// budget keeps what is fetched to gapRate or signatureRate.
+	budget budget
 	// slowdown is what those rates are divided by.
 	slowdown float64
 	// offloaded is what the store had left to its bucket at the last look.
@@ -100,7 +99,7 @@ func (r *repairs) advance(now time.Time) {
 			r.giveUp(now, each)
 		}
 	}
-	for r.session == nil && len(r.underWay) < r.atOnce() && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
+	for r.session == nil && len(r.underWay) < r.atOnce() && len(r.stretches) > 0 && !r.budget.isSpent(now) {
 		if s := r.stretches[0]; !s.isEmpty() {
 			r.beginNext(s)
 		} else if len(r.underWay) == 0 {
@@ -310,13 +309,12 @@ func (r *repairs) goBack(each *repair) {
 }
 
 func (r *repairs) charge(now time.Time, each *repair) {
-	rate := float64(gapRate)
+	weight := r.slowdown
 	if each.onlySignatures {
-		rate = signatureRate
+		weight *= float64(gapRate) / signatureRate
 	}
-	r.paidAt = timer.Later(r.paidAt, now)
 	for _, batch := range append([][]byte{each.final.Append(nil)}, each.batches...) {
-		r.paidAt = r.paidAt.Add(time.Duration(float64(len(batch)) * r.slowdown * float64(time.Second) / rate))
+		r.budget.charge(now, int(float64(len(batch))*weight))
 	}
 }
 

@@ -39,9 +39,8 @@ type server struct {
 	waiting []queued
 	serving bool
 	// older counts the answers that wait for the bucket.
-	older int
-	// paidAt is when the budget will have paid for all answers so far.
-	paidAt time.Time
+	older  int
+	budget budget
 	// usedUntil is, for each peer, when its fair share of the budget will have paid for what it was sent.
 	usedUntil map[stake.Index]time.Time
 	wakeAt    time.Time
@@ -61,11 +60,13 @@ type queued struct {
 }
 
 func newServer(config *Config) *server {
-	return &server{Config: config, rate: mostRate, usedUntil: map[stake.Index]time.Time{}}
+	return &server{Config: config, rate: mostRate, budget: newBudget(mostRate, burstTime), usedUntil: map[stake.Index]time.Time{}}
 }
 
 func (s *server) shareWith(relays int) {
-	s.rate = min(max(networkRate/max(relays, 1), leastRate), mostRate)
+	if rate := min(max(networkRate/max(relays, 1), leastRate), mostRate); rate != s.rate {
+		s.rate, s.budget = rate, newBudget(rate, burstTime)
+	}
 }
 
 func (s *server) staging() staging { return *cmp.Or(s.staged.Load(), new(staging)) }
@@ -107,8 +108,8 @@ func (s *server) serveNext(now time.Time) {
 	if s.serving || len(s.waiting) == 0 {
 		return
 	}
-	if affordable := s.paidAt.Add(-burstTime); now.Before(affordable) {
-		s.wakeAt = affordable
+	if s.budget.isSpent(now) {
+		s.wakeAt = s.budget.freeAt
 		return
 	}
 	s.sortWaiting()
@@ -127,8 +128,8 @@ func (s *server) serveNext(now time.Time) {
 }
 
 func (s *server) charge(now time.Time, served queued, bytes int) {
+	s.budget.charge(now, bytes+requestCost)
 	price := time.Duration(bytes+requestCost) * time.Second / time.Duration(s.rate)
-	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + price)
 	if served.kind == askState {
 		price *= snapshotWeight
 	}

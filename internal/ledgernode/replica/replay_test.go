@@ -111,6 +111,7 @@ func TestACheckpointIsCutBeforeItIsFinalAndMayStillBeUndone(t *testing.T) {
 
 func TestADaysBooksWaitForTheSettlementClock(t *testing.T) {
 	v := newWorld(t).validator()
+	v.lead(1)
 	c, tomorrow := v.applied[0].commitment, chain.Header{Height: testInterval, Time: v.Final().Time + 86_400_000}
 	for behind, want := range []bool{true, false} {
 		c.roots.clock = tomorrow.Time - uint64(behind)
