@@ -53,6 +53,7 @@ const (
 	maxPiecesPerAnswer = 64
 	// fullAnswer is the size at which nothing more is added to an answer.
 	fullAnswer = 1 << 20
+	bulkBytes  = 64 * fullAnswer
 )
 
 type message struct {
@@ -63,8 +64,9 @@ type message struct {
 	height       uint64
 	index, count uint32
 	patient      bool
-	// pieces are the hashes of the pieces that askState wants.
+	// pieces are the hashes of the pieces that askState wants. bulk says that its sender has over bulkBytes to fetch in all.
 	pieces []chain.Hash
+	bulk   bool
 	// held has a bit for each of the block's batches that the sender of askBatches doesn't need.
 	held bitmap
 	// bucket is that of the archive that sends askHoldings, if it has one.
@@ -102,7 +104,7 @@ func (m message) encode() []byte {
 		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, m.height), m.index)
 		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, m.count), m.patient)
 		if m.kind == askState {
-			out = chain.AppendHashes(out, m.pieces)
+			out = wire.AppendBool(chain.AppendHashes(out, m.pieces), m.bulk)
 		} else if m.kind == askBatches {
 			out = wire.AppendBytes(out, []byte(m.held))
 		} else if m.kind == askHoldings && m.patient {
@@ -126,7 +128,7 @@ func decodeMessage(data []byte) (message, error) {
 	case m.kind.isRequest():
 		m.height, m.index, m.count, m.patient = r.Uint64(), r.Uint32(), r.Uint32(), r.Bool()
 		if m.kind == askState {
-			m.pieces = chain.ReadHashes(r, maxPiecesPerAnswer)
+			m.pieces, m.bulk = chain.ReadHashes(r, maxPiecesPerAnswer), r.Bool()
 		} else if m.kind == askBatches {
 			m.held = r.Bytes(genesis.MaxBlockBatchesLimit / 8)
 		} else if m.kind == askHoldings && m.patient {

@@ -18,7 +18,7 @@ const (
 	// Each relay's budget, in bytes a second, is networkRate divided by the number of relays, but at least leastRate
 	// and at most mostRate. It needs a limit because hundreds of relays that return together would take whatever is
 	// offered, and a small machine that sends 12 MB a second has little time left for votes.
-	networkRate, leastRate, mostRate = 1280 << 20, 1 << 20, 16 << 20
+	networkRate, leastRate, mostRate = 640 << 20, 1 << 20, 16 << 20
 	// requestCost is charged, as bytes, for the work of any request, however small its answer.
 	requestCost = 32 << 10
 	// rateForEachWaiting sets the length of the queue: one request for every 2 MiB a second of the budget, so 8 at 16
@@ -30,6 +30,8 @@ const (
 	// snapshotWeight makes a checkpoint's bytes count four times against a peer's fair share. That favours peers that
 	// need only blocks. They are nearly done, and once they are, they vote and help to serve.
 	snapshotWeight = 4
+	// bulkDiscount divides what bulk requests cost the budget. Those who make them are few, and have hundreds of megabytes to fetch.
+	bulkDiscount = 2
 )
 
 type server struct {
@@ -128,7 +130,11 @@ func (s *server) serveNext(now time.Time) {
 }
 
 func (s *server) charge(now time.Time, served queued, bytes int) {
-	s.budget.charge(now, bytes+requestCost)
+	if served.bulk {
+		s.budget.charge(now, bytes/bulkDiscount+requestCost)
+	} else {
+		s.budget.charge(now, bytes+requestCost)
+	}
 	price := time.Duration(bytes+requestCost) * time.Second / time.Duration(s.rate)
 	if served.kind == askState {
 		price *= snapshotWeight

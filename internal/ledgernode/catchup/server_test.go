@@ -44,7 +44,7 @@ func TestTheBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 // the flooders can be told "busy" too. It asks again after its rest, and must get at least half of an equal share.
 func TestASmallBudgetHoldsAndFloodersStarveNobody(t *testing.T) {
 	const flood = 10 * time.Millisecond
-	for relays, mebibytes := range map[int]int{320: 4, 640: 2} {
+	for relays, mebibytes := range map[int]int{160: 4, 320: 2} {
 		got := hammer(t, relays, []time.Duration{flood, flood, flood, busyRest}, stake.Set{})
 		if total := got[0] + got[1] + got[2] + got[3]; total < 5*mebibytes || total > 6*mebibytes+1 || 2*len(got)*got[3] < total {
 			t.Errorf("with %d relays it served %v MiB", relays, got)
@@ -89,7 +89,7 @@ func TestRequestsAreRefusedRatherThanQueued(t *testing.T) {
 
 func TestTheMoreRelaysThereAreTheLessEachServes(t *testing.T) {
 	s := newServer(new(Config))
-	for relays, want := range map[int]int{4: 16 << 20, 160: 8 << 20, 1500: 1 << 20} {
+	for relays, want := range map[int]int{4: 16 << 20, 160: 4 << 20, 1500: 1 << 20} {
 		now := time.Now()
 		s.shareWith(relays)
 		if s.charge(now, queued{}, want-requestCost); s.budget.freeAt.Sub(now) != time.Second-burstTime {

@@ -277,7 +277,7 @@ func (s *syncSession) piecesRequest(snapshot *snapshotSync, indexes []int) *requ
 		}
 		s.stage(snapshot, indexes[:len(pieces)], pieces)
 	})
-	r.query.height, r.rank = height, height
+	r.query.height, r.query.bulk, r.rank = height, snapshot.errand.Fetched > bulkBytes, height
 	r.servedBy = func(h holdings) bool { return h.checkpoint >= height || h.staged.has(height, indexes[0]) }
 	return r
 }

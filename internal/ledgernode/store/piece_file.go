@@ -9,14 +9,14 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 )
 
-// A piece travels packed, which is to say compressed with S2. One that has come so stays packed on the disk. A node's own are
+// A piece travels packed, which is to say compressed with MinLZ. One that has come so stays packed on the disk. A node's own are
 // packed only when a peer asks, since most are never asked for.
 //
 // A pieceFile ends with a byte that says whether it is packed, and a CRC-32C. That covers the piece's hash too, and takes a
@@ -26,11 +26,7 @@ type pieceFile struct {
 	packed bool
 }
 
-const (
-	pieceTrailerSize = 1 + crc32.Size
-	// maxPieceSize bounds what a peer can make us unpack.
-	maxPieceSize = 8 << 20
-)
+const pieceTrailerSize = 1 + crc32.Size
 
 // pieceRooms has buffers for what is needed only during a call. Otherwise a large ledger would leave its size in garbage.
 var pieceRooms = sync.Pool{New: func() any { return new([]byte) }}
@@ -67,12 +63,12 @@ func readPieceFile(files disk.FS, path string, hash chain.Hash, room *[]byte) (p
 
 // IsPackedPiece reports whether a peer's bytes unpack to the piece with a hash, and are not padded.
 func IsPackedPiece(packed []byte, hash chain.Hash) bool {
-	size, err := s2.DecodedLen(packed)
-	if err != nil || size > maxPieceSize || len(packed) > s2.MaxEncodedLen(size) {
+	size, err := minlz.DecodedLen(packed)
+	if err != nil || size > minlz.MaxBlockSize || len(packed) > minlz.MaxEncodedLen(size) {
 		return false
 	}
 	room := pieceRooms.Get().(*[]byte)
 	defer pieceRooms.Put(room)
-	*room, err = s2.Decode(*room, packed)
+	*room, err = minlz.Decode(*room, packed)
 	return err == nil && sha256.Sum256(*room) == hash
 }

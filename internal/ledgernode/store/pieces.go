@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -248,7 +248,7 @@ func (s *Store) PieceIn(hash chain.Hash, room []byte) ([]byte, error) {
 	packed := pieceRooms.Get().(*[]byte)
 	defer pieceRooms.Put(packed)
 	*packed = append((*packed)[:0], piece.data...)
-	return s2.Decode(room, *packed)
+	return minlz.Decode(room, *packed)
 }
 
 // AppendPackedPiece appends a piece as it travels, after its length. It also says how many bytes it has read for that.
@@ -260,10 +260,10 @@ func (s *Store) AppendPackedPiece(out []byte, hash chain.Hash) (_ []byte, read i
 	if err != nil {
 		return out, 0, err
 	} else if read = len(piece.data); !piece.packed {
-		*packed = s2.Encode(*packed, piece.data)
+		*packed, err = minlz.Encode(*packed, piece.data, minlz.LevelSuperFastSIMD)
 		piece.data = *packed
 	}
-	return wire.AppendBytes(out, piece.data), read, nil
+	return wire.AppendBytes(out, piece.data), read, err
 }
 
 func (s *Store) readPiece(hash chain.Hash, room *[]byte) (pieceFile, error) {
