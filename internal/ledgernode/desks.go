@@ -32,6 +32,9 @@ func (n *Node) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 	if n.halted() {
 		return ErrHalted
 	}
+	if n.standsBy() {
+		return errStandsBy
+	}
 	defer n.settle(now)
 	return n.pool.Submit(now, envelopes, replicated)
 }

@@ -16,7 +16,12 @@ type lagging struct {
 }
 
 // knownFinal is the highest height that a seal shows to be final.
-func (n *Node) knownFinal() uint64 { return max(n.forest.SealedHeight(), 1) - 1 }
+func (n *Node) knownFinal() uint64 {
+	if n.standsBy() { // It is shown no seals.
+		return n.standing.Final
+	}
+	return max(n.forest.SealedHeight(), 1) - 1
+}
 
 // lags reports whether some block is known to be final that the follower hasn't finalized, and that catching up hasn't
 // been asked to reach.
@@ -39,7 +44,7 @@ func (n *Node) patienceEnds() time.Time {
 func (n *Node) catchUpIfStuck(now time.Time) {
 	if !n.lags() {
 		n.movedAt = now
-	} else if n.executed+2 < n.tipHeight() || n.catchUp.Active() || timer.HasPassed(n.patienceEnds(), now) {
+	} else if n.standsBy() || n.executed+2 < n.tipHeight() || n.catchUp.Active() || timer.HasPassed(n.patienceEnds(), now) {
 		n.goal = n.knownFinal()
 		n.catchUp.Reach(now, n.goal)
 	}

@@ -344,9 +344,9 @@ func (n *Node) Link(now time.Time, other stake.Index, up bool) {
 	if n.halted() || n.isRetired() {
 		return
 	}
-	n.unlinked[other] = !up
+	n.unlinked[other] = !up && other != n.self
 	n.health.LinkChanged(other, up, now)
-	n.pool.Link(now, other, up && n.relay)
+	n.pool.Link(now, other, up && n.relay && other != n.self)
 	n.catchUp.Link(now, other, up)
 	n.settle(now)
 }

@@ -21,6 +21,8 @@ type membership struct {
 	// relay is false for an observer, and for an archive whose validator is no longer a relay. Such an archive executes
 	// no new blocks, has no part in the mempool and serves no desk. It only gives relays the old blocks that they lack.
 	relay bool
+	// follows is the address of its twin, while this node stands by.
+	follows string
 	// asksRetired is set while this node lacks old blocks that only a retired validator's archive may have.
 	asksRetired bool
 	// unlinked is true for the peers whose links have broken or could not be made.
@@ -60,12 +62,16 @@ func (n *Node) learn(table link.Table) error {
 	if table.Outgoing {
 		final = 0
 	}
-	n.key, n.roster = table.Key, n.roster.Next(final, proposed)
+	n.key, n.follows, n.roster = table.Key, table.Follows, n.roster.Next(final, proposed)
 	return nil
 }
 
 func (n *Node) takeTable(now time.Time, table link.Table) {
+	stoodBy := n.standsBy()
 	if n.stopped = n.learn(table); n.stopped == nil {
+		if stoodBy && !n.standsBy() {
+			n.takeOver()
+		}
 		n.applyRoster(now)
 		n.retryUnproven()
 		n.news = true // A proof of finality may have been waiting for a handover.
@@ -88,13 +94,14 @@ func (n *Node) keepLinks() {
 }
 
 func (n *Node) updateDirectory() {
-	n.config.Transport.Update(n.roster.LedgerDirectory(n.self, n.key, n.asksRetired))
+	n.config.Transport.Update(n.withTwin(n.roster.LedgerDirectory(n.self, n.key, n.asksRetired)))
 }
 
 func (n *Node) followElectorate(now time.Time) {
 	if n.relay {
 		n.pool.Follow(now, n.electorate(), n.roster.Relays)
 	}
+	n.catchUp.StandsBy = n.standsBy()
 	n.catchUp.Follow(now, n.electorate(), n.peers())
 }
 
@@ -103,6 +110,9 @@ func (n *Node) followElectorate(now time.Time) {
 func (n *Node) peers() []stake.Index {
 	if n.isRetired() {
 		return nil
+	}
+	if n.standsBy() {
+		return []stake.Index{n.self}
 	}
 	return n.roster.Relays
 }
@@ -148,7 +158,7 @@ func (n *Node) turnToRetired(lacking bool) []stake.Index {
 
 func (n *Node) listensTo(from stake.Index, channel peer.Channel) bool {
 	if channel == peer.Batch {
-		return n.relay && !n.roster.HasRetired(from)
+		return n.relay && from != n.self && !n.roster.HasRetired(from)
 	}
 	return channel == peer.CatchUp && (n.roster.Admits(from) || n.asksRetired)
 }

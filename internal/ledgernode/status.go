@@ -38,9 +38,9 @@ type Status struct {
 	Electorate *chain.Network
 
 	// These are for Reason.
-	gap, unsigned, lacking store.Gap
-	seated, lacksInherited bool
-	unreached              unreached
+	gap, unsigned, lacking           store.Gap
+	seated, lacksInherited, standsBy bool
+	unreached                        unreached
 }
 
 // unreached counts the relays that answered the last roll call, but whose ledger nodes are out of reach.
@@ -101,11 +101,11 @@ func (n *Node) assess() Status {
 	// A validator that is joining the table serves no desk before the handover. If the change that adds it is
 	// withdrawn, nobody tells it so, and its ledger goes stale.
 	seated := n.config.Observer || int(n.self) < len(n.roster.Latest.Validators)
-	usable := n.heard && seated && !n.isBehind() && !n.replica.IsBlank()
+	usable := n.heard && !n.standsBy() && seated && !n.isBehind() && !n.replica.IsBlank()
 	fetched := usable && n.final.Height >= n.standing.Final
 	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
 	status := Status{
-		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
+		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, standsBy: n.standsBy(), Unsure: !n.isSure() || n.standsBy() || n.halted(), Fetched: fetched && n.standing.Connected,
 		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), lacking: n.lackingInStall(), seated: seated,
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
@@ -186,6 +186,8 @@ func (s Status) Reason() string {
 		return "ALARM: this ledger node has halted, because the chain and its own ledger disagree: " + s.Alarm
 	case !s.Relay && !s.Observer && s.Condition == condition.Retired:
 		return "its validator is no relay, so this ledger node follows the chain no further, and only serves its old blocks"
+	case s.standsBy:
+		return fmt.Sprintf("this ledger node stands by, at height %d of %d", s.Final.Height, s.Validator.Final)
 	case s.lacking != store.Gap{}:
 		return fmt.Sprintf("%s; this ledger node lacks blocks %d to %d, and if no other has them, one must be given a copy: see \"Lost blocks\" in docs/recovery.md",
 			theirs, s.lacking.First, s.lacking.Last)

@@ -43,10 +43,11 @@ const (
 	landmarkKind
 	observerNonceKind
 	correctionKind
+	listeningKind
 )
 
-// maxReasonLength is far more than any reason takes.
-const maxReasonLength = 1 << 16
+// These are far more than any reason or address takes.
+const maxReasonLength, maxAddressLength = 1 << 16, 1 << 10
 
 // AppendNotice appends a notice's encoding.
 func AppendNotice(out []byte, notice Notice, now time.Time) []byte {
@@ -145,6 +146,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return appendIndex(r.Proof.Append(append(out, forkedKind)), r.From)
 	case ObserverNonce:
 		return append(binary.AppendUvarint(append(out, observerNonceKind), r.Member), r.Nonce[:]...)
+	case Listening:
+		return wire.AppendBytes(append(out, listeningKind), r.Address)
 	}
 	panic("a report has no encoding")
 }
@@ -171,6 +174,8 @@ func ReadReport(r *wire.Reader) Report {
 		report := ObserverNonce{Member: r.Uvarint()}
 		r.Fill(report.Nonce[:])
 		return report
+	case listeningKind:
+		return Listening{Address: string(r.Bytes(maxAddressLength))}
 	}
 	r.Fail("not a report")
 	return nil
@@ -182,7 +187,7 @@ func (t Table) append(out []byte) []byte {
 	for _, handover := range t.Handovers {
 		out = handover.Append(out)
 	}
-	return appendChange(wire.AppendBool(out, t.Outgoing), t.Proposed)
+	return wire.AppendBytes(appendChange(wire.AppendBool(out, t.Outgoing), t.Proposed), t.Follows)
 }
 
 func readTable(r *wire.Reader) Table {
@@ -192,7 +197,7 @@ func readTable(r *wire.Reader) Table {
 	for count := r.Count(math.MaxInt32); count > 0 && r.Err() == nil; count-- {
 		t.Handovers = append(t.Handovers, epoch.ReadHandover(r))
 	}
-	t.Outgoing, t.Proposed = r.Bool(), readChange(r)
+	t.Outgoing, t.Proposed, t.Follows = r.Bool(), readChange(r), string(r.Bytes(maxAddressLength))
 	return t
 }
 

@@ -31,14 +31,14 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 	forked := Forked{&chain.Fork{Lower: seal, Higher: seal, Between: []chain.Header{block.Header}}, 2}
 	notices = []Notice{
 		Validated{block, 3, true}, Certified{seal, 2}, Check{block, 1, sentAt.Add(-time.Second)}, Check{Candidate: block}, Canvass{}, Select{hash}, Ping{},
-		Table{2, ed25519.NewKeyFromSeed(hash[:]), []epoch.Addresses{{Peer: "a:1", API: "a:2", Region: "east", Ledger: "a:4"}}, []*epoch.Handover{{Change: change, Header: block.Header, Seal: seal}}, true, change},
+		Table{2, ed25519.NewKeyFromSeed(hash[:]), []epoch.Addresses{{Peer: "a:1", API: "a:2", Region: "east", Ledger: "a:4"}}, []*epoch.Handover{{Change: change, Header: block.Header, Seal: seal}}, true, change, "b:4"},
 		Standing{condition.Stalled, "why", true, false, 1, 2, 3, 4, 5, true}, Opening{sentAt.Add(time.Second), 1},
 		Attested{block.Header}, RollCall{7, stake.SetOf(1, 3)}, Caught{chain.Evidence{First: vote, Second: vote}}, Landmark{seal, 3}, forked,
 		Correction{}, Correction{time.UnixMilli(1).UTC(), time.Unix(1<<40, 0).UTC()},
 	}
 	reports = []Report{
 		Progress{true, final, false, true}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true, false}, Executed{hash, 7, results, change},
-		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true, 1_800_000_000_000}, Want{hash, 7}, Pong{}, forked, ObserverNonce{7, chain.Nonce{1}},
+		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true, 1_800_000_000_000}, Want{hash, 7}, Pong{}, forked, ObserverNonce{7, chain.Nonce{1}}, Listening{"b:4"},
 	}
 	return notices, reports
 }

@@ -118,6 +118,9 @@ type Want struct {
 // A Pong answers Ping, once the ledger node has finished all the jobs that it had when the Ping arrived.
 type Pong struct{}
 
+// Listening says where a ledger node on a machine of its own takes calls from others, and so from a standby.
+type Listening struct{ Address string }
+
 // ObserverNonce asks the validator to get the nonce of a member's observer into a block.
 type ObserverNonce struct {
 	Member uint64
@@ -156,3 +159,4 @@ func (Want) report()          {}
 func (Pong) report()          {}
 func (Forked) report()        {}
 func (ObserverNonce) report() {}
+func (Listening) report()     {}

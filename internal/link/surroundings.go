@@ -29,6 +29,8 @@ type Table struct {
 	Outgoing bool
 	// Proposed is the change that is under way, if there is one.
 	Proposed *epoch.Change
+	// Follows, unless it is empty, has the ledger node stand by, and is the address of the validator's active one.
+	Follows string
 }
 
 // Standing is the validator's view of itself and the chain.

@@ -145,6 +145,9 @@ func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
 // same peers, making two handshakes with each.
 func (l *ledgerNode) listenForPeers() (err error) {
 	l.peerListener, err = listenOn("ledger.peer", l.Home.Ledger.Peer)
+	if err == nil && l.Home.Ledger.IsRemote() && l.node.Status().Relay {
+		l.link.Send(link.Listening{Address: l.peerListener.Addr().String()})
+	}
 	return err
 }
 

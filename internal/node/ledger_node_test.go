@@ -148,3 +148,42 @@ func TestAStandbyTakesOverFromALedgerNodeWhoseMachineIsLost(t *testing.T) {
 	standby.stop()
 	n.transfer("with the first machine again")
 }
+
+func (v *validator) awaitStandby() {
+	v.Helper()
+	for began := time.Now(); v.metric("standby_ready") != "1"; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > patience {
+			v.Fatal("the standby never gets ready")
+		}
+	}
+}
+
+// The link to a ledger node whose disk hangs stays up.
+func TestAStandbyKeepsUpWithTheChainAndTakesOverFromALedgerNodeThatHangs(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 4)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	standby := v.addStandby(machine)
+	machine.stop()
+	v.start()
+	n.transfer("at first")
+	v.awaitOwn("1")
+	machine.run(node.ServeLedgerNodes) // The one with the known API now stands by.
+	n.transfer("before")
+	n.validators[3].stop()
+	machine.await("following", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "stands by") })
+	if statement, err := machine.api.Positions(t.Context(), n.member); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a standby answers %v, %v", statement, err)
+	}
+	n.validators[1].awaitVoting(40)
+	v.awaitStandby()
+
+	standby.ledgerDisk.stuck.Lock()
+	defer standby.ledgerDisk.stuck.Unlock()
+	began := time.Now()
+	n.transfer("while the other hangs")
+	t.Log("the transfer took", time.Since(began))
+	machine.awaitVoting(40)
+}

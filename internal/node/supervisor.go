@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/socket"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/watchdog"
@@ -42,8 +44,9 @@ type supervisor struct {
 	// starts counts the ledger nodes that have been started, or dialled with success.
 	starts atomic.Uint64
 	loops  watchdog.LoopGuard
-	// standbysTurn says that the next link is to the standby machine.
-	standbysTurn bool
+	twins  *engine.Twins
+	// hasStandby is for the metrics.
+	hasStandby atomic.Bool
 }
 
 func (s *supervisor) note(relay bool) {
@@ -57,6 +60,7 @@ func (s *supervisor) note(relay bool) {
 }
 
 func (s *supervisor) run(ctx context.Context) error {
+	s.twins = s.engine.Twins()
 	for {
 		relay, remote := s.engine.Status().Relay, s.Home.Ledger.IsRemote()
 		parts, running := errgroup.WithContext(ctx)
@@ -106,10 +110,30 @@ func (s *supervisor) referDesks(ctx context.Context) error {
 func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	live := s.runChild
 	if s.Home.Ledger.IsRemote() {
-		live = s.linkRemote
+		live = s.linkRemote("ledger.link", s.Home.Ledger.Link)
 	}
 	s.awaitTurn(ctx)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	if address := s.Home.Ledger.Standby; address != "" {
+		beside.Go(func() { s.reviewTwins(ctx) })
+		beside.Go(func() {
+			if sleep(ctx, firstLinksLead) {
+				s.repeat(ctx, relay, s.linkRemote("ledger.standby", address), s.engine.Status)
+			}
+		})
+	}
 	s.repeat(ctx, relay, live, s.engine.Status)
+}
+
+func (s *supervisor) reviewTwins(ctx context.Context) {
+	defer s.hasStandby.Store(false)
+	for sleep(ctx, twinsReviewInterval) {
+		s.loop.urgently(func(now time.Time) {
+			s.twins.Review(now, s.engine.Status().Final)
+			s.hasStandby.Store(s.twins.HasStandby())
+		})
+	}
 }
 
 // repeat calls live again whenever it returns, and reports each end that no change of role explains.
@@ -145,7 +169,7 @@ func (s *supervisor) runChild(ctx context.Context, relay bool) error {
 	}
 	hung := make(chan error, 1)
 	go func() { hung <- s.killIfHung(alive, process) }()
-	linkErr := s.link(ctx, ours, relay)
+	linkErr := s.link(ctx, ours, relay, "")
 	// A ledger node ends by itself when its link does, unless it is stuck or is showing an alarm. Give it time for the
 	// alarm, and then stop it.
 	defer time.AfterFunc(alarmTime+stopPatience, stop).Stop()
@@ -198,44 +222,55 @@ func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Proces
 	return command.Process, command.Wait, err
 }
 
-// linkRemote calls the ledger node's machine. If there is a standby, the two take turns.
-func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {
-	key, err := config.ReadLinkKey(s.Home.Ledger.LinkKey)
-	if err != nil {
-		return err
-	}
-	field, address := "ledger.link", s.Home.Ledger.Link
-	if s.standbysTurn {
-		field, address = "ledger.standby", s.Home.Ledger.Standby
-	}
-	s.standbysTurn = !s.standbysTurn && s.Home.Ledger.Standby != ""
-	stream, err := socket.Dial(ctx, address, key.Network.Ed25519())
-	if err != nil {
+// linkRemote returns what calls the ledger node's machine that a field of the configuration names.
+func (s *supervisor) linkRemote(field, address string) func(ctx context.Context, relay bool) error {
+	return func(ctx context.Context, relay bool) error {
+		key, err := config.ReadLinkKey(s.Home.Ledger.LinkKey)
+		if err != nil {
+			return err
+		}
+		stream, err := socket.Dial(ctx, address, key.Network.Ed25519())
+		if err == nil {
+			s.log.Info("linked to a ledger node", "at", field)
+			err = s.link(ctx, stream, relay, field)
+		}
 		return fmt.Errorf("%s: %w", field, err)
 	}
-	s.log.Info("linked to a ledger node", "at", field)
-	return s.link(ctx, stream, relay)
 }
 
 // link carries reports to the engine until the link ends. If the validator has become a relay or a leaf since this
 // ledger node was started, it closes the link at once.
-func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool) error {
+func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name string) error {
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
 	defer end.Close()
+	twin := &engine.Twin{LedgerLink: end, Name: name}
 	s.loop.urgently(func(now time.Time) {
 		if s.engine.Status().Relay == relay {
-			s.engine.Attach(now, end)
+			s.twins.Join(now, twin)
 		} else {
 			end.Close()
 		}
 	})
-	defer s.loop.urgently(s.engine.Detach)
+	defer s.loop.urgently(func(now time.Time) { s.twins.Leave(now, twin) })
 	for {
 		reports, err := end.Receive()
 		if err != nil {
 			return err
 		}
-		s.loop.urgently(func(now time.Time) { s.engine.Hear(now, reports...) })
+		for i, report := range reports {
+			if listening, is := report.(link.Listening); is {
+				reports[i] = link.Listening{Address: onMachine(stream.RemoteAddr(), listening.Address)}
+			}
+		}
+		s.loop.urgently(func(now time.Time) { s.twins.Hear(now, twin, reports...) })
 	}
+}
+
+// onMachine returns the port of an address on the machine at the other end of a link. So a ledger node that has been
+// taken over can send its twin nowhere else.
+func onMachine(linked net.Addr, address string) string {
+	host, _, _ := net.SplitHostPort(linked.String())
+	_, port, _ := net.SplitHostPort(address)
+	return net.JoinHostPort(host, port)
 }

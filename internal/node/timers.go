@@ -14,6 +14,10 @@ const (
 	// within 10 s.
 	shortestRestartPause, longestRestartPause = 100 * time.Millisecond, 3 * time.Second
 	steadyLife                                = 10 * time.Second
+	// firstLinksLead lets the ledger node at ledger.link, whose addresses are the published ones, be the active one at first.
+	firstLinksLead = time.Second
+	// twinsReviewInterval is how often a validator with two ledger nodes looks whether the active one still does its work.
+	twinsReviewInterval = 250 * time.Millisecond
 	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
 	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
 	longestDrought = 6 * time.Second

@@ -47,7 +47,7 @@ func (s *Service) inquiry(theirs holdings) message {
 }
 
 func (a *archives) hear(now time.Time, from stake.Index, request message) {
-	if request.kind != askHoldings || !request.patient || !a.MayRead(from) {
+	if request.kind != askHoldings || !request.patient || !a.MayRead(from) || from == a.Self {
 		return
 	}
 	a.challenger.audit.Claimed(now, from, request.bucket)

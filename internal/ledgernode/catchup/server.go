@@ -130,7 +130,9 @@ func (s *server) serveNext(now time.Time) {
 }
 
 func (s *server) charge(now time.Time, served queued, bytes int) {
-	if served.bulk {
+	if served.by == s.Self { // A standby needs every block, which at the usual price could take the whole budget.
+		s.budget.charge(now, (bytes+requestCost)/(mostRate/s.rate))
+	} else if served.bulk {
 		s.budget.charge(now, bytes/bulkDiscount+requestCost)
 	} else {
 		s.budget.charge(now, bytes+requestCost)

@@ -62,7 +62,7 @@ func (s *sources) follow(relays []stake.Index) (added []*source) {
 	s.all, s.byPeer, s.nextInquiry = nil, map[stake.Index]*source{}, 0
 	for _, i := range s.random.Perm(len(relays)) {
 		peer := relays[i]
-		if peer == s.config.Self {
+		if peer == s.config.Self && !s.config.StandsBy {
 			continue
 		}
 		each := before[peer]

@@ -32,6 +32,8 @@ type Directory struct {
 	Key  ed25519.PrivateKey
 	// Peers lists every validator, this one included, by index.
 	Peers []Peer
+	// HasTwin allows a link to Self: to a relay's other ledger node, which shows the same key.
+	HasTwin bool
 	// Former are keys that validators once had. A caller that shows such a key can get an introduction, but no link.
 	Former map[genesis.Key]stake.Index
 }
@@ -74,6 +76,8 @@ func (d *directory) peer(index stake.Index) Peer {
 	}
 	return d.Peers[index]
 }
+
+func (d *directory) isSelf(index stake.Index) bool { return index == d.Self && !d.HasTwin }
 
 func (d *directory) allows(index stake.Index, key genesis.Key) bool {
 	return slices.Contains(d.peer(index).Keys, key)

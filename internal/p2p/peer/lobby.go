@@ -70,7 +70,7 @@ func (t *Transport) holderOf(known *directory, b bearer) (stake.Index, bool) {
 	if !found && b.protocol == t.protocols.introduction {
 		index, found = known.Former[b.key]
 	}
-	return index, found && index != known.Self
+	return index, found && !known.isSelf(index)
 }
 
 // A lobby holds the inbound connections whose handshakes are under way.

@@ -181,7 +181,7 @@ func (t *Transport) SendPastTap(to stake.Index, channel Channel, payload []byte)
 }
 
 func (t *Transport) enqueuePastTap(to stake.Index, channel Channel, m message) (owed *link, accepted bool) {
-	if to == t.directory.Load().Self { // Callers send to all relays alike, and nothing is lost by this.
+	if t.directory.Load().isSelf(to) { // Callers send to all relays alike, and nothing is lost by this.
 		return nil, false
 	}
 	l := t.link(to)
@@ -232,7 +232,7 @@ func (t *Transport) Pause(peer stake.Index, length time.Duration) {
 
 // link returns nil for this validator itself and for one that doesn't exist.
 func (t *Transport) link(peer stake.Index) *link {
-	if known := t.directory.Load(); peer == known.Self || uint(peer) >= uint(len(known.Peers)) {
+	if known := t.directory.Load(); known.isSelf(peer) || uint(peer) >= uint(len(known.Peers)) {
 		return nil
 	}
 	t.linking.RLock()

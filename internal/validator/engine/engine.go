@@ -99,12 +99,12 @@ type Engine struct {
 	router        *overlay.Router
 	outbox        outbox
 	alarm         alarm
-	// ledger is nil while there is no link to a ledger node.
-	ledger   *ledgerNode
-	stagger  stagger
-	thaw     thaw
-	evidence *evidence
-	closers  []io.Closer
+	// ledger is nil while there is no link to a ledger node, and standby while there is no second: see Twins.
+	ledger, standby *ledgerNode
+	stagger         stagger
+	thaw            thaw
+	evidence        *evidence
+	closers         []io.Closer
 
 	// core is the status of consensus as of its last call.
 	core overlay.Status

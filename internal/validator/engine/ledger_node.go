@@ -33,6 +33,8 @@ type ledgerNode struct {
 	headway             uint64
 	isolated, repairing bool
 
+	// follows is as in link.Table.
+	follows     string
 	epoch       uint32
 	hasFounders bool
 	standing    link.Standing
@@ -142,11 +144,16 @@ func (e *Engine) sendAfterSaves(now time.Time, notices ...link.Notice) {
 }
 
 func (e *Engine) tellTable(now time.Time) {
-	l, r := e.ledger, e.roster
+	e.tellTableTo(now, e.ledger)
+	e.tellTableTo(now, e.standby)
+}
+
+func (e *Engine) tellTableTo(now time.Time, l *ledgerNode) {
+	r := e.roster
 	if l == nil {
 		return
 	}
-	table := link.Table{Self: e.self, Key: r.Shown(e.self, e.keys), Outgoing: r.Outgoing != nil}
+	table := link.Table{Self: e.self, Key: r.Shown(e.self, e.keys), Outgoing: r.Outgoing != nil, Follows: l.follows}
 	for _, handover := range e.config.History.Handovers(l.epoch, math.MaxInt) {
 		if handover.Change.Number <= r.Latest.Number { // The history may have gained more in the background.
 			table.Handovers = append(table.Handovers, handover)
@@ -159,7 +166,7 @@ func (e *Engine) tellTable(now time.Time) {
 		table.Founders = e.config.Founders
 	}
 	l.epoch, l.hasFounders = r.Latest.Number, e.config.Founders != nil
-	e.sendAfterSaves(now, table)
+	e.afterSaves(now, func(time.Time) { l.Send(table) })
 }
 
 // tellStanding sends the ledger node the validator's status, if that has changed. Unlike other notices it doesn't wait
@@ -169,11 +176,7 @@ func (e *Engine) tellStanding(status Status) {
 	if !e.isFollowed() {
 		return
 	}
-	standing := link.Standing{
-		Condition: status.Condition, Reason: status.Reason(), Connected: status.connected, Voting: status.Voting,
-		Final: max(status.Target, e.core.Final), NonceAt: e.core.NonceAt, Electorate: status.Electorate.Electorate,
-		Present: status.Present, Ready: status.ReadyStake, LowOnStake: status.LowOnStake(),
-	}
+	standing := e.standingOf(status)
 	if standing == e.ledger.standing {
 		return
 	}
@@ -181,6 +184,14 @@ func (e *Engine) tellStanding(status Status) {
 	e.ledger.Send(standing)
 	if status.Condition == condition.Stalled { // The roll call is usually sent with each final block, and a stall has none.
 		e.tellRollCall(e.router.Presence())
+	}
+}
+
+func (e *Engine) standingOf(status Status) link.Standing {
+	return link.Standing{
+		Condition: status.Condition, Reason: status.Reason(), Connected: status.connected, Voting: status.Voting,
+		Final: max(status.Target, e.core.Final), NonceAt: e.core.NonceAt, Electorate: status.Electorate.Electorate,
+		Present: status.Present, Ready: status.ReadyStake, LowOnStake: status.LowOnStake(),
 	}
 }
 

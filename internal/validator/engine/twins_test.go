@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+type namedLink struct {
+	LedgerLink
+	name string
+}
+
+// testTwins plays the engine for two ledger nodes, of which the first is active.
+type testTwins struct {
+	twins             *Twins
+	first, second     *Twin
+	now               time.Time
+	attached, follows string
+	heard             []link.Report
+	unanswered        bool
+}
+
+func (t *testTwins) Attach(_ time.Time, to LedgerLink)                       { t.attached = to.(namedLink).name }
+func (t *testTwins) Detach(time.Time)                                        { t.attached = "" }
+func (t *testTwins) Hear(_ time.Time, reports ...link.Report)                { t.heard = reports }
+func (t *testTwins) Ping() bool                                              { return t.unanswered }
+func (t *testTwins) attachStandby(_ time.Time, _ LedgerLink, follows string) { t.follows = follows }
+func (t *testTwins) detachStandby()                                          { t.follows = "" }
+
+func progress(height uint64, fresh bool) link.Progress {
+	return link.Progress{Fresh: fresh, Final: chain.FinalBlock{Block: &chain.Block{Header: chain.Header{Height: height}}}}
+}
+
+func twinsAt(first, second uint64) *testTwins {
+	t := &testTwins{first: &Twin{LedgerLink: namedLink{name: "first"}}, second: &Twin{LedgerLink: namedLink{name: "second"}}}
+	t.twins = &Twins{seats: t, log: slog.New(slog.DiscardHandler)}
+	t.twins.Join(t.now, t.first)
+	t.twins.Join(t.now, t.second)
+	t.twins.Hear(t.now, t.first, progress(first, true), link.Listening{Address: "first:1"})
+	t.twins.Hear(t.now, t.second, progress(second, true), link.Listening{Address: "second:1"})
+	return t
+}
+
+func TestTheEngineHearsAStandbyOnlyOnceItHasTakenOver(t *testing.T) {
+	pair := twinsAt(10, 9)
+	if pair.attached != "first" || pair.follows != "first:1" || pair.heard[0].(link.Progress).Final.Height != 10 {
+		t.Fatalf("at first: %+v", pair)
+	}
+	pair.twins.Leave(pair.now, pair.first)
+	pair.twins.Leave(pair.now, pair.first)
+	pair.twins.Hear(pair.now, pair.second, link.Executed{}, progress(10, false), progress(10, true), link.Executed{})
+	if pair.attached != "second" || len(pair.heard) != 2 || !pair.heard[0].(link.Progress).Fresh {
+		t.Fatalf("after the first has gone: %+v", pair)
+	}
+	if pair.twins.Join(pair.now, new(Twin)); pair.attached != "second" || pair.follows != "second:1" {
+		t.Errorf("once it is back: %+v", pair)
+	}
+}
+
+func TestWhenTheActiveLedgerNodeIsReplaced(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second, chain, chainLater uint64
+		unanswered                       bool
+		after                            time.Duration
+		want                             string
+	}{
+		"a stall":                             {100, 100, 100, 100, false, time.Hour, "first"},
+		"a short silence":                     {100, 100, 100, 100, true, longestSilence - 1, "first"},
+		"a long one":                          {100, 100, 100, 100, true, longestSilence, "second"},
+		"a standby that is far behind":        {100, 50, 100, 100, true, time.Hour, "first"},
+		"a little lag":                        {100, 100, 100, 100 + mostLag, false, time.Second, "first"},
+		"more":                                {100, 100, 100, 101 + mostLag, false, time.Second, "second"},
+		"both have yet to catch up":           {10, 10, 100, 200, false, time.Hour, "first"},
+		"only the active one has an old disk": {10, 90, 100, 100, false, time.Second, "second"},
+	} {
+		pair := twinsAt(c.first, c.second)
+		pair.twins.Review(pair.now, c.chain)
+		pair.unanswered = c.unanswered
+		if pair.twins.Review(pair.now.Add(c.after), c.chainLater); pair.attached != c.want {
+			t.Errorf("%s: the %s is active", name, pair.attached)
+		}
+	}
+}
