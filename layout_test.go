@@ -37,14 +37,14 @@ const layers = `
 	lab/bench/record lab/scenario
 	lab/adversary lab/next
 	node node/config node/founding
-	node/genesiscache node/logqueue node/pressure node/steady node/steady/steadytest node/watchdog
+	node/genesiscache node/logqueue node/pressure node/watchdog
 
 	validator/engine
 	validator/overlay
 	validator/overlay/uplinks
 	validator/overlay/beat validator/overlay/nonces validator/overlay/entitlement validator/overlay/quota validator/overlay/votes
 	validator/consensus validator/signing
-	validator/clocks validator/waits
+	validator/waits
 
 	ledgernode/observer
 	ledgernode/bucket
@@ -58,6 +58,7 @@ const layers = `
 	p2p/peer p2p/peer/peertest p2p/roster
 	link link/condition link/forest link/socket link/timeline
 	p2p/gate p2p/gate/gatetest p2p/health
+	clocks clocks/kernel clocks/steadytest
 
 	ledger ledger/ledgertest ledger/naive
 	ledger/amendments ledger/payouts ledger/trades ledger/users
@@ -193,7 +194,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal", "internal/storage/filelock"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/devnet/workload"}, formats...),
-		"internal/validator/consensus": append([]string{"internal/validator/clocks", "internal/validator/waits", "internal/machine/timer", "internal/link/condition", "internal/link/forest", "internal/link"}, formats...),
+		"internal/validator/consensus": append([]string{"internal/clocks", "internal/validator/waits", "internal/machine/timer", "internal/link/condition", "internal/link/forest", "internal/link"}, formats...),
 		"internal/ledger":              formats,
 	} {
 		for _, reached := range graph.reach(t, name) {
@@ -223,8 +224,8 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 // stateMachines must do the same thing twice from one seed, or the simulator could not replay a failure.
 // Each takes in the packages under it, but for those that face the real network.
 var (
-	stateMachines = []string{"validator", "ledgernode", "ledger", "machine", "p2p/health", "link/forest"}
-	servers       = []string{"ledgernode/api", "ledgernode/bucket", "ledgernode/observer"}
+	stateMachines = []string{"validator", "ledgernode", "ledger", "clocks", "machine", "p2p/health", "link/forest"}
+	servers       = []string{"ledgernode/api", "ledgernode/bucket", "ledgernode/observer", "clocks/kernel", "clocks/steadytest"}
 )
 
 func isUnderAny(name string, directories []string) bool {

@@ -20,8 +20,16 @@ No threshold helps where one relay holds 8.9%. Such a relay logs a warning, and 
 |---|---|
 | Two live ledger nodes, and the first verdict counts | A slow one would cost nothing. But peers keep one link for each validator, and address batches to it. Each would need a second identity. Not built |
 | A standby that follows as an observer, and is promoted | It would be current when it is needed. But a process can't change its role, and it needs a permit. Not built |
-| **A standby that waits, and catches up when it is called** | Chosen: ten lines, and no change to the protocol |
+| A standby that waits, and catches up when it is called | Our first choice, last in `cac28be8`: ten lines. But it needed as long as any relay on an old disk, which was up to 142 s on the deep book. And it didn't cover a ledger node that hangs, since the link stays up |
+| Blocks for the standby pass through the validator | The process with the vote key would carry every batch, and notices would queue behind checkpoints. Not built |
+| **A standby that catches up from its twin all the time** | Chosen. Peers see nothing of it |
 
-An operator can instead split the stake among validators that are each under the slack. That needs no code, and covers a slow ledger node too, so the guide now puts it first.
+The two have the same network key, so each takes the other for the peer with their own number. Catching up then needed one new condition, and it already checks every proof and can start from an empty disk.
 
-So the standby covers a machine that is lost, at the price of up to 10 s to notice and the time to catch up. **It doesn't cover a ledger node that is slow or hangs,** since the link then stays up.
+The validator can't see the standby get ahead, since it has only the active one to fetch from. So it goes by silence (3 s with a ping unanswered) and by lag behind the chain (8 heights). A ledger node that has never been current is not replaced for lag, or two that both fetch a checkpoint would keep interrupting each other.
+A slow ledger node that the chain itself waits for shows no lag, and is replaced only once it is silent for 3 s.
+
+In the test on four validators, one run: the disk of the needed ledger node hung, and a transfer sent then had its receipt after 5.7 s, 0.12 s after the takeover. We have not timed a takeover with 200 peers to dial.
+If only the link to the active one is cut, both call the peers until it notices, which takes up to 10 s.
+
+An operator can instead split the stake among validators that are each under the slack. That costs no time at all.

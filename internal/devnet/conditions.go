@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/clocks/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
-	"github.com/tidewater-clearing/tidewater/internal/node/steady/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 

@@ -16,12 +16,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-clearing/tidewater/internal/clocks"
+	"github.com/tidewater-clearing/tidewater/internal/clocks/kernel"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/console"
 	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
-	"github.com/tidewater-clearing/tidewater/internal/node/steady"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -39,7 +40,7 @@ type front struct {
 	slack func(scanned uint64) uint64
 
 	// clock is Options.Now without its jumps.
-	clock *steady.Clock
+	clock *clocks.Steady
 
 	log        *slog.Logger
 	versions   []uint32
@@ -61,7 +62,7 @@ func newFront(options Options, data, adminField, admin string) front {
 		options.Versions = versions.Released()
 	}
 	return front{
-		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought), clock: steady.New(options.Now),
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought), clock: clocks.NewSteady(options.Now, kernel.Suspended),
 		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
 	}
 }

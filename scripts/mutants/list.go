@@ -24,7 +24,7 @@ const (
 	naive       = "internal/ledger/naive"
 	node        = "internal/node"
 	observer    = "internal/ledgernode/observer"
-	clocks      = "internal/validator/clocks"
+	clocks      = "internal/clocks"
 	waits       = "internal/validator/waits"
 	overlay     = "internal/validator/overlay"
 	peer        = "internal/p2p/peer"
@@ -35,7 +35,6 @@ const (
 	sim         = "internal/lab/sim"
 	socket      = "internal/link/socket"
 	stake       = "internal/protocol/stake"
-	steady      = "internal/node/steady"
 	store       = "internal/ledgernode/store"
 )
 
@@ -231,45 +230,45 @@ var mutants = []mutant{
 		`d.runsAhead(offer.Block) || `, ``, []string{overlay, sim}},
 	{"a proposer moves on a time that is already ahead of its clock", consensus + "/dating.go",
 		`min(int64(d.nextOnGrid()), latest)`, `int64(d.nextOnGrid())`, []string{sim}},
-	{"a node follows every jump of its clock", steady + "/steady.go",
-		` && c.doubts(jump, now)`, ` && false`, []string{steady, node}},
-	{"a node keeps the time from before a suspension", steady + "/steady.go",
-		`jump <= c.slept-before+maxStep`, `c.slept < before`, []string{steady}},
+	{"a node follows every jump of its clock", clocks + "/steady.go",
+		` && c.doubts(jump, now)`, ` && false`, []string{clocks, node}},
+	{"a node keeps the time from before a suspension", clocks + "/steady.go",
+		`jump <= c.slept-before+maxStep`, `c.slept < before`, []string{clocks}},
 	{"an observer takes any block for a new one", observer + "/standing.go",
 		` && block.HoldsAlone(o.nonce)`, ``, []string{observer}},
-	{"a quorum keeps a wrong time for good", steady + "/steady.go",
-		` && now.Sub(c.jumpedAt) < max(leastDoubt, jump)`, ``, []string{steady}},
-	{"a clock that is set forward leaves the day open that has ended", clocks + "/clocks.go",
+	{"a quorum keeps a wrong time for good", clocks + "/steady.go",
+		` && now.Sub(c.jumpedAt) < max(leastDoubt, jump)`, ``, []string{clocks}},
+	{"a clock that is set forward leaves the day open that has ended", clocks + "/keeper.go",
 		`timer.Later(kept, r.machine)`, `kept`, []string{overlay, node}},
-	{"a clock that is set back still dates blocks ahead", clocks + "/clocks.go",
+	{"a clock that is set back still dates blocks ahead", clocks + "/keeper.go",
 		`timer.Earlier(kept, r.machine)`, `kept`, []string{overlay}},
 	{"the client sends what has expired while the chain's time lags", "client/overdue.go",
 		`c.isOverdue(next.deadline, now)`, `false`, []string{client}},
 	{"a block stays refused for a clock that has been set right", consensus + "/dating.go",
 		`latest.Before(offer.sentBy)`, `latest.IsZero()`, []string{overlay}},
-	{"a poll of the clocks still counts after a pause", clocks + "/clocks.go",
+	{"a poll of the clocks still counts after a pause", clocks + "/keeper.go",
 		` || step > chain.PollSlack {`, ` {`, []string{overlay}},
-	{"a poll of the clocks makes a clock wrong that has been slewed right", clocks + "/clocks.go",
+	{"a poll of the clocks makes a clock wrong that has been slewed right", clocks + "/keeper.go",
 		` + (now.slewed - k.provenAt.slewed).Abs()`, ``, []string{overlay}},
-	{"right clocks that a poll outvoted stay outvoted", clocks + "/clocks.go",
+	{"right clocks that a poll outvoted stay outvoted", clocks + "/keeper.go",
 		`k.proven.Latest = endOfTime`, `_ = k`, []string{overlay}},
-	{"right clocks that fast ones outvoted stay outvoted", clocks + "/clocks.go",
+	{"right clocks that fast ones outvoted stay outvoted", clocks + "/keeper.go",
 		`k.proven.Earliest = time.Time{}`, `_ = k`, []string{overlay}},
 	{"a pollster that was outvoted doesn't ask itself", overlay + "/polls.go",
 		`p.receiveTimeQuery(p.self, query)`, `_ = query`, []string{overlay}},
-	{"a pollster that was outvoted by fast clocks polls for their time", clocks + "/clocks.go",
+	{"a pollster that was outvoted by fast clocks polls for their time", clocks + "/keeper.go",
 		`if machine.Sub(earliest).Abs() > maxError {`, `if machine.Sub(earliest) > maxError {`, []string{overlay}},
-	{"a relay that no poll has outvoted objects to no backdated block", clocks + "/clocks.go",
+	{"a relay that no poll has outvoted objects to no backdated block", clocks + "/keeper.go",
 		`return k.isBackdated(now, tip)`, `return false`, []string{overlay}},
 	{"a pollster that objects answers no query", overlay + "/polls.go",
 		`len(p.queries) > 0)`, `len(p.queries) > 0 && !p.core.Clocks().Objects(p.core.DatedTip()))`, []string{overlay}},
 	{"leaves that a poll outvoted hear of no objection", overlay + "/polls.go",
 		`p.send(message, p.subscribers.list...)`, ``, []string{overlay}},
-	{"a resumed machine takes the answer to its original's poll", clocks + "/clocks.go",
+	{"a resumed machine takes the answer to its original's poll", clocks + "/keeper.go",
 		`uint64(now.machine.UnixNano())`, `0`, []string{overlay}},
-	{"an old poll of the clocks answers a new question", clocks + "/clocks.go",
+	{"an old poll of the clocks answers a new question", clocks + "/keeper.go",
 		` && slices.Contains(proof.Nonces, q.nonce)`, ``, []string{overlay}},
-	{"a validator votes for any poll of the clocks", clocks + "/clocks.go",
+	{"a validator votes for any poll of the clocks", clocks + "/keeper.go",
 		` && own.Latest.Sub(polled) <= chain.PollSlack`, ``, []string{overlay}},
 	{"a block may be dated on a day that has ended", consensus + "/dating.go",
 		` || d.isBackdated(offer)`, ``, []string{overlay}},

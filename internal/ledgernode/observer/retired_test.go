@@ -11,8 +11,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/clocks/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
-	"github.com/tidewater-clearing/tidewater/internal/node/steady/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"

@@ -1,8 +1,8 @@
 package consensus
 
 import (
+	"github.com/tidewater-clearing/tidewater/internal/clocks"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/clocks"
 )
 
 // Clocks returns what says where the true time is.

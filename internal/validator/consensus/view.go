@@ -3,11 +3,11 @@ package consensus
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/clocks"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/clocks"
 	"github.com/tidewater-clearing/tidewater/internal/validator/waits"
 )
 

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/clocks"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
-	"github.com/tidewater-clearing/tidewater/internal/validator/clocks"
 )
 
 // pollsAnswered counts the Timely votes that a validator has signed.

@@ -1,11 +1,11 @@
-package steady
+package clocks
 
 import (
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/node/steady/steadytest"
+	"github.com/tidewater-clearing/tidewater/internal/clocks/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -13,7 +13,7 @@ const day, tolerated = 24 * time.Hour, 4 * time.Second
 
 // A machine has a clock that is off by an offset. Time passes only when a test says so.
 type machine struct {
-	*Clock
+	*Steady
 	truth  time.Time
 	offset time.Duration
 	// asleep is how long it has been suspended. Its wall clock has moved on by that much, and its monotonic clock hasn't.
@@ -22,8 +22,7 @@ type machine struct {
 
 func startWith(offset time.Duration) *machine {
 	m := &machine{truth: time.Now(), offset: offset}
-	m.Clock = New(func() time.Time { return steadytest.Shift(m.truth, m.offset+m.asleep) })
-	m.suspended, m.slept = func() time.Duration { return m.asleep }, 0
+	m.Steady = NewSteady(func() time.Time { return steadytest.Shift(m.truth, m.offset+m.asleep) }, func() time.Duration { return m.asleep })
 	return m
 }
 

@@ -1,4 +1,12 @@
-// Package steady gives a node a clock that doesn't jump, and says when that clock can't be trusted.
+package clocks
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+// A Steady gives a node a clock that doesn't jump, and says when that clock can't be trusted.
 //
 // A block may be dated as late as its voters' clocks allow, and the chain's time never goes back. So if a time source
 // that most validators share were two days fast for one moment, every instruction would expire for two days. And one
@@ -15,13 +23,6 @@
 //
 // Until then either time may be right. So consensus reads the machine's clock too, and refuses a block of a day that
 // has ended by either.
-package steady
-
-import (
-	"fmt"
-	"sync"
-	"time"
-)
 
 // The timers.
 const (
@@ -37,8 +38,8 @@ const (
 	farAge = 30 * time.Second
 )
 
-// A Clock is safe for concurrent use.
-type Clock struct {
+// A Steady is safe for concurrent use.
+type Steady struct {
 	read func() time.Time
 	// suspended returns how long the machine has been suspended in all.
 	suspended func() time.Duration
@@ -58,14 +59,14 @@ type Clock struct {
 	oldSince time.Time
 }
 
-// New returns a clock that starts at the machine's time. Times from read must have a monotonic reading, as those of
+// NewSteady returns a clock that starts at the machine's time. Times from read must have a monotonic reading, as those of
 // time.Now do, or no jump can be seen.
-func New(read func() time.Time) *Clock {
-	return &Clock{read: read, suspended: timeSuspended, anchor: read(), slept: timeSuspended()}
+func NewSteady(read func() time.Time, suspended func() time.Duration) *Steady {
+	return &Steady{read: read, suspended: suspended, anchor: read(), slept: suspended()}
 }
 
 // Now returns the machine's time, less any jump that is still in doubt.
-func (c *Clock) Now() time.Time {
+func (c *Steady) Now() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, _ := c.look()
@@ -73,7 +74,7 @@ func (c *Clock) Now() time.Time {
 }
 
 // look returns the steady time, and how far the machine's clock has jumped from it.
-func (c *Clock) look() (now time.Time, jump time.Duration) {
+func (c *Steady) look() (now time.Time, jump time.Duration) {
 	machine := c.read()
 	now = c.anchor.Add(machine.Sub(c.anchor))
 	if jump = machine.Round(0).Sub(now); jump.Abs() > maxStep && c.doubts(jump, now) {
@@ -83,7 +84,7 @@ func (c *Clock) look() (now time.Time, jump time.Duration) {
 	return machine, 0
 }
 
-func (c *Clock) doubts(jump time.Duration, now time.Time) bool {
+func (c *Steady) doubts(jump time.Duration, now time.Time) bool {
 	if c.jumpedAt.IsZero() {
 		c.jumpedAt = now
 	}
@@ -96,7 +97,7 @@ func (c *Clock) doubts(jump time.Duration, now time.Time) bool {
 }
 
 // Compare takes the time of a block that has just become final. tolerated is how far ahead of a right clock that may be.
-func (c *Clock) Compare(dated time.Time, tolerated time.Duration) {
+func (c *Steady) Compare(dated time.Time, tolerated time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, jump := c.look()
@@ -114,7 +115,7 @@ func (c *Clock) Compare(dated time.Time, tolerated time.Duration) {
 }
 
 // Jump says in words how the machine's clock has jumped, or is empty if the node goes by that clock.
-func (c *Clock) Jump() string {
+func (c *Steady) Jump() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, jump := c.look()
@@ -126,7 +127,7 @@ func (c *Clock) Jump() string {
 }
 
 // Gap says in words how far the chain's time is from this clock, or is empty if they are near.
-func (c *Clock) Gap() string {
+func (c *Steady) Gap() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.far {

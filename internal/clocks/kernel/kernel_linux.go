@@ -1,4 +1,4 @@
-package steady
+package kernel
 
 import (
 	"time"
@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeSuspended returns how long the machine has been suspended since it booted. The boot clock counts that time, and
+// Suspended returns how long the machine has been suspended since it booted. The boot clock counts that time, and
 // the monotonic clock doesn't.
-func timeSuspended() time.Duration { return lead(unix.CLOCK_BOOTTIME, unix.CLOCK_MONOTONIC) }
+func Suspended() time.Duration { return lead(unix.CLOCK_BOOTTIME, unix.CLOCK_MONOTONIC) }
 
 // Slewed returns how far a time daemon has moved the machine's clock since it booted, by changing its pace. That moves
 // the monotonic clock too, but not the raw one.

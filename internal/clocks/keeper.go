@@ -1,4 +1,17 @@
-// Package clocks tells a validator between which times the true time is, whatever its own clock shows.
+package clocks
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A Keeper tells a validator between which times the true time is, whatever its own clock shows.
 //
 // A validator refuses blocks by its own clock. So one with a wrong clock would stop every transfer as soon as an outage
 // made the quorum need it. Nor may it just believe the others then: its clock may be the one that keeps a sale out of a
@@ -22,18 +35,6 @@
 // were fast: a pollster whose machine's clock is earlier polls for that time, and over a third undoes the askers' other bound.
 //
 // Validators answer polls by their clocks as they are, and never as corrected, so errors don't add up.
-package clocks
-
-import (
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
-	"time"
-
-	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-)
 
 // maxError is how wrong a clock may be before it is worth a poll. No poll could prove much less.
 const maxError = 2 * chain.PollSlack
