@@ -92,7 +92,7 @@ func TestTheMoreRelaysThereAreTheLessEachServes(t *testing.T) {
 	for relays, want := range map[int]int{4: 16 << 20, 160: 4 << 20, 1500: 1 << 20} {
 		now := time.Now()
 		s.shareWith(relays)
-		if s.charge(now, queued{}, want-requestCost); s.budget.freeAt.Sub(now) != time.Second-burstTime {
+		if s.charge(now, queued{by: 1}, want-requestCost); s.budget.freeAt.Sub(now) != time.Second-burstTime {
 			t.Errorf("with %d relays, %d bytes take %v", relays, want, s.budget.freeAt.Sub(now)+burstTime)
 		}
 	}
