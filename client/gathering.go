@@ -12,14 +12,14 @@ import (
 // A member with nothing outstanding sends at once. Any other's envelopes leave by a timetable that counts back from the
 // next block, or as soon as they are large. The figures are for 2 s blocks.
 //
-//   - They leave every 200 ms, since nobody knows which will be the last to make the block. In a peak that is decided a
-//     second before it, and after a fault blocks open at odd times. Fewer departures would also come in bursts.
+//   - One leaves just before each of the four cuts that a relay makes on a large network. Any between would only wait there.
 //   - The one at 160 ms is the last that reaches a proposer in the farthest region. The departure at 280 ms keeps it
 //     small, and so quick to check.
 //   - The one at 80 ms reaches a proposer nearby.
+//   - While blocks are late they open at odd times, and envelopes then leave at least every 200 ms.
 
 // departures are the timetable, in thousandths of the block interval before a block.
-var departures = [...]time.Duration{900, 800, 700, 600, 500, 400, 300, 210, 140, 80, 40}
+var departures = [...]time.Duration{780, 470, 240, 140, 80, 40}
 
 // An envelope is large at largeEnvelope instructions, unless they have come in under largeTime, as from a file. Its relay
 // must send it some twenty times, so a busy member's go out sooner in pieces, through several.
@@ -41,9 +41,9 @@ func untilDeparture(interval, age time.Duration) time.Duration {
 }
 
 // SignWith has the client sign the instruction in one envelope with the sender's others of about the same time. Each key
-// then signs up to eleven times for each block, or once for each 1,024 instructions if that is more often.
+// then signs six times for each block, and twice as often while blocks are late, or once for each 1,024 instructions if that is more often.
 //
-// Unless the sender has nothing outstanding, the client keeps the instruction for up to 14% of the block interval, which
+// Unless the sender has nothing outstanding, the client keeps the instruction for up to a third of the block interval, which
 // seldom makes it miss a block. The caller must not change the memory that the instruction points to. Any signatures that
 // it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
 func SignWith(signers ...instruction.Signer) SubmitOption {
@@ -100,8 +100,13 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 	if c.frontier.blocks == 0 {
 		age = -1
 	}
+	interval := c.table.network.Parameters.BlockInterval.Duration()
+	wait := untilDeparture(interval, age)
+	if c.lateness > lagMargin || age > 2*interval {
+		wait = min(wait, interval/10)
+	}
 	// A machine that is short of cores saves most by signing less often.
-	return max(untilDeparture(c.table.network.Parameters.BlockInterval.Duration(), age), min(c.slack/2, longestGathering/2))
+	return max(wait, min(c.slack/2, longestGathering/2))
 }
 
 // isLastCall reports whether the next block is so close that the way to a far relay may decide whether an envelope makes it.
@@ -117,7 +122,8 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 // relays more just when they have no time to spare.
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
-	if c.backlogged && c.gatherings[g.platform] == g && c.now().Sub(g.beganAt) < longestGathering && !c.senders.isQuiet(g.sender) {
+	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && !c.senders.isQuiet(g.sender)
+	if c.gatherings[g.platform] == g && (isBehindBacklog || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)
 		c.mutex.Unlock()
 		return
@@ -143,7 +149,7 @@ func (c *Client) depart(g *gathering) {
 // instructions in the last second. Such a relay is pinged more often meanwhile, because an envelope that is sent to a dead
 // relay may have no time left for a second try.
 func (c *Client) expectsEnvelope(l *link, now time.Time) bool {
-	return len(c.gatherings) > 0 && now.Sub(l.takenAt) < pingInterval
+	return len(c.gatherings) > 0 && now.Sub(l.taken.setAt) < pingInterval
 }
 
 // senders counts the instructions in each member's outstanding submissions.

@@ -28,7 +28,7 @@ func TestABusyMembersEnvelopesLeaveByTheTimetableAndALoneTransferAtOnce(t *testi
 		t.Errorf("before it has seen a block, it gathers for %v", got)
 	}
 	c.frontier.blocks, c.frontier.blockTime = 1, uint64(block.UnixMilli())
-	for after, want := range map[time.Duration]time.Duration{-1500: 40, 150: 50, 800: 200, 1700: 20, 1830: 10, 1920: 280, 2250: 150, 61_500: 80} {
+	for after, want := range map[time.Duration]time.Duration{-1500: 40, 150: 290, 800: 260, 1700: 20, 1830: 10, 1920: 520, 2250: 190, 4500: 200, 61_500: 20} {
 		if got := c.gatherTime(platform{}, block.Add(after*time.Millisecond)); got != want*time.Millisecond {
 			t.Errorf("%d ms after a block, it gathers for %v, want %d ms", after, got, want)
 		}

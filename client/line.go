@@ -10,7 +10,7 @@ import (
 )
 
 // The client puts all relays in a line, drawn by stake, and its pool is the first poolSize of them that are up. A relay
-// that fails keeps its place: the next in line stands in for it, and leaves when it is back. So whichever 30% of stake
+// that fails keeps its place: the next in line stands in for it, and leaves when it has been back for a while. So whichever 30% of stake
 // drops next, about 11 of the pool's 16 are left.
 //
 // If a relay that failed gave up its place instead, the pool would fill with the survivors of each outage. After two
@@ -44,6 +44,8 @@ type candidate struct {
 	linked, wasLeaf bool
 	// failing says that the last link to the node failed, and that no new link has served yet.
 	failing bool
+	// awayAt is when the node came back from failing, or has last been behind since.
+	awayAt time.Time
 	// witness is the link to the node, if the node is connected only as a witness. The node is then outside the pool,
 	// but still in line for it.
 	witness        *link
@@ -66,14 +68,18 @@ func byTurn(a, b *candidate) int { return cmp.Compare(a.turn, b.turn) }
 
 func (n *candidate) suspect(now time.Time) { n.suspectedUntil = now.Add(suspicionTime) }
 
-// head returns the line up to the last member of the pool, with the failing nodes that are ahead of it.
+func (n *candidate) isReturning(now time.Time) bool {
+	return !n.awayAt.IsZero() && now.Sub(n.awayAt) < returnTime
+}
+
+// head returns the line up to the last member of the pool, with the failing and the returning nodes that are ahead of it.
 func (p *nodePool) head() []*candidate {
 	up := 0
 	for place, node := range p.candidates {
 		if up == poolSize {
 			return p.candidates[:place]
 		}
-		if !node.failing {
+		if !node.failing && !node.isReturning(p.reviewedAt) {
 			up++
 		}
 	}

@@ -178,6 +178,9 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	if l := claim.submission.soleHolder(); l != nil && !claim.item.awaitingSettlement {
 		l.delivered = max(l.delivered, claim.receipt.Height)
 	}
+	if !claim.item.awaitingSettlement {
+		c.singleFiles.noteUse(claim.item.sender, claim.receipt.Height)
+	}
 	return c.pass(answers, claim.submission, claim.item, claim.receipt)
 }
 

@@ -115,8 +115,10 @@ func (c *Client) onFindings(s *submission, it *item, q *inquiry, failure error) 
 	case it.fixed:
 		it.dispute.deadEnd = errNeedsSigners
 	default:
+		if it.checked > 0 {
+			c.singleFiles.begin(it.sender, c.now())
+		}
 		c.signAgain(s, it).checked = q.checked
-		c.recheckTailed(s.tail, c.now())
 	}
 	return nil
 }

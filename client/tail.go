@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -37,7 +38,6 @@ type tail struct {
 	works bool
 	// barredUntil is when a tail that has broken off may start afresh.
 	barredUntil time.Time
-	recheckedAt time.Time
 
 	// behindSince is when the tail first lacked a block, or last had a page since. It is zero if it lacks none.
 	behindSince time.Time
@@ -167,17 +167,15 @@ func (it *item) leaveTail() {
 	it.tailedIn, it.sameRef = nil, nil
 }
 
-// recheckTailed is called when a ref has needed the history. The ledger may have begun to forget while others were on
-// their way to a block. Those get no outcome, and no relay watches them to say so. So relays are asked about them again.
-func (c *Client) recheckTailed(t *tail, now time.Time) {
-	if t == nil || now.Sub(t.recheckedAt) < recheckTime {
+// askAboutSkipped has relays asked again if a block has carried a submission out, and has given some of it no outcome. The
+// ledger has then forgotten too much for their Checked, and no relay watches them to say so.
+func (s *submission) askAboutSkipped(now time.Time) {
+	if s.tail == nil || s.carriedOutAt == 0 || s.carriedOutAt > s.tail.complete {
 		return
 	}
-	t.recheckedAt = now
-	for _, s := range c.queue {
-		for i := 0; s.tail == t && s.disputed == 0 && i < len(s.copies); i++ {
-			s.askAgain(s.copies[i].link, now)
-		}
+	s.carriedOutAt = 0
+	for _, held := range s.copies {
+		s.askAgain(held.link, now)
 	}
 }
 
@@ -231,14 +229,16 @@ func (c *Client) nextSource(t *tail, hasMore func(*link) bool, now time.Time) (b
 		}
 	}
 	handicap := func(l *link) time.Duration {
-		if now.Sub(l.slowReadAt) < suspicionTime {
-			return minTailPatience + l.shortestTrip - nearest
+		// TCP takes one more round trip for each doubling of the answer.
+		distance := max(l.shortestTrip-nearest-nearMargin, 0) * time.Duration(1+2*bits.Len(uint(c.senders[t.signer.Member]/largeEnvelope))) / 2
+		if now.Sub(l.slowReadAt) < delayMemory {
+			return minTailPatience + distance
 		}
-		return max(l.shortestTrip-nearest-nearMargin, 0) / 2
+		return distance
 	}
 	for _, l := range c.links {
 		isFree := hasMore(l) && !t.declined.Has(l.validator) && t.readAt(l) < 0 && len(l.unacknowledged) < maxUnacknowledged
-		if isFree && l.silence(c.judging(now)) <= silenceTime && now.Sub(t.behindSince) >= min(handicap(l), maxTailPatience) && (best == nil || handicap(l) < handicap(best)) {
+		if isFree && l.silence(c.judging(now)) <= silenceTime && now.Sub(t.behindSince) >= min(handicap(l), minTailPatience) && (best == nil || handicap(l) < handicap(best)) {
 			best = l
 		}
 	}
@@ -343,6 +343,9 @@ func (c *Client) takePage(t *tail, from *link, page *receipt.SentPage) (answers 
 		if r := outcome.Receipt; outcome.Number >= t.from.Number && r.Height >= t.from.Height && c.refs.usedRef(r) {
 			for it := t.waiting[r.Instruction.Ref]; it != nil; it = it.sameRef {
 				claims = append(claims, claim{submission: it.tailedIn, item: it, receipt: r})
+				if it.sameRef == nil && !it.isBehind && !it.awaitingSettlement && len(it.tailedIn.envelopes) == 1 {
+					it.tailedIn.carriedOutAt = r.Height
+				}
 			}
 		}
 	}

@@ -178,32 +178,72 @@ func TestARetryThatIsShownAnOldStepStillGetsItsEnding(t *testing.T) {
 	})
 }
 
-// A relay takes an instruction just before the ledger forgets, and so the block gives it no outcome.
-func TestWhatWasOnItsWayWhenTheLedgerBeganToForgetIsSoonSignedAgain(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		chain := startChainWithArchives(t, 1, 1, func(file *genesis.File) { file.Parameters.RefsKept = 0 })
-		var loses atomic.Bool
-		node := startLiar(t, chain, 0, lie{request: func(request *v1.SettleRequest) {
-			if len(request.Instructions) > 0 && loses.Swap(false) {
-				request.Unwanted = []byte{1}
+// This is bug 286. A relay takes an envelope just before the ledger forgets, and so the block gives all or some of it no outcome.
+func TestWhatIsBarredOnItsWayToABlockIsSoonSignedAgainEachTime(t *testing.T) {
+	for name, prefixes := range map[string][]string{"all": {"~lost"}, "some": {"rising", "~lost"}} {
+		t.Run(name, bubble.Test(func(t *testing.T) {
+			chain := startChainWithArchives(t, 1, 1, func(file *genesis.File) { file.Parameters.RefsKept = 0 })
+			settleDirectly(chain)
+			d := busyDesk{warmClient(t, chain, nodesOf(chain)), t, chain}
+			must.Get(d.Final(testContext(t)))
+			var overtakes atomic.Pointer[instruction.Instruction]
+			chain.Nodes[0].AtPool = func([][]byte) {
+				if in := overtakes.Load(); in != nil && checked(chain) > 0 && overtakes.CompareAndSwap(in, nil) {
+					settleDirectly(chain, in)
+				}
 			}
-		}})
-		settleDirectly(chain, chain.Transfer("~old", 1))
-		chain.Run(time.Second)
-		d := busyDesk{warmClient(t, chain, []Node{node}), t, chain}
+			for round := range 3 {
+				chain.Nodes[0].Checked.Store(0)
+				overtakes.Store(d.checkedNow(fmt.Sprint("~other", round)))
+				var last <-chan reply[*receipt.Ending]
+				for _, prefix := range prefixes {
+					last = d.send(chain.Transfer(fmt.Sprint(prefix, round), 1))
+				}
+				for range 2 {
+					time.Sleep(askAgainTime + 4*reviewInterval)
+					chain.Step()
+					chain.Step()
+				}
+				if time.Sleep(reviewInterval); len(last) == 0 || overtakes.Load() != nil {
+					t.Fatalf("in round %d it has no answer, or was not overtaken", round)
+				}
+				must.Do((<-last).err)
+				time.Sleep(2 * pingInterval)
+			}
+		}))
+	}
+}
+
+func (d busyDesk) checkedNow(ref string) *instruction.Instruction {
+	in := d.chain.Transfer(ref, 1)
+	in.Checked, in.Signatures = d.chain.Nodes[0].Ledger().Final().Height, nil
+	return signedBy(d.chain, in, payer)
+}
+
+// This is bug 286 too. The way to a block takes as long as three blocks, and the ledger remembers one.
+func TestRandomRefsGetThroughALedgerThatForgetsFasterThanTheyArrive(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const interval = 100 * time.Millisecond
+		chain := startChainWithArchives(t, 1, 1, keeping(0))
+		chain.Run(interval)
+		chain.Nodes[0].Fail(apitest.Deceiving)
+		chain.Nodes[0].AtPool = func(envelopes [][]byte) {
+			for _, e := range envelopes {
+				time.AfterFunc(3*interval, func() { chain.Offer(e) })
+			}
+		}
+		d := busyDesk{warmClient(t, chain, nodesOf(chain)), t, chain}
 		must.Get(d.Final(testContext(t)))
-		loses.Store(true)
-		lost := d.send(chain.Transfer("~lost", 1))
-		for loses.Load() {
-			time.Sleep(time.Millisecond)
+		var rows sync.WaitGroup
+		for i := range 60 {
+			rows.Go(func() {
+				if took := d.settle(chain.Transfer(fmt.Sprint("~", i), 1)); took > 8*time.Second {
+					t.Errorf("row %d took %v", i, took)
+				}
+			})
+			time.Sleep(2 * interval)
 		}
-		d.settle(chain.Transfer("~next", 1))
-		select {
-		case got := <-lost:
-			must.Do(got.err)
-		case <-time.After(2500 * time.Millisecond):
-			t.Error("it still has no answer")
-		}
+		rows.Wait()
 	})
 }
 

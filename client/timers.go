@@ -39,6 +39,10 @@ const (
 	// lagMemory is for how long other relays are preferred to a relay that was later than lagMargin. It is a few
 	// blocks.
 	lagMemory = 5 * time.Second
+	// delayMemory is for about how long a late acknowledgement or a late page counts against a relay.
+	delayMemory = 8 * time.Second
+	// returnTime is how long a relay that has been away may still be short of time and of links, once it has caught up.
+	returnTime = 15 * time.Second
 	// silenceTime is the longest that a relay may owe an acknowledgement and send nothing, beyond a round trip. One that
 	// is only busy says so ten times a second.
 	silenceTime = 250 * time.Millisecond
@@ -83,8 +87,8 @@ const (
 	inquiryTime = 500 * time.Millisecond
 	// earlyTime is how long the client goes on sending an instruction that is ahead of the relays' clocks or chain.
 	earlyTime = 30 * time.Second
-	// recheckTime keeps a relay that lies about refs from having all that is pending sent again and again.
-	recheckTime = time.Minute
+	// singleFileTime is for how long a member sends one envelope at a time, once an instruction has been barred twice.
+	singleFileTime = time.Minute
 	// followTime is how long the client follows a member's keys after it last needed them.
 	followTime = 10 * time.Minute
 	// replaceInterval is the least time between two replacements of relays that are connected but doing badly. In a

@@ -155,16 +155,19 @@ func WritePairs(out io.Writer, pairs []Pair) {
 	}
 }
 
-// WritePeriods prints, for the time from each edge to the next, the median over its pairs of each figure.
+// WritePeriods prints, for the time from each edge to the next, the median over its pairs of each figure. Pairs
+// without rows count only if there are no others.
 func WritePeriods(out io.Writer, pairs []Pair, edges []int64) {
 	if len(pairs) > 0 {
 		writeHeading(out, "the median pair")
 	}
 	for index, until := range edges[1:] {
 		medians, tails := map[timeline.Step][]sample{}, map[timeline.Step][]sample{}
+		isWithin := func(pair Pair) bool { return pair.Opened >= edges[index] && pair.Opened < until }
+		hasRows := slices.ContainsFunc(pairs, func(pair Pair) bool { return isWithin(pair) && pair.Rows > 0 })
 		for _, pair := range pairs {
 			for step, spread := range pair.After {
-				if pair.Opened >= edges[index] && pair.Opened < until {
+				if isWithin(pair) && (pair.Rows > 0) == hasRows {
 					medians[step], tails[step] = append(medians[step], sample{spread.Median, 1}), append(tails[step], sample{spread.Tail, 1})
 				}
 			}

@@ -35,6 +35,7 @@ func (s *Server) admit(ctx context.Context, sent *submission) error {
 		if sent.isTailed {
 			a.isCopy = s.taken.add(a.names, opened)
 			s.judge(sent, a)
+			s.postSentinel(sent, a, opened)
 		} else {
 			s.watchAndJudge(sent, a, opened)
 		}
@@ -161,6 +162,16 @@ func (s *Server) watchAndJudge(sent *submission, a *arrival, opened uint64) {
 	for index := a.first; !isWatched && index < a.first+len(a.watches); index++ {
 		if sent.wants(index) && (isPending(sent.verdicts[index]) || sent.isOpen(uint32(index))) {
 			sent.unwatched = append(sent.unwatched, uint32(index))
+		}
+	}
+}
+
+func (s *Server) postSentinel(sent *submission, a *arrival, opened uint64) {
+	for index := a.first; index < a.first+len(a.sealed.Bodies); index++ {
+		if sent.wants(index) && isPending(sent.verdicts[index]) {
+			in := sent.parse(index)
+			s.sentinels.add(sentinel{sent.session, sent.number, nameOf(&in).keyed(), s.backend.Ledger.FinalRefs().CheckedOf(&in), opened})
+			return
 		}
 	}
 }

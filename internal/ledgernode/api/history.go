@@ -33,11 +33,14 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 		return invalid("detail", "%d is not known", request.Detail)
 	}
 	from := history.Cursor{Number: request.FromNumber, Height: request.FromHeight, Time: request.FromTimeMs}
-	for wanted := s.backend.Network.Origin.Height + 1; ; {
+	for wanted, queue := s.backend.Network.Origin.Height+1, s.recalling; ; {
 		if err := s.awaitHeight(ctx, wanted); err != nil {
 			return err
 		}
-		page, atHead, err := s.feedPage(ctx, token, from, cmp.Or(history.Detail(request.Detail), history.Outcomes))
+		if !s.backend.Ledger.IsRecent(wanted) {
+			queue = s.recalling
+		}
+		page, atHead, err := s.feedPage(ctx, queue, token, from, cmp.Or(history.Detail(request.Detail), history.Outcomes))
 		if err != nil {
 			return err
 		}
@@ -45,13 +48,13 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 			return err
 		}
 		if from.Number = page.NextNumber; atHead {
-			wanted = page.CompleteHeight + 1
+			wanted, queue = page.CompleteHeight+1, s.tailing // One that has caught up waits behind no read of the disk.
 		}
 	}
 }
 
-func (s *Server) feedPage(ctx context.Context, token access.Token, from history.Cursor, detail history.Detail) (_ *v1.FeedResponse, atHead bool, _ error) {
-	release, err := s.recalling.orOlder(s.backend.Ledger.IsFeedInBucket(token.Member, from)).take(ctx, token.Member)
+func (s *Server) feedPage(ctx context.Context, queue *memberQueue, token access.Token, from history.Cursor, detail history.Detail) (_ *v1.FeedResponse, atHead bool, _ error) {
+	release, err := queue.orOlder(s.backend.Ledger.IsFeedInBucket(token.Member, from)).take(ctx, token.Member)
 	if err != nil {
 		return nil, false, err
 	}

@@ -172,8 +172,8 @@ const (
 	receiptsPerMessage = 512
 	// sharedProofBytes does the same for receipts that share a proof, by the size of their leaves.
 	sharedProofBytes = 128 << 10
-	// A read of a tail gets up to tailPages, of half a megabyte each, if it starts within tailHeights of the newest block.
-	tailPages, tailHeights = 32, 6
+	// A read of a tail gets up to tailPages, of half a megabyte each, if it starts in a block that is still in memory.
+	tailPages = 32
 )
 
 // What observers may cost a relay. A member can permit any number of observers, so the limits that end in OfOne apply

@@ -121,11 +121,12 @@ type TLS struct {
 // A Server answers desks. Its exported methods are those of the schema, and
 // those for the node: Serve, Attested, Finalized, Qualify and FeedStats. OpenSession and Resolve are for the simulator.
 type Server struct {
-	backend Backend
-	waiting waitingList
-	taken   recentNames
-	reports reportLog
-	feeds   feeds
+	backend   Backend
+	waiting   waitingList
+	taken     recentNames
+	sentinels sentinels
+	reports   reportLog
+	feeds     feeds
 	// deliveringSince is when the server began to match the newest final blocks with those who wait, or nil if it has finished.
 	deliveringSince atomic.Pointer[time.Time]
 

@@ -20,7 +20,7 @@ var errSomeAccounts = errors.New("this key may read only some accounts")
 func (s *Server) sendTail(desk *session, read *v1.TailRequest) error {
 	from := history.Cursor{Number: read.FromNumber, Height: read.FromHeight}
 	queue, pages := s.tailing, tailPages
-	if from.Height+tailHeights < s.backend.Ledger.Final().Height { // It may read the disk, and hold up the stream's other news.
+	if !s.backend.Ledger.IsRecent(from.Height) { // It may read the disk, and hold up the stream's other news.
 		queue, pages = s.recalling, 1
 	}
 	token, err := access.ParseToken(read.Token)

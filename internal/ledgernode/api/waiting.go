@@ -262,6 +262,7 @@ func (s *Server) resolve(height uint64) error {
 	s.waiting.resolve(outcomes)
 	if final := s.backend.Ledger.FinalRefs(); final.Height == height {
 		s.waiting.dropBarred(final)
+		s.sentinels.review(final)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -240,8 +241,16 @@ func (r *Replica) recent(height uint64) (*Outcomes, error) {
 	if height > view.final.Height {
 		return nil, fmt.Errorf("height %d: %w", height, store.ErrNotFound)
 	}
-	if recent := view.recent[height%recentBlocks]; recent != nil && recent.Final.Height == height {
-		return recent, nil
+	for _, recent := range slices.Backward(view.recent) {
+		if recent.Final.Height == height {
+			return recent, nil
+		}
 	}
 	return nil, nil
+}
+
+// IsRecent reports whether the outcomes from a height on can be read without the disk.
+func (r *Replica) IsRecent(height uint64) bool {
+	recent, notYet := r.recent(height)
+	return recent != nil || notYet != nil
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
@@ -9,9 +10,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// recentBlocks is how many final blocks' outcomes are kept ready for receipts.
-// Every other block is empty, so these are the last three that hold transfers.
-const recentBlocks = 6
+// The outcomes of the last recentBlocks final blocks are kept ready for receipts. Every other block is empty, so those are
+// three that hold transfers. If blocks come quickly, more are kept: those of the last recentTime, up to maxRecentBlocks.
+const (
+	recentBlocks, maxRecentBlocks = 6, 64
+	recentTime                    = 6 * time.Second
+)
 
 // view is what readers see between one final block and the next. It never changes.
 type view struct {
@@ -23,7 +27,7 @@ type view struct {
 	refs    ledger.FinalRefs
 	places  *recentRefs
 	members *ledger.Membership
-	recent  [recentBlocks]*Outcomes
+	recent  []*Outcomes // the newest last
 	// witnesses vouch for the last few checkpoints, oldest first.
 	witnesses []witness
 	advanced  chan struct{}
@@ -48,7 +52,10 @@ func (r *Replica) publish(final chain.FinalBlock, e *execution) {
 	if known, vouched := next.witnesses, e.commitment.vouched; vouched.height > 0 && (len(known) == 0 || known[len(known)-1].summary.vouched != vouched) {
 		next.witnesses = append(slices.Clip(known[max(0, len(known)+1-keptWitnesses):]), witness{final.Finality, e.commitment.Summary})
 	}
-	next.recent[final.Height%recentBlocks] = e.outcomes
+	if e.outcomes != nil {
+		kept := min(max(int(2*recentTime/next.members.Succession().Epoch.Parameters.BlockInterval.Duration()), recentBlocks), maxRecentBlocks)
+		next.recent = slices.Concat(next.recent[max(0, len(next.recent)+1-kept):], []*Outcomes{e.outcomes})
+	}
 	r.view.Store(next)
 }
 

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
+)
+
+// An instruction gets no outcome if the ledger forgets too much while it is on its way to a block. A desk that reads its
+// tail would wait for it in vain. So the node keeps an eye on one instruction of each such envelope, its sentinel, and
+// tells the desk if that one is barred. If it has an outcome instead, the desk sees for itself which others had none.
+type sentinels struct {
+	mutex sync.Mutex
+	all   []sentinel
+}
+
+type sentinel struct {
+	session    *session
+	submission uint64
+	name       refs.Name
+	// since is the final height when it was taken.
+	checked, since uint64
+}
+
+// maxSentinels is over 10 s of envelopes. A desk whose envelope finds no room learns of a loss a few blocks later.
+const maxSentinels = 1 << 14
+
+func (s *sentinels) add(next sentinel) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.all) < maxSentinels {
+		s.all = append(s.all, next)
+	}
+}
+
+func (s *sentinels) review(final ledger.FinalRefs) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.all = slices.DeleteFunc(s.all, func(one sentinel) bool {
+		err := final.Check(one.name, one.checked)
+		if errors.Is(err, ledger.ErrCheckHistory) {
+			one.session.notify(notice{submission: one.submission, askAgain: true})
+		}
+		return err != nil || final.Height >= one.since+watchLife || one.session.ctx.Err() != nil
+	})
+}
