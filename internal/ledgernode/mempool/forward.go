@@ -7,12 +7,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 const (
 	// mergeTime is how long a forwarder waits for the rest of a group's cuts, and hopTime about what passing them on takes.
 	mergeTime, hopTime = 20 * time.Millisecond, 10 * time.Millisecond
+	// longestMerge is how long it waits when the next block is far off. On busy machines a group's cuts come far apart, and
+	// each message costs the whole group a packet and a check of signatures.
+	longestMerge = 100 * time.Millisecond
 	// forwardingRate, in bytes a second, is most of what a small machine can send. A forwarder that is asked for more doesn't
 	// acknowledge it, so its batchers turn to another.
 	forwardingRate, forwardingBurst = 48 << 20, 32 << 20
@@ -23,10 +27,11 @@ const (
 // A forwarder passes on other relays' batches. It doesn't wait for their checks.
 type forwarder struct {
 	*surroundings
-	waste   *wasteMeter
-	shelf   *shelf
-	limiter *rate.Limiter
-	outbox  []*delivery
+	waste     *wasteMeter
+	shelf     *shelf
+	timetable *timetable
+	limiter   *rate.Limiter
+	outbox    []*delivery
 	// flushAt is zero while the outbox is empty.
 	flushAt time.Time
 }
@@ -50,9 +55,8 @@ func (f *forwarder) add(h *heldBatch, group stake.Set, longestGroup int) bool {
 	if at < 0 {
 		at, f.outbox = len(f.outbox), append(f.outbox, &delivery{group: group})
 	}
-	if f.outbox[at].batches = append(f.outbox[at].batches, h); f.flushAt.IsZero() {
-		f.flushAt = f.now.Add(mergeTime)
-	}
+	f.outbox[at].batches = append(f.outbox[at].batches, h)
+	f.flushAt = timer.FirstDeadline(f.flushAt, f.now.Add(min(max(f.timetable.timeToSpare()/2, mergeTime), longestMerge)))
 	return true
 }
 

@@ -46,6 +46,18 @@ func TestTwoHundredBusyRelaysSendEachByteOnceInFewMessages(t *testing.T) {
 	}
 }
 
+func TestAForwarderMergesForLongerWhileTheNextBlockIsFarOff(t *testing.T) {
+	for untilBlock, want := range map[time.Duration]time.Duration{second: longestMerge, 100 * ms: mergeTime, -100 * ms: mergeTime, -second: longestMerge, -3 * second: mergeTime} {
+		w := newStalledWorld(t, 30)
+		pool := w.relays[0].pool
+		pool.NextOpening(w.now, w.now.Add(untilBlock), 5)
+		pool.Receive(w.now, 1, PushOf(stake.SetOf(2, 3), w.signedBatch(NewSlot(0, 1, false, 0), w.makeUp(1, sound).encoded)))
+		if got := pool.forwarder.flushAt.Sub(w.now); got != want {
+			t.Errorf("%v before a block it waits %v, and not %v", untilBlock, got, want)
+		}
+	}
+}
+
 func TestForwardersThatVanishHoldUpOneBlockALittleAndNoOther(t *testing.T) {
 	for at := 3 * second; at < 4*second; at += 330 * ms {
 		w, requests := newWorld(t, 60), 0

@@ -47,6 +47,18 @@ func (t *timetable) noteRatified(height uint64, isFull bool, parentAt time.Time)
 	}
 }
 
+// timeToSpare returns how long it is until the first relays make their aimed cuts. It is not positive if the next block may
+// open at any moment.
+func (t *timetable) timeToSpare() time.Duration {
+	opening := t.opening
+	if t.earliest.After(opening) {
+		opening = t.earliest
+	} else if t.now.Sub(opening) > 2*longestRoundTrip { // That block has been proposed, even if its first proposer is away.
+		opening = opening.Add(t.limits.interval)
+	}
+	return opening.Sub(t.now) - longestRoundTrip
+}
+
 // next returns the time of the first cut after now, and the opening that it is meant for. If the expected opening has
 // passed, the same pattern repeats every interval.
 func (t *timetable) next(toProposer time.Duration, cuts int) (cutAt, opening time.Time) {

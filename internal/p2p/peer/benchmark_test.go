@@ -19,7 +19,7 @@ import (
 // BenchmarkPacket pauses after each packet, since most of a real one's cost is in waking the threads that had gone to sleep.
 // The case of no bytes sends nothing, and shows what the pause itself costs.
 func BenchmarkPacket(b *testing.B) {
-	for _, size := range []int{0, 200, 30_000} {
+	for _, size := range []int{0, 200, 30_000, 200_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			network, arrived := startPair(b)
 			payload := make([]byte, size)

@@ -34,6 +34,8 @@ type connection struct {
 	// sending is the rest of each channel's message in progress.
 	sending     [channelCount][]byte
 	saidGoodbye bool
+	// expectsMore is what the kernel was last told: see beforeWrite.
+	expectsMore bool
 }
 
 func newConnection(l *link, s *stream, from origin) *connection {
@@ -162,7 +164,7 @@ func (c *connection) offer() {
 	buffer := writeBuffers.Get().(*writeBuffer)
 	defer writeBuffers.Put(buffer)
 	frames, wait, _ := c.gather(buffer[:0])
-	if len(frames) > 0 {
+	if c.beforeWrite(frames); len(frames) > 0 {
 		c.active.Store(true)
 		if c.stream.offer(frames) != nil {
 			c.close()
@@ -177,6 +179,7 @@ func (c *connection) offer() {
 func (c *connection) flush() (wait time.Duration, finished bool, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	defer c.afterLastWrite()
 	if err := c.stream.writeUnsent(); err != nil {
 		return 0, false, err
 	}
@@ -184,13 +187,29 @@ func (c *connection) flush() (wait time.Duration, finished bool, err error) {
 	defer writeBuffers.Put(buffer)
 	for {
 		frames, wait, finished := c.gather(buffer[:0])
-		if len(frames) > 0 {
+		if c.beforeWrite(frames); len(frames) > 0 {
 			c.active.Store(true)
 			err = c.stream.write(frames)
 		}
 		if err != nil || len(frames) < maxWrite || finished {
 			return wait, finished, err
 		}
+	}
+}
+
+// beforeWrite has the kernel send only full packets while more writes are to follow. Otherwise each write of a long
+// message would end with a small one.
+func (c *connection) beforeWrite(frames []byte) {
+	if len(frames) >= maxWrite && !c.expectsMore {
+		c.expectsMore = true
+		sendOnlyFullPackets(c.stream.socket.Conn, true)
+	}
+}
+
+func (c *connection) afterLastWrite() {
+	if c.expectsMore {
+		c.expectsMore = false
+		sendOnlyFullPackets(c.stream.socket.Conn, false)
 	}
 }
 

@@ -32,6 +32,23 @@ func tune(socket net.Conn) error {
 	})
 }
 
+// sendOnlyFullPackets sends what it has held back once it is turned off, or after 200 ms.
+func sendOnlyFullPackets(socket net.Conn, on bool) {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	value := 0
+	if on {
+		value = 1
+	}
+	if raw, err := tcp.SyscallConn(); err == nil { // Only speed depends on any of this.
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
+		})
+	}
+}
+
 func pathOf(socket net.Conn) (found path, known bool) {
 	// recovering is the kernel's TCP_CA_Recovery, the first of the two states in which it sends lost packets again.
 	const recovering = 3

@@ -8,5 +8,7 @@ import "net"
 // recover from a partition.
 func tune(net.Conn) error { return nil }
 
+func sendOnlyFullPackets(net.Conn, bool) {}
+
 // pathOf knows nothing on other systems than Linux, so there a node never finds itself short of bandwidth.
 func pathOf(net.Conn) (found path, known bool) { return found, false }
