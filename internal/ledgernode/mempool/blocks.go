@@ -91,6 +91,7 @@ func (p *Pool) inspect(block *chain.Block) (chain.Availability, error) {
 func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
 	if p.now = now; block.Height > p.Config.Final && p.Holds(block) == chain.Missing {
 		p.fetcher.add(block, from)
+		p.checker.start()
 	}
 }
 

@@ -19,6 +19,9 @@ const (
 	verificationTime = 500 * time.Millisecond
 	// maxVerifications bounds the checks under way, and so how long a batch that a vote needs waits behind others.
 	maxVerifications = 4
+	// longestGathering is how long a small check may wait for more batches. That is long enough for a round of cuts to come
+	// from all regions. A signature takes 7 µs among 60, and 4 among 500.
+	longestGathering = 100 * time.Millisecond
 	// checkCost is about what one signature takes, for the simulator.
 	checkCost = 15 * time.Microsecond
 )
@@ -34,11 +37,15 @@ type checker struct {
 	// check.
 	turns func() map[chain.Hash]int
 	done  func(results []*check, finalBefore uint64)
+	// timeToSpare is for how long no block is expected to need any batch.
+	timeToSpare func() time.Duration
 
 	waiting       []*check
 	waitingLoad   int
 	verifications int
-	// resumeAt is when to see again whether the relay is catching up, or zero if no batch waits for that.
+	// gatherUntil is when the oldest that waits has waited long enough for others.
+	gatherUntil time.Time
+	// resumeAt is when to call start again, or zero if the end of a check will do that.
 	resumeAt time.Time
 	speed    speedometer
 	// timedUpTo is the time up to which checking has been counted in speed.
@@ -49,12 +56,17 @@ type checker struct {
 type check struct {
 	*heldBatch
 	// depth is the load that was ahead of it in its lane, so that a flood is checked last.
-	depth    int
+	depth int
+	// turn is what turns last gave it, or else the highest number.
+	turn     int
 	signedAt []int64
 	fault    error
 }
 
 func (c *checker) add(h *heldBatch, depth int) {
+	if len(c.waiting) == 0 {
+		c.gatherUntil = c.now.Add(min(c.timeToSpare()/4, longestGathering))
+	}
 	c.waiting, c.waitingLoad = append(c.waiting, &check{heldBatch: h, depth: depth}), c.waitingLoad+h.Load
 }
 
@@ -75,11 +87,17 @@ func (c *checker) start() {
 		c.resumeAt = c.now.Add(catchUpPoll)
 		return
 	}
+	isAwaited := func(waiting *check) bool { return waiting.namedAt > 0 || waiting.isOffered }
+	if len(c.waiting) > 0 && c.waitingLoad < verificationSize && c.now.Before(c.gatherUntil) && !slices.ContainsFunc(c.waiting, isAwaited) {
+		c.resumeAt = c.gatherUntil
+		return
+	}
 	if c.waitingLoad > verificationSize && c.verifications < maxVerifications {
 		turns := c.turns()
-		slices.SortStableFunc(c.waiting, func(a, b *check) int {
-			return cmp.Or(cmp.Compare(cmp.Or(turns[a.Digest], math.MaxInt), cmp.Or(turns[b.Digest], math.MaxInt)), cmp.Compare(a.depth, b.depth))
-		})
+		for _, waiting := range c.waiting {
+			waiting.turn = cmp.Or(turns[waiting.Digest], math.MaxInt)
+		}
+		slices.SortStableFunc(c.waiting, func(a, b *check) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.depth, b.depth)) })
 	}
 	// A small check can grow while another is under way.
 	for len(c.waiting) > 0 && (c.verifications == 0 || c.verifications < maxVerifications && c.waitingLoad >= verificationSize) {

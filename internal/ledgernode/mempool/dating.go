@@ -38,10 +38,10 @@ func (p *Pool) IsDatedTooEarly(candidate *chain.Block, parentsTime uint64) bool 
 func (p *Pool) carriedOut(h *heldBatch, block *chain.Block) {
 	limits := p.limitsIn(block.Electorate)
 	for i, k := range h.keys {
-		s, signedAt := p.submissions.byKey[k], h.Envelopes[i].Sending().SentAt
+		s, signedAt := p.submissions.byKey[k], int64(0)
 		if h.isChecked() {
 			signedAt = h.signedAt[i]
-		} else if s != nil {
+		} else if signedAt = h.Envelopes[i].Sending().SentAt; s != nil {
 			signedAt = max(signedAt, s.SignedAt)
 		}
 		if signedAt-int64(block.Time) <= limits.clockTolerance.Milliseconds() {
@@ -49,7 +49,7 @@ func (p *Pool) carriedOut(h *heldBatch, block *chain.Block) {
 			continue
 		}
 		delete(p.shelf.byEnvelope, k)
-		p.dispatches.refundOne(keyOf(h.Envelopes[i].Dispatch), h.slot)
+		p.dispatches.refundOne(h.labels[i].dispatch, h.slot)
 		if s != nil {
 			s.batch, s.heldUntil = nil, s.SignedAt-(limits.clockTolerance+limits.interval).Milliseconds()
 		}

@@ -110,8 +110,8 @@ func (d *dispatches) refundOne(k key, from Slot) {
 // addressedIn yields the dispatches in a batch that are addressed to its batcher. A copy of another relay's spends nothing.
 func addressedIn(h *heldBatch) iter.Seq[key] {
 	return func(yield func(key) bool) {
-		for _, e := range h.Envelopes {
-			if h.slot != noSlot && e.Sending().Relay == uint32(h.Batcher) && !yield(keyOf(e.Dispatch)) {
+		for _, l := range h.labels {
+			if h.slot != noSlot && l.isAddressed && !yield(l.dispatch) {
 				return
 			}
 		}

@@ -12,9 +12,9 @@ import (
 type heldBatch struct {
 	*Batch
 	slot Slot
-	// keys are those of its envelopes' contents, and loads their loads.
-	keys  []key
-	loads []int
+	// keys are those of its envelopes' contents, and labels goes with them.
+	keys   []key
+	labels []label
 	// source is the relay that sent it. isOffered says that this relay asked for it in order to propose.
 	source    stake.Index
 	isOffered bool
@@ -38,6 +38,15 @@ type heldBatch struct {
 	own *ownBatch
 }
 
+// A label is what the lanes need of an envelope at each block, by when its bytes have left the processor's cache.
+type label struct {
+	payer uint64
+	load  int
+	// dispatch is the key of its dispatch. isAddressed says that that is addressed to its batcher.
+	dispatch    key
+	isAddressed bool
+}
+
 // ownBatch is how far one of this relay's batches has spread.
 type ownBatch struct {
 	// isReplicated is set once enough witnesses have acknowledged it, or a block has named it.
@@ -48,9 +57,9 @@ type ownBatch struct {
 }
 
 func newHeldBatch(b *Batch, slot Slot, source stake.Index) *heldBatch {
-	h := &heldBatch{Batch: b, slot: slot, source: source, keys: make([]key, len(b.Envelopes)), loads: make([]int, len(b.Envelopes))}
+	h := &heldBatch{Batch: b, slot: slot, source: source, keys: make([]key, len(b.Envelopes)), labels: make([]label, len(b.Envelopes))}
 	for i, e := range b.Envelopes {
-		h.keys[i], h.loads[i] = keyOf(e.Contents), e.Load()
+		h.keys[i], h.labels[i] = keyOf(e.Contents), label{e.Sender(), e.Load(), keyOf(e.Dispatch), e.Sending().Relay == uint32(b.Batcher)}
 	}
 	return h
 }

@@ -114,7 +114,7 @@ func (ls *lanes) count(lane *lane, h *heldBatch, sign int) {
 	lane.due.add(h.Batch, sign)
 	ls.load += sign * h.Load
 	for i := 0; i < len(h.Envelopes) && h.slot.isBulk(); i++ {
-		ls.byPayer[h.Envelopes[i].Sender()] += sign * h.loads[i]
+		ls.byPayer[h.labels[i].payer] += sign * h.labels[i].load
 	}
 }
 

@@ -202,7 +202,7 @@ func New(config Config, now time.Time) *Pool {
 		p.weights[member.ID] = member.Weight
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
-	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, speed: newSpeedometer(p.limits.unpaid / 2)}
+	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, timeToSpare: p.timeToGather, speed: newSpeedometer(p.limits.unpaid / 2)}
 	p.executing = newSpeedometer(4 * p.limits.unpaid)
 	if config.Final > config.Network.Origin.Height {
 		p.chain.forgetUpTo(config.Final, config.FinalTime, p.limits)
@@ -219,6 +219,14 @@ func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Inde
 	p.routes.redraw()
 	p.spreader.flights = nil // Their groups are no more.
 	p.list(slices.DeleteFunc(slices.Clone(p.others), before.Has)...)
+}
+
+// timeToGather is zero where relays are few. Their messages then are too, and checks gain little by waiting.
+func (p *Pool) timeToGather() time.Duration {
+	if p.routes.groups == nil {
+		return 0
+	}
+	return p.timetable.timeToSpare()
 }
 
 // list tells some relays all that waits here.
