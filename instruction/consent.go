@@ -4,6 +4,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
@@ -117,7 +119,9 @@ func (s *signers) finish(seed []byte, bodies [][]byte) []consent {
 	if len(bodies) == 1 {
 		return s.consents
 	}
-	roots, trees := make([]merkle.Hash, len(s.consents)), s.leaves(seed, bodies)
+	room := workspaces.Get().(*workspace)
+	defer workspaces.Put(room)
+	roots, trees := make([]merkle.Hash, len(s.consents)), s.leaves(room, seed, bodies)
 	merkle.Reduce(trees)
 	for signer := range s.consents {
 		if c := &s.consents[signer]; c.count > 1 {
@@ -128,16 +132,31 @@ func (s *signers) finish(seed []byte, bodies [][]byte) []consent {
 	return s.consents
 }
 
+// A workspace is the memory for one envelope's trees.
+type workspace struct {
+	trees  [][]merkle.Hash
+	leaves []merkle.Hash
+	salts  []Salt
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func resize[T any](list *[]T, length int) []T {
+	*list = slices.Grow((*list)[:0], length)[:length]
+	return *list
+}
+
 // leaves returns the leaves of each signer's tree.
-func (s *signers) leaves(seed []byte, bodies [][]byte) [][]merkle.Hash {
-	bySigner, room := make([][]merkle.Hash, len(s.consents)), make([]merkle.Hash, len(bodies)+len(s.cosigned))
+func (s *signers) leaves(w *workspace, seed []byte, bodies [][]byte) [][]merkle.Hash {
+	bySigner, room := resize(&w.trees, len(s.consents)), resize(&w.leaves, len(bodies)+len(s.cosigned))
 	for signer, c := range s.consents {
 		bySigner[signer], room = room[:0:c.count], room[c.count:]
 	}
-	salts, q := NewSalts([seedSize]byte(seed)), hashqueue.New()
+	salts, q := resize(&w.salts, len(bodies)), hashqueue.New()
+	NewSalts([seedSize]byte(seed)).Fill(salts, 0)
 	bySigner[0] = bySigner[0][:len(bodies)]
 	for index, body := range bodies {
-		appendEnvelopeLeaf(merkle.QueueLeaf(q, &bySigner[0][index], saltSize+len(body))[:0], salts.Of(index), body)
+		appendEnvelopeLeaf(merkle.QueueLeaf(q, &bySigner[0][index], saltSize+len(body))[:0], salts[index], body)
 	}
 	q.Close()
 	for _, c := range s.cosigned {
@@ -158,7 +177,7 @@ func appendEnvelopeLeaf(b []byte, salt Salt, body []byte) []byte {
 // concurrent use.
 type Salts struct {
 	cipher cipher.Block
-	block  Salt
+	one    [1]Salt
 }
 
 // NewSalts returns the salts that a seed stands for.
@@ -169,8 +188,17 @@ func NewSalts(seed [seedSize]byte) *Salts {
 
 // Of returns the salt of the leaf with an index.
 func (s *Salts) Of(index int) Salt {
-	s.block = Salt{}
-	binary.BigEndian.PutUint64(s.block[8:], uint64(index))
-	s.cipher.Encrypt(s.block[:], s.block[:])
-	return s.block
+	s.Fill(s.one[:], index)
+	return s.one[0]
+}
+
+// Fill is Of for the leaves from an index on, in a third of the time.
+func (s *Salts) Fill(salts []Salt, first int) {
+	clear(salts)
+	for i := range salts {
+		binary.BigEndian.PutUint64(salts[i][8:], uint64(first+i))
+	}
+	for i := range salts { // To read a block that has only just been written in halves would stall the processor.
+		s.cipher.Encrypt(salts[i][:], salts[i][:])
+	}
 }

@@ -67,7 +67,7 @@ func (e *Envelope) Extract(index int) Instruction {
 			signer = e.cosigners[signature.signing()]
 		}
 		if copy(signature.Bytes[:], e.signature(signer)); e.consents[signer].count > 1 {
-			leaves := e.leaves(e.seed(), e.Bodies)
+			leaves := e.leaves(new(workspace), e.seed(), e.Bodies)
 			way := merkle.NewTree(leaves[signer]).PathOf(slices.Index(leaves[signer], leaves[0][index]))
 			signature.Path = newPath(NewSalts([seedSize]byte(e.seed())).Of(index), way)
 		}

@@ -1,7 +1,6 @@
 package instruction
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -139,7 +138,14 @@ func bitIf(set bool, bit byte) byte {
 }
 
 // Scheduled reports whether the instruction has a schedule.
-func (in *Instruction) Scheduled() bool { return in.Schedule != Schedule{} }
+func (in *Instruction) Scheduled() bool { return !in.Schedule.isZero() }
+
+// isZero is several times as fast as ==, which makes a call for each group of fields.
+func (s *Schedule) isZero() bool {
+	m := &s.Matching
+	return int64(s.Traded)|s.Due|s.GiveUp|s.Repo.Due|int64(s.Repo.Amount)|int64(s.Priority) == 0 && !s.Wait && !s.Hold && !s.Partial && !s.NoClaims &&
+		len(m.CommonRef)|len(m.FromClient)|len(m.ToClient)|len(s.With)|len(s.After) == 0
+}
 
 func (in *Instruction) kindByte() byte {
 	return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) | bitIf(len(in.OtherOperators) > 0 || in.SubjectName != "", extended)
@@ -179,7 +185,7 @@ func readSchedule(r *wire.Reader) Schedule {
 			r.Fail("an empty repo")
 		}
 	}
-	if s == (Schedule{}) {
+	if s.isZero() {
 		r.Fail("an empty schedule")
 	}
 	return s
@@ -204,7 +210,13 @@ func (in *Instruction) validateSchedule() error {
 	case s.Partial && (!s.Wait || in.Quantity == 0):
 		return invalid("partial", "is only for securities, in a trade that may wait for the rest")
 	}
-	return cmp.Or(in.Schedule.Matching.validate(in.Kind), in.validateLinks(), in.validateRepo())
+	if err := in.Schedule.Matching.validate(in.Kind); err != nil {
+		return err
+	}
+	if err := in.validateLinks(); err != nil {
+		return err
+	}
+	return in.validateRepo()
 }
 
 // IsTrade reports whether the kind settles between two accounts. All but a Claim may have a schedule.

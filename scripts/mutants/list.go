@@ -523,7 +523,7 @@ var mutants = []mutant{
 	{"wrong signatures by one key can cancel out", "internal/protocol/equation/equation.go",
 		`e.random.Read(weight[:])`, `e.random.Read(weight[:0])`, []string{instruction}},
 	{"an envelope's leaves all have one salt", "instruction/consent.go",
-		`s.block[8:], uint64(index))`, `s.block[8:], uint64(0*index))`, []string{instruction}},
+		`[8:], uint64(first+i))`, `[8:], uint64(0*first))`, []string{instruction}},
 	{"a receipt's file may say what its proof doesn't", receipt + "/file.go",
 		`len(claims) > 0`, `false`, []string{receipt}},
 	{"a refused replacement proves a key", receipt + "/authorisation.go",

@@ -58,6 +58,9 @@ type Memory struct {
 	senders      map[uint64]*sender
 	ownsSenders  bool
 	reservations reservations
+	// owned is the sender that own returned last, and ownedID what it was given. An envelope's refs are all one sender's.
+	owned   *sender
+	ownedID uint64
 }
 
 // sender is the memory of one member, or of all petitioners.
@@ -128,6 +131,9 @@ func accountOf(sender uint64) uint64 {
 var blankSender sender
 
 func (m *Memory) find(id uint64) *sender {
+	if m.owned != nil && m.ownedID == id {
+		return m.owned
+	}
 	if s := m.senders[accountOf(id)]; s != nil {
 		return s
 	}
@@ -137,9 +143,14 @@ func (m *Memory) find(id uint64) *sender {
 // own returns this block's own copy of a sender's memory, to be changed.
 func (m *Memory) own(id uint64) *sender {
 	s := m.find(id)
-	if s.height == m.block.Height && s != &blankSender {
-		return s
+	if s.height != m.block.Height || s == &blankSender {
+		s = m.copy(id, s)
 	}
+	m.owned, m.ownedID = s, id
+	return s
+}
+
+func (m *Memory) copy(id uint64, s *sender) *sender {
 	if !m.ownsSenders {
 		m.senders, m.ownsSenders = maps.Clone(m.senders), true
 	}

@@ -119,7 +119,9 @@ func (b *Book) move(account uint64, size int) {
 // reserve makes room for more cells at the array's end. A new array has enough to spare to pay for the copying.
 func (b *Book) reserve(more int) {
 	if len(b.cells)+more > cap(b.cells) {
-		b.compact(len(b.cells) - b.gaps + more)
+		const mostForGrowth = 1 << 15 // Beyond that, memory is dearer than copying.
+		needed := len(b.cells) - b.gaps + more
+		b.compact(needed + min(2*b.gaps, mostForGrowth))
 	}
 }
 

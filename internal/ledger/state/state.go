@@ -47,6 +47,8 @@ type scratch struct {
 	spare [][]change
 	// moreLeaves is how many more leaves than instructions the last block with any instructions had.
 	moreLeaves int
+	// writesEach is how many positions that block wrote for each instruction.
+	writesEach float64
 }
 
 // NewStore returns the store of a version that has been opened or restored.
@@ -67,7 +69,7 @@ func (s *Store) Resume(at *Version) { s.leads = leadsOf(at.Agenda) }
 
 // Recycle empties an undo log that is no longer needed, and keeps its memory for a later block.
 func (s *Store) Recycle(undo *UndoLog) {
-	const mostSpare, leastWorthKeeping = 4, 1024 // Each checkpoint frees those of several blocks.
+	const mostSpare, leastWorthKeeping = 8, 1024 // Each checkpoint frees those of several blocks.
 	if cap(undo.changes) >= leastWorthKeeping && len(s.scratch.spare) < mostSpare {
 		s.scratch.spare = append(s.scratch.spare, undo.changes[:0])
 	}
@@ -131,8 +133,9 @@ func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, coun
 		s.scratch.spare = slices.Delete(spare, len(spare)-1, len(spare))
 	}
 	// The recycled slice is too small, or is far too large after a backlog.
-	if room := cap(undo.changes); room < 3*count || count > 0 && room > 16*max(count, 256) {
-		undo.changes = make([]change, 0, 4*count)
+	expected := int(min(max(s.scratch.writesEach, 2), 4) * float64(count))
+	if room := cap(undo.changes); room < expected+expected/32 || count > 0 && room > 16*max(count, 256) {
+		undo.changes = make([]change, 0, expected+expected/4)
 	}
 	s.scratch.written = s.scratch.written[:0]
 	// Instructions may match open trades or let them settle, which takes about as many more leaves as it did last time.
@@ -145,6 +148,7 @@ func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, coun
 func (u *Update) End(count int) {
 	if u.HashWritten(); count > 0 {
 		u.scratch.moreLeaves = max(len(u.Leaves)-count, 0)
+		u.scratch.writesEach = float64(len(u.undo.changes)) / float64(count)
 	}
 }
 

@@ -93,11 +93,16 @@ func (x *Run) replace(old, next *trade) {
 
 func (x *Run) refile(old, next filing) {
 	x.queues.replace(old, next)
-	if logged := x.log.replacements; len(logged) == cap(logged) {
-		x.log.replacements = slices.Grow(logged, len(logged)) // By itself a long list grows by only a quarter.
+	x.log.replacements = append(withRoom(x.log.replacements), replacement{old, next})
+}
+
+// withRoom readies a long list for one more. By itself it would grow by only a quarter at a time.
+func withRoom[T any](list []T) []T {
+	if len(list) == cap(list) {
+		return append(make([]T, 0, 2*len(list)+8), list...)
 	}
-	prefetch.Beyond(x.log.replacements)
-	x.log.replacements = append(x.log.replacements, replacement{old, next})
+	prefetch.Beyond(list)
+	return list
 }
 
 // Revert undoes a block. The passed keys come back first, since some may be of trades that the block itself entered.

@@ -50,7 +50,7 @@ func (x *Run) notePlain(p *state.Prepared, outcome instruction.Outcome) instruct
 
 func (x *Run) noteSettlement(key instruction.RefKey, user uint64, since int64) {
 	if r := &x.register.recent; x.Now-since <= recentTime {
-		r.settlements = append(r.settlements, settlement{wordOf(key) + user, since})
+		r.settlements = append(withRoom(r.settlements), settlement{wordOf(key) + user, since})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
@@ -56,8 +57,8 @@ type Cut struct {
 
 // A Cutter deals a block's outcomes out to the members, and cuts them into entries. It is not safe for concurrent use.
 type Cutter struct {
-	// indexes has each member's index among the heads. It may also have members that only another fork admitted.
-	indexes map[uint64]int
+	// indexes has each member's index among the heads, plus one. It may also have members that only another fork admitted.
+	indexes hashtable.Map[int]
 	// hands has, by index, the outcomes that are in no entry yet. Between blocks it only keeps their memory.
 	hands []hand
 
@@ -80,9 +81,9 @@ type hand struct {
 
 // NewCutter returns a Cutter for these heads, and any that it makes from them.
 func NewCutter(heads history.Heads) *Cutter {
-	c := &Cutter{indexes: make(map[uint64]int, len(heads)), hands: make([]hand, len(heads))}
+	c := &Cutter{hands: make([]hand, len(heads))}
 	for index, head := range heads {
-		c.indexes[head.Member] = index
+		c.indexes.Set(head.Member, index+1)
 	}
 	return c
 }
@@ -132,7 +133,7 @@ func (c *Cutter) End() (history.Heads, []Cut) {
 
 // admit starts a member's history. Outcomes that named it before it was a member are in nobody's but their sender's.
 func (c *Cutter) admit(member uint64) {
-	c.indexes[member] = len(c.heads)
+	c.indexes.Set(member, len(c.heads)+1)
 	if c.heads = append(c.heads, history.Head{Member: member}); len(c.hands) < len(c.heads) {
 		c.hands = append(c.hands, hand{})
 	}
@@ -142,8 +143,8 @@ func (c *Cutter) admit(member uint64) {
 func (c *Cutter) deal(in *instruction.Instruction, leaf *Leaf, place int) {
 	var room [4]uint64
 	for _, party := range in.AppendParties(room[:0]) {
-		member, known := c.indexes[party]
-		if !known || member >= len(c.heads) || c.heads[member].Member != party {
+		member := c.indexes.Get(party) - 1
+		if member < 0 || member >= len(c.heads) || c.heads[member].Member != party {
 			continue
 		}
 		h := &c.hands[member]

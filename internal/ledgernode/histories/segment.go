@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
@@ -84,6 +85,9 @@ func (d *draft) add(heads history.Heads, cuts []Cut) {
 	for i := range cuts {
 		s, details := &d.sections[cuts[i].member], cuts[i].details
 		s.rows = appendRow(s.rows, &cuts[i].entry, len(s.details), len(s.details)+len(details))
+		if cap(s.details)-len(s.details) < len(details) {
+			s.details = slices.Grow(s.details, len(s.details)) // By itself a long list grows by only a quarter.
+		}
 		s.details = append(s.details, details...)
 		d.size += rowSize + len(details)
 	}

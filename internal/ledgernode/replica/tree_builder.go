@@ -82,12 +82,12 @@ func (b *treeBuilder) extend(soFar ledger.Emission) {
 // appendGroups hashes the leaves from the start of one group on.
 func (e *Excerpt) appendGroups(groups []group, at int, leaves []ledger.Leaf) []group {
 	hashes, salts := make([]merkle.Hash, len(leaves)), make([]instruction.Salt, len(leaves))
-	source, contents, q := e.seed.salts(), make([]byte, 0, 256), hashqueue.New()
+	e.seed.salts().Fill(salts, at*groupSize)
+	contents, q := make([]byte, 0, 256), hashqueue.New()
 	for i := range leaves {
 		if ahead := i + 8; ahead < len(leaves) { // An earlier instruction's body is nowhere near the others.
 			prefetch.Slice(leaves[ahead].Body)
 		}
-		salts[i] = source.Of(at*groupSize + i)
 		contents = appendLeaf(contents[:0], &leaves[i], salts[i])
 		copy(merkle.QueueLeaf(q, &hashes[i], len(contents)), contents)
 	}

@@ -10,6 +10,7 @@ package equation
 import (
 	cryptorand "crypto/rand"
 	"crypto/sha512"
+	"encoding/binary"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -82,8 +83,10 @@ func (e *Equation) addWeighted(sum *big.Int, term []byte) {
 }
 
 func setLittleEndian(n *big.Int, bytes []byte) *big.Int {
-	reversed := append(make([]byte, 0, sha512.Size), bytes...)
-	slices.Reverse(reversed)
+	reversed := make([]byte, 0, sha512.Size)
+	for end := len(bytes); end > 0; end -= 8 {
+		reversed = binary.BigEndian.AppendUint64(reversed, binary.LittleEndian.Uint64(bytes[end-8:]))
+	}
 	return n.SetBytes(reversed)
 }
 
