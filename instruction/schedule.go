@@ -143,7 +143,7 @@ func (in *Instruction) Scheduled() bool { return !in.Schedule.isZero() }
 // isZero is several times as fast as ==, which makes a call for each group of fields.
 func (s *Schedule) isZero() bool {
 	m := &s.Matching
-	return int64(s.Traded)|s.Due|s.GiveUp|s.Repo.Due|int64(s.Repo.Amount)|int64(s.Priority) == 0 && !s.Wait && !s.Hold && !s.Partial && !s.NoClaims &&
+	return int64(s.Traded)|s.Due|s.GiveUp|s.Repo.Due|int64(s.Repo.Amount)|int64(s.Priority) == 0 && !s.Wait && !s.Hold && !s.Partial && !s.NoClaims && !s.ToColleague &&
 		len(m.CommonRef)|len(m.FromClient)|len(m.ToClient)|len(s.With)|len(s.After) == 0
 }
 
