@@ -826,7 +826,7 @@ var mutants = []mutant{
 	{"anyone can have a batch passed on", mempool + "/intake.go",
 		`h == nil || h.Batcher != from ||`, `h == nil ||`, []string{mempool}},
 	{"a forwarder merges nothing", mempool + "/forward.go",
-		`f.flushAt = f.now.Add(mergeTime)`, `f.flushAt = f.now`, []string{mempool}},
+		`mergeTime), longestMerge)`, `mergeTime), 0)`, []string{mempool}},
 	{"a ticket answers for what forwarders kept from it", mempool + "/selection.go",
 		`candidate.Ticket != nil && `, `false && `, []string{mempool}},
 	{"a relay insists on what a block that it missed may have had", mempool + "/selection.go",
