@@ -40,7 +40,11 @@ func (n *Ledger) netInPasses(isRegular bool) {
 func (n *Ledger) pass(like window, size int) (putOff bool) {
 	var last *trade
 	for left := n.sorted(byBond, (*trade).isFresh); ; {
-		w, count := like, min(size, len(left))
+		w, count := like, len(left)
+		if inLast := size * 3 / 2; count > inLast {
+			count = min(size, count-inLast)
+		}
+		w.size = max(n.limits.Window, count*4/3)
 		w.fill(left[:count])
 		if count > 0 {
 			last = left[count-1]
@@ -58,6 +62,7 @@ type window struct {
 	*Ledger
 	isRegular, isStrict, isLarge bool
 	offered, candidates          []*trade
+	size                         int
 }
 
 func (w *window) offer(trades ...*trade) {
@@ -80,9 +85,9 @@ func (t *trade) wouldDebit(at position) bool { return slices.Contains(t.debits()
 func (w *window) room() int {
 	room := len(w.candidates)
 	if w.isRegular {
-		room += w.limits.Window / 8
+		room += w.size / 8
 	}
-	return min(room, w.limits.Window-len(w.candidates))
+	return min(room, w.size-len(w.candidates))
 }
 
 func (w *window) fill(fresh []*trade) {

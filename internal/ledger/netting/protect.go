@@ -174,31 +174,45 @@ func (s *solver) holdBack(undecided []int32) {
 	}
 }
 
-// holdBackFor needs no steps, since it goes through the set only twice. It first finds the part that can settle without
+// holdBackFor never runs out of steps, since it goes through the set only twice. It first finds the part that can settle without
 // a rival of any of some trades. If that part leaves enough for one of them, then that one's rivals are put off, and it
 // settles by a retry.
 func (s *solver) holdBackFor(numbers []int32) {
 	sure := s.withoutRivalsOf(numbers, make([]bool, len(s.taken)))
-	covered := slices.DeleteFunc(numbers, func(number int32) bool {
-		for leg := range s.candidates[number].moving {
-			if !sure.taken[number] && sure.net[leg.From] < leg.Quantity {
-				return true
-			}
-		}
-		return false
-	})
+	covered := slices.DeleteFunc(numbers, func(number int32) bool { return !s.isCovered(number, sure) })
 	if len(covered) > 0 {
 		rest := s.withoutRivalsOf(covered, sure.taken)
-		s.taken, s.net = rest.taken, rest.net
+		s.taken, s.net, s.claimed = rest.taken, rest.net, rest.claimed
 	}
 }
 
+// isCovered reports whether a part of the set has a candidate, or leaves enough for it.
+func (s *solver) isCovered(number int32, by *thinning) bool {
+	for leg := range s.candidates[number].moving {
+		if !by.taken[number] && by.net[leg.From] < leg.Quantity {
+			return false
+		}
+	}
+	// A claim for a part may have shrunk by what earlier claims keep. If those are gone, it would hold its rivals back in vain.
+	if asked := &s.asked[number]; asked.Whole != (Size{}) {
+		for leg := range asked.moving {
+			if by.net[leg.From]+by.claimed[leg.From] < leg.Quantity {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// stepsPerDrop is how many steps of a search take as long as one drop of a thinning.
+const stepsPerDrop = 8
+
 // A thinning is a copy of a solver's set, from which trades are only ever dropped.
 type thinning struct {
-	candidates  []Candidate
-	debits      [][]int32
-	taken, kept []bool
-	net         []int64
+	candidates   []Candidate
+	debits       [][]int32
+	taken, kept  []bool
+	net, claimed []int64
 	// passed counts the debits of each position that have been looked at, from the last.
 	passed  []int32
 	dropped []int32
@@ -208,7 +222,7 @@ type thinning struct {
 // never drops what is kept, which must be a part of the set that can settle.
 func (s *solver) withoutRivalsOf(numbers []int32, kept []bool) *thinning {
 	t := &thinning{candidates: s.candidates, debits: s.debits, taken: slices.Clone(s.taken), kept: kept,
-		net: slices.Clone(s.net), passed: make([]int32, len(s.net))}
+		net: slices.Clone(s.net), claimed: slices.Clone(s.claimed), passed: make([]int32, len(s.net))}
 	for _, number := range numbers {
 		t.dropRivals(number)
 	}
@@ -223,6 +237,7 @@ func (s *solver) withoutRivalsOf(numbers []int32, kept []bool) *thinning {
 			}
 		}
 	}
+	s.spent += stepsPerDrop*len(t.dropped) + len(t.net)/4
 	return t
 }
 
@@ -247,6 +262,8 @@ func (t *thinning) dropLastDebit(position int32) {
 	t.passed[position]++
 	if t.taken[last] && !t.kept[last] {
 		t.taken[last], t.dropped = false, append(t.dropped, last)
-		t.candidates[last].book(t.net, false)
+		if t.candidates[last].book(t.net, false); t.candidates[last].Standing == Claim {
+			t.candidates[last].book(t.claimed, true)
+		}
 	}
 }

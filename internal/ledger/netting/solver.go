@@ -10,7 +10,8 @@ import (
 // credits. So it tries each of those in turn, and goes on in the same way from there. A trade that it has decided on is
 // fixed until it backtracks, so it sees no set twice. And it never looks at a trade that is not linked to the first.
 type solver struct {
-	candidates []Candidate
+	// candidates start as a copy of asked. Their claims may grow or shrink.
+	asked, candidates []Candidate
 	// admitted are the trades that may be taken, in order. No claim is among them.
 	admitted []int32
 	// debits and credits list each position's candidates, in order.
@@ -42,7 +43,7 @@ type decision struct {
 // newSolver starts with the empty set. Each leg of a claim credits a position of its own, which nothing else uses.
 func newSolver(candidates []Candidate, balances []int64) *solver {
 	count := len(candidates)
-	s := &solver{candidates: slices.Clone(candidates), taken: make([]bool, count), fixed: make([]bool, count),
+	s := &solver{asked: candidates, candidates: slices.Clone(candidates), taken: make([]bool, count), fixed: make([]bool, count),
 		protected: make([]bool, count), net: slices.Clone(balances)}
 	trades := make([]Trade, count)
 	for number, candidate := range candidates {

@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,6 +15,8 @@ type outlook struct {
 	lastCall, repayment int64
 	// records are the coupons' record times, in order.
 	records []int64
+	// unpaid are the payouts that have yet to take their cash, by due time.
+	unpaid []*payout
 	// due has the first due time of the payouts that have yet to take their cash from a position. reached is the same
 	// without those that are deferred.
 	due, reached map[state.PositionKey]int64
@@ -28,6 +31,7 @@ func (all *Register) look() *outlook {
 		o.add(p)
 	}
 	slices.Sort(o.records)
+	slices.SortFunc(o.unpaid, func(a, b *payout) int { return cmp.Compare(a.due, b.due) })
 	all.outlook = o
 	return o
 }
@@ -41,15 +45,31 @@ func (o *outlook) add(p *payout) {
 	} else {
 		o.repayment = min(o.repayment, p.due)
 	}
+	if p.step == instruction.Paying {
+		return
+	}
+	o.unpaid = append(o.unpaid, p)
 	lower := func(times map[state.PositionKey]int64) {
 		from := state.PositionKey{Party: p.payer, Asset: state.AssetCode(p.terms.Currency)}
-		if first, known := times[from]; p.step != instruction.Paying && (!known || p.due < first) {
+		if first, known := times[from]; !known || p.due < first {
 			times[from] = p.due
 		}
 	}
 	if lower(o.due); !p.deferred {
 		lower(o.reached)
 	}
+}
+
+// dueBy returns the payouts that are due by some time and have yet to take their cash, oldest first.
+func (all *Register) dueBy(time int64) (due []*payout) {
+	for _, p := range all.look().unpaid {
+		if p.due > time {
+			break
+		}
+		due = append(due, all.byKey[p.Newest.Key]) // A later block may have its own copy.
+	}
+	slices.SortFunc(due, byAge)
+	return due
 }
 
 // NextLastCall returns the earliest last moment of any payout that awaits its date, or math.MaxInt64.

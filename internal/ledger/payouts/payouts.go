@@ -230,9 +230,12 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 
 // TryDue is the first work of each of the clock's moments.
 func (x *Run) TryDue() {
-	x.Charge(len(x.payouts.byKey) * state.EventWork)
-	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && p.due <= x.Now }) {
+	before := x.payouts.look()
+	for _, p := range x.payouts.dueBy(x.Now) {
 		x.advancePayout(p)
+	}
+	if x.payouts.outlook != before {
+		x.Charge(len(x.payouts.byKey) * state.EventWork)
 	}
 }
 

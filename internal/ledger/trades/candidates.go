@@ -19,6 +19,7 @@ const sweptPerMillisecond = 5
 // A netWindow is the candidates that are netted together.
 type netWindow struct {
 	x      *Run
+	size   int
 	trades []*trade
 	// offered has the number of each trade that the window has taken, or has left out because its pass is strict.
 	offered hashtable.Table
@@ -26,9 +27,9 @@ type netWindow struct {
 	room int
 }
 
-func (x *Run) newWindow() *netWindow {
-	size := min(x.queues.short.Len(), x.Limits.Window)
-	return &netWindow{x: x, trades: make([]*trade, 0, size), offered: hashtable.New(size)}
+func (x *Run) newWindow(size int) *netWindow {
+	expected := min(x.queues.short.Len(), size)
+	return &netWindow{x: x, size: size, trades: make([]*trade, 0, expected), offered: hashtable.New(expected)}
 }
 
 func (w *netWindow) offer(t *trade) {
@@ -77,7 +78,7 @@ func (w *netWindow) fill() {
 
 // roomForSearches is one place for each trade that the window has, and in a regular cycle an eighth of its size.
 func (w *netWindow) roomForSearches() int {
-	size, room := w.x.Limits.Window, len(w.trades)
+	size, room := w.size, len(w.trades)
 	if w.x.register.cycle == RegularCycle {
 		room += size / 8
 	}

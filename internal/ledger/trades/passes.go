@@ -29,7 +29,7 @@ type pass struct {
 	putOff bool
 }
 
-// freshPerWindow is the most fresh trades that a window starts with.
+// freshPerWindow is the most fresh trades that a window starts with, unless it is the last of a large pass.
 func (x *Run) freshPerWindow() int { return x.Limits.Window * 3 / 4 }
 
 func (x *Run) firstPass() pass {
@@ -60,15 +60,31 @@ func (x *Run) expectedWindowWork() int {
 	return min(x.queues.short.Len(), x.Limits.Window) * (state.CandidateWork + state.ChangeWork + state.LeafWork)
 }
 
-// netWindow nets the pass's next window.
-func (x *Run) netWindow() {
-	p, w := &x.register.pass, x.newWindow()
-	var fresh []*trade
-	for key, t := range x.queues.fresh.From(p.next) {
-		if fresh, p.next = append(fresh, t), key.successor(); len(fresh) == x.freshPerWindow() {
+// nextFresh takes the next window's fresh trades from the pass. An account that is short for the whole day has cash until
+// near the end, so the last window must choose what fails, and it is larger to give it more choice.
+func (x *Run) nextFresh() (fresh []*trade) {
+	p, usual := &x.register.pass, x.freshPerWindow()
+	last := usual * 3 / 2
+	for _, t := range x.queues.fresh.From(p.next) {
+		if fresh = append(fresh, t); len(fresh) == usual+last {
 			break
 		}
 	}
+	if len(fresh) > last {
+		fresh = fresh[:len(fresh)-last]
+	}
+	if len(fresh) > 0 {
+		end := fresh[len(fresh)-1]
+		p.next = freshKey{end.bond, end.number}.successor()
+	}
+	return fresh
+}
+
+// netWindow nets the pass's next window.
+func (x *Run) netWindow() {
+	p := &x.register.pass
+	fresh := x.nextFresh()
+	w := x.newWindow(max(x.Limits.Window, len(fresh)*4/3))
 	for _, t := range x.warmed(&fresh, x.prefetchLacked) {
 		w.offer(t)
 	}
