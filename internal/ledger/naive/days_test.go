@@ -18,7 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
-const quickDays = 24
+const quickDays = 32
 
 var (
 	days     = flag.Uint64("days", quickDays, "how many random days to play")
@@ -44,7 +44,7 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 			})
 		}
 	})
-	for _, expected := range []any{"behind", "netted", "proceeds", instruction.Settled, instruction.PartlySettled, instruction.Lapsed, instruction.ShortOfCash, instruction.BeingRepaid,
+	for _, expected := range []any{"behind", "ahead of the clock", "netted", "proceeds", instruction.Settled, instruction.PartlySettled, instruction.Lapsed, instruction.ShortOfCash, instruction.BeingRepaid,
 		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted, instruction.Repeated,
 		instruction.UnknownBond, instruction.UnknownCurrency, instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered,
 		instruction.MissedCutOff, instruction.DayHasBegun, instruction.Failing, instruction.FailingForCash, instruction.FailingForSecurities,
@@ -152,6 +152,9 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 			t.Fatalf("at a budget of %d, block %d goes back before the clock's time", budget, height+1)
 		}
 		for _, leaf := range leaves {
+			if leaf.Progress.Clock > effects.Clock {
+				seen.Store("ahead of the clock", true)
+			}
 			if leaf.Outcome == instruction.AwaitingTurn {
 				seen.Store(must.Get(instruction.DecodeBody([]byte(leaf.Body))).Kind, true)
 			}

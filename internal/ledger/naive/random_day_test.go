@@ -111,6 +111,9 @@ func (d *day) found(validators []genesis.Validator) {
 		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
 		for _, asset := range append([]string{currency}, ledgertest.Bonds...) {
 			holding := ledger.Holding{Account: account, Asset: asset, Quantity: pick[uint64](d, 1, 1, 20, 150)}
+			if d.seed%32 >= 24 { // Many trades are then only just funded, or only just not.
+				holding.Quantity = 200 + 4*holding.Quantity
+			}
 			if account == treasury || account == issuersTreasury && asset == currency {
 				holding.Quantity = 100_000
 			}
