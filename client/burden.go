@@ -23,7 +23,7 @@ const (
 )
 
 func (l *link) burden(isNear bool, now time.Time) int {
-	burden := int(l.taken.at(now, time.Second))/entryRate + min(int(l.delay.at(now, delayMemory))/int(delayStep), 2*majorBurden)
+	burden := int(l.taken.at(now, time.Second))/entryRate + int(l.lateness(now)/delayStep)
 	add := func(steps int, applies bool) {
 		if applies {
 			burden += steps
@@ -34,6 +34,15 @@ func (l *link) burden(isNear bool, now time.Time) int {
 	add(majorBurden, !l.trusted(now))
 	add(majorBurden, l.node.isReturning(now))
 	return burden
+}
+
+// lateness is the longest that the relay has lately taken over an acknowledgement, or is taking, beyond a round trip.
+func (l *link) lateness(now time.Time) time.Duration {
+	longest := time.Duration(l.delay.at(now, delayMemory))
+	if len(l.unacknowledged) > 0 {
+		return max(longest, min(now.Sub(l.unacknowledged[0].sent)-l.shortestTrip, time.Second))
+	}
+	return longest
 }
 
 // A fading value falls to 1/e in the memory that it is read with.

@@ -35,6 +35,8 @@ type frontier struct {
 	learnedAt, madeAt time.Time
 	// backlog is how long the oldest unanswered copy at the best relay had waited at madeAt, if that is over passMargin.
 	backlog time.Duration
+	// height is that of the newest block of transfers. cutShortAt is the last of which wasCutShort was true.
+	height, cutShortAt uint64
 	// gap is the time between the last two blocks, up to answerTimeout.
 	gap time.Duration
 	// answeredAt is when the last receipt came.
@@ -52,7 +54,7 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	}
 	age := max(decisionTime, min(now.Sub(time.UnixMilli(int64(block.Time))), now.Sub(f.learnedAt)))
 	f.madeAt, f.gap = now.Add(-age), min(now.Sub(f.learnedAt), answerTimeout)
-	f.blockTime, f.learnedAt, f.blocks = block.Time, now, f.blocks+1
+	f.blockTime, f.learnedAt, f.blocks, f.height = block.Time, now, f.blocks+1, block.Height
 	for _, s := range c.queue {
 		for len(s.copies) > 0 && f.blocks-s.copies[0].blocks > maxBlocks {
 			s.failedBy.Add(s.copies[0].link.validator)
@@ -100,14 +102,30 @@ func (c *Client) findPassedOver(now time.Time) {
 	}
 	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier), c.slack)
 	isRead := c.tailsAreCurrent()
+	if isRead && c.wasCutShort() {
+		c.frontier.cutShortAt = c.frontier.height
+	}
 	for _, l := range c.links {
 		if l.height >= c.final && isRead {
-			l.passedOver = c.frontier.passed(l.clearedTo)
+			l.passedOver = c.frontier.passed(l.clearedTo) && !(c.frontier.cutShortAt == c.frontier.height && c.frontier.tookPart(l))
 		}
 		if l.passedOver || l.stuck(c.replicationTime(), c.judging(now)) {
 			l.node.suspect(now)
 		}
 	}
+}
+
+// tookPart reports whether the newest block holds something that only this relay had, and all that the block before should have.
+func (f *frontier) tookPart(l *link) bool {
+	return l.delivered > 0 && l.delivered >= f.height && !f.passed(l.clearedTo.Add(f.gap))
+}
+
+// wasCutShort reports whether the newest block has left out the last envelopes of most of a busy member's relays. Then
+// its proposer was slow, and to move all that those relays hold would only make the others late for the next block.
+func (c *Client) wasCutShort() bool {
+	f := &c.frontier
+	cut := count(c.links, func(l *link) bool { return f.tookPart(l) && f.passed(l.clearedTo) })
+	return cut >= hastyCopies && 2*cut > count(c.links, f.tookPart)
 }
 
 // countPasses adds one to the passes of each submission that the newest block has left out although it was sent in good
@@ -120,7 +138,7 @@ func (c *Client) countPasses(now time.Time) {
 	f.counted = f.blocks
 	for _, s := range c.queue {
 		if len(s.copies) > 0 && f.passed(s.copies[0].sent) {
-			s.passes++
+			s.passes, s.wasCutOff = s.passes+1, s.passes == 0 && f.cutShortAt == f.height
 		}
 	}
 }

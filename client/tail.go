@@ -234,7 +234,7 @@ func (c *Client) nextSource(t *tail, hasMore func(*link) bool, now time.Time) (b
 		if now.Sub(l.slowReadAt) < delayMemory {
 			return minTailPatience + distance
 		}
-		return distance
+		return distance + max(l.lateness(now)-doubtTime, 0)/4
 	}
 	for _, l := range c.links {
 		isFree := hasMore(l) && !t.declined.Has(l.validator) && t.readAt(l) < 0 && len(l.unacknowledged) < maxUnacknowledged
