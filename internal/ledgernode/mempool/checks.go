@@ -40,9 +40,10 @@ type checker struct {
 	// timeToSpare is for how long no block is expected to need any batch.
 	timeToSpare func() time.Duration
 
-	waiting       []*check
-	waitingLoad   int
-	verifications int
+	waiting     []*check
+	waitingLoad int
+	// verifications are the checks under way, and verifyingLoad is theirs.
+	verifications, verifyingLoad int
 	// gatherUntil is when the oldest that waits has waited long enough for others.
 	gatherUntil time.Time
 	// resumeAt is when to call start again, or zero if the end of a check will do that.
@@ -69,6 +70,8 @@ func (c *checker) add(h *heldBatch, depth int) {
 	}
 	c.waiting, c.waitingLoad = append(c.waiting, &check{heldBatch: h, depth: depth}), c.waitingLoad+h.Load
 }
+
+func (c *checker) uncheckedLoad() int { return c.waitingLoad + c.verifyingLoad }
 
 // drop forgets the batches that doomed picks, among those whose checks have not begun.
 func (c *checker) drop(doomed func(*heldBatch) bool) {
@@ -116,6 +119,7 @@ func (c *checker) verify(checks []*check, load int) {
 	for _, each := range checks {
 		signatures += each.Signatures()
 	}
+	c.verifyingLoad += load
 	if c.verifications++; c.verifications == 1 {
 		c.timedUpTo = c.now
 	}
@@ -127,7 +131,7 @@ func (c *checker) verify(checks []*check, load int) {
 		},
 		Done: func(now time.Time) {
 			c.speed.add(load, now.Sub(c.timedUpTo))
-			c.now, c.timedUpTo, c.verifications = now, now, c.verifications-1
+			c.now, c.timedUpTo, c.verifications, c.verifyingLoad = now, now, c.verifications-1, c.verifyingLoad-load
 			c.done(checks, finalBefore)
 			c.start()
 		},

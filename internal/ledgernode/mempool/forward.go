@@ -56,7 +56,11 @@ func (f *forwarder) add(h *heldBatch, group stake.Set, longestGroup int) bool {
 		at, f.outbox = len(f.outbox), append(f.outbox, &delivery{group: group})
 	}
 	f.outbox[at].batches = append(f.outbox[at].batches, h)
-	f.flushAt = timer.FirstDeadline(f.flushAt, f.now.Add(min(max(f.timetable.timeToSpare()/2, mergeTime), longestMerge)))
+	spare := f.timetable.timeToSpare()
+	if group.Has(f.timetable.proposer) {
+		spare -= f.limits.timeout // A proposer on a busy machine may need that long for its checks.
+	}
+	f.flushAt = timer.FirstDeadline(f.flushAt, f.now.Add(min(max(spare/2, mergeTime), longestMerge)))
 	return true
 }
 

@@ -241,7 +241,7 @@ func (p *Pool) checked(results []*check, finalBefore uint64) {
 	}
 	p.save(sound)
 	p.server.noteHeld(sound)
-	if p.reviewCanvass(); awaited {
+	if p.reviewCanvass(); awaited || !p.checksAwaitedUntil.IsZero() && !p.AwaitsChecks(p.now) {
 		p.Changed(p.now)
 	}
 }

@@ -105,7 +105,8 @@ type Config struct {
 	TrueTime func(now time.Time) time.Time
 	Store    Store
 
-	// Changed is called when a batch that a block was waiting for has been held or found bad, and when AwaitsOffers turns false.
+	// Changed is called when a batch that a block was waiting for has been held or found bad, and when AwaitsOffers or
+	// AwaitsChecks turns false.
 	// Holds, Select, Censors and Full never call it.
 	Changed func(now time.Time)
 	// Forged is called if a ratified block holds what no honest relay would have accepted.
@@ -165,6 +166,8 @@ type Pool struct {
 	cutAt, aimedAt, nextAnnouncement time.Time
 	// acknowledgedAt is when the last acknowledgement came, and replicatedCutAt when the newest replicated batch was cut.
 	acknowledgedAt, replicatedCutAt time.Time
+	// checksAwaitedUntil is zero unless AwaitsChecks last said true.
+	checksAwaitedUntil time.Time
 	// wereBusy is how many relays had batches waiting when the last round ended.
 	wereBusy int
 
@@ -221,9 +224,9 @@ func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Inde
 	p.list(slices.DeleteFunc(slices.Clone(p.others), before.Has)...)
 }
 
-// timeToGather is zero where relays are few. Their messages then are too, and checks gain little by waiting.
+// timeToGather is zero for the next proposer, and where relays are so few that checks gain little by waiting.
 func (p *Pool) timeToGather() time.Duration {
-	if p.routes.groups == nil {
+	if p.routes.groups == nil || p.timetable.proposer == p.Self {
 		return 0
 	}
 	return p.timetable.timeToSpare()
@@ -304,6 +307,9 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(p.putOffUntil, now) {
 		p.resumeChecks()
 	}
+	if timer.HasPassed(p.checksAwaitedUntil, now) && !p.AwaitsChecks(now) {
+		p.Changed(now)
+	}
 	p.reviewCanvass()
 	p.spreader.tick()
 	p.server.outflow.flow()
@@ -316,7 +322,7 @@ func (p *Pool) Deadline() time.Time {
 	if p.AwaitsOffers() {
 		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
 	}
-	return timer.FirstDeadline(deadline, p.putOffUntil, p.spreader.deadline(), p.fetcher.deadline())
+	return timer.FirstDeadline(deadline, p.checksAwaitedUntil, p.putOffUntil, p.spreader.deadline(), p.fetcher.deadline())
 }
 
 // Stats returns the current counts.

@@ -36,6 +36,25 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 	return digests
 }
 
+// AwaitsChecks reports whether the caller should put off Select, because over a twentieth of what waits has yet to be
+// checked, and would miss the block. A proposal may be a quarter of a timeout late for that.
+func (p *Pool) AwaitsChecks(now time.Time) bool {
+	p.checksAwaitedUntil = p.timetable.opening.Add(p.limits.timeout / 4)
+	if !now.Before(p.checksAwaitedUntil) || now.Before(p.timetable.opening.Add(-aimMargin)) || 20*p.checker.uncheckedLoad() <= p.lanes.load {
+		p.checksAwaitedUntil = time.Time{}
+	}
+	return !p.checksAwaitedUntil.IsZero()
+}
+
+// A Shortfall is the load that a selection leaves waiting, and what may explain that.
+type Shortfall struct{ Taken, LeftOut, Unchecked, Window int }
+
+// ShortfallOf takes the block that Select has just made.
+func (p *Pool) ShortfallOf(block *chain.Block) Shortfall {
+	taken := p.shelf.knownLoad(block)
+	return Shortfall{taken, p.lanes.load - taken, p.checker.uncheckedLoad(), p.window()}
+}
+
 // inTurn returns as many batches as there are places for, with as many of each lane's as of any other. The express ones
 // come first, and the others by the load that is in their lanes up to them.
 func (p *Pool) inTurn(waiting []*heldBatch, places int) []*heldBatch {

@@ -241,3 +241,24 @@ func TestASmallCheckWaitsForMoreUnlessABlockNeedsIt(t *testing.T) {
 		t.Error("a block waits for it")
 	}
 }
+
+func TestASlowProposerWaitsForItsChecksButNotForLong(t *testing.T) {
+	for _, busyFor := range []time.Duration{50 * ms, second} {
+		w := newStalledWorld(t, 4)
+		n := w.relays[0]
+		payload, _ := w.batchOf(w.relays[1], w.makeUp(1, sound))
+		n.busyUntil = w.now.Add(busyFor)
+		var began, ended time.Time
+		n.do(func() {
+			n.pool.NextOpening(w.now, w.now, n.index)
+			n.pool.Receive(w.now, 1, payload)
+			if began, n.pool.Changed = w.now, func(now time.Time) { ended = now }; !n.pool.AwaitsChecks(w.now) {
+				t.Fatal("it would leave the batch out")
+			}
+		})
+		w.run(second / 2)
+		if waited, want := ended.Sub(began), min(busyFor, n.pool.limits.timeout/4); waited < want || waited > want+5*ms || n.pool.AwaitsChecks(w.now) {
+			t.Errorf("with checks that take %v, it waited %v", busyFor, waited)
+		}
+	}
+}
