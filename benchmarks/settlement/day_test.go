@@ -153,14 +153,14 @@ func BenchmarkDay(b *testing.B) {
 		shape  shape
 		least  float64
 	}{
-		{100_000, funded, 100}, {100_000, exact, 100}, {100_000, chains, 91.2}, {100_000, hurried, 91.2}, {100_000, mixed, 41.0},
+		{100_000, funded, 100}, {100_000, exact, 100}, {100_000, chains, 91.3}, {100_000, hurried, 91.3}, {100_000, mixed, 85},
 		{500_000, funded, 100}, {500_000, chains, 86}, {500_000, mixed, 41.0},
 		{1_000_000, funded, 100}, {1_000_000, exact, 100}, {1_000_000, payments, 100}, {1_000_000, chains, 87.0}, {1_000_000, mixed, 46.8},
 		{2_000_000, chains, 86.2},
 	} {
 		b.Run(fmt.Sprint(test.trades, "-", test.shape), func(b *testing.B) {
 			for b.Loop() {
-				if settled := playDay(b, drawDay(test.trades, test.shape)); settled < test.least-0.05 {
+				if settled := playDay(b, drawDay(test.trades, test.shape)); settled < test.least {
 					b.Errorf("%.2f%% of the value has settled, and not %.1f%%", settled, test.least)
 				}
 			}

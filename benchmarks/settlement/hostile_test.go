@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A load is how a hostile member keeps the clock busy, within its own accounts.
@@ -168,15 +169,29 @@ func BenchmarkHostile(b *testing.B) {
 	}
 }
 
-// A sixteenth of the spare room is enough to show it.
 func TestOneHostileMemberAtMidnightDelaysAStrangerByAtMostFourSeconds(t *testing.T) {
 	testkit.Slow(t)
+	if late, _ := playHostileMidnight(t); late > 4 {
+		t.Errorf("the stranger's payment is %v s late", late)
+	}
+}
+
+func TestOneHostileMemberAtMidnightDelaysAStrangersCircleByAtMostFourSeconds(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 287, "s late") {
+		return
+	}
+	if _, late := playHostileMidnight(t); late > 4 {
+		t.Errorf("the stranger's circle is %v s late", late)
+	}
+}
+
+// A sixteenth of the spare room is enough to show either.
+func playHostileMidnight(t *testing.T) (funded, netted float64) {
 	h := &hostile{Rand: rand.New(rand.NewPCG(3, 3)), load: gridlock, members: 1}
 	m := h.openMarket()
 	m.Limits.Borrowed /= 16
-	if late, _ := h.play(t, m, midnight, 3); late > 4 {
-		t.Errorf("the stranger's payment is %v s late", late)
-	}
+	return h.play(t, m, midnight, 3)
 }
 
 // probes returns a block's three payments of the stranger's. The first is funded, and the others are a circle.

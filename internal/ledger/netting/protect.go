@@ -195,7 +195,7 @@ func (s *solver) isCovered(number int32, by *thinning) bool {
 	}
 	// A claim for a part may have shrunk by what earlier claims keep. If those are gone, it would hold its rivals back in vain.
 	if asked := &s.asked[number]; asked.Whole != (Size{}) {
-		for leg := range asked.moving {
+		for _, leg := range asked.legs() {
 			if by.net[leg.From]+by.claimed[leg.From] < leg.Quantity {
 				return false
 			}

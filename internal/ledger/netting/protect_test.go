@@ -1,0 +1,21 @@
+package netting
+
+import "testing"
+
+// The seller's bonds come only by a rival of the second claim. So without its rivals that claim has
+// nothing, though it has shrunk to nothing by what the first one keeps.
+func TestAClaimThatCountsOnADroppedOneHoldsNothingBack(t *testing.T) {
+	const seller, other, buyer, payee, first = 0, 1, 2, 3, 4
+	whole := Size{10, 10}
+	s := newSolver([]Candidate{
+		{Trade: Trade{Leg{From: seller, Quantity: 10}, Leg{From: first, Quantity: 10}}, Standing: Claim, Whole: whole},
+		{Trade: Trade{Leg{From: seller, Quantity: 1}, Leg{From: buyer, Quantity: 1}}, Standing: Claim, Whole: whole},
+		{Trade: Trade{Leg{other, seller, 10}, Leg{buyer, payee, 5}}},
+	}, []int64{0, 10, 5, 0, 10})
+	s.flip(2)
+	s.flip(0)
+	s.share(1)
+	if s.holdBack([]int32{1}); !s.taken[2] {
+		t.Error("the only trade that brings the bonds is held back for a claim on them")
+	}
+}
