@@ -94,7 +94,7 @@ func submitMany(t *testing.T, c *Client, chain *apitest.Chain, prefix string, co
 	var answers sync.WaitGroup
 	ctx := testContext(t)
 	for i := range count {
-		in := chain.Transfer(prefix+string(rune('A'+i)), uint64(i+1))
+		in := signedNow(chain, chain.Transfer(prefix+string(rune('A'+i)), uint64(i+1)))
 		answers.Add(1)
 		err := c.Submit(ctx, in, func(r *receipt.Ending, err error) {
 			defer answers.Done()
@@ -250,7 +250,7 @@ func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
 		ctx := testContext(t)
 		for i := range backlog {
 			answers.Add(1)
-			must.Do(c.Submit(ctx, chain.Transfer(i, 1), func(_ *receipt.Ending, err error) {
+			must.Do(c.Submit(ctx, signedNow(chain, chain.Transfer(i, 1)), func(_ *receipt.Ending, err error) {
 				defer answers.Done()
 				if err != nil {
 					t.Error(err)

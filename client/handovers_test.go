@@ -195,7 +195,7 @@ func TestABlockThatARetiredTableMadeUpIsForgottenWithItsHeight(t *testing.T) {
 		network.Step() // The handover's block becomes final.
 		eventually(t, "it drops the height", func() bool { return c.floorNow() < forged.Height && len(c.workingRelays()) > 0 })
 		c.mutex.Lock()
-		if later := c.now().Add(time.Hour); !c.isOverdue(later.UnixMilli()-1, later) {
+		if c.hasPassed(c.now().Add(time.Hour).UnixMilli() - 1) {
 			t.Error("it would send what has expired, going by the forged block's time")
 		}
 		c.mutex.Unlock()

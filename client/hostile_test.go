@@ -338,6 +338,7 @@ func TestNoChangeOfOneFieldByOneRelayChangesAnAnswer(t *testing.T) {
 				chain, settled := startEventful(t)
 				if ask == nil {
 					ask = answerTo(settled)
+					dateAhead(chain)
 				}
 				sweepAnswers(t, chain, ask)
 			}))

@@ -35,7 +35,7 @@ func SignAlone(signers ...instruction.Signer) SubmitOption {
 // Give the keys, with SignWith or SignAlone. The client then sets Checked, and an Expiry that is no later than the give-up
 // time. If the ledger may have forgotten the ref, the client looks for it in the member's history, and signs again. It
 // can change nothing in an instruction that bears a signature whose key it lacks. An instruction that has expired is sent
-// only once the chain's time has passed its expiry too.
+// only once the chain's time has passed its expiry too, and one that was signed earlier once that is about the present.
 //
 // done gets the verified receipt of an ending with the same terms, and never that of a step: see OnStep. In place of a
 // receipt it may get a *RefUsedError, a *RejectedError, or for a cosigner ErrNotCarriedOut. After any other error, such as
@@ -64,13 +64,16 @@ func (c *Client) submit(by caller, in *instruction.Instruction, options []Submit
 	if it.draft.Signers, err = c.prepare(by.ctx, &it.order, it.draft.Instruction); err != nil {
 		return err
 	}
-	next := overdueItem{it, it.draft.Expiry, chosen.route}
+	signedAt, deadline := it.draft.SignedAt(), it.draft.Expiry
+	if len(it.draft.Signers) > 0 || len(in.Signatures) > 0 && in.Signatures[0].SignedAt == instruction.SentLater {
+		signedAt = it.submittedAt
+	}
 	if chosen.alone {
 		if _, failed := c.sealTogether([]*item{it}, nil, nil); failed != nil {
 			return failed[0].err
 		}
 	}
-	return c.withSlots(by.ctx, 1, func() { c.sendUnlessOverdue(next, now) })
+	return c.withSlots(by.ctx, 1, func() { c.sendOrWithhold(it, chosen.route, signedAt, deadline) })
 }
 
 // Forward is like SubmitForFirst, for an envelope that has been sealed elsewhere. It calls done once for each index. If
@@ -82,7 +85,7 @@ func (c *Client) Forward(ctx context.Context, e *instruction.Envelope, done func
 	}
 	c.enclose(items, e.Sealed, max(shared.submittedAt, e.SignedAt), dispatcher...)
 	if len(items) == 1 {
-		return c.withSlots(ctx, 1, func() { c.sendUnlessOverdue(overdueItem{items[0], e.Deadlines[0], route{}}, c.now()) })
+		return c.withSlots(ctx, 1, func() { c.sendOrWithhold(items[0], route{}, e.SignedAt, e.Deadlines[0]) })
 	}
 	return c.withSlots(ctx, len(items), func() { c.add(items, route{}) })
 }

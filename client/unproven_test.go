@@ -229,7 +229,7 @@ func TestAnInstructionThatFallsBelowItsBarWhilePendingIsSoonAnswered(t *testing.
 			}
 		}})})
 		answer := make(chan error, 1)
-		must.Do(c.Submit(testContext(t), signedBy(chain, in, payer), func(_ *receipt.Ending, err error) { answer <- err }))
+		must.Do(c.Submit(testContext(t), signedNow(chain, in), func(_ *receipt.Ending, err error) { answer <- err }))
 		eventually(t, "it is pending", func() bool { return submitted(chain) > 0 })
 		other := chain.Transfer("other", 1)
 		chain.Offer(signedBy(chain, other, payer).Encode())

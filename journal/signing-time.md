@@ -42,4 +42,16 @@ Our first design made that optional and nothing more. But a faulty relay can tak
 | A time of 0 demands one | Programs that call `Sign` without a time would all be refused. |
 | **A time of 1 demands one** | Chosen. No body changes, and a signature that gives the true time does for both. |
 
-**What is left.** Whoever submits with no key can't say when. And any key that the member has ever had can date a copy that it holds, since relays check signatures without the ledger's state.
+## A draft with no key
+
+Whoever submits with no key can't sign for the time.
+
+| Option | Why not, or why |
+|---|---|
+| A dispatch that nobody signs | Any relay could date a copy ahead and have it skipped, or take the date off. |
+| The relay that takes it in signs the time | In bug 112 its clock is among the wrong or the outvoted. |
+| **The client withholds it** until it has verified a final block dated at most the tolerance before its submission | Chosen, and the only one built. It needs no honest node, and no new bytes. The client did this already for what had expired. |
+
+It also covers a dispatch that a faulty relay takes off. On a healthy chain that block is final already, or will be before the next one opens. The price is that a stalled chain gives no receipt for a draft that is sent again, though it has settled. `status` still does.
+
+**What is left.** A program that calls the API itself must keep the same rule. And any key that the member has ever had can date a copy that it holds, since relays check signatures without the ledger's state.

@@ -23,8 +23,8 @@ type delivery struct {
 
 func (d *delivery) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&d.receipt, "receipt", "", "save the receipt in this `FILE`")
-	// --send-later keeps a draft from counting as sent when it was signed, which is no gain to measure. It is off by default,
-	// because whoever submits the draft then needs a key. Give it if a deadline matters. See journal/signing-time.md.
+	// --send-later keeps a stranger from submitting a draft, which is no gain to measure. It is off by default, because
+	// whoever submits the draft then needs a key. Give it if the file passes through other hands. See journal/signing-time.md.
 	command.Flags().BoolVar(&d.sendLater, "send-later", false, "as the sender of a draft, sign so that it can be submitted only with a key of yours or a cosigner's")
 	d.addDispatchKey(command)
 	d.desk.addFlags(command)

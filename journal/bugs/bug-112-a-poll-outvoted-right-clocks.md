@@ -1,6 +1,6 @@
 # Bug 112: a poll outvoted right clocks, and a day that had ended stayed open
 
-**Mended** by [the signing time and the dispatch](../signing-time.md). What follows still holds for an instruction that was signed long ago and is sent with no key, which is a stated limit.
+**Mended** by [the signing time, the dispatch and the client's withholding](../signing-time.md). What follows still holds of blocks' dates, but no longer of what a client sends.
 
 **Known issue.** If over two-thirds of stake has equally wrong clocks, as when all machines were paused together, the first clocks that are put right are outvoted by a poll. What is sent can then count as before a day's end that has passed, and such a relay doesn't hold back what has expired (the clients still do). If the wrong clocks are fast, blocks can be dated further ahead. That lasts until those validators hear that over a third of stake is right: usually a block or two, some minutes for a leaf that fast clocks outvoted, and for as long as the rest of that third is cut off. So after such a pause, set all clocks right before desks send again. Restart a validator that says that it goes by a poll though its clock is right.
 
@@ -27,4 +27,4 @@ or if a corrected machine stands still and nobody sets its clock. We keep the po
 **Cost.** A flag in a poll. A pollster whose clock is wrong corrects nobody, and polls whenever it is its turn. Objections took the place of other polls, which caused [bug 148](bug-148-objections-left-no-poll-for-a-jump.md). An objection that succeeds sends about 400 bytes to every validator, and a faulty pollster can make one in each turn. Liars who hold over a third together with the wrong clocks can undo their correction, but could have prevented it as well.
 
 **Test.** `TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird`, `TestRightClocksThatFastOnesOutvotedCountAgainOnceTheyHoldAThird`, `TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt`, `TestARelayThatAPollOutvotedCountsAgainThoughNoOtherRelayIsRight`, `TestLeavesThatAPollOutvotedCountAgainThoughNoRelayWasOutvoted`, `TestAnOldObjectionUndoesNoCorrection`, `TestAnObjectionSetsNoClockBack` and `TestASlowClockStaysCorrectedUnlessAThirdOfStakeShowsAnEarlierTime`.
-`TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff` shows the limit, and is expected to fail.
+`TestNothingIsBackdatedThoughSlowClocksOutvoteTheRightOnes` and `TestADraftThatIsSubmittedWithNoKeyCountsAsOfItsSubmission` cover what validators alone can't.

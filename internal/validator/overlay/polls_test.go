@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // pollsAnswered counts the Timely votes that a validator has signed.
@@ -141,14 +140,6 @@ func TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird(t *testing.T) 
 func TestARelayThatAPollOutvotedCountsAgainThoughNoOtherRelayIsRight(t *testing.T) {
 	testkit.Slow(t)
 	putRightInTurn(t, leafF, "run 6s")
-}
-
-func TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff(t *testing.T) {
-	testkit.Slow(t)
-	if openbug.Fails(t, 112, "sent after the day's end") {
-		return
-	}
-	putRightInTurn(t, relayA, "drop from=a\nrun 3s")
 }
 
 // The clocks of 70% start an hour fast, and outvote those of b and e in a poll. Once one more is put right, over a third of

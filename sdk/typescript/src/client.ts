@@ -45,6 +45,15 @@ const statementPagesMs = 30 * 60_000;
 /** How much of a node's pages is kept, until the true list is known to be longer. Otherwise one liar could fill the memory. */
 const firstAllowance = 32 << 20;
 
+/** An instruction that was signed this recently counts as signed as it is sent. */
+const freshSignatureMs = 500;
+
+/** A signature with this time needs a dispatch, which gives the true one. */
+const sentLater = 1n;
+
+const wasSignedEarlier = ({ signatures }: Instruction): boolean =>
+  signatures[0].signedAt !== sentLater && signatures.every(({ signedAt }) => signedAt < Date.now() - freshSignatureMs);
+
 /** Client believes proofs. Where there can be none, it believes the desk's own nodes, or nodes with a third of stake. */
 export class Client {
   readonly verifier: Verifier;
@@ -68,7 +77,8 @@ export class Client {
   /**
    * transfer signs some terms, or adds to a draft's signatures, and waits for the verified ending of those very terms, through any
    * outage. Read its outcome: a refusal has a receipt too. To call it again is always safe, and gets the first answer.
-   * The chain's time can lag, so an instruction that has expired is sent only once a final block is dated after that.
+   * The chain's time can lag, so an instruction that has expired is sent only once a final block is dated after that. One that was
+   * signed earlier waits for a block of about the present, so that it can't count as of a time before it was sent.
    */
   async transfer(wanted: Terms | Draft, keys: Signer | Signer[], { signal = AbortSignal.timeout(defaultWaitMs), onStep }: TransferOptions = {}): Promise<Ending> {
     const [draft, given]: [Draft, Signer[]] = ["terms" in wanted ? wanted : { terms: wanted }, Array.isArray(keys) ? keys : [keys]];
@@ -83,6 +93,10 @@ export class Client {
     check(!outlivesGiveUp(instruction), "expiry is after the give-up time, so this copy could settle after that: have it signed again with no later expiry");
     if (expiry < Date.now() && !(await this.nodes.awaitTime(expiry, signal))) {
       throw new Undecided("it has expired by this clock, and was not sent, since no final block is dated that late yet");
+    }
+    const earliest = BigInt(Date.now() - this.verifier.history.latest.parameters.clock_tolerance_ms);
+    if (toSign.length === 0 && wasSignedEarlier(instruction) && !(await this.nodes.awaitTime(earliest - 1n, signal))) {
+      throw new Undecided("it was signed earlier, and was not sent, since the chain's time is behind this clock");
     }
     return this.desk.carryOut(new Order(instruction, signers, this.readers, fixed, signal, onStep));
   }

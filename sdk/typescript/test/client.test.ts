@@ -71,7 +71,7 @@ test("takes an address with a trailing slash, in a list or in addresses.csv", as
   }
 });
 
-test("shows nobody an instruction that has expired, until a final block is dated after that", async (t) => {
+test("shows nobody an instruction that has expired or was signed earlier, until a final block is dated late enough", async (t) => {
   const { timeMs } = ours.block;
   clock.mock.mockImplementation(() => Number(timeMs) + 60_000);
   t.after(() => clock.mock.mockImplementation(() => 0));
@@ -82,7 +82,9 @@ test("shows nobody an instruction that has expired, until a final block is dated
     return JSON.stringify({ blocks: [{ finality: toBase64(Buffer.from(ours.file.finality, "hex")) }] });
   };
   const send = (expiry: bigint, waitMs: number) => new Client({ genesis, nodes: ["https://node"], post }).submit({ ...ours.instruction, signatures, expiry }, AbortSignal.timeout(waitMs));
-  await assert.rejects(send(timeMs, 1_000), Undecided);
+  await assert.rejects(send(timeMs + 3_600_000n, 1_000), /^Undecided: it was signed earlier/);
+  clock.mock.mockImplementation(() => Number(timeMs) + verifier.history.latest.parameters.clock_tolerance_ms);
+  await assert.rejects(send(timeMs, 1_000), /^Undecided: it has expired/);
   assert.equal(submitted, 0);
   await send(timeMs - 1n, 30_000);
 });

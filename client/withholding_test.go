@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,4 +50,39 @@ func TestWhatIsKeptBackIsAnsweredWhenNobodyWaitsAnyMore(t *testing.T) {
 			t.Errorf("got %v and %v", first, second)
 		}
 	})
+}
+
+// Bug 112. All validators' clocks are a minute slow, and the node batches whatever it is sent.
+func TestADraftThatIsSubmittedWithNoKeyCountsAsOfItsSubmission(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain, warnings := startChain(t, 1), make(chan error, 100)
+		chain.Lag = time.Minute
+		c, draft := warmClient(t, chain, nodesOf(chain)), chain.Transfer("draft", 1)
+		c.mutex.Lock()
+		c.options.Warn = func(warning error) { warnings <- warning }
+		tolerance := c.table.network.Parameters.ClockTolerance.Duration()
+		c.mutex.Unlock()
+		draft.Signatures = nil
+		must.Do(draft.Sign(c.ChainID(), payer.At(time.Now().Add(-time.Hour))))
+		chain.Run(time.Second)
+		sent := time.Now()
+		if early := sent.Sub(time.UnixMilli(int64(must.Get(c.Transfer(t.Context(), draft)).Time))); early > tolerance {
+			t.Errorf("it counts as of %v before it was sent", early)
+		}
+		if len(warnings) == 0 || !strings.Contains((<-warnings).Error(), "behind this machine's clock") {
+			t.Error("the desk is not told why it waits")
+		}
+	})
+}
+
+// dateAhead lets a client send what was signed earlier, though the chain makes no more blocks.
+func dateAhead(chain *apitest.Chain) {
+	chain.SetLag(-time.Minute)
+	chain.Step()
+	chain.Step()
+}
+
+// signedNow gives a transfer a signature that says so. It is then not withheld.
+func signedNow(chain *apitest.Chain, in *instruction.Instruction) *instruction.Instruction {
+	return signedBy(chain, in, payer.At(time.Now()))
 }
