@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
@@ -35,4 +36,23 @@ func TestATradeIsFailingFromItsCutOffAndSettlesOnTheNextBusinessDate(t *testing.
 	o.expectIn(3, "<Flng>")
 	o.expectIn(7, "<FctvSttlmDt><Dt><Dt>2027-01-01<")
 	o.validate()
+}
+
+func TestPendingAndFailingGoByTheCutOffsThatTheOperatorsHaveSet(t *testing.T) {
+	for cutOff, want := range map[genesis.TimeOfDay]string{14 * 60: "<Flng>", 18 * 60: "<Pdg>"} {
+		o := newOffice(t, disk.NewMemory(), "gateway")
+		o.network.file.Settlement = genesis.Settlement{DvPCutOff: 32*60 - cutOff}
+		tomorrow := o.network.file.Calendar().DateAt(morning.UnixMilli()) + 1
+		change := instruction.Instruction{Kind: instruction.SetCutOffs, Ref: "hours"}
+		change.Date, change.CutOffs = tomorrow, instruction.CutOffs{DvP: cutOff, FoP: cutOff}
+		o.offer(change, 1)
+		o.settle()
+		o.now = morning.Add(31 * time.Hour)
+		o.settle()
+		purchase := o.purchase("P", 1100)
+		purchase.Schedule.Due = o.network.file.Calendar().Start(tomorrow)
+		o.offer(purchase)
+		o.sendAndSettle("a", o.sale("S", "500.00", "1100", "2026-12-31", "2027-01-01"))
+		o.expectIn(len(o.received), want)
+	}
 }

@@ -83,6 +83,9 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 			continue
 		}
 		next, written := r.page.Outcomes[0], g.Progress.Written
+		if !g.knowsHoursOf(next.Receipt) {
+			break
+		}
 		if g.note(next); g.Progress.Written > written {
 			reported++
 		}

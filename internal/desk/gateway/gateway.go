@@ -70,6 +70,7 @@ type Network interface {
 	Status(ctx context.Context, signer instruction.Signer, ref string) (client.Status, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
 	OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (client.OpenTrades, error)
+	Calendar(context.Context) (genesis.Calendar, error)
 	Users(ctx context.Context, signer instruction.Signer) (client.Users, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)
 	AdmissionOfBIC(ctx context.Context, signer instruction.Signer, bic string) (*receipt.Receipt, error)
@@ -115,6 +116,7 @@ type Gateway struct {
 	admissions        questions[iso20022.Party, *receipt.Receipt]
 	openings          questions[string, bool]
 	accounts          openedAccounts
+	hours             hours
 
 	// unanswered are the entries that have no receipt yet, oldest first.
 	unanswered []*entry
@@ -139,6 +141,7 @@ func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err er
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now}
 	g.start = g.workers.Go
 	g.statuses, g.admissions, g.openings = questions[string, client.Status]{}, questions[iso20022.Party, *receipt.Receipt]{}, questions[string, bool]{}
+	g.hours.asked = questions[instruction.Date, genesis.Calendar]{}
 	if g.lock, err = g.folders.prepare(); err != nil {
 		return nil, err
 	}
@@ -271,6 +274,7 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	defer g.statuses.endTurn()
 	defer g.admissions.endTurn()
 	defer g.openings.endTurn()
+	defer g.hours.asked.endTurn()
 	if trouble := g.introduce(); trouble != nil {
 		return trouble, nil
 	}

@@ -209,3 +209,11 @@ func (n *network) admission(fits func(*instruction.Instruction) bool) (*receipt.
 func (n *network) Users(context.Context, instruction.Signer) (client.Users, error) {
 	return client.Users{Users: n.users}, nil
 }
+
+func (n *network) Calendar(context.Context) (genesis.Calendar, error) {
+	var changes []genesis.CutOffChange
+	if r := n.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.SetCutOffs }); r != nil {
+		changes = append(changes, genesis.CutOffChange{Date: r.Instruction.Date, CutOffs: r.Instruction.CutOffs})
+	}
+	return n.file.Calendar().WithCutOffs(changes), nil
+}

@@ -60,7 +60,9 @@ type Settings struct {
 // A Desk reads and writes one member's messages.
 type Desk struct {
 	Network *genesis.File
-	Owner   Party
+	// Hours, unless it is nil, is the network's calendar with the operators' holidays and cut-offs.
+	Hours *genesis.Calendar
+	Owner Party
 	// OwnerUnproven means that the owner may have a BIC, of which no proof can be had.
 	OwnerUnproven bool
 	Find          Directory

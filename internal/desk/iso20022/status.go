@@ -178,11 +178,12 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 
 // endOfSettlementDate returns the cut-off of the date on which the trade is due, or else that date's end.
 func (t *trade) endOfSettlementDate(due int64) int64 {
-	calendar, withCash := t.Network.Calendar(), t.in.Amount > 0
-	if calendar.HasCutOff(withCash) {
-		return calendar.CutOff(t.dateAt(due), withCash)
+	calendar, withCash := *cmp.Or(t.Hours, new(t.Network.Calendar())), t.in.Amount > 0
+	date := calendar.AddBusinessDays(t.dateAt(due), 0)
+	if calendar = calendar.AsOf(calendar.Start(date)); calendar.HasCutOff(withCash) {
+		return max(due, calendar.CutOff(date, withCash))
 	}
-	return calendar.Start(t.dateAt(due) + 1)
+	return calendar.Start(date + 1)
 }
 
 func (t *trade) holdIndicator(path string, r *receipt.Receipt) *element {
