@@ -24,20 +24,6 @@ non-zero. docs/bench.md describes the files.
 On many machines, run the same command on each with its own --host, then merge their output
 directories with ` + "`tidelab report`."
 
-// checkCutOffs refuses a cut-off that applies to any row of the workload.
-func checkCutOffs(command *cobra.Command, played *workload.Workload) error {
-	for _, transfer := range played.Transfers {
-		name := "dvp-cutoff"
-		if transfer.Kind == workload.FOP {
-			name = "fop-cutoff"
-		}
-		if command.Flags().Changed(name) {
-			return fmt.Errorf("--%s: the audit knows no cut-offs, and would take a %s row that misses this one for a broken promise; try it on `tidewater devnet`", name, transfer.Kind)
-		}
-	}
-	return nil
-}
-
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
 	var network cli.NetworkFlags
@@ -57,9 +43,6 @@ func newBenchCommand() *cobra.Command {
 			}
 			played, err := workload.Read(options.WorkloadDir)
 			if err != nil {
-				return err
-			}
-			if err := checkCutOffs(command, played); err != nil {
 				return err
 			}
 			if options.Devnet, err = network.Options(played); err != nil {

@@ -96,7 +96,6 @@ func TestBenchChangesTheTable(t *testing.T) {
 func TestBenchRefusesWhatItCannotPlay(t *testing.T) {
 	dir := t.TempDir()
 	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --duration 1s")
-	clitest.Self.Fail(t, dir, "bench --workload load --out out --day 15s --dvp-cutoff 16:00", "--dvp-cutoff: the audit knows no cut-offs")
 	clitest.WriteText(t, dir, "load/"+workload.FaultsFile, `[{"at_ms": 500, "action": "melt"}]`)
 	clitest.Self.Fail(t, dir, "bench --workload load --out out", "fault 0 (melt at 500 ms)")
 }

@@ -37,7 +37,7 @@ var promises = []struct {
 	{"outcomes", Safety, "Each outcome is the one that the ledger's rules give, in the chain's order.", func(r *run, t *Tally) { *t = r.replayed().outcomes }},
 	{"no-overdraft", Safety, "No position is ever negative.", func(r *run, t *Tally) { *t = r.replayed().overdrafts }},
 	{"positions", Safety, "Positions are what the receipts add up to: both legs or neither, and once.", func(r *run, t *Tally) { *t = r.replayed().positions }},
-	{"due", Safety, "Nothing settles before it is due, and nothing gives up before it was told to.", (*run).checkDue},
+	{"due", Safety, "Nothing settles before it is due or after its cut-off, and nothing gives up before it was told to.", func(r *run, t *Tally) { r.checkDue(t); r.checkCutOffs(t) }},
 	{"backdating", Safety, "Nothing that is sent after a day's end or a record time counts as before it.", (*run).checkBackdating},
 	{"steps", Safety, "An instruction's steps fit its terms, and all come before its one ending.", (*run).checkSteps},
 	{"waiting", Safety, "A trade that is short waits, and settles soon after it is covered.", func(r *run, t *Tally) { *t = r.replayed().waiting }},

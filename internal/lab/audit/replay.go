@@ -57,7 +57,7 @@ func (r *run) replay() *replay {
 		} else {
 			p.now = o.answer.Answered
 		}
-		p.execute(o, r.mayHaveExpired(o) || o.answer.Reason == tooManyOpen && quotas().mayHaveRefused(o))
+		p.execute(o, r.mayHaveExpired(o) || r.mayHaveMissedCutOff(o) || o.answer.Reason == tooManyOpen && quotas().mayHaveRefused(o))
 	}
 	p.closeSet()
 	p.admitDoubts(never)

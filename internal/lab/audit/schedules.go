@@ -58,7 +58,7 @@ func (r *run) checkDue(t *Tally) {
 // timeAllowed returns the times as of which the order may end as it did.
 func (o *order) timeAllowed() span {
 	switch due := cmp.Or(o.Due, -never); {
-	case o.ClosingAmount != 0 && !o.hasOpened():
+	case o.ClosingAmount != 0 && !o.hasOpened(), o.answer.Reason == missedCutOff:
 		return span{-never, never}
 	case o.answer.Reason == lapsed:
 		return span{o.GiveUp + 1, never}
@@ -96,12 +96,16 @@ func (r *run) checkSteps(t *Tally) {
 func (r *run) faultOfStep(o *order, step *record.Step) string {
 	// A dated trade that doesn't wait is short for a while too, if it is left to the settlement clock.
 	mayBeShort := o.Scheduled() && (o.Due == 0 || step.AsOf() >= o.Due) && (o.Waits() || step.Clock == 0 || o.ClosingAmount != 0)
+	isClosed := r.opensAt(o, step.AsOf()) > step.AsOf()
 	fits := map[string]bool{
-		"unmatched":           o.Kind == workload.Matched,
-		repoOpened:            o.ClosingAmount != 0 && step.AsOf() < o.Due,
-		"awaiting date":       step.AsOf() < o.Due,
-		"awaiting securities": mayBeShort && o.Kind != workload.Pay,
-		"awaiting cash":       mayBeShort && o.Kind != workload.FOP,
+		"unmatched":                      o.Kind == workload.Matched,
+		repoOpened:                       o.ClosingAmount != 0 && step.AsOf() < o.Due,
+		"awaiting date":                  step.AsOf() < o.Due || isClosed,
+		"failing":                        isClosed,
+		"failing for lack of securities": isClosed && o.Waits() && o.Kind != workload.Pay,
+		"failing for lack of cash":       isClosed && o.Waits() && o.Kind != workload.FOP,
+		"awaiting securities":            mayBeShort && o.Kind != workload.Pay,
+		"awaiting cash":                  mayBeShort && o.Kind != workload.FOP,
 	}
 	switch ending, final := o.answer, r.finals[step.Height]; {
 	case !fits[step.Step]:
@@ -133,7 +137,8 @@ func (p *replay) checkWaited(o *order, legs []leg) {
 // bookInSet moves a netted row's legs, and adds the row to the current set. Positions may be negative until closeSet
 // checks the whole set.
 func (p *replay) bookInSet(o *order, legs []leg) {
-	if p.netted.fails(o.answer.Outcome != record.Settled || !o.Scheduled()) {
+	wasRolled := slices.ContainsFunc(o.steps, func(step *record.Step) bool { return step.Step == "awaiting date" })
+	if p.netted.fails(o.answer.Outcome != record.Settled || !o.Scheduled() && !wasRolled) {
 		p.netted.example("%s, yet is said to be netted", describeAnswer(o.answer))
 		return
 	}

@@ -53,10 +53,10 @@ func (r *run) waits() []wait {
 		} else if !wellFormed(&r.workload.Transfers[row]) {
 			continue
 		}
-		if w.from > transfer.At {
+		if w.from = max(w.from, r.putOffUntil(r.orders[row])); w.from > transfer.At {
 			waits = append(waits, wait{row, span{transfer.At, max(transfer.At, min(w.until, r.orders[row].entered()))}, promisedWait})
 		}
-		if w.from <= min(w.until, r.lastEnding) || !transfer.Scheduled() {
+		if w.from <= min(w.until, r.lastEnding) || !transfer.Scheduled() && w.from == transfer.WaitsUntil() {
 			waits = append(waits, w)
 		}
 	}
@@ -281,7 +281,7 @@ func (r *run) checkAnswered(t *Tally) {
 	line, excused := r.timeline, 0
 	quorate := line.spans(func(p period) bool { return isQuorum(p.able) })
 	for row, answers := range r.answers {
-		due := r.workload.Transfers[row].WaitsUntil()
+		due := max(r.workload.Transfers[row].WaitsUntil(), r.putOffUntil(r.orders[row]))
 		if due > r.lastEnding {
 			continue // The run ended before this row was to. Its first receipt is checked with the other waits.
 		}

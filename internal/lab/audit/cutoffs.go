@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+)
+
+// This file is the cut-offs of docs/specification/business-day.md, as the genesis file gives them.
+
+const missedCutOff = "missed the cut-off"
+
+// opensAt returns the first time, from a given one on, at which the network is open for an order.
+func (r *run) opensAt(o *order, from millis) millis {
+	calendar, withCash := r.genesis.Calendar(), o.Kind != workload.FOP
+	if !calendar.HasCutOff(withCash) {
+		return from
+	}
+	at := r.record.Runs[0].Start + int64(from)
+	date := calendar.DateAt(at)
+	if calendar.IsBusinessDay(date) && at < calendar.CutOff(date, withCash) {
+		return from
+	}
+	return r.onWorkloadsClock(calendar.Start(calendar.AddBusinessDays(date, 1)))
+}
+
+// rolledTo returns the start of the next business day, if the network is closed for an order at a time, or when it is due
+// if that is later.
+func (r *run) rolledTo(o *order, at millis) (next millis, isRolled bool) {
+	next = r.opensAt(o, max(at, o.Due))
+	return next, next > max(at, o.Due)
+}
+
+// mayHaveMissedCutOff reports whether an order has ended so, and rightly.
+func (r *run) mayHaveMissedCutOff(o *order) bool {
+	if o.answer.Reason != missedCutOff {
+		return false
+	}
+	at, known := r.asOf(&o.answer.Place)
+	if !known {
+		return r.genesis.Calendar().HasCutOff(o.Kind != workload.FOP)
+	}
+	if o.ClosingAmount != 0 { // Its Due is the closing leg's, which never lapses.
+		return !o.hasOpened() && r.opensAt(o, at) > max(at, o.Due-1)
+	}
+	next, isRolled := r.rolledTo(o, at)
+	return isRolled && (!o.Scheduled() || o.Waits() && next > o.GiveUp)
+}
+
+// checkCutOffs checks that nothing settles while the network is closed for it.
+func (r *run) checkCutOffs(t *Tally) {
+	for _, o := range r.executed {
+		if o.answer.Outcome != record.Settled || !r.genesis.Calendar().HasCutOff(o.Kind != workload.FOP) {
+			continue
+		}
+		if at, known := r.asOf(&o.answer.Place); known && t.fails(r.opensAt(o, at) > at) {
+			t.example("%s as of %s, but the network is closed until %s", describeAnswer(o.answer), seconds(at), seconds(r.opensAt(o, at)))
+		}
+	}
+}
+
+// putOffUntil returns the start of the last business day to which a step has rolled an order, or 0.
+func (r *run) putOffUntil(o *order) (until millis) {
+	for _, step := range o.steps {
+		if next, isRolled := r.rolledTo(o, step.AsOf()); isRolled {
+			until = max(until, next)
+		}
+	}
+	return until
+}
+
+// hasCutAnyOff reports whether a cut-off has ended or put off any order.
+func (r *run) hasCutAnyOff() bool {
+	return slices.ContainsFunc(r.orders, func(o *order) bool { return r.putOffUntil(o) != 0 || o.answer != nil && r.mayHaveMissedCutOff(o) })
+}
