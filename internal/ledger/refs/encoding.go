@@ -101,7 +101,7 @@ func (d *decoder) sender() {
 		s.full = append(s.full, d.page(&end))
 	}
 	s.newest, s.keys = d.page(&end), d.earlier.find(id).keys.from(first)
-	d.lists = append(d.lists, loadingList{&s.keys, end})
+	d.lists = append(d.lists, loadingList{&s.keys, s.keys.end, end})
 }
 
 func (d *decoder) page(end *uint64) (p page) {

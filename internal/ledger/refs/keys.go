@@ -114,21 +114,36 @@ func (l *keyList) addUnindexed(key instruction.RefKey) {
 // index gives the list a new table, a third full, which lasts until it is two-thirds full. Earlier copies keep theirs.
 func (l *keyList) index() {
 	size := 3*l.len() + 48
-	t := &keyTable{slots: make([]uint32, size), base: l.first, numberMask: 1<<bits.Len(uint(size)) - 1, room: size * 2 / 3}
+	l.table = &keyTable{slots: make([]uint32, size), base: l.first, numberMask: 1<<bits.Len(uint(size)) - 1, room: size * 2 / 3}
+	l.enterFrom(l.first, false)
+}
+
+// indexFrom follows addUnindexed, for the keys from a number on.
+func (l *keyList) indexFrom(first uint64) {
+	if l.table == nil || uint64(l.table.room) < l.end-first {
+		l.index()
+	} else {
+		l.enterFrom(first, true)
+	}
+}
+
+func (l *keyList) enterFrom(first uint64, isShared bool) {
 	// Each key's slot is a cache miss. So the slots of a batch are loaded first, and the misses overlap.
 	var homes [128]home
-	for first := l.first; first < l.end; first += uint64(len(homes)) {
+	for t := l.table; first < l.end; first += uint64(len(homes)) {
 		batch := homes[:min(uint64(len(homes)), l.end-first)]
 		for i := range batch {
 			batch[i] = t.homeOf(l.at(first + uint64(i)))
 			prefetch.Start(&t.slots[batch[i].at])
 		}
 		for i, h := range batch {
-			slot, value := t.take(h, first+uint64(i))
-			*slot = value
+			if slot, value := t.take(h, first+uint64(i)); isShared {
+				atomic.StoreUint32(slot, value)
+			} else {
+				*slot = value
+			}
 		}
 	}
-	l.table = t
 }
 
 func (l *keyList) dropOldest(count int) {

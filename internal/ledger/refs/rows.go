@@ -58,7 +58,8 @@ type Loader struct {
 
 type loadingList struct {
 	*keyList
-	finalEnd uint64
+	// The keys from firstNew to finalEnd are to come.
+	firstNew, finalEnd uint64
 }
 
 // Load takes the rows that read puts, and returns the memory.
@@ -69,9 +70,8 @@ func (l *Loader) Load(read func(rowlog.Put) error) (*Memory, error) {
 	for _, list := range l.lists {
 		if list.end != list.finalEnd {
 			return nil, fmt.Errorf("%w: a sender's refs end at number %d, and not %d", wire.ErrMalformed, list.end, list.finalEnd)
-		} else if list.table == nil {
-			list.index()
 		}
+		list.indexFrom(list.firstNew)
 	}
 	return l.memory, nil
 }
@@ -81,12 +81,8 @@ func (l *Loader) put(row uint64, key []byte) error {
 	if row>>numberBits >= uint64(len(l.lists)) || len(key) != len(instruction.RefKey{}) {
 		return fmt.Errorf("%w: bad ref", wire.ErrMalformed)
 	}
-	switch list := l.lists[row>>numberBits]; {
-	case row%(1<<numberBits) != list.end:
-	case list.table == nil:
+	if list := l.lists[row>>numberBits]; row%(1<<numberBits) == list.end {
 		list.addUnindexed(instruction.RefKey(key))
-	default:
-		list.add(instruction.RefKey(key))
 	}
 	return nil
 }

@@ -133,6 +133,8 @@ func Overlay(entries, present []Entry, earlier EarlierPositions) []Entry {
 func LoadPositions(read func(rowlog.Put) error, books []*Book, assets int, undo *UndoLog) error {
 	var filler bookFiller
 	defer filler.end()
+	setter := positionSetter{books: books, undo: undo}
+	defer setter.flush()
 	filling, least := undo == nil, uint64(0)
 	return read(func(key uint64, value []byte) error {
 		at := Figure(key).Place()
@@ -145,11 +147,42 @@ func LoadPositions(read func(rowlog.Put) error, books []*Book, assets int, undo 
 			return nil
 		}
 		filler.end()
-		if before := books[at.Member].set(at.Position, quantity); undo != nil {
-			undo.record(at, before, quantity)
-		}
+		setter.add(Figure(key), quantity)
 		return nil
 	})
+}
+
+// A positionSetter sets scattered positions some at a time, so that their cache misses overlap.
+type positionSetter struct {
+	books   []*Book
+	undo    *UndoLog
+	waiting []figured
+}
+
+func (s *positionSetter) add(figure Figure, quantity uint64) {
+	const atOnce = 64
+	at := figure.Place()
+	s.books[at.Member].prefetchExtent(at.Account)
+	if s.waiting = append(s.waiting, figured{figure, quantity}); len(s.waiting) == atOnce {
+		s.flush()
+	}
+}
+
+func (s *positionSetter) flush() {
+	for _, each := range s.waiting {
+		at := each.at.Place()
+		s.books[at.Member].table(at.Account).prefetch(at.Asset, at.Asset)
+	}
+	if u := s.undo; u != nil && len(u.changes)+len(s.waiting) > cap(u.changes) {
+		u.changes = slices.Grow(u.changes, 2*len(u.changes)) // By itself a long list grows by only a quarter.
+	}
+	for _, each := range s.waiting {
+		at := each.at.Place()
+		if before := s.books[at.Member].set(at.Position, each.quantity); s.undo != nil && before != each.quantity {
+			s.undo.record(at, before, each.quantity)
+		}
+	}
+	s.waiting = s.waiting[:0]
 }
 
 // A bookFiller gives books that have no positions all of them, in order. It fills each in the same large array, and then
