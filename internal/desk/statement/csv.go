@@ -1,10 +1,14 @@
 package statement
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"io"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -19,11 +23,21 @@ var columns = []string{"entry", "height", "account", "asset", "quantity", "kind"
 type Table struct {
 	lines *csv.Writer
 	row   []string
+	// when is the last movement's time and date, which the next nearly always shares.
+	when struct {
+		time               time.Time
+		date               instruction.Date
+		timeText, dateText string
+	}
+}
+
+func newRows(output io.Writer) *Table {
+	return &Table{lines: csv.NewWriter(output), row: make([]string, len(columns))}
 }
 
 // NewTable writes the header.
 func NewTable(output io.Writer) *Table {
-	t := &Table{lines: csv.NewWriter(output), row: make([]string, len(columns))}
+	t := newRows(output)
 	t.write(columns, nil)
 	return t
 }
@@ -50,14 +64,42 @@ func (t *Table) Flush() error {
 
 // AddMovement adds a row whose entry is "movement" or "supply".
 func (t *Table) AddMovement(entry string, m *Movement) {
+	if w := &t.when; m.Time != w.time || m.Date != w.date {
+		w.time, w.date, w.timeText, w.dateText = m.Time, m.Date, formatTime(m.Time), formatDate(m.Date)
+	}
 	t.write([]string{entry, decimal(m.Height), m.Account, m.Asset, m.signedAmount(), m.Kind, harmless(m.Ref), decimal(m.Counterparty),
-		formatTime(m.Time), decimal(m.Sender), "", m.ID.String(), formatDate(m.Date), ""}, &m.Terms)
+		t.when.timeText, decimal(m.Sender), "", m.ID.String(), t.when.dateText, ""}, &m.Terms)
 }
 
 func (t *Table) addMovements(entry string, all []Movement) {
 	for i := range all {
 		t.AddMovement(entry, &all[i])
 	}
+}
+
+// writeMovements has all cores make the rows, some thousands each at a time.
+func writeMovements(output io.Writer, all []Movement) error {
+	const atOnce = 4096
+	texts := make([]bytes.Buffer, runtime.GOMAXPROCS(0))
+	for len(all) > 0 {
+		var making sync.WaitGroup
+		for i := range texts {
+			some := all[:min(len(all), atOnce)]
+			all = all[len(some):]
+			making.Go(func() {
+				rows := newRows(&texts[i])
+				rows.addMovements("movement", some)
+				rows.lines.Flush()
+			})
+		}
+		making.Wait()
+		for i := range texts {
+			if _, err := texts[i].WriteTo(output); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (t *Table) addPositions(entry string, height uint64, all []receipt.Position) {
@@ -77,7 +119,9 @@ func (t *Table) addUnsettled(entry string, all []Unsettled) {
 func (s *AccountStatement) WriteCSV(output io.Writer) error {
 	t := NewTable(output)
 	t.addPositions("opening", s.FromHeight-1, s.Opening)
-	t.addMovements("movement", s.Movements)
+	if err := cmp.Or(t.Flush(), writeMovements(output, s.Movements)); err != nil {
+		return err
+	}
 	t.addPositions("closing", s.ToHeight, s.Closing)
 	t.addMovements("supply", s.Supply)
 	t.addUnsettled("failed", s.Failed)

@@ -16,7 +16,7 @@ import (
 // A page is full at maxPageBytes. maxPageBlocks bounds the time that it takes, since others wait for their turn. A bucket's
 // blocks take longer, so a page reads no more of those than it takes for a client to stay: see client.Feed.
 const (
-	maxPageBytes, maxPageBlocks   = 512 << 10, 64
+	maxPageBytes, maxPageBlocks   = 512 << 10, 128
 	maxOlderBytes, maxOlderBlocks = 128 << 10, 16
 )
 
@@ -117,7 +117,7 @@ func (r *Replica) show(stored *histories.Stored, detail history.Detail) (history
 
 func (r *Replica) showFromBlock(stored *histories.Stored, detail history.Detail) (history.PageEntry, error) {
 	entry := history.PageEntry{Entry: stored.Entry, Detail: detail}
-	excerpt, err := r.Excerpt(stored.To.Height, stored.Places...)
+	excerpt, err := r.leavesOf(stored, detail)
 	if err != nil {
 		return entry, err
 	}
@@ -135,6 +135,19 @@ func (r *Replica) showFromBlock(stored *histories.Stored, detail history.Detail)
 		entry.Finality = excerpt.Final.Finality.Append(nil)
 	}
 	return entry, nil
+}
+
+// leavesOf returns an excerpt that has an entry's leaves, but their paths only for receipts.
+//
+// A statement goes through 40,000 old blocks that nobody else wants. So those are read past the cache, and their checksums stand
+// in for their trees. The desk hashes each leaf anyway.
+func (r *Replica) leavesOf(stored *histories.Stored, detail history.Detail) (*Excerpt, error) {
+	if height := stored.To.Height; detail != history.Receipts && height+maxReaders < r.Final().Height {
+		if excerpt, err := skimLeaves(r.store, height, stored.Places); err == nil {
+			return excerpt, nil
+		}
+	}
+	return r.Excerpt(stored.To.Height, stored.Places...)
 }
 
 func (r *Replica) showInherited(stored *histories.Stored) (history.PageEntry, error) {

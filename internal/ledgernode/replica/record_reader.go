@@ -93,7 +93,10 @@ func (d *recordReader) include(leaf int) error {
 	if err != nil {
 		return err
 	}
-	leaves, err := d.readLeaves(encoded, min(groupSize, d.count-at*groupSize))
+	leaves, err := d.readLeaves(at, encoded)
+	for i := 0; i < len(leaves) && err == nil; i++ {
+		err = d.findBody(&leaves[i])
+	}
 	if err != nil {
 		return err
 	}
@@ -105,9 +108,45 @@ func (d *recordReader) include(leaf int) error {
 	return nil
 }
 
-func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Leaf, err error) {
+// skimLeaves returns an excerpt that has no paths, and only the leaves at some places.
+func skimLeaves(in *store.Store, height uint64, places []int) (*Excerpt, error) {
+	final, record, parts, err := in.Skim(height)
+	if err != nil {
+		return nil, err
+	}
+	defer parts.Rest()
+	d, err := readRecord(final, record, parts)
+	if err != nil {
+		return nil, err
+	}
+	salts := d.seed.salts()
+	for _, place := range places {
+		if err := d.skim(record, salts, place); err != nil {
+			return nil, err
+		}
+	}
+	return d.Excerpt, nil
+}
+
+func (d *recordReader) skim(record []byte, salts *instruction.Salts, leaf int) (err error) {
+	if leaf >= d.count {
+		return d.corrupt()
+	}
+	at := leaf / groupSize
+	if g := &d.groups[at]; g.leaves == nil {
+		if g.leaves, err = d.readLeaves(at, record[d.places[at].offset:][:d.places[at].size]); err != nil {
+			return err
+		}
+		g.salts = make([]instruction.Salt, len(g.leaves))
+	}
+	d.groups[at].salts[leaf%groupSize] = salts.Of(leaf)
+	return d.findBody(d.leaf(leaf))
+}
+
+// readLeaves leaves out the bodies that are in the block's batches.
+func (d *recordReader) readLeaves(group int, encoded []byte) ([]ledger.Leaf, error) {
 	r := wire.NewReader(encoded)
-	leaves = make([]ledger.Leaf, count)
+	leaves := make([]ledger.Leaf, min(groupSize, d.count-group*groupSize))
 	var passed uint64
 	for i := range leaves {
 		leaves[i].Outcome = instruction.Outcome(r.Byte())
@@ -121,20 +160,24 @@ func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Le
 		if step == 0 {
 			leaves[i].Source = ledger.Earlier
 			leaves[i].Body = r.Bytes(instruction.MaxSize)
-		} else if err == nil {
-			leaves[i].Body, err = d.body(passed - 1)
+		} else if passed-1 >= min(d.starts[len(d.bodies)], math.MaxInt32) {
+			return nil, d.corrupt()
 		}
 	}
 	if r.Finish() != nil {
 		return nil, d.corrupt()
 	}
-	return leaves, err
+	return leaves, nil
+}
+
+func (d *recordReader) findBody(leaf *ledger.Leaf) (err error) {
+	if leaf.Source != ledger.Earlier {
+		leaf.Body, err = d.body(uint64(leaf.Source))
+	}
+	return err
 }
 
 func (d *recordReader) body(index uint64) ([]byte, error) {
-	if index >= d.starts[len(d.bodies)] {
-		return nil, d.corrupt()
-	}
 	after, _ := slices.BinarySearch(d.starts, index+1)
 	at := after - 1
 	if d.bodies[at] == nil {
