@@ -22,6 +22,9 @@ const (
 	maxBytesAhead = 48 << 20
 	// A replay takes up to maxReplayBytes, about 0.2 s of work, or one block that is larger.
 	maxReplayBytes, maxReplayBlocks = 4 << 20, 32
+	// It also ends once it has had maxReplayOutcomes. An empty block may settle 100,000 dated trades, and the validator takes a
+	// long job for a hang.
+	maxReplayOutcomes = 1 << 16
 	// maxParts bounds the requests at once for one block's batches: see partsFor.
 	maxParts = maxAttempts / 2
 )
@@ -276,14 +279,16 @@ func (s *syncSession) replayWhatIsWhole() {
 	}
 }
 
-// replay executes and finalizes blocks. It returns those of them that consensus had not made final meanwhile.
+// replay executes and finalizes the first few blocks. It returns those of them that consensus had not made final meanwhile.
 func (s *Service) replay(blocks []replica.PastBlock) (finals []chain.FinalBlock, err error) {
-	for _, block := range blocks {
-		if block.Final.Height > s.height() {
+	before := s.height()
+	count, err := s.Replica.ReplaySome(blocks, maxReplayOutcomes)
+	for _, block := range blocks[:count] {
+		if block.Final.Height > before {
 			finals = append(finals, block.Final)
 		}
 	}
-	return finals, s.Replica.Replay(blocks...)
+	return finals, err
 }
 
 // hasNextStored reports whether the next block should come from this node's own store. It may be the only one that has it.

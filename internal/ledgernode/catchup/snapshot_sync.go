@@ -16,10 +16,14 @@ import (
 
 const (
 	// pieceCost is the time to take in one full piece of a checkpoint.
-	pieceCost = 25 * time.Millisecond
+	pieceCost = 15 * time.Millisecond
 	// pieceTransfer is the time to fetch one piece, if as many relays want the checkpoint as have it. It takes into
 	// account that the relays which are fetching pass pieces on to each other.
 	pieceTransfer = 30 * time.Millisecond
+	// packing is about how many times smaller a piece is as it travels.
+	packing = 2
+	// upkeepCost is what a replayed instruction costs after its execution, in checkpoints, indexes and garbage.
+	upkeepCost = instructionCost
 	// instructionSize is about what an instruction takes in a block.
 	instructionSize = 90
 	// snapshotOverhead is for the syncs and the extra round trip that any snapshot sync takes, however small.
@@ -163,7 +167,7 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 		s.snapshot = nil
 		return
 	}
-	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(errand.SkippedRefs)*instructionCost
+	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(errand.SkippedRefs)*(instructionCost+upkeepCost)
 	saved += forBytes(int(errand.SkippedRefs)*instructionSize, s.transferTime(manifest))
 	if !snapshot.forced && !s.nextBlockIsGone() && saved <= s.costOfSnapshotSync(manifest, errand) {
 		s.snapshot = nil
@@ -219,7 +223,7 @@ func (s *syncSession) costOfSnapshotSync(manifest *replica.Manifest, errand repl
 	if errand.Whole {
 		fetched, loaded, least = fetched+s.ExtraPieces*fullAnswer, loaded+s.ExtraPieces*fullAnswer, s.snapshotTook
 	}
-	return max(snapshotOverhead+forBytes(loaded, pieceCost)+forBytes(fetched, s.transferTime(manifest)), least)
+	return max(snapshotOverhead+forBytes(loaded, pieceCost)+forBytes(fetched/packing, s.transferTime(manifest)), least)
 }
 
 // forBytes returns what so many bytes take, given the time for a full piece.

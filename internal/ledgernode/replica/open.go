@@ -145,7 +145,8 @@ func (r *Replica) ReplayStored() (final chain.FinalBlock, replayed bool, err err
 	} else if err != nil {
 		return final, false, err
 	}
-	return block.Final, true, r.replay([]PastBlock{block}, stored)
+	_, err = r.replay([]PastBlock{block}, stored, 0)
+	return block.Final, true, err
 }
 
 func (r *Replica) readPastBlock(height uint64) (PastBlock, error) {

@@ -120,3 +120,18 @@ func TestADaysBooksWaitForTheSettlementClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayEndsWithTheBlockThatBringsEnoughOutcomes(t *testing.T) {
+	w := newWorld(t)
+	leader, v := w.validator(), w.validator()
+	leader.lead(testInterval)
+	var outcomes, heights int
+	for height := range testInterval / 2 {
+		if count := must.Get(leader.Outcomes(uint64(height + 1))).Len(); count > 0 {
+			outcomes, heights = outcomes+count, height+1
+		}
+	}
+	if count := must.Get(v.ReplaySome(leader.past(1, testInterval), outcomes)); count != heights || v.Final().Height != uint64(heights) {
+		t.Errorf("%d outcomes are in %d blocks, but it took %d and is at height %d", outcomes, heights, count, v.Final().Height)
+	}
+}

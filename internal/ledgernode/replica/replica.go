@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -250,9 +251,15 @@ type PastBlock struct {
 // Replay executes past blocks and makes them final. As for Finalize, they must be in order, with verified proofs. The
 // caller must have checked each block's summary with Summary.Describes.
 func (r *Replica) Replay(blocks ...PastBlock) error {
+	_, err := r.ReplaySome(blocks, math.MaxInt)
+	return err
+}
+
+// ReplaySome is Replay, but stops once the blocks have had so many outcomes. It returns how many blocks it has taken.
+func (r *Replica) ReplaySome(blocks []PastBlock, outcomes int) (count int, _ error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.replay(blocks, fetched)
+	return r.replay(blocks, fetched, outcomes)
 }
 
 // A provenance is where a final block has come from.
@@ -264,22 +271,28 @@ const (
 	stored                    // this validator's own store
 )
 
-func (r *Replica) replay(blocks []PastBlock, from provenance) error {
-	finals := make([]chain.FinalBlock, len(blocks))
-	for i, block := range blocks {
-		finals[i] = block.Final
+func (r *Replica) replay(blocks []PastBlock, from provenance, outcomes int) (count int, _ error) {
+	var finals []chain.FinalBlock
+	for _, block := range blocks {
+		finals = append(finals, block.Final)
 		own := r.applied[0]
 		if block.Final.Height <= own.block.Height {
 			continue
 		}
 		if block.Final.Height == own.block.Height+1 && block.Final.Parent != own.hash {
-			return r.conflictWith(block.Final)
+			return 0, r.conflictWith(block.Final)
 		}
-		if _, err := r.execute(block.Final.Block, block.Contents, true); err != nil {
-			return err
+		e, err := r.execute(block.Final.Block, block.Contents, true)
+		if err != nil {
+			return 0, err
+		} else if e.outcomes == nil { // It has been executed before, and undone.
+			continue
+		}
+		if outcomes -= e.outcomes.Len(); outcomes <= 0 {
+			break
 		}
 	}
-	return r.finalize(finals, from)
+	return len(finals), r.finalize(finals, from)
 }
 
 // conflictWith returns the error for a final block of the next height that has another parent than the final block here.
