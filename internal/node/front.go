@@ -38,6 +38,7 @@ type front struct {
 	data, admin, adminField string
 	// slack returns how much garbage may pile up, given how much memory must be scanned.
 	slack func(scanned uint64) uint64
+	lulls *lulls
 
 	// clock is Options.Now without its jumps.
 	clock *clocks.Steady
@@ -62,7 +63,7 @@ func newFront(options Options, data, adminField, admin string) front {
 		options.Versions = versions.Released()
 	}
 	return front{
-		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought), clock: clocks.NewSteady(options.Now, kernel.Suspended),
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, lulls: newLulls(), drought: new(drought), clock: clocks.NewSteady(options.Now, kernel.Suspended),
 		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
 	}
 }
@@ -142,6 +143,9 @@ func (f *front) closeListeners(others ...net.Listener) {
 // serve runs the front and the node's other parts, until ctx ends or one of them fails.
 func (f *front) serve(ctx context.Context, parts ...func(context.Context) error) error {
 	group, running := errgroup.WithContext(ctx)
+	if f.tunesCollector() {
+		parts = append(parts, f.lulls.collect)
+	}
 	for _, part := range append(parts, f.tuneGarbageCollection) {
 		group.Go(func() error { return part(running) })
 	}
@@ -182,6 +186,7 @@ func (f *front) finalized(final ledgernode.Final) {
 	f.metrics.countFinal(final)
 	if !chain.IsClosing(final.Height) {
 		f.drought.note(f.network.IsEmergency(final.Iteration), time.Now())
+		f.lulls.noteFinal(f.Now().Sub(time.UnixMilli(int64(final.Time))), f.history.Current().Parameters.BlockInterval.Duration())
 	}
 	if !final.Fetched {
 		f.console.Finalized(final.FinalBlock, console.Measures{
