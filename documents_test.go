@@ -9,6 +9,7 @@ import (
 	"path"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -111,6 +112,21 @@ func TestTheJournalIndexesEveryEntry(t *testing.T) {
 		if entry, inJournal := strings.CutPrefix(name, "journal/"); inJournal && name != index && !strings.Contains(documents[index], "]("+entry+")") {
 			t.Errorf("%s leaves out %s", index, entry)
 		}
+	}
+}
+
+func TestTheKnownIssuesAndTheJournalAgreeOnWhichBugsAreOpen(t *testing.T) {
+	numbers := func(document, row string) (found []string) {
+		for _, match := range regexp.MustCompile(row).FindAllStringSubmatch(string(must.Get(os.ReadFile(document))), -1) {
+			found = append(found, strings.Split(match[1], ", ")...)
+		}
+		slices.Sort(found)
+		return slices.Compact(found)
+	}
+	listed := numbers("docs/known-issues.md", `(?m)^\| (\d+(?:, \d+)*) \|`)
+	open := numbers("journal/README.md", `(?m)^\| \[(\d+)\].*\| \*\*open\*\* \|$`)
+	if !slices.Equal(listed, open) {
+		t.Errorf("docs/known-issues.md has lines for the bugs\n%v\nbut journal/README.md marks these as **open**\n%v", listed, open)
 	}
 }
 

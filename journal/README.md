@@ -145,8 +145,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [5](bugs/bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bugs/bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [7](bugs/bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
-| [8](bugs/bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | mended |
-| [9](bugs/bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | mended |
+| [8](bugs/bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | mended, but for a limit |
+| [9](bugs/bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | mended, but for a limit |
 | [10](bugs/bug-10-archive-loses-blocks.md) | an archive lost blocks that its peers had | mended |
 | [11](bugs/bug-11-guide-deletes-archives.md) | the guide to a bad upgrade deleted the archives | mended |
 | [12](bugs/bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
@@ -172,7 +172,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [32](bugs/bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [33](bugs/bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
 | [34](bugs/bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
-| [35](bugs/bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | mended |
+| [35](bugs/bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | mended, but for a limit |
 | [36](bugs/bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
 | [37](bugs/bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
 | [38](bugs/bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
@@ -183,7 +183,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [43](bugs/bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
 | [44](bugs/bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
 | [45](bugs/bug-45-member-0-owns-opening-assets.md) | member 0 could issue any opening bond that had no issuer | mended |
-| [46](bugs/bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
+| [46](bugs/bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | **open** |
 | [47](bugs/bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
 | [48](bugs/bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
 | [49](bugs/bug-49-memory-before-a-request.md) | a stranger took 1 GB at the API before any request began | mended |
@@ -210,7 +210,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [70](bugs/bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
 | [71](bugs/bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
 | [72](bugs/bug-72-denial-of-service.md) | nine ways to deny service | mended |
-| [73](bugs/bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
+| [73](bugs/bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended, but for a limit |
 | [74](bugs/bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
 | [75](bugs/bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
 | [76](bugs/bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | mended |
@@ -230,7 +230,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [90](bugs/bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
 | [91](bugs/bug-91-tricks-past-the-sum.md) | a forged ticket on a closing block, and other tricks that take the sum past 10 s | **open** |
 | [92](bugs/bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
-| [93](bugs/bug-93-no-resuming-by-itself.md) | the chain didn't always resume by itself, or within 5 s | mended |
+| [93](bugs/bug-93-no-resuming-by-itself.md) | the chain didn't always resume by itself, or within 5 s | mended, but for a limit |
 | [94](bugs/bug-94-false-ready-and-flat-tables.md) | a false Ready stalls the chain, and a flat table is slow to start or can be held up | **open** |
 | [95](bugs/bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [96](bugs/bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
@@ -249,7 +249,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [109](bugs/bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
 | [110](bugs/bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | mended |
 | [111](bugs/bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
-| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | mended |
+| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | mended, but for a limit |
 | [113](bugs/bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | mended |
 | [114](bugs/bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
 | [115](bugs/bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | mended |
@@ -383,19 +383,21 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [243](bugs/bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
 | [244](bugs/bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | **open** |
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | mended |
-| [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | fixed |
+| [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | mended |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
+| [269](bugs/bug-269-a-late-ending.md) | one matched trade ended 10.5 s after its give-up time | **open** |
+| [272](bugs/bug-272-a-stall-and-a-slow-clock.md) | after a stall, a quorum that needs a slow clock keeps transfers waiting | **open** |
 | [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | mended |
 | [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | mended |
 | [275](bugs/bug-275-after-a-migration.md) | after a migration, an archive without the old history was healthy, and a lost disk could get a fresh signing record | mended |
 | [276](bugs/bug-276-a-hold-behind-a-release.md) | a hold waits behind its trade's release, which needs an archive | mended |
 | [277](bugs/bug-277-a-night-delays-immediate-transfers.md) | on small machines, a night delays immediate transfers | mended |
-| [278](bugs/bug-278-a-revocation-run-again.md) | a revocation that was run again gave no receipt | fixed |
-| [279](bugs/bug-279-retry-missed-its-ending.md) | a retry of a trade was never answered | fixed |
-| [280](bugs/bug-280-no-whole-checkpoint.md) | a new relay could restart at height 0 | fixed |
-| [281](bugs/bug-281-replicated-by-another-batch.md) | a restarted relay could wrongly say that a submission was replicated | fixed |
-| [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | open |
-| [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | fixed |
+| [278](bugs/bug-278-a-revocation-run-again.md) | a revocation that was run again gave no receipt | mended |
+| [279](bugs/bug-279-retry-missed-its-ending.md) | a retry of a trade was never answered | mended |
+| [280](bugs/bug-280-no-whole-checkpoint.md) | a new relay could restart at height 0 | mended |
+| [281](bugs/bug-281-replicated-by-another-batch.md) | a restarted relay could wrongly say that a submission was replicated | mended |
+| [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | mended |
+| [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | mended |
 | [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
 | [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | mended |
 | [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | **open** |

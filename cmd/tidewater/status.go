@@ -35,7 +35,7 @@ With a ref, show the status of your instruction:
   final     it has an ending that can never be undone, and its receipt has been verified
 
 Once the network has forgotten some refs, only an archive can tell an unknown ref from one that settled
-long ago. Without one the command fails, and says "too old to say".`,
+long ago. Without one the command fails.`,
 		Example: "  tidewater status --node 127.0.0.1:7401\n  tidewater status T-1001 --key alice.key --wait --receipt T-1001.json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -1,6 +1,6 @@
 # Bug 190: the TypeScript client is late if it follows many thousands of open trades
 
-One TypeScript client that follows over about 5,000 open trades can get their endings more than 10 s late. No answer is wrong. Share them among several processes, or use the Go client.
+**Mended** by [the feed](../typescript-client.md#open-trades). It was so: one TypeScript client that follows over about 5,000 open trades can get their endings more than 10 s late. No answer is wrong. Share them among several processes, or use the Go client.
 
 **Found by.** A developer, in the rerun of [bug 179](bug-179-typescript-open-trades.md).
 

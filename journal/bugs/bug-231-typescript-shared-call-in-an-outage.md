@@ -1,6 +1,6 @@
 # Bug 231: in an outage, the TypeScript client's shared calls can make an ending late
 
-**Known issue.** A TypeScript client that follows several open trades can hear of an ending 5.5 s after its block. If an outage has also delayed that block by over 4.5 s, the ending is more than 10 s late: 11.6 s was seen. No answer is wrong. The Go client has no such wait.
+**Mended** by [the feed](../typescript-client.md#open-trades). It was so: a TypeScript client that follows several open trades can hear of an ending 5.5 s after its block. If an outage has also delayed that block by over 4.5 s, the ending is more than 10 s late: 11.6 s was seen. No answer is wrong. The Go client has no such wait.
 
 **Found by.** A tester of the clients, on real processes, beside [bug 223](bug-223-typescript-among-silent-relays.md).
 

@@ -1,5 +1,7 @@
 # Bug 46: a stranger's empty submissions held up all receipts
 
+**Known issue.** The fix below holds while relays have spare cores. On full cores, strangers who flood every relay's API can still keep transfers waiting for 16 s or more.
+
 **Found by.** The review of hangs and unbounded work.
 
 **How it showed.** With 230 streams to each of four relays, each sending 1,024 placeholders over and over, 3,794 of 4,000 transfers waited 10 s or more.
