@@ -10,10 +10,10 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | The main job | |
 |---|---|
 | [closing-block](closing-block.md) | The later block comes at once: with a proposer or without |
-| [wait](wait.md) | Where a transfer's wait went before that, and what shrank it |
+| [wait](wait.md) | Where a transfer's wait went before that, and what shrank it (superseded) |
 | [signing-rules](signing-rules.md) | Why all stake votes, and the three rules that make it safe |
-| [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere |
-| [anchors](anchors.md) | One way for votes, with a bound on time and on work, against sending every vote to hubs |
+| [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere (partly superseded) |
+| [anchors](anchors.md) | One way for votes, with a bound on time and on work, against sending every vote to hubs (partly superseded) |
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
@@ -21,11 +21,11 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [timers](timers.md) | What each wait of consensus guards against, the sum of the longest wait, and how we relate to other designs |
 | [transport](transport.md) | Each limit on links and batches, and how files are synced, mended and fetched |
 | [entitlement](entitlement.md) | A leaf may use only a few relays, and every link has a quota |
-| [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values |
+| [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values (partly superseded) |
 | [network](network.md) | Links, and batches against their erasure-coded rival |
-| [batchers](batchers.md) | Why the relay that takes a transfer batches it, and when |
+| [batchers](batchers.md) | Why the relay that takes a transfer batches it, and when (partly superseded) |
 | [lanes](lanes.md) | Two lanes with fixed credit for each relay, in place of twelve limits, and a grid of forwarders |
-| [forwarders](forwarders.md) | Two hops for batches, so that what a batcher sends doesn't grow with the table |
+| [forwarders](forwarders.md) | Two hops for batches, so that what a batcher sends doesn't grow with the table (partly superseded) |
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [tails](tails.md) | Why a busy desk reads its receipts from the feed, and how soon it leaves a relay |
@@ -35,11 +35,11 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [order-first](order-first.md) | Votes that wait for no ledger, against relays that check and execute before they vote |
 | [two-processes](two-processes.md) | The validator and its ledger node as parent and child, and what the second process costs |
 | [hung-ledger-nodes](hung-ledger-nodes.md) | Replacing a ledger node that hangs, and never one that is only slow |
-| [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
+| [leaves](leaves.md) | What a leaf was sent while it still had a ledger (superseded) |
 | [measurements](measurements.md) | Earlier runs on 2,000 validators and on one machine, and each design against the last |
-| [throughput](throughput.md) | What limited the rate, before every relay batched |
+| [throughput](throughput.md) | What limited the rate, before every relay batched (partly superseded) |
 | [cometbft](cometbft.md) | Making the comparison fair |
-| [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block |
+| [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block (partly superseded) |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
@@ -49,25 +49,25 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 
 | A validator's cost | |
 |---|---|
-| [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
-| [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer |
+| [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them (superseded) |
+| [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer (partly superseded) |
 | [flat-tables](flat-tables.md) | A table for each account against packed pages, and matching by a hash |
-| [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof |
+| [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof (partly superseded) |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
-| [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound |
-| [desk-signatures](desk-signatures.md) | Our own Ed25519 batch equation: why we dropped it, and what brought it back |
+| [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound (partly superseded) |
+| [desk-signatures](desk-signatures.md) | Our own Ed25519 batch equation: why we dropped it, and what brought it back (partly superseded) |
 | [envelopes](envelopes.md) | A member's instructions travel whole from the desk to the disk, and what a transfer costs a ledger node |
 | [hot-path](hot-path.md) | Hashing and signatures in lanes, huge pages, prefetching and priorities, from a proposal to its receipts |
-| [groups](groups.md) | One signature for many instructions, when a desk sends them, and the end of that equation |
+| [groups](groups.md) | One signature for many instructions, when a desk sends them, and the end of that equation (superseded) |
 | [relay-cpu](relay-cpu.md) | A relay's CPU, down to 56%, and why the large savings that are left would make desks wait |
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
 | [vote-signatures](vote-signatures.md) | What a BLS check costs, and which shortcuts are safe |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
 | [record-digest](record-digest.md) | Why a block's results cover every byte of its stored outcomes |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
-| [expiry](expiry.md) | Why an expired instruction leaves its ref unused |
+| [expiry](expiry.md) | Why an expired instruction leaves its ref unused (superseded) |
 | [checkpoint-log](checkpoint-log.md), [checkpoints](checkpoints.md) | Checkpoints and returns that cost what has changed; the first design, which wrote the whole state |
-| [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return |
+| [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return (superseded) |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
 | [bucket](bucket.md) | Old history in an object store: volumes, their index, and whether it holds at 4 billion |
 | [histories](histories.md) | Proving that a member has missed nothing |
@@ -81,7 +81,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [coming-back](coming-back.md) | A nonce in a block, instead of a poll of the stake |
 | [starved-return](starved-return.md) | A return on a third of a core: no signatures meanwhile, and fresher checkpoints |
 | [catching-up](catching-up.md), [stampede](stampede.md) | A relay's return in seconds, and how it grows; the first design, in which every validator caught up |
-| [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running |
+| [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running (partly superseded) |
 | [faults](faults.md) | Trials on real processes, and what they broke |
 | [bad-upgrade](bad-upgrade.md) | Builds that compute wrong results, a deadlock between two of them, and the ways back |
 | [archives-by-stake](archives-by-stake.md) | Keeping the history on over a third of stake, what that costs, and checking the claims |
@@ -89,15 +89,15 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
 | [many-relays](many-relays.md) | Mass returns and power cuts on small machines: fewer relays, paced calls, priorities, and starved ledger nodes |
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
-| [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
-| [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower |
+| [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall (partly superseded) |
+| [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower (partly superseded) |
 | [hardware](hardware.md) | The measurements behind the rule for a relay's cores and bandwidth, and when a node says that it is short |
 | [clocks](clocks.md) | Why slow clocks in an outage hold dated trades back, and why we let them |
 | [signing-time](signing-time.md) | Why a signature says when it was made, and what that costs |
 | [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
-| [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
-| [rationing](rationing.md) | Lanes and claims: sharing relays' work out by who sent a batch, and work that slowness makes |
-| [padding](padding.md) | Why a full block can still be a censor's, and why an honest proposer repacks |
+| [floods](floods.md) | Sharing blocks among members, and censors that stuff them (partly superseded) |
+| [rationing](rationing.md) | Lanes and claims: sharing relays' work out by who sent a batch, and work that slowness makes (partly superseded) |
+| [padding](padding.md) | Why a full block can still be a censor's, and why an honest proposer repacks (partly superseded) |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [one-simulator](one-simulator.md) | Liars meet the whole engine, and each attack is written once |
 | [machines](machines.md) | The simulator charges for work: what was measured, what was fitted, and what it still misses |

@@ -1,5 +1,7 @@
 # Answers without a proof
 
+*Partly superseded by [histories](histories.md): refs and histories now have proofs, and no rejection is believed.*
+
 **The problem.** A review had a payment made twice: one relay of four said that a forgotten ref was new, and the commands gave it a new stamp. Listing what else the
 client took on trust gave ten kinds of answer ([docs/trust.md](../docs/trust.md)). Seven rested on one node, or on a majority by number. The others rested on six nodes, or on all that the desk had named, which could be one.
 

@@ -1,5 +1,7 @@
 # An expired instruction leaves its ref unused
 
+*Superseded by [refs-once](refs-once.md): `expired` is now an ending, and uses the ref.*
+
 **The problem.** Copies of an instruction with the same ref and terms count as one, whatever their expiry, so that a desk can sign again
 without fear of paying twice. But the first copy to reach a block decided the outcome, even if it had expired. So a node, a cosigner or anyone
 else who had kept an old copy could submit it just ahead of the fresh one, which then got the answer `expired`.

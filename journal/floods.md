@@ -1,5 +1,7 @@
 # Sharing blocks among members
 
+*Partly superseded by [lanes](lanes.md), though members still share blocks by weight.*
+
 **The problem.** There are no fees, and members can sign far more than validators can check. First come, first served let one member make the others wait 42 s.
 Our first answer held back any member with more pending than all the others together, and more than an allowance that grew and shrank with blocks' lateness.
 Beside it stood a reserve for each batcher, and turns for batchers in a full block. That brought one flooder down to 8.4 s. But two members together passed the

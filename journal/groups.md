@@ -1,5 +1,7 @@
 # One signature for many instructions
 
+*Superseded by [envelopes](envelopes.md).*
+
 **The problem.** A relay spent 65 µs on a transfer at `62eb38a`, and 23 of them on its 1.5 signatures. Relays on small machines fell behind after every outage, and a
 trial in which signatures cost nothing halved the worst wait there. Faster curve arithmetic would have been ours to write, and needs particular processors.
 

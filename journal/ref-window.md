@@ -1,5 +1,7 @@
 # A bound on refs: a stamp, and a window of ten minutes
 
+*Superseded by [refs-once](refs-once.md): a ref is used once, for ever, and there are no stamps.*
+
 **The problem.** Refs were remembered for ever, at 15 GB a day on every relay. Worse, a relay has to hold them all before it votes, so its return grew with its absence: 19 s after an hour at
 3,000 transfers a second. With an empty disk it missed its 30 s once the chain was an hour and a half old. [docs/refs.md](../docs/refs.md) describes what we built.
 
