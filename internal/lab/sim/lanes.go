@@ -45,6 +45,9 @@ func (p *process) dispatch(which job.Lane) {
 	next, thread := l.queue[0], p.program.NewThread()
 	l.queue[0], l.queue = job.Job{}, l.queue[1:]
 	l.workers++
+	if next.Background && p.world.play != nil {
+		thread.Priority = cores.Nice8
+	}
 	declared := time.Duration(float64(next.Cost) * p.world.meter.Jobs[which])
 	p.bill.Time[laneActivities[which]] += declared
 	if l.looping {

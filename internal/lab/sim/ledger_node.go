@@ -49,7 +49,7 @@ func (p *process) supervise() {
 	child := p.newProcess()
 	p.child, child.parent = child, p
 	if p.world.play != nil { // Only there do processes share a computer with those of other validators.
-		child.program.SetPriority(cores.Nice5)
+		child.program.Yield(cores.Nice2, 2)
 	}
 	child.program.Limit(p.ledgerCores)
 	p.post(true, func(now time.Time) {

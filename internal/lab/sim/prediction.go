@@ -33,6 +33,8 @@ type Prediction struct {
 	Median, P99, Worst time.Duration
 	// Relay and Leaf are the mean loads of a relay and of a leaf while running, from the first row to the last.
 	Relay, Leaf Load
+	// Busiest says which validator took most in that time, with its ledger node, and for what.
+	Busiest string
 	// Busy is the share of their cores' time that the computers worked meanwhile: the least, the median and the most.
 	Busy [3]float64
 	// Short is the share of that time in which a relay called itself short of cores, on average.
@@ -113,9 +115,21 @@ func (p *playing) predict() *Prediction {
 	prediction.Relay, prediction.Leaf = p.meanLoad(samples, true), p.meanLoad(samples, false)
 	prediction.Busy, prediction.Returns = p.busyShares(samples), p.returns()
 	prediction.Stretches, prediction.Pairs, prediction.Steps = p.stretches(samples), p.pairs(), p.steps()
-	prediction.Short = p.shortages.share()
+	prediction.Short, prediction.Busiest = p.shortages.share(), p.busiest(samples)
 	p.addWaits(prediction)
 	return prediction
+}
+
+func (p *playing) busiest(samples [][]sample) (description string) {
+	var most float64
+	for index, m := range p.world.machines {
+		bill := samples[len(samples)-1][index].bill
+		bill.Add(&samples[0][index].bill, -1)
+		if load := loadOf(bill, m.computer.Slowness()/sampleEvery.Seconds()/float64(len(samples)-1)); load.Total() > most {
+			most, description = load.Total(), fmt.Sprintf("%s, at a slowness of %.1f, took %s", m.name, m.computer.Slowness(), load.describe(int(costs.Activities)))
+		}
+	}
+	return description
 }
 
 // busyShares returns the least, the median and the most of their time that the computers worked.
@@ -202,6 +216,7 @@ func (p *Prediction) Write(out io.Writer) {
 	fmt.Fprintf(out, "%d rows: %d late, %d without an answer. The wait was %s at the median, %s at p99 and %s at worst.\n",
 		p.Rows, p.Late, p.Unanswered, inSeconds(p.Median), inSeconds(p.P99), inSeconds(p.Worst))
 	fmt.Fprintf(out, "A relay took %s.\nA leaf took %s.\n", p.Relay.describe(int(costs.Activities)), p.Leaf.describe(int(costs.Activities)))
+	fmt.Fprintf(out, "The busiest, %s.\n", p.Busiest)
 	fmt.Fprintf(out, "The computers were %.0f%% to %.0f%% busy, and %.0f%% at the median. Relays were short of cores for %.0f%% of the time.\n\n",
 		100*p.Busy[0], 100*p.Busy[2], 100*p.Busy[1], 100*p.Short)
 	fmt.Fprintf(out, "%-32s%14s  %-38s%14s  %s\n", "", "A relay, each s", "The most in a height", "A leaf, each s", "The most in a height")

@@ -24,12 +24,14 @@ type Priority int
 // The priorities, from the highest.
 const (
 	Usual Priority = iota
-	Nice5
+	// Nice2 is that of a ledger node, and Nice8 that of its background jobs.
+	Nice2
+	Nice8
 	priorities
 )
 
 // weights are Linux's.
-var weights = [priorities]float64{1024, 335}
+var weights = [priorities]float64{1024, 655, 172}
 
 // A Clock is simulated time.
 type Clock interface {
@@ -108,9 +110,9 @@ func (c *Computer) run(t *Thread) {
 	c.update()
 	part := min(t.left, t.sliceLeft)
 	t.program.drawOnLimit(part)
-	t.part, t.beganAt = part, c.updatedAt
-	t.left, t.sliceLeft, t.endsAt = t.left-part, t.sliceLeft-part, c.progress[t.program.priority]+float64(part)
-	c.counts[t.program.priority]++
+	t.part, t.beganAt, t.priority = part, c.updatedAt, max(t.Priority, t.program.priority)
+	t.left, t.sliceLeft, t.endsAt = t.left-part, t.sliceLeft-part, c.progress[t.priority]+float64(part)
+	c.counts[t.priority]++
 	c.running = append(c.running, t)
 	c.setAlarm()
 }
@@ -119,7 +121,7 @@ func (c *Computer) run(t *Thread) {
 func (c *Computer) next() (place int, wait time.Duration) {
 	stretches, least := c.stretches(), math.Inf(1)
 	for index, t := range c.running {
-		if left := (t.endsAt - c.progress[t.program.priority]) * stretches[t.program.priority]; left < least {
+		if left := (t.endsAt - c.progress[t.priority]) * stretches[t.priority]; left < least {
 			place, least = index, left
 		}
 	}
@@ -150,7 +152,7 @@ func (c *Computer) finishWhatIsDue() {
 		}
 		t := c.running[place]
 		c.running = slices.Delete(c.running, place, place+1)
-		c.counts[t.program.priority]--
+		c.counts[t.priority]--
 		t.stop()
 	}
 	c.ringing = false
@@ -219,28 +221,18 @@ func (p *Program) Kill() {
 	c := p.computer
 	c.update()
 	p.killed, p.waiting = true, nil
-	before := len(c.running)
-	c.running = slices.DeleteFunc(c.running, func(t *Thread) bool { return t.program == p })
-	c.counts[p.priority] -= before - len(c.running)
+	c.running = slices.DeleteFunc(c.running, func(t *Thread) bool {
+		if t.program == p {
+			c.counts[t.priority]--
+		}
+		return t.program == p
+	})
 	c.setAlarm()
 }
 
-// SetPriority changes the program's priority at once, for work that is under way too.
-func (p *Program) SetPriority(priority Priority) {
-	c, before := p.computer, p.priority
-	if priority == before {
-		return
-	}
-	c.update()
-	p.priority = priority
-	for _, t := range c.running {
-		if t.program == p {
-			t.endsAt += c.progress[priority] - c.progress[before]
-			c.counts[before]--
-			c.counts[priority]++
-		}
-	}
-	c.setAlarm()
+// Yield lowers the program's priority from its next work on, and lets it run so many more threads at once.
+func (p *Program) Yield(priority Priority, slots int) {
+	p.priority, p.slots, p.free = priority, p.slots+slots, p.free+slots
 }
 
 func (p *Program) schedule() {
@@ -254,7 +246,12 @@ func (p *Program) schedule() {
 
 // A Thread does one piece of work at a time.
 type Thread struct {
+	// Priority counts in place of its program's, if it is lower.
+	Priority Priority
+
 	program *Program
+	// priority is the one at which it is running.
+	priority Priority
 	// then is nil while it has no work.
 	then            func()
 	left, sliceLeft time.Duration
