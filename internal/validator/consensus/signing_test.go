@@ -58,3 +58,25 @@ func TestAVoteIsSavedOnceAndAfterItsTip(t *testing.T) {
 		t.Errorf("it still remembers %v", rules.signed)
 	}
 }
+
+func TestASignerNeedsItsAdmissionAndTheRulesAndStopsForAFork(t *testing.T) {
+	s := newTestCore(t, aRelay).signer
+	s.admission.from = 5
+	for _, step := range []struct {
+		statement chain.Statement
+		fork      *chain.Fork
+		want      bool
+	}{
+		{statement(chain.Ratify, 4, 0, 1), nil, false},
+		{statement(chain.Ratify, 5, 0, 1), nil, true},
+		{statement(chain.Ratify, 5, 0, 2), nil, false},
+		{statement(chain.Ratify, 5, 1, 2), new(chain.Fork), false},
+	} {
+		if s.finality.fork = step.fork; s.vote(step.statement) != step.want {
+			t.Errorf("it signs %v: %t", step.statement, !step.want)
+		}
+	}
+	if len(s.out.Votes) != 1 || len(s.out.Save) != 1 {
+		t.Errorf("it sends %v, and saves %v", s.out.Votes, s.out.Save)
+	}
+}
