@@ -293,3 +293,21 @@ func TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull(t *testing.T) {
 		t.Errorf("%d rows are late and %d unanswered", got.Late, got.Unanswered)
 	}
 }
+
+// As when bug 269 showed, every height is in emergency mode, and a fifth of stake is down.
+func TestNoMatchedTradeIsPassedOverTwiceWhileEveryHeightIsInEmergencyMode(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	play := smallPlay(30*time.Second, workload.Fault{At: 2_000, Action: workload.Kill, Validators: []int{0, 1}})
+	play.Clients, play.Parameters.SequentialIterations = 0, 0
+	for index := range play.Workload.Transfers {
+		if row := &play.Workload.Transfers[index]; row.Kind == workload.DVP {
+			row.Kind, row.GiveUp = workload.Matched, row.At+1
+		}
+	}
+	for seed := range uint64(3) {
+		if got := must.Get(play.Run(seed)); got.Unanswered > 0 || got.Worst >= 3*play.Parameters.BlockInterval.Duration() {
+			t.Errorf("seed %d: %d rows are unanswered, and one ended %v after its give-up time", seed, got.Unanswered, got.Worst)
+		}
+	}
+}

@@ -59,11 +59,11 @@ func TestProgramsShareTheCoresEqually(t *testing.T) {
 }
 
 func TestALowerPriorityGetsASmallerShareAndAllThatIsLeft(t *testing.T) {
-	for cores, want := range map[int][]time.Duration{1: {1359 * ms, 2048 * ms}, 2: {1024 * ms, 1024 * ms}} {
+	for cores, want := range map[int][]time.Duration{1: {1679 * ms, 2048 * ms}, 2: {1024 * ms, 1024 * ms}} {
 		clock := new(testClock)
 		c := NewComputer(clock, cores, 1)
 		yielding := c.Start(1)
-		clock.At(0, func() { yielding.SetPriority(Nice5) })
+		yielding.Yield(Nice2, 0)
 		expect(t, finishes(clock, []*Program{c.Start(1), yielding}, 1024*ms, 1024*ms), want...)
 	}
 }
