@@ -39,7 +39,7 @@ func (d *duties) collectors(statement chain.Statement, header *chain.Header) []s
 	if !d.isOfCandidate(statement) && !slices.Contains(collectors, d.self) {
 		return collectors
 	}
-	if proposer, known := d.collectingProposer(statement, header); known && !d.isSpared(proposer) && !slices.Contains(collectors, proposer) {
+	if proposer, known := d.collectingProposer(statement, header); known && !slices.Contains(collectors, proposer) {
 		return append(collectors, proposer)
 	}
 	return collectors
@@ -108,9 +108,10 @@ func (d *duties) collects(statement chain.Statement, header *chain.Header) bool 
 	return known && proposer == d.self && !d.network().IsSequential(statement.Iteration) || slices.Contains(d.collectors(statement, header), d.self)
 }
 
+// collectingProposer returns a statement's proposer, unless that is no relay or is spared.
 func (d *duties) collectingProposer(statement chain.Statement, header *chain.Header) (proposer stake.Index, known bool) {
 	proposer, known = d.proposerOf(statement, header)
-	return proposer, known && d.electorateOf(statement).IsRelay(proposer)
+	return proposer, known && d.electorateOf(statement).IsRelay(proposer) && !d.isSpared(proposer)
 }
 
 // proposerOf returns who proposed the block that a statement is about, or for a closing block who proposed its

@@ -21,7 +21,7 @@ import (
 //
 // Stake also makes such a relay a collector of most rounds, and an anchor. So trouble would bring most work to the very
 // machine that everyone is waiting for. It therefore tells the other relays too that it is full, and they spare it:
-// others collect and take appeals in its place, and it gets only every second repeat. A faulty relay gains nothing by
+// others collect and take appeals in its place, even for its own blocks, and it gets only every second repeat. A faulty relay gains nothing by
 // saying so, since it could as well be silent.
 //
 // The bound on a round of votes holds for machines that keep up with their messages, and such machines never turn a
