@@ -31,12 +31,13 @@ import (
 // take a ninth of a slow core.
 const recallsPerCore = 32
 
-// isFull reports whether this relay serves as many leaves as its cores allow. It is never true on a machine that
+// isFull reports whether this relay serves half as many leaves as its cores allow. The rest of that time goes to turning
+// leaves away, and to the desks, which draw the same relays. It is never true on a machine that
 // could serve the usual leaves of the table's busiest relay. Faulty leaves can take every place, so if large machines
 // had a limit too, faulty leaves could push the honest leaves to faulty relays.
 func (r *room) isFull() bool {
 	room := uplinks.LeavesPerCore * r.config.Cores
-	return room > 0 && len(r.subscribers.list) >= room && room < r.core.Latest().MostLeaves()
+	return room > 0 && len(r.subscribers.list) >= room/2 && room < r.core.Latest().MostLeaves()
 }
 
 func (r *room) hasRoomFor(leaf stake.Index) bool {
