@@ -95,9 +95,9 @@ const MinCommitteeSeats = 100
 
 // DefaultParameters suit some 2,000 validators with round trips of up to 160 ms.
 //
-// They leave out a reserve of relays: RelayStakePercent 80 and PreferredRelays 256 would double the stake whose ledger
-// nodes may fail beside an outage of 30%, to 7%. That takes 29% more ledger nodes, which made transfers late at peak
-// load where validators shared their cores. Turn it on where relays have cores to spare: see journal/full-size.md.
+// They leave out a reserve of relays: RelayStakePercent 79 and PreferredRelays 248 would double the stake whose ledger
+// nodes may fail beside an outage of 30%, to 7%. That takes 25% more ledger nodes, which made transfers late at peak
+// load where validators shared their cores. Turn it on where relays have cores to spare: see journal/slack.md.
 func DefaultParameters() Parameters {
 	return Parameters{
 		BlockInterval:        2000,

@@ -17,6 +17,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
+| [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
 | [timers](timers.md) | What each wait of consensus guards against, the sum of the longest wait, and how we relate to other designs |
 | [transport](transport.md) | Each limit on links and batches, and how files are synced, mended and fetched |
@@ -385,7 +386,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | mended |
 | [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | mended |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
-| [269](bugs/bug-269-a-late-ending.md) | one matched trade ended 10.5 s after its give-up time | **open** |
+| [269](bugs/bug-269-a-late-ending.md) | one matched trade ended 10.5 s after its give-up time | closed, not seen again |
 | [272](bugs/bug-272-a-stall-and-a-slow-clock.md) | after a stall, a quorum that needs a slow clock keeps transfers waiting | **open** |
 | [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | mended |
 | [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | mended |

@@ -12,6 +12,20 @@
 
 It costs 58 more ledger nodes, which is 29% more of their work on the same machines. On the [real peak day](full-size.md), 198 relays gave a p99 of 6.6 s and no late row, and 256 gave 13.2 s and 58,246 late rows. Two earlier pairs of runs ranked them the same way.
 
+## The cheapest 7%
+
+The slack is the relays' stake, less 30% and the ledger share. So it takes more relays or a smaller share, and both are parameters.
+
+| Option | Slack | Why not by default |
+|---|---|---|
+| 248 relays, the fewest that keep the share at 41.7% | 7.0% | On the real peak day, with the same machines and seed, one run each: p99 6.4 s against 4.5, and the last return 34 s against 15. A ledger node alone on its machine executes a peak's block in 260 ms, and with a neighbour in 400 to 800 |
+| 244, which is two for each machine | 6.8% | Short of 7%, for nearly the same cost. Not played |
+| A core of 71% among the same 198 relays, so a share of 37.7% | 7.3% | It costs no CPU. But beside a faulty third, lost disks of 4.4% would lose a block, where it now takes 8.3%. That gives back most of [bug 1](bugs/bug-1-receipts-for-lost-blocks.md)'s fix, to avoid a pause. Not played |
+| Reserves with no desks, lane or forwarding | 7.0% | In real profiles of a peak, the API takes 3% of a ledger node and all its writing to sockets 3%. Executing, checking batches and checkpoints take 57%, and a reserve must do those to be of use. Not built |
+| Reserves that only store batches, with Execute at half of the relays' stake | 7.5% | They would do about two-fifths of the work, and forging a result would take 37.5%. Not built |
+
+So the default stays at 3.3%, and misses the aim of 7%. The guide gives the first and the third, each with its price.
+
 ## A relay with more stake than the slack
 
 No threshold helps where one relay holds 8.9%. Such a relay logs a warning, and can name a standby machine.

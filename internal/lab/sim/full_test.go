@@ -45,7 +45,7 @@ func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.
 	w.warmUp()
 	leaves := countLeaves(t, w)
 	for relay := range stake.Index(largeRelays) {
-		if count := leaves[relay]; count > leavesOnOneCore || count < leavesOnOneCore*3/4 { // Some have just given it up as their oldest.
+		if count := leaves[relay]; count > leavesOnOneCore/2 || count < leavesOnOneCore/2*3/4 { // Some have just given it up as their oldest.
 			t.Errorf("relay %d has %d leaves", relay, leaves[relay])
 		}
 	}

@@ -116,3 +116,24 @@ func TestTheVotesOfNearbyLeavesLeaveAtOnceIfTheQuorumNeedsLeaves(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullRelayCollectsNothingForItsOwnBlockAndIsAskedOnlyInALongStall(t *testing.T) {
+	relay, ratify := amongRelays(t)
+	for relay.network().Proposer(ratify.Height, 0) == relay.self {
+		ratify.Height += 2
+	}
+	relay.Receive(relay.clock.Now, relay.network().Proposer(ratify.Height, 0), new(Full))
+	if proposer, collects := relay.relay.duties.collectingProposer(ratify, nil); collects {
+		t.Errorf("%d is full, and collects", proposer)
+	}
+	anchors := slices.DeleteFunc(slices.Clone(relay.network().Anchors()), func(other stake.Index) bool { return other == relay.self })
+	relay.relay.duties.fullAt[anchors[0]], relay.relay.duties.fullAt[relay.self] = relay.clock.Now, relay.clock.Now
+	relay.health.Heard(anchors[0], relay.clock.Now)
+	for relay.resends.count = 1; relay.resends.count <= sparedQuestions; relay.resends.count++ {
+		relay.relay.appeals.resendAsRelay()
+		asked := slices.ContainsFunc(relay.takeEffects().Send, func(sent Envelope) bool { return slices.Contains(sent.To, anchors[0]) })
+		if asked != (relay.resends.count == sparedQuestions) {
+			t.Errorf("at repeat %d it is asked: %t", relay.resends.count, asked)
+		}
+	}
+}
