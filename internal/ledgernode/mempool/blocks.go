@@ -206,6 +206,9 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 			p.carriedOut(h, block)
 		}
 	}
+	if !chain.IsClosing(block.Height) {
+		p.throughput.add(p.shelf.knownLoad(block), block.Time, p.limits.interval)
+	}
 	if !isKnown {
 		c.forgetUpTo(block.Height, block.Time, p.limits)
 	}

@@ -153,6 +153,7 @@ type Pool struct {
 	putOff      []*heldBatch
 	putOffUntil time.Time
 	executing   speedometer
+	throughput  throughput
 	stats       Stats
 
 	submissions submissions
