@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 )
@@ -135,6 +136,8 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	var unanswered []follower
 	var watches []*watch
 	for leaf := 0; leaf < outcomes.Len() && l.watches.weight+l.followers.count > 0; leaf++ {
+		later, _ := outcomes.Leaf(min(leaf+12, outcomes.Len()-1)) // The bodies have left the cache since the block was executed.
+		prefetch.Slice(later[:min(len(later), 48)])
 		body, outcome := outcomes.Leaf(leaf)
 		// A holder's proceeds have their payout's sender and ref, but only the holder may see them.
 		if instruction.Kind(body[0]).IsProceeds() {
