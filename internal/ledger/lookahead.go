@@ -10,7 +10,7 @@ import (
 // need: see state/prefetch.go. That memory arrives while the instructions before it are executed.
 
 // stepsApart is how many instructions are executed between two steps of one.
-const stepsApart = 4
+const stepsApart = 2
 
 // A lookahead has the instructions in hand: the stride that is being executed, and the next.
 type lookahead [2 * state.Stride]state.Prepared
@@ -39,9 +39,6 @@ func (x *execution) executeAll() {
 		}
 		if has(i + stepsApart) {
 			x.trading.Reach(ahead.at(i + stepsApart))
-		}
-		if has(i + stepsApart/2) {
-			x.trading.ReachMatch(ahead.at(i + stepsApart/2))
 		}
 		if has(i) {
 			x.execute(ahead.at(i), i)

@@ -3,8 +3,6 @@ package btree
 
 import (
 	"iter"
-
-	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // Words are the keys of trees: a few words, the most significant first.
@@ -90,17 +88,6 @@ func (t *Tree[Key, Value]) Find(key Key) (value Value, found bool) {
 		return n.values[at], true
 	}
 	return value, false
-}
-
-// Prefetch asks for the leaf in which a key belongs, ahead of its use.
-func (t *Tree[Key, Value]) Prefetch(key Key) {
-	if n := t.root; n != nil {
-		// All leaves are equally deep. Going by the first saves reading this one to find out that it is one.
-		for first := n; first.children != nil; first = first.children[0] {
-			n = n.children[n.childFor(&key)]
-		}
-		prefetch.Whole(n)
-	}
 }
 
 // Seek returns the first key that doesn't precede the pivot.

@@ -3,7 +3,6 @@ package trades
 import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // unmatched finds the trades that wait for their other side. Nearly always just one has given mandatory terms, and a hash
@@ -59,14 +58,4 @@ func (u *unmatched) change(key matchKey, addOrRemove func(matchKey)) {
 	like, before := u.like(key), u.others.Len()
 	addOrRemove(key)
 	u.byTerms.Set(key.hash(), alike{like.first, like.others + u.others.Len() - before})
-}
-
-// ReachMatch comes a little after Reach. It asks for the part of the register from which the likely match will be taken.
-func (x *Run) ReachMatch(p *state.Prepared) {
-	if !p.Kind.OneSided() {
-		return
-	}
-	if other := x.queues.unmatched.byTerms.Get(p.OtherSide).first; other != nil {
-		x.register.byNumber.Prefetch([1]uint64{other.number})
-	}
 }
