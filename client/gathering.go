@@ -123,7 +123,8 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
 	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && !c.senders.isQuiet(g.sender)
-	if c.gatherings[g.platform] == g && (isBehindBacklog || c.awaitsItsTurn(g, c.now())) {
+	isStalled := c.now().Sub(g.beganAt) < c.backOff && c.senders[g.sender] > 0
+	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)
 		c.mutex.Unlock()
 		return

@@ -17,12 +17,16 @@ type pace struct {
 	backloggedAt time.Time
 	// lateness is how much later than the block interval the last block came, or the next is already.
 	lateness time.Duration
+	// backOff is zero unless the chain has stalled, and then grows with the stall. Gatherings stay for that long, and so
+	// long passes between tries. Otherwise the end of a stall would find thousands of tiny envelopes, each at every relay.
+	backOff time.Duration
 }
 
 func (p *pace) review(f *frontier, interval time.Duration, now time.Time) {
 	p.congested = now.Sub(p.backloggedAt) < congestionMemory
 	if f.blocks > 1 {
 		p.lateness = max(f.gap, now.Sub(f.learnedAt)) - interval
+		p.backOff = min(max(now.Sub(f.learnedAt)-interval-stallTime, 0)/2, maxBackOff)
 	}
 }
 

@@ -33,6 +33,8 @@ const (
 	congestionMemory = 10 * time.Second
 	// lateBlockTime is how late a block must be for the network to count as slow.
 	lateBlockTime = time.Second
+	// stallTime is how late it must be for the chain to count as stalled. maxBackOff bounds the waits in a stall.
+	stallTime, maxBackOff = 2 * time.Second, 5 * time.Second
 	// lagMargin is how late a relay may be with a block's receipts, beyond its round trip, once another relay has shown
 	// that the block is final. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
