@@ -14,8 +14,8 @@ const DefaultLife = 24 * time.Hour
 
 // An order is what all the copies of one submitted instruction share.
 type order struct {
-	sender uint64
-	class  class
+	sender, refHash uint64
+	class           class
 	// signers are the keys that the caller gave.
 	signers []instruction.Signer
 	// fixed says that the instruction bears a signature whose key the client lacks, so that it can't be signed again.
@@ -75,7 +75,7 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 	if fault := in.ValidateUnsigned(); fault != nil {
 		return nil, rejected(fault)
 	}
-	o.sender, o.class.alone = in.Sender(), o.fixed || len(o.signers) > 2
+	o.sender, o.refHash, o.class.alone = in.Sender(), hashOfRef(in.Ref), o.fixed || len(o.signers) > 2
 	if max(in.Expiry-o.submittedAt, o.submittedAt-in.Expiry) < nearDeadline.Milliseconds() {
 		o.class.deadline = in.Expiry / deadlineGrain.Milliseconds()
 	}

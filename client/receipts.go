@@ -43,7 +43,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	c.mutex.Unlock()
 	var block *receipt.Block
 	if news || len(claims) > 0 {
-		if block, err = proven(ctx, l.connection, c.receipts.VerifyBlock, c.proofs.inPlaceOf(final.Finality, c.receipts)); err != nil {
+		if block, err = proven(ctx, l.connection, c.verifierFor(l), final.Finality); err != nil {
 			return nil, err
 		}
 	}

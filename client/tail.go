@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"math/bits"
 	"slices"
@@ -28,8 +29,8 @@ import (
 type tail struct {
 	number uint64
 	signer instruction.Signer
-	// waiting has the unanswered items by their refs. Others with the same ref follow in sameRef.
-	waiting map[string]*item
+	// waiting has the unanswered items by the hashes of their refs. Others with the same hash follow in sameRef.
+	waiting map[uint64]*item
 	// from is where to go on reading. All outcomes up to the height complete have been read, and none beyond reach.
 	from            receipt.Cursor
 	complete, reach uint64
@@ -51,6 +52,10 @@ type tail struct {
 	// patience grows while asking another turns out to be of no use, as on a slow line.
 	patience time.Duration
 }
+
+var refSeed = maphash.MakeSeed()
+
+func hashOfRef(ref string) uint64 { return maphash.String(refSeed, ref) }
 
 // A tailRead is a request under way, and the newest block with outcomes that its relay had shown by then.
 type tailRead struct {
@@ -77,7 +82,7 @@ func (c *Client) attachTail(s *submission, now time.Time) {
 	name := keyName{signer.Member, signer.KeyVersion}
 	t := c.tails.byKey[name]
 	if t == nil {
-		t = &tail{number: uint64(len(c.tails.all)), waiting: map[string]*item{}, patience: minTailPatience}
+		t = &tail{number: uint64(len(c.tails.all)), waiting: map[uint64]*item{}, patience: minTailPatience}
 		c.tails.byKey[name], c.tails.all = t, append(c.tails.all, t)
 	}
 	if now.Before(t.barredUntil) {
@@ -90,7 +95,7 @@ func (c *Client) attachTail(s *submission, now time.Time) {
 	s.tail, s.tailsAfter = t, t.reach
 	for _, it := range s.items {
 		if it != unwanted {
-			_, ref := instruction.NameOf(it.body)
+			ref := it.refHash
 			it.tailedIn, it.sameRef, it.seenAfter = s, t.waiting[ref], t.reach
 			if t.waiting[ref] = it; it.sameRef != nil {
 				it.sameRef.isBehind, it.seenAfter = true, it.sameRef.seenAfter
@@ -147,8 +152,7 @@ func (it *item) leaveTail() {
 	if it.tailedIn == nil {
 		return
 	}
-	_, ref := instruction.NameOf(it.body)
-	t := it.tailedIn.tail
+	t, ref := it.tailedIn.tail, it.refHash
 	if it.hasGap {
 		it.tailedIn.gaps--
 	}
@@ -260,7 +264,7 @@ func (c *Client) breakOff(t *tail, now time.Time) {
 		s.withdrawTailed()
 		s.tail = nil
 	}
-	*t = tail{number: t.number, waiting: map[string]*item{}, asked: t.asked, opening: t.opening, patience: minTailPatience, barredUntil: now.Add(suspicionTime)}
+	*t = tail{number: t.number, waiting: map[uint64]*item{}, asked: t.asked, opening: t.opening, patience: minTailPatience, barredUntil: now.Add(suspicionTime)}
 }
 
 // onTailPage takes one relay's answer. A page is verified outside the mutex, and only if it may hold something new.
@@ -341,7 +345,7 @@ func (c *Client) takePage(t *tail, from *link, page *receipt.SentPage) (answers 
 	claims, answers := make([]claim, 0, len(page.Sent)), make([]answer, 0, len(page.Sent))
 	for _, outcome := range page.Sent {
 		if r := outcome.Receipt; outcome.Number >= t.from.Number && r.Height >= t.from.Height && c.refs.usedRef(r) {
-			for it := t.waiting[r.Instruction.Ref]; it != nil; it = it.sameRef {
+			for it := t.waiting[hashOfRef(r.Instruction.Ref)]; it != nil; it = it.sameRef {
 				claims = append(claims, claim{submission: it.tailedIn, item: it, receipt: r})
 				if it.sameRef == nil && !it.isBehind && !it.awaitingSettlement && len(it.tailedIn.envelopes) == 1 {
 					it.tailedIn.carriedOutAt = r.Height
@@ -359,8 +363,9 @@ func (c *Client) takePage(t *tail, from *link, page *receipt.SentPage) (answers 
 		case r.Instruction.Answers(it.body):
 			answers = c.accept(answers, claim, now)
 		case it.steppedAt == 0:
-			in := it.instruction()
-			answers = c.conclude(answers, claim.submission, it, nil, refUsed(r, &in))
+			if in := it.instruction(); in.Ref == r.Instruction.Ref {
+				answers = c.conclude(answers, claim.submission, it, nil, refUsed(r, &in))
+			}
 		}
 	}
 	c.noteAnswers(from, answers, now)

@@ -407,3 +407,29 @@ func TestWhatATailWillAnswerIsPendingMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+func TestAStallLeavesFewEnvelopesAndTheyAllSettleAsItEnds(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 2)
+		d := busyDesk{warmClient(t, chain, nodesOf(chain)), t, chain}
+		for range 6 {
+			chain.Step()
+			time.Sleep(testInterval)
+		}
+		var answers []<-chan reply[*receipt.Ending]
+		for _, in := range d.transfers("", 350) {
+			answers = append(answers, d.send(in))
+			time.Sleep(100 * time.Millisecond)
+		}
+		resumed := time.Now()
+		chain.Run(testInterval)
+		for _, answer := range answers {
+			must.Do((<-answer).err)
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if took := time.Since(resumed); d.lastNumber > 60 || took > 6*testInterval {
+			t.Errorf("%d envelopes took %v", d.lastNumber, took)
+		}
+	})
+}

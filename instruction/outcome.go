@@ -194,20 +194,25 @@ func LeafIsSentBy(leaf []byte, member uint64) bool {
 }
 
 // DecodeLeaf returns what AppendLeaf and Progress.Append were given.
-func DecodeLeaf(leaf []byte) (Instruction, Outcome, Progress, error) {
-	if len(leaf) == 0 || !Outcome(leaf[0]).Known() {
-		return Instruction{}, 0, Progress{}, invalid("outcome", "is not known")
+func DecodeLeaf(leaf []byte) (in Instruction, _ Outcome, _ Progress, _ error) {
+	outcome, progress, err := in.ParseLeaf(bytes.Clone(leaf))
+	if err != nil {
+		return Instruction{}, 0, Progress{}, err
 	}
-	var in Instruction
-	r := wire.NewReader(bytes.Clone(leaf))
+	return in, outcome, progress, nil
+}
+
+// ParseLeaf is DecodeLeaf in place. The instruction then refers to the leaf, which must not change.
+func (in *Instruction) ParseLeaf(leaf []byte) (Outcome, Progress, error) {
+	if len(leaf) == 0 || !Outcome(leaf[0]).Known() {
+		return 0, Progress{}, invalid("outcome", "is not known")
+	}
+	r := wire.NewReader(leaf)
 	r.Take(1 + len(Salt{}))
 	in.readBody(r)
 	progress := ReadProgress(r)
 	if progress.SaysMoreThanClock() && !in.Kind.hasProgress() {
 		r.Fail("this instruction can have no progress")
 	}
-	if err := in.finish(r); err != nil {
-		return Instruction{}, 0, Progress{}, err
-	}
-	return in, Outcome(leaf[0]), progress, nil
+	return Outcome(leaf[0]), progress, in.finish(r)
 }

@@ -51,7 +51,7 @@ func Seal(chainID [32]byte, random io.Reader, drafts ...Draft) (Sealed, error) {
 }
 
 const (
-	usualBodySize = 96
+	usualBodySize = 128
 	// framingLoad is the most that an envelope's mark, count and seed add to its load.
 	framingLoad = 3 + SealWeight*seedSize
 )

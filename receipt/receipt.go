@@ -10,6 +10,7 @@
 package receipt
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -93,15 +94,15 @@ func orderOf(sides uint64, length int) uint32 {
 }
 
 // receiptOf decodes a leaf that has been proven. The caller adds the proof.
-func (b *Block) receiptOf(leaf []byte) (*Receipt, error) {
+func (b *Block) receiptOf(leaf []byte) (_ *Receipt, err error) {
 	if b.isFormat1 {
 		return b.format1Receipt(leaf)
 	}
-	in, outcome, progress, err := instruction.DecodeLeaf(leaf)
-	if err != nil {
+	r := &Receipt{Block: b}
+	if r.Outcome, r.Progress, err = r.Instruction.ParseLeaf(bytes.Clone(leaf)); err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
-	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress}, nil
+	return r, nil
 }
 
 // AsOf returns the time at which the outcome counts, in Unix milliseconds. That is the
