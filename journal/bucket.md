@@ -16,6 +16,23 @@ A volume has each outcome once in its block, and once more for each party, sorte
 
 **Encryption.** The age format can be read in parts, but takes three requests to open and can't skip what it has compressed. So objects are frames, each compressed and sealed with XChaCha20-Poly1305, and age only wraps the key. We took the AWS SDK's S3 package without its `config` package, so that the chain of credentials isn't linked at all. We compared no other client.
 
+## Rotating the key
+
+| Option | Why not, or why |
+|---|---|
+| Copy everything to a new bucket (argued) | It takes twice the room, and nothing is under the new key until all is. The refs' fingerprints and the bucket's id come from the key, so every index would have to be made again. |
+| Wrap one lasting key anew (argued) | Whoever has that key goes on reading. |
+| **A list of secrets, of which the newest seals** | Chosen. A reader tries each on an object's head, so no object changed its form. The first still gives the id, the fingerprints and the pieces' names. |
+
+Sealing `settings` anew is the moment of change, and comes after the new key is in `key.age`. A node writes only if its newest secret opens `settings`, so nothing is ever under a secret that can't be recovered.
+A leaked first secret still lets a member choose refs that crowd one shard of the index, which slows lookups there.
+
+## A large statement
+
+A day of 640,000 movements in 43,200 blocks took 7.0 s from a disk. The node took 85 µs a block, one block after another, and the desk then 1.3 s to write the CSV.
+The node now reads old blocks past the cache of readers, and trusts their checksums in place of hashing each group of leaves: the desk hashes them anyway. A page has up to 128 blocks, and the desk makes its rows on all cores. We did not time these apart.
+From a disk a statement still reads every block of the day, so it grows with the market. In a bucket it doesn't.
+
 ## What it costs
 
 Making volumes took 5.4 µs a transfer on a busy machine, half of it in zstd at its fastest level. That was before the seeds. It runs at a low priority and rests in between. We did not try a quicker codec.

@@ -160,16 +160,14 @@ func (s *syncSession) requestManifest(least uint64) {
 }
 
 // weigh decides whether to fetch the checkpoint. It does if no peer delivers the next block, or if a snapshot sync is
-// quicker than replaying. It saves fetching and executing the instructions, each of which used a ref, and verifying the blocks' proofs.
+// quicker than replaying.
 func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *replica.Manifest, errand replica.Errand) {
 	s.withdrawRequests(snapshot)
 	if manifest.Height <= s.height() {
 		s.snapshot = nil
 		return
 	}
-	saved := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(errand.SkippedRefs)*(instructionCost+upkeepCost)
-	saved += forBytes(int(errand.SkippedRefs)*instructionSize, s.transferTime(manifest))
-	if !snapshot.forced && !s.nextBlockIsGone() && saved <= s.costOfSnapshotSync(manifest, errand) {
+	if !snapshot.forced && !s.nextBlockIsGone() && s.costOfReplay(manifest, errand) <= s.costOfSnapshotSync(manifest, errand) {
 		s.snapshot = nil
 		return
 	}
@@ -213,6 +211,13 @@ func (s *syncSession) transferTime(manifest *replica.Manifest) time.Duration {
 	serving := s.fetcher.count(offersCheckpoint(manifest.Height))
 	crowd := s.fetcher.count(func(h holdings) bool { return h != holdings{} && h.newest < manifest.Height })
 	return pieceTransfer * time.Duration(crowd+1) / time.Duration(max(serving, 1))
+}
+
+// costOfReplay estimates how long it would take to verify the blocks up to a checkpoint, and to fetch and execute their
+// instructions, each of which used a ref.
+func (s *syncSession) costOfReplay(manifest *replica.Manifest, errand replica.Errand) time.Duration {
+	work := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(errand.SkippedRefs)*(instructionCost+upkeepCost)
+	return work + forBytes(int(errand.SkippedRefs)*instructionSize, s.transferTime(manifest))
 }
 
 // costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. For a whole one that is never less
