@@ -51,8 +51,17 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	if !f.tunesCollector() {
 		return nil
 	}
-	for {
-		theCollector.tune(f.slack)
+	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	for percent := 0; ; {
+		runtimemetrics.Read(heap)
+		live, slack := heap[0].Value.Uint64(), f.slack(heap[1].Value.Uint64())
+		slack = min(slack, max(roomyHeap-min(live, roomyHeap), live/tightParts))
+		if wanted := int(max(100*slack/max(live, slack), leastSlackPercent)); wanted != percent {
+			percent = wanted
+			tuning.Lock()
+			debug.SetGCPercent(percent)
+			tuning.Unlock()
+		}
 		select {
 		case <-nextCollection():
 		case <-ctx.Done():
@@ -67,64 +76,15 @@ func (f *front) tunesCollector() bool { return f.OwnsProcess && os.Getenv("GOGC"
 // all that has been loaded so far.
 func (f *front) whileLoading(load func()) {
 	if f.tunesCollector() {
-		defer theCollector.tune(f.slack)
-		defer theCollector.pause()()
+		tuning.Lock()
+		defer tuning.Unlock()
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	}
 	load()
 }
 
-// A collector sets the percentage of Go's garbage collector.
-type collector struct {
-	mutex   sync.Mutex
-	percent int
-	// loaded is how far the heap grew in the last pause, which followed so many cycles. It counts as live until the next.
-	loaded, cycles uint64
-}
-
-var theCollector collector
-
-type heapReading struct{ live, scanned, allocated, cycles uint64 }
-
-func readHeap() heapReading {
-	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
-	runtimemetrics.Read(heap)
-	return heapReading{heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64(), heap[3].Value.Uint64()}
-}
-
-func (c *collector) tune(slackFor func(scanned uint64) uint64) {
-	const leastHeap = 4 << 20 // Go takes its percentage of no less.
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	heap := readHeap()
-	if heap.cycles != c.cycles {
-		c.loaded = 0
-	}
-	live := heap.live + c.loaded
-	slack := min(slackFor(heap.scanned), max(roomyHeap-min(live, roomyHeap), live/tightParts))
-	wanted := max(100*slack/max(live, slack), leastSlackPercent)
-	if c.loaded > 0 {
-		wanted = max(wanted, (100*c.loaded+wanted*live)/max(heap.live, leastHeap))
-	}
-	if int(wanted) != c.percent {
-		c.percent = int(wanted)
-		debug.SetGCPercent(c.percent)
-	}
-}
-
-// pause stops collections until its result has been called, and then tune.
-func (c *collector) pause() (end func()) {
-	c.mutex.Lock()
-	c.percent = -1
-	debug.SetGCPercent(c.percent)
-	before := readHeap()
-	return func() {
-		defer c.mutex.Unlock()
-		if before.cycles != c.cycles {
-			c.loaded = 0
-		}
-		c.loaded, c.cycles = c.loaded+readHeap().allocated-before.allocated, before.cycles
-	}
-}
+// tuning is held by whoever sets the collector's percentage.
+var tuning sync.Mutex
 
 // nextCollection returns a channel that is closed when the next collection has ended.
 func nextCollection() <-chan struct{} {
