@@ -140,9 +140,8 @@ type Node struct {
 	executor
 	lagging
 	currency
-	pings      pings
-	rightOfWay rightOfWay
-	steps      timeline.Timeline
+	pings pings
+	steps timeline.Timeline
 
 	// now is the time of the last message or job. It is kept for channel.Ban, which is not given the time.
 	now time.Time
@@ -245,7 +244,7 @@ func (n *Node) start(now time.Time) {
 	n.pool = mempool.New(mempool.Config{
 		Network: c.History.Current(), Self: n.self, Final: n.final.Height, FinalTime: n.final.Time,
 		Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &n.health,
-		Jobs: forPool{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
+		Jobs: jobs{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
 		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: newBatchers(n),
 		CatchingUp:  func(now time.Time) bool { return n.catchUp.Progressing(now) },
 		MayDispatch: n.replica.MayDispatch,
@@ -307,7 +306,6 @@ func (n *Node) take(now time.Time, notice link.Notice) {
 	case link.Standing:
 		n.takeStanding(now, notice)
 	case link.Opening:
-		n.rightOfWay.opening, n.rightOfWay.interval = notice.At, n.electorate().Parameters.BlockInterval.Duration()
 		n.pool.NextOpening(now, notice.At, notice.Proposer)
 	case link.Correction:
 		n.correction.Store(&correction{notice, now})
@@ -378,7 +376,7 @@ func (n *Node) Deadline() time.Time {
 	if n.halted() {
 		return time.Time{}
 	}
-	return timer.FirstDeadline(n.poolDeadline(), n.catchUp.Deadline(), n.patienceEnds(), n.heldUntil, n.rightOfWay.resumeAt)
+	return timer.FirstDeadline(n.poolDeadline(), n.catchUp.Deadline(), n.patienceEnds(), n.heldUntil)
 }
 
 func (n *Node) poolDeadline() time.Time {
@@ -400,7 +398,6 @@ func (n *Node) settle(now time.Time) {
 	if n.config.Observer && !n.halted() {
 		n.startNextJob(now)
 	}
-	n.rightOfWay.proceed(now, jobs{n})
 	n.publish()
 }
 
@@ -433,10 +430,6 @@ type inBackground struct{ *Node }
 
 func (b inBackground) Start(slow job.Job) {
 	slow.Background = slow.Lane != job.Ledger && slow.Lane != job.Check || !b.catchUp.IsPressing()
-	if tries("c") && slow.Lane != job.Serve || tries("s") && slow.Lane == job.Serve && slow.Cost > 0 {
-		b.rightOfWay.waiting = append(b.rightOfWay.waiting, slow)
-		return
-	}
 	jobs(b).Start(slow)
 }
 

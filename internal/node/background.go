@@ -1,9 +1,7 @@
 package node
 
 import (
-	"os"
 	"runtime"
-	"strings"
 	"sync"
 )
 
@@ -23,9 +21,7 @@ var cores = runtime.GOMAXPROCS(0)
 // places than cores, and the kernel does the choosing.
 func favourBlocksInFlight() *background {
 	const usualBackgroundJobs = 2
-	if !strings.Contains(os.Getenv("TIDEWATER_TRIAL"), "e") {
-		lowerPriority(ledgerNiceness)
-	}
+	lowerPriority(ledgerNiceness)
 	runtime.GOMAXPROCS(cores + usualBackgroundJobs)
 	return new(background)
 }

@@ -28,9 +28,7 @@ package catchup
 import (
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
@@ -186,9 +184,6 @@ func (s *Service) Active() bool { return s.session != nil }
 // and each second that it takes leaves another to replay. So should a return that has taken longer than usual.
 func (s *Service) IsPressing() bool {
 	session := s.session
-	if strings.Contains(os.Getenv("TIDEWATER_TRIAL"), "b") {
-		return session != nil && session.progressAt.Sub(session.began) >= 10*time.Second
-	}
 	return session != nil && (session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
 }
 
