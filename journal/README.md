@@ -69,6 +69,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
 | [expiry](expiry.md) | Why an expired instruction leaves its ref unused (superseded) |
 | [checkpoint-log](checkpoint-log.md), [checkpoints](checkpoints.md) | Checkpoints and returns that cost what has changed; the first design, which wrote the whole state |
+| [deep-return](deep-return.md) | Where a return to 20 million positions spends its time; packing pieces |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return (superseded) |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
 | [bucket](bucket.md) | Old history in an object store: volumes, their index, and whether it holds at 4 billion |

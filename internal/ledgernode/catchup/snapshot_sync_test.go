@@ -28,7 +28,7 @@ func TestABulkRequestCostsTheBudgetLess(t *testing.T) {
 	now := time.Now()
 	for bulk, want := range map[bool]time.Duration{false: 2 * time.Second, true: time.Second} {
 		s := newServer(new(Config))
-		if s.charge(now, queued{message: message{kind: askState, bulk: bulk}}, 2*mostRate); (s.budget.freeAt.Sub(now) + burstTime).Truncate(time.Second) != want {
+		if s.charge(now, queued{1, message{kind: askState, bulk: bulk}}, 2*mostRate); (s.budget.freeAt.Sub(now) + burstTime).Truncate(time.Second) != want {
 			t.Errorf("with bulk %v the budget is spent for %v", bulk, s.budget.freeAt.Sub(now))
 		}
 	}
