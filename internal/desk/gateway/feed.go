@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -95,6 +96,17 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 		return fmt.Errorf("the member's history from height %d is slow to come", g.Progress.Cursor.Height)
 	}
 	return r.failure
+}
+
+// nextToBeAnswered returns the entries of a turn's worth of the outcomes that have been read, each once.
+func (g *Gateway) nextToBeAnswered() (entries []*entry) {
+	outcomes := cmp.Or(g.reading.page, new(receipt.FeedPage)).Outcomes
+	for _, next := range outcomes[:min(len(outcomes), turnSize)] {
+		if e := g.Entries.rows[next.Instruction.Ref]; e != nil && g.isOwn(&next.Instruction) && !slices.Contains(entries, e) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
 }
 
 // hasPage takes the next page, if it needs one and one has come.

@@ -199,23 +199,35 @@ func (f folders) readClaimed(name string) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(opened, 0, iso20022.MaxSize+1))
 }
 
-// stage writes files side by side, so that their waits for the disk overlap. start runs each writer.
+// stage writes files durably. start runs each writer.
 func (f folders) stage(files []output, start func(func())) error {
-	failures := make([]error, len(files))
-	sideBySide(start, len(files), func(i int) { failures[i] = f.write(files[i]) })
-	if err := cmp.Or(failures...); err != nil || len(files) == 0 {
-		return err
+	const maxOpen = 512
+	for some := range slices.Chunk(files, maxOpen) {
+		if err := f.writeAll(some, start); err != nil {
+			return err
+		}
+	}
+	if len(files) == 0 {
+		return nil
 	}
 	return f.sync(stagedFolder)
 }
 
-func (f folders) write(staged output) error {
-	created, err := f.fs.Create(f.path(stagedFolder, staged.name))
-	if err != nil {
-		return err
-	}
-	_, err = created.Write(staged.encode())
-	return errors.Join(err, created.Sync(), created.Close())
+// writeAll syncs no file until it has written them all, so that the file system commits them together.
+func (f folders) writeAll(files []output, start func(func())) error {
+	created, failures := make([]disk.File, len(files)), make([]error, len(files))
+	sideBySide(start, len(files), func(i int) {
+		if created[i], failures[i] = f.fs.Create(f.path(stagedFolder, files[i].name)); failures[i] == nil {
+			_, failures[i] = created[i].Write(files[i].encode())
+			disk.StartLastSync(created[i])
+		}
+	})
+	sideBySide(start, len(files), func(i int) {
+		if created[i] != nil {
+			failures[i] = errors.Join(failures[i], created[i].Sync(), created[i].Close())
+		}
+	})
+	return cmp.Or(failures...)
 }
 
 func (f folders) deliver(names []string) error {

@@ -282,7 +282,9 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	g.writeStatements()
 	// Messages don't wait for the outcomes that are still to be read: another member can add to those without end.
 	trouble = cmp.Or(trouble, g.readMessages())
-	if err = g.commit(); err != nil {
+	parsing := g.parseForNextTurn()
+	err = g.commit()
+	if <-parsing; err != nil {
 		return trouble, err
 	}
 	g.send(ctx)

@@ -91,6 +91,18 @@ func (g *Gateway) readAhead(first int) (others int) {
 	return others
 }
 
+// parseForNextTurn parses the messages that the next turn will take or answer, while this one waits for the disk. It closes
+// the channel when it has done.
+func (g *Gateway) parseForNextTurn() <-chan struct{} {
+	next, answered, done := g.queue[:min(len(g.queue), turnSize)], g.nextToBeAnswered(), make(chan struct{})
+	g.start(func() {
+		defer close(done)
+		sideBySide(g.start, len(answered), func(i int) { answered[i].parsed = answered[i].source() })
+		sideBySide(g.start, len(next), func(i int) { next[i].parsed = g.parse(next[i]) })
+	})
+	return done
+}
+
 func (g *Gateway) glance(q *queued) {
 	data, _ := g.folders.readClaimed(q.name)
 	if id := iso20022.GlanceAtTxID(data); id != "" {

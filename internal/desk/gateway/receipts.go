@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -93,7 +94,11 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 // keepProof files a proof under the name of the last reply.
 func (g *Gateway) keepProof(label string, kind iso20022.Kind, proof json.Marshaler) {
 	name := numbered(g.Progress.Written, string(kind), label) + receiptSuffix
-	g.replies = append(g.replies, output{name, func() []byte { return append(encoded(json.MarshalIndent(proof, "", "  ")), '\n') }})
+	g.replies = append(g.replies, output{name, func() []byte {
+		var text bytes.Buffer // MarshalIndent would first scan it all once more.
+		err := json.Indent(&text, encoded(proof.MarshalJSON()), "", "  ")
+		return append(encoded(text.Bytes(), err), '\n')
+	}})
 }
 
 // encoded returns the text of an encoded proof, and panics on an error. The proof has been verified, so only a bug can

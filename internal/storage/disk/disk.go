@@ -48,6 +48,13 @@ type File interface {
 	Sync() error
 }
 
+// StartLastSync is StartSync for a file that will grow no more, so that its last page need not wait.
+func StartLastSync(file File) {
+	if real, can := file.(interface{ startSyncUpTo(int64) }); can {
+		real.startSyncUpTo(file.Size())
+	}
+}
+
 // UnfinishedSuffix ends the name of a file that Replace has not finished.
 // Whoever lists a directory at start-up may remove such files.
 const UnfinishedSuffix = ".unfinished"

@@ -8,14 +8,17 @@ import (
 
 func (f *osFile) StartSync() {
 	// The last, partial page is left alone: the next append would have to wait for it.
-	whole := f.Size() &^ int64(os.Getpagesize()-1)
+	f.startSyncUpTo(f.Size() &^ int64(os.Getpagesize()-1))
+}
+
+func (f *osFile) startSyncUpTo(end int64) {
 	raw, err := f.SyscallConn()
-	if err != nil || whole == 0 {
+	if err != nil || end == 0 {
 		return
 	}
 	// Only a hint. Sync reports whatever goes wrong with the writing.
 	_ = raw.Control(func(descriptor uintptr) {
-		_ = unix.SyncFileRange(int(descriptor), 0, whole, unix.SYNC_FILE_RANGE_WRITE)
+		_ = unix.SyncFileRange(int(descriptor), 0, end, unix.SYNC_FILE_RANGE_WRITE)
 	})
 }
 
