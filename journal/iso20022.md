@@ -89,3 +89,19 @@ So were instructions in bonds that nobody had issued. A depository would refuse 
 
 All seventy then went through a gateway on four validators, before the fix, and one trade was matched and settled. All 86 replies were valid against ISO's schemas. A custodian would
 miss two things in them: a reference of the depository's own, and which of the two accounts a `SAFE` from the ledger is about.
+
+## The three interfaces, on 10 rows and 100,000
+
+One validator and the desk shared three cores of a busy machine, with blocks 2 s apart. Each row was a free delivery that settled at once. These are single runs.
+
+| | 10 rows | 100,000 | Its CPU | What bounds it |
+|---|---|---|---|---|
+| `submit` | 2.6 s | 8.1 s | 8.7 s | CPU, and a block |
+| TypeScript | 2.2 s | 26.6 s | 12.1 s | A node lets one address wait for 8,192 outcomes, which makes 13 blocks, or 26 s. The client uses up to four pairs of nodes, so with eight relays it should be its CPU. |
+| The gateway | 3.3 s | 71 s | 113 s | Three synced files, five renames and two parses of XML for each message |
+
+The gateway was the worst. A synced file of 3 KB took 145 to 165 µs with 32 writers that each synced at once, 64 to 89 µs if all were written and started first, and 49 to 62 µs with one `syncfs`.
+We chose the second, since `syncfs` waits for other programs' data too, and a hold would wait with it. So the files alone are a floor of about 20 s. It also parses the next turn's messages while this turn waits for the disk.
+Together those took 20,000 messages from 19.5 and 18.3 s to 12.6 and 12.0 s, in turn. We did not time them apart. `GOGC=300` saved no time, and cost 200 MB.
+
+What is left of its CPU: a quarter each for system calls and `encoding/xml`, and a tenth each for JSON and the collector.

@@ -87,7 +87,7 @@ func (d *delivery) show(command *cobra.Command, c *client.Client, r *receipt.Rec
 	if d.json {
 		unprinted = cli.PrintJSON(command.OutOrStdout(), r)
 	} else {
-		unprinted = printFields(command.OutOrStdout(), inPlainWords(r.Fields(), &r.Instruction, baseOf(c.Verifier().History(), &r.Instruction)))
+		unprinted = printFields(command.OutOrStdout(), inPlainWords(fieldsForPeople(r), &r.Instruction, baseOf(c.Verifier().History(), &r.Instruction)))
 	}
 	return errors.Join(unprinted, saveJSON(d.receipt, r))
 }

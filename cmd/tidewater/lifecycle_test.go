@@ -68,5 +68,6 @@ func TestAFileOfDatedTrades(t *testing.T) {
 	expect("submit day.csv --key 1.key --json", `"outcome": "open", "step": "awaiting date"`, "")
 	expect("cancel --key 1.key --ref A1 --target A --no-wait", "step cancellation requested", "")
 	expect("cancel --key 2.key --ref C1 --target C", "outcome settled", "")
+	expect("cancel --key 2.key --ref C1 --target C", "meaning C is cancelled", "")
 	expect("submit day.csv --key 1.key", "line 2 (A): cancelled", "did not settle")
 }

@@ -49,7 +49,7 @@ func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {
 	if asJSON {
 		return cli.PrintJSON(output, r)
 	}
-	return printFields(output, r.Fields())
+	return printFields(output, fieldsForPeople(r))
 }
 
 // saveJSON writes a value to a file as indented JSON. It does nothing if the path is empty.

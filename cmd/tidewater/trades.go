@@ -45,6 +45,7 @@ Check the terms against your own record before you match them.`,
 				if d.json {
 					return cli.PrintJSON(command.OutOrStdout(), describeTrades(open, nearMisses(c, open)))
 				}
+				defer nameCounterparties(command.ErrOrStderr(), c.Verifier().Genesis(), signer.Member, open)
 				return printTrades(command.OutOrStdout(), c.Verifier().Genesis().Calendar(), signer.Member, open, nearMisses(c, open))
 			})
 		},

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A receipt says "settled" of anything that has been done, and programs rely on that. A desk says it only of what moves assets.
+var meanings = map[instruction.Kind]string{
+	instruction.Cancel:  "is cancelled",
+	instruction.Hold:    "has been put on hold",
+	instruction.Release: "has been released",
+	instruction.Modify:  "has been changed",
+}
+
+// fieldsForPeople are a receipt's fields, and what a request has done to its target.
+func fieldsForPeople(r *receipt.Receipt) []receipt.Field {
+	if meaning := meanings[r.Instruction.Kind]; meaning != "" && r.Outcome == instruction.Settled {
+		return append(r.Fields(), receipt.Field{Name: "meaning", Value: r.Instruction.Target + " " + meaning})
+	}
+	return r.Fields()
+}
+
+// nameCounterparties prints the names of the founders that a member's open trades are with.
+func nameCounterparties(output io.Writer, file *genesis.File, member uint64, open client.OpenTrades) {
+	named := map[uint64]bool{}
+	for _, t := range open.Trades {
+		if in := &t.Instruction; in.Kind.HasFrom() && in.Kind.HasTo() {
+			named[in.From.Member], named[in.To.Member] = true, true
+		}
+	}
+	for _, founder := range file.Members {
+		if named[founder.ID] && founder.ID != member && founder.Name != "" {
+			fmt.Fprintf(output, "Member %d is %s.\n", founder.ID, printable(founder.Name))
+		}
+	}
+}
