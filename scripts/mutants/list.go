@@ -131,7 +131,7 @@ var mutants = []mutant{
 	{"an account that doesn't exist gets a statement", gateway + "/statements.go",
 		`period.Shows(wanted.Account)`, `true`, []string{gateway}},
 	{"the gateway does not sync a reply before it commits it", gateway + "/folders.go",
-		`errors.Join(err, created.Sync(), created.Close())`, `errors.Join(err, created.Close())`, []string{gateway}},
+		`created[i].Sync(), `, ``, []string{gateway}},
 	{"the gateway acts on a commit that is not synced", gateway + "/journal.go",
 		`err = j.file.Sync()`, `j.file.StartSync()`, []string{gateway}},
 	{"the gateway sends an instruction before it has saved it", gateway + "/gateway.go",
