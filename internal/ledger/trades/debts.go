@@ -16,6 +16,8 @@ type debts struct {
 	risks []risks
 }
 
+const shortAssetBits = 24
+
 // risks count a member's open trades by which the clock may take an amount that is not known yet.
 type risks struct {
 	// A sale may raise a market claim at a record time, and a repo at a repayment.
@@ -51,7 +53,7 @@ func (d *debts) wordOf(key state.PositionKey) uint64 {
 		asset = uint64(d.assets.Len() + 1)
 		d.assets.Set(key.Asset, asset)
 	}
-	return key.Word()<<classBits | asset
+	return key.Word()<<shortAssetBits | asset
 }
 
 // owesAlike reports whether two versions of a trade count the same, as they do after most steps. Either may be nil.
@@ -111,8 +113,13 @@ func (d *debts) risksOf(member uint32) *risks {
 
 func (d *debts) prefetch(t *trade) {
 	for leg := range t.moving {
-		d.owed.Prefetch(d.wordOf(leg.from))
+		d.prefetchOne(leg.from)
 	}
+}
+
+// prefetchOne gives no number to a new asset, since that may not exist.
+func (d *debts) prefetchOne(key state.PositionKey) {
+	d.owed.Prefetch(key.Word()<<shortAssetBits | d.assets.Get(key.Asset))
 }
 
 // noteDebts puts on the agenda how an instruction has changed what is owed, so that the clock sees that in its turn.

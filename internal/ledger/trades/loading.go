@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -110,7 +112,13 @@ func (r *Register) Index(beside func(func())) *Queues {
 func QueuesOf(r *Register) *Queues {
 	q := &Queues{alarms: alarms{newest: r.numbered}}
 	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
-	for _, t := range r.byNumber.All() {
+	all := r.all()
+	q.debts.owed = hashtable.New(len(all))
+	for i, t := range all {
+		if i+2*stepsApart < len(all) {
+			prefetch.Whole(all[i+2*stepsApart])
+			q.debts.prefetch(all[i+stepsApart])
+		}
 		f := r.filingOf(t)
 		keys := f.keys()
 		if q.replaceInRest(filing{}, f, &queueKeys{}, &keys); keys.short != (shortKey{}) {

@@ -36,6 +36,10 @@ func (x *Run) Reach(p *state.Prepared) {
 			maySettle = false
 		}
 	}
+	if p.Schedule.Due > x.Now || p.Schedule.Wait {
+		x.queues.debts.prefetchOne(state.PositionKey{Party: p.FromGuess.Party, Asset: p.Bond})
+		x.queues.debts.prefetchOne(state.PositionKey{Party: p.ToGuess.Party, Asset: p.Cash})
+	}
 	x.Update.Reach(p, maySettle)
 }
 

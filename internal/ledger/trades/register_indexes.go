@@ -107,6 +107,14 @@ func (r *Register) index(old, next *trade) {
 	}
 }
 
+func (r *Register) all() []*trade {
+	all := make([]*trade, 0, r.Len())
+	for _, t := range r.byNumber.All() {
+		all = append(all, t)
+	}
+	return all
+}
+
 func (r *Register) indexAfresh() {
 	r.byMember = make([][]uint64, len(r.byMember))
 	r.fillIndexes()
@@ -115,10 +123,7 @@ func (r *Register) indexAfresh() {
 // fillIndexes needs byMember's lists to be empty.
 func (r *Register) fillIndexes() {
 	r.byRef = newRefIndex(r.refs)
-	all := make([]*trade, 0, r.Len())
-	for _, t := range r.byNumber.All() {
-		all = append(all, t)
-	}
+	all := r.all()
 	for i, t := range all {
 		if i+2*stepsApart < len(all) {
 			prefetch.Whole(all[i+2*stepsApart])
