@@ -41,6 +41,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [throughput](throughput.md) | What limited the rate, before every relay batched (partly superseded) |
 | [cometbft](cometbft.md) | Making the comparison fair |
 | [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block (partly superseded) |
+| [funded-trades](funded-trades.md) | Funded trades overtake a backlog, the night costs half, and a larger last window |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
@@ -401,9 +402,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [281](bugs/bug-281-replicated-by-another-batch.md) | a restarted relay could wrongly say that a submission was replicated | mended |
 | [282](bugs/bug-282-link-to-a-ref-taken-first.md) | a link binds to a ref that a colleague has taken first | mended |
 | [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | mended |
-| [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delays everyone's dated trades at midnight | **open** |
+| [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delayed a stranger's funded trade at midnight | mended |
 | [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | mended |
 | [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | **open** |
+| [287](bugs/bug-287-netting-waits-for-a-hostile-night.md) | a trade that needs netting waits for one member's hostile night | **open** |
+| [288](bugs/bug-288-held-back-for-an-empty-claim.md) | netting held a whole window back for a claim that could not settle | mended |
 
 | What no design can mend | |
 |---|---|

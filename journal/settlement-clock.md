@@ -124,7 +124,9 @@ Most of that was the growing of lists in memory that the VM had never touched. W
 
 A due trade of the night takes 13 µs, or 12 with huge pages. Half of that is about 25 operations on five B-trees, and a quarter is the windows' searches.
 
-## Two targets that we still miss
+## Two targets that we missed at first
+
+[funded-trades.md](funded-trades.md) takes both up again, and has the newer figures.
 
 **The tenth of a point.** We tried again, on three seeds of 100,000 trades in chains. Nearly any change moves the value by ±0.2, in no steady direction.
 

@@ -1,9 +1,9 @@
-# Bug 284: one member's spare room delays everyone's dated trades at midnight
+# Bug 284: one member's spare room delayed a stranger's funded trade at midnight
 
-**Known issue.** A member that fills its 2^20 places of spare room with a gridlock makes a stranger's funded dated payment 160 s late, as a business day starts. The aim is 4 s. No ending changes, and immediate transfers don't wait.
+**How it showed.** A member that filled its 2^20 places of spare room with a gridlock made a stranger's funded dated payment 160 s late, as a business day started.
 
-**Cause.** The clock finishes one moment before the next, and the moment has all of those trades.
+**Cause.** Every dated trade went through a cycle, and the clock finishes one moment before the next.
 
-**Not mended.** A limit on what one member may have falling due at once would have to be about 25,000 trades, and would refuse an honest member's night. [settlement-clock.md](../settlement-clock.md#two-targets-that-we-still-miss) sketches how a covered trade could overtake the moment.
+**Fix.** [A funded trade](../funded-trades.md) settles as it falls due, also ahead of the clock. It is now 0 s late. Other trades still wait: see [287](bug-287-netting-waits-for-a-hostile-night.md).
 
-**Test.** `TestOneHostileMemberAtMidnightDelaysAStrangerByAtMostFourSeconds`, with a sixteenth of the room. `BenchmarkHostile/one-at-midnight` has all of it.
+**Test.** `TestOneHostileMemberAtMidnightDelaysAStrangerByAtMostFourSeconds`, and the script `funded`.

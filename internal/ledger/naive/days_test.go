@@ -27,11 +27,20 @@ var (
 
 var budgets = []int{1, 3_000, 20_000, 100_000, 1_000_000}
 
+// seeds returns those that the flags ask for, and those of days that once failed.
+func seeds() []uint64 {
+	all := []uint64{175, 579, 1904, 3392, 3727, 6485}
+	for day := range *days {
+		all = append(all, *firstDay+day)
+	}
+	return all
+}
+
 func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 	var seen sync.Map
 	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
 	t.Run("day", func(t *testing.T) {
-		for seed := *firstDay; seed < *firstDay+*days; seed++ {
+		for _, seed := range seeds() {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				d := newDay(seed, validators)

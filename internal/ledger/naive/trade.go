@@ -159,7 +159,14 @@ func (t *trade) hold() {
 func byAsset(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
 
 func byBond(a, b *trade) int {
-	return cmp.Or(byAsset(a.transfer().ISIN, b.transfer().ISIN), a.number-b.number)
+	return cmp.Or(byAsset(a.transfer().ISIN, b.transfer().ISIN), a.claimsFirst()-b.claimsFirst(), a.number-b.number)
+}
+
+func (t *trade) claimsFirst() int {
+	if t.isClaim() {
+		return 0
+	}
+	return 1
 }
 
 func byUrgency(a, b *trade) int {

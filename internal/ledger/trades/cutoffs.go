@@ -84,19 +84,18 @@ func failingStep(before instruction.Outcome) instruction.Outcome {
 	return instruction.Failing
 }
 
-// postpone has a trade that is due on an added holiday await the next business day, and reports whether it did.
+// postpone rolls a due trade if an added holiday has put off its due time or its last moment, and reports whether one has.
 func (x *Run) postpone(old *trade) bool {
-	if !x.IsAddedHoliday(old.due) {
+	if !x.IsAddedHoliday(old.due) && x.lastMoment(old) == old.lapse {
 		return false
 	}
 	t := new(*old)
-	switch ending := x.roll(t); {
-	case ending != 0:
+	if ending := x.roll(t); ending != 0 {
 		x.end(old, ending)
-	case t.due != old.due:
+	} else {
 		x.replace(old, t)
 	}
-	return t.due != old.due
+	return true
 }
 
 // followNewHours rolls a trade as new cut-offs come into force, and reports whether it did. One that has entered since has

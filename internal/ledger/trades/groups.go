@@ -158,6 +158,11 @@ func (x *Run) settleGroup(group []*trade, plan *state.Plan) {
 		}
 	}
 	netted := plan.Move()
+	for _, t := range group {
+		for leg := range t.moving {
+			x.Credited(x.PlaceOf(leg.from)) // With less, it may offer a smaller trade that has precedence.
+		}
+	}
 	x.bookTogether(slices.Values(group), netted)
 	for i := 0; invariant.Enabled && i < len(group); i++ {
 		x.checkGroupHasEnded(group[i])

@@ -74,8 +74,7 @@ func (x *Run) nextFresh() (fresh []*trade) {
 		fresh = fresh[:len(fresh)-last]
 	}
 	if len(fresh) > 0 {
-		end := fresh[len(fresh)-1]
-		p.next = freshKey{end.bond, end.number}.successor()
+		p.next = fresh[len(fresh)-1].freshKey().successor()
 	}
 	return fresh
 }

@@ -24,7 +24,16 @@ func priorityIn(word uint64) instruction.Priority {
 	return priorityOf(word % (1 << classBits) >> dayBits)
 }
 
-// A datedKey is a trade's due time, bond and number.
+// seniority is a trade's number, but puts the market claims first. A claim is numbered when the clock raises it, so the
+// budget decides which instructions have lower numbers.
+func (t *trade) seniority() uint64 {
+	if t.kind == instruction.Claim {
+		return t.number
+	}
+	return 1<<numberBits | t.number
+}
+
+// A datedKey is a trade's due time, bond and seniority.
 type datedKey [3]uint64
 
 // A datedTrade has a copy of the trade's lapse and sender, so that going through a night's need not load them.
@@ -34,7 +43,7 @@ type datedTrade struct {
 	sender uint32
 }
 
-func (t *trade) datedKey() datedKey { return datedKey{uint64(t.due), t.bond, t.number} }
+func (t *trade) datedKey() datedKey { return datedKey{uint64(t.due), t.bond, t.seniority()} }
 
 func (k datedKey) time() int64 { return int64(k[0]) }
 
@@ -44,8 +53,10 @@ type alarmKey [2]uint64
 func (k alarmKey) time() int64    { return int64(k[0]) }
 func (k alarmKey) number() uint64 { return k[1] }
 
-// A freshKey is a trade's bond and number.
+// A freshKey is a trade's bond and seniority.
 type freshKey [2]uint64
+
+func (t *trade) freshKey() freshKey { return freshKey{t.bond, t.seniority()} }
 
 func (k freshKey) successor() freshKey { return freshKey{k[0], k[1] + 1} }
 

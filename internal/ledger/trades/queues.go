@@ -135,7 +135,7 @@ func (f filing) keys() (keys queueKeys) {
 		return queueKeys{dated: f.datedKey()}
 	}
 	if f.fresh {
-		keys.fresh = freshKey{f.bond, f.number}
+		keys.fresh = f.freshKey()
 	}
 	if f.lacking == 0 || f.wakes != 0 {
 		return keys

@@ -23,7 +23,7 @@ type turn struct {
 	names [2]instruction.RefKey
 	// taken says which of its links' refs had been used.
 	taken [2]bool
-	// matches says that it is a side whose other side was open.
+	// matches says that it is a side whose other side was open, or awaited its turn too.
 	matches bool
 }
 
@@ -76,6 +76,7 @@ func (a *awaited) count(waiting *trade, change int) {
 	}
 	if waiting.kind.OneSided() {
 		add(waiting.termsWord())
+		add(new(waiting.matchKey(waiting.kind)).hash())
 	}
 }
 
@@ -85,6 +86,11 @@ func (a *awaited) hasRef(key instruction.RefKey) bool {
 
 func (a *awaited) hasTermsOf(side *trade) bool {
 	return a.counts.Len() > 0 && side.kind.OneSided() && a.counts.Get(side.termsWord()) > 0
+}
+
+func (a *awaited) hasOtherSideOf(side *trade) bool {
+	other, oneSided := side.kind.OtherSide()
+	return oneSided && a.counts.Get(new(side.matchKey(other)).hash()) > 0
 }
 
 // IsNamed reports whether a ref is named by a link, or by an instruction that awaits its turn.
@@ -145,7 +151,7 @@ func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction
 
 func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
 	own := t.ownExtras()
-	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil}
+	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil || x.queues.awaited.hasOtherSideOf(t)}
 	t.step, t.deferredTo = instruction.AwaitingTurn, x.Now
 	x.number(t, x.Calendar.DateAt(max(t.due, x.Now)))
 	x.report(nil, t, t.step, instruction.Progress{})
