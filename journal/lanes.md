@@ -42,7 +42,7 @@ The four older workloads ran on 36 real validators at a tenth of their rates, wi
 A ledger node now checks again, after a restart, the batches of a block that it had ratified, which may add to that time.
 
 **After the full-size run** a thawed relay was found to check seconds of stale batches, to look for missing ones twenty times a second while it caught up, and to be a forwarder again at once. All three are mended, and none has been measured.
-Batchers' signatures took 4% of a ledger node then. They are checked singly, on the loop, and could join the desks' joint check.
+Batchers' signatures took 4% of a ledger node then. They are now [checked together](capacity.md).
 
 ## What we had wrong
 
@@ -66,4 +66,4 @@ Batchers' signatures took 4% of a ledger node then. They are checked singly, on 
 - With members' keys, faulty proposers can hold a busy member to its part of the express lanes. The old rule gave it a third of what the block gave others.
 - Announcing every batch after a second would nearly double the packets. So while many relays are busy, faulty forwarders can cost a transfer 1.7 s more.
 - Replays in express lanes get into blocks, up to half of a block if every relay is faulty. The old proposers left them out.
-- Waiting batches are not read back after a restart, and the kernel is no longer asked about congestion.
+- Waiting batches are not read back after a restart.
