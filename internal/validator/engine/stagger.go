@@ -24,7 +24,7 @@ const (
 	// usualStagger is the longest wait of a relay with the relays' mean stake. It counts as connected after that
 	// time, and other relays may then leave. The wait is shorter for more stake, which Check needs more, and longer
 	// for less, up to longestStagger.
-	usualStagger, longestStagger = 0 * time.Second, 0 * time.Second
+	usualStagger, longestStagger = 4 * time.Second, 7 * time.Second
 	// Once the chain waits, what is left of a wait passes hurry times as fast. It doesn't end at once, or one slow
 	// height would let the whole crowd in.
 	hurry = 10
