@@ -165,7 +165,7 @@ func (s *Service) Reach(now time.Time, height uint64) {
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
 		s.server.behind.Store(true)
 		s.fetcher.replies = replyCount{}
-		s.fetcher.inquireIfDue(now)
+		s.fetcher.inquireIfDue(now, holdsBlock(s.height()+1))
 		s.session.markUnsignedFromHere()
 	}
 	if s.session != nil && height > s.session.goal {
@@ -194,7 +194,9 @@ func (s *Service) Progressing(now time.Time) bool {
 		return false
 	}
 	next := s.height() + 1
-	return s.session.working || now.Sub(s.session.progressAt) < soleSourceTime && (s.fetcher.claim(holdsBlock(next)) || s.fetcher.claim(offersCheckpoint(next)))
+	// No peer has had time to say what it holds. But the chain has gone on, so some of them have executed the next block.
+	isSureToBeHeld := s.session.goal >= next+4 && now.Sub(s.session.began) < minOverdue
+	return s.session.working || isSureToBeHeld || now.Sub(s.session.progressAt) < soleSourceTime && (s.fetcher.claim(holdsBlock(next)) || s.fetcher.claim(offersCheckpoint(next)))
 }
 
 // Receive takes a peer's message.

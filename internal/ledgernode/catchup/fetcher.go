@@ -123,7 +123,7 @@ func (f *fetcher) dispatch(now time.Time) {
 	if len(f.requests) == 0 {
 		return
 	}
-	f.inquireIfDue(now)
+	f.inquireIfDue(now, f.requests[0].servedBy)
 	f.reviewOverdue(now)
 	free, guests, room := f.free(now, f.all), f.free(now, f.guests), f.room(now)
 	for _, r := range f.requests {

@@ -10,6 +10,7 @@ import (
 )
 
 // peersPerInquiry is how many peers are asked what they hold at each inquiryInterval. That goes round 200 relays in about three seconds.
+// While that many can serve the most urgent request, a quarter as many are asked: each answer takes a peer that is voting a packet and a job.
 const peersPerInquiry = 32
 
 // A source is another relay that we may fetch from. Whether it can be reached at all is kept in Config.Health.
@@ -105,11 +106,20 @@ func (s *sources) inquire(of *source) {
 	s.config.Peers.Send(of.peer, s.inquiry(of.holdings).encode())
 }
 
-func (s *sources) inquireIfDue(now time.Time) {
+func (s *sources) inquireIfDue(now time.Time, wanted func(holdings) bool) {
 	if now.Sub(s.inquiredAt) < inquiryInterval {
 		return
 	}
-	for range min(peersPerInquiry, len(s.all)) {
+	count, able := peersPerInquiry, 0
+	for _, each := range s.all {
+		if wanted(each.holdings) && !each.holdings.behind {
+			able++
+		}
+	}
+	if able >= peersPerInquiry {
+		count /= 4
+	}
+	for range min(count, len(s.all)) {
 		s.inquire(s.all[s.nextInquiry])
 		s.nextInquiry = (s.nextInquiry + 1) % len(s.all)
 	}
