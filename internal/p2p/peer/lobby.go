@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -36,7 +37,7 @@ const (
 
 // newPass returns a pass, which a caller offers after its protocol, as if it were another.
 func newPass(key ed25519.PrivateKey, protocol string, callee stake.Index) string {
-	return string(key.Public().(ed25519.PublicKey)) + string(ed25519.Sign(key, passMessage(protocol, callee)))
+	return string(key.Public().(ed25519.PublicKey)) + string(voi.Sign(voi.PrivateKey(key), passMessage(protocol, callee)))
 }
 
 func passMessage(protocol string, callee stake.Index) []byte {
@@ -61,7 +62,7 @@ func (t *Transport) bearerOf(offered []string) (b bearer, found bool) {
 	}
 	_, found = t.holderOf(known, b)
 	spoken := slices.Contains([]string{t.protocols.link, t.protocols.introduction}, b.protocol)
-	return b, found && spoken && ed25519.Verify(b.key[:], passMessage(b.protocol, callee), pass[len(b.key):])
+	return b, found && spoken && voi.Verify(b.key[:], passMessage(b.protocol, callee), pass[len(b.key):])
 }
 
 // holderOf returns whose key a caller shows. A key that has been replaced is good only for an introduction.

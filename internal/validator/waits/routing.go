@@ -105,8 +105,8 @@ func (t *Table) Subscription() time.Duration { return 5 * max(t.Interval(), t.Gr
 // Spared (30 s) is for how long others do a relay's collecting, after it has said that it is full.
 func (t *Table) Spared() time.Duration { return 15 * t.Interval() }
 
-// Calling (up to 4 s) is the time over which that many leaves spread their calls to one relay. A hundred
-// handshakes a second take a seventh of a slow core.
+// Calling (up to 8 s) is the time over which that many leaves spread their calls to one relay. Fifty
+// handshakes a second take a seventh of a slow core, with their packets.
 func (t *Table) Calling(leaves int) time.Duration {
-	return min(time.Duration(leaves)*10*time.Millisecond, 2*t.Interval())
+	return min(time.Duration(leaves)*20*time.Millisecond, 4*t.Interval())
 }
