@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"strings"
 	"time"
 
@@ -40,7 +41,15 @@ func (v *validator) slowdownSoFar() float64 {
 
 // awaitTurn returns once the ledger node may start. Until then it tells the engine how idle the cores are.
 func (v *validator) awaitTurn(ctx context.Context) {
+	began := time.Now()
 	for before := pressure.IdleTime(); v.engine.Status().Staggered && sleep(ctx, engine.StaggerPoll); {
+		if time.Since(began) >= turnsFrom {
+			if turn, found := takeTurn("tidewater/returning", runtime.NumCPU()); found {
+				time.AfterFunc(turnLength, func() { turn.Close() })
+				v.loop.inTurn(v.engine.EndStagger)
+				return
+			}
+		}
 		idle := max(pressure.IdleTime()-before, 0)
 		v.loop.inTurn(func(now time.Time) { v.engine.NoteIdle(now, idle) })
 		before += idle

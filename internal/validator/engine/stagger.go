@@ -21,15 +21,15 @@ const (
 	// A start that took up to roomySlowdown times as long as it would with a core to itself puts off nothing. From
 	// crowdedSlowdown on, the waits have their full length.
 	roomySlowdown, crowdedSlowdown = 3, 6
-	// usualStagger is the longest wait of a relay with the relays' mean stake. The wait is shorter for more stake, which
-	// Check needs more, and longer for less, up to longestStagger. That leaves a busy machine 8 s of the 15 in which every
-	// ledger node should be back.
-	usualStagger, longestStagger = 4 * time.Second, 7 * time.Second
+	// usualStagger is the longest wait of a relay with the relays' mean stake. It counts as connected after that
+	// time, and other relays may then leave. The wait is shorter for more stake, which Check needs more, and longer
+	// for less, up to longestStagger.
+	usualStagger, longestStagger = 10 * time.Second, 30 * time.Second
 	// Once the chain waits, what is left of a wait passes hurry times as fast. It doesn't end at once, or one slow
 	// height would let the whole crowd in.
 	hurry = 10
 	// Each second for which the cores stand idle takes idleWorth seconds off a wait. So the crowd comes in about as fast
-	// as there are cores for it, and the longest wait is under 2 s on a machine that is 85% busy.
+	// as there are cores for it, and the longest wait is 7.5 s on a machine that is 85% busy.
 	idleWorth = 20
 	// StaggerPoll is how often NoteIdle should be called while the status is Staggered.
 	StaggerPoll = 100 * time.Millisecond
@@ -84,6 +84,12 @@ func (e *Engine) NoteIdle(now time.Time, idle time.Duration) {
 		e.stagger.turnAt = e.stagger.turnAt.Add(-idleWorth * idle)
 		e.settle(now)
 	}
+}
+
+// EndStagger says that the machine has room for this relay's ledger node now.
+func (e *Engine) EndStagger(now time.Time) {
+	e.stagger = stagger{}
+	e.settle(now)
 }
 
 // followStagger allows a height its interval, and the time that an absent first proposer costs.

@@ -21,10 +21,10 @@ func TestOnlyARelayThatReturnsInACrowdWaitsAndTheSmallestWaitLongest(t *testing.
 		longest  time.Duration
 		slowdown float64
 	}{
-		"a large relay":                {large, returning, 800 * time.Millisecond, 20},
-		"one of the mean stake":        {usual, returning, 4 * time.Second, 20},
-		"a small one":                  {small, returning, 7 * time.Second, 20},
-		"a small one without its disk": {small, diskless, 7 * time.Second, 20},
+		"a large relay":                {large, returning, 2 * time.Second, 20},
+		"one of the mean stake":        {usual, returning, 10 * time.Second, 20},
+		"a small one":                  {small, returning, 30 * time.Second, 20},
+		"a small one without its disk": {small, diskless, 30 * time.Second, 20},
 		"beside some other work":       {small, returning, 0, 3},
 		"at the founding":              {small, founder, 0, 20},
 		"a leaf":                       {8, returning, 0, 20},
