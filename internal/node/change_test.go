@@ -24,7 +24,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -128,6 +127,7 @@ func (n *network) loseNewcomersDisk() *validator {
 func TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFoundersAddresses(t *testing.T) {
 	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {})
 	newcomer := n.loseNewcomersDisk()
+	newcomer.home.Paths.Data = filepath.Join(t.TempDir(), "data") // All that lay beside the directory is lost too.
 	newcomer.start()
 	newcomer.awaitReason("yet to reach a validator")
 	newcomer.stop()
@@ -137,15 +137,9 @@ func TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFounde
 }
 
 func TestANewcomerThatLosesItsDiskComesBackThoughTheValidatorThatItJoinedByHasGone(t *testing.T) {
-	t.Parallel()
-	if openbug.MayFail(t, 228, "is never voting") {
-		return
-	}
-	t.Run("a network", func(t *testing.T) { // Starting one makes a test parallel, and this one is already.
-		newcomer := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {}).loseNewcomersDisk()
-		newcomer.start()
-		newcomer.awaitVoting(1)
-	})
+	newcomer := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {}).loseNewcomersDisk()
+	newcomer.start()
+	newcomer.awaitVoting(1)
 }
 
 func TestAnObserverFollowsChangesAndChecksThemAgainFromAnEmptyDisk(t *testing.T) {

@@ -173,7 +173,7 @@ func (e *Engine) takeIntroduction(now time.Time, address string, introduction ro
 		e.config.Founders, e.roster = founders, e.roster.WithFounders(founders)
 		e.applyRoster(now)
 		files, data := e.config.Files, e.config.Data
-		e.start(job.Job{Lane: job.Record, Cost: syncCost, Work: func() error { return roster.WriteFounders(files, data, founders) }})
+		e.start(job.Job{Lane: job.Record, Cost: syncCost, Work: func() error { return roster.WriteFounders(files, data, e.network.ID, founders) }})
 	}
 }
 

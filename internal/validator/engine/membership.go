@@ -61,7 +61,7 @@ func (e *Engine) openMembership() (err error) {
 	e.signers = chain.Signers{}
 	e.takeKeys(keys)
 	if c.Founders == nil {
-		c.Founders = roster.ReadFounders(c.Files, c.Data)
+		c.Founders = roster.ReadFounders(c.Files, c.Data, e.network.ID)
 	}
 	e.roster, e.self = roster.New(c.History, c.Founders), c.Self
 	if listed, found := e.roster.Identify(keys); found {
