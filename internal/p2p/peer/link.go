@@ -64,6 +64,7 @@ type link struct {
 	bundled      bool // while a Bundler holds messages in the queues
 	dialling     bool
 	down         bool // as last reported
+	refused      bool // the last dial was, and no connection has been made since
 	backoff      time.Duration
 	nextDial     time.Time
 	bannedUntil  time.Time
@@ -189,7 +190,9 @@ func (l *link) dialWhileNeeded() {
 	for t.lifetime.Err() == nil {
 		l.mutex.Lock()
 		needed, wait, line, rank := l.needsConnection(), time.Until(l.nextDial), &t.firstDials, l.rank
-		if l.backoff > 0 {
+		if l.refused {
+			line, rank = &t.refusedRedials, 0
+		} else if l.backoff > 0 {
 			// Redials have their own queue, or peers that stay away would keep the others from ever being tried.
 			line, rank = &t.redials, 0
 		}
@@ -221,10 +224,12 @@ func (l *link) dial() (succeeded bool) {
 	}
 	l.failedDials++
 	least, most := minBackoff, maxBackoff
-	if errors.Is(err, syscall.ECONNREFUSED) {
+	refused := errors.Is(err, syscall.ECONNREFUSED)
+	if refused {
 		least, most = minRefusedBackoff, maxRefusedBackoff
 	}
 	l.change(func() bool {
+		l.refused = refused
 		l.backOff(began, least, most)
 		return l.fail(err)
 	})
@@ -265,7 +270,7 @@ func (l *link) attach(s *stream, from origin) {
 		if admitted {
 			l.install(c)
 			l.reviewLocked() // The directory may have changed during the handshake.
-			l.down = false
+			l.down, l.refused = false, false
 		}
 		return admitted
 	})

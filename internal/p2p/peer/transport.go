@@ -78,10 +78,10 @@ type Transport struct {
 	// unfinished counts the bytes of the messages from leaves that have only partly arrived: see maxUnfinished.
 	unfinished atomic.Int64
 	// links are made on first use: a leaf talks to few of the 2,000.
-	links               map[stake.Index]*link
-	linking             sync.RWMutex
-	firstDials, redials turns
-	handshakes          workbench
+	links                               map[stake.Index]*link
+	linking                             sync.RWMutex
+	firstDials, redials, refusedRedials turns
+	handshakes                          workbench
 
 	introducer Introducer
 	caller     atomic.Value
@@ -110,6 +110,7 @@ func New(config Config) *Transport {
 		links:           map[stake.Index]*link{},
 		firstDials:      turns{free: maxFirstDials, longest: firstDialTurn},
 		redials:         turns{free: maxRedials, longest: redialTurn, chargesFailures: true},
+		refusedRedials:  turns{free: maxRefusedRedials, longest: redialTurn, chargesFailures: true},
 		handshakes:      newWorkbench(),
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},

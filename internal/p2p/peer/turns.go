@@ -12,6 +12,10 @@ import (
 // healed.
 const maxRedials = 64
 
+// maxRefusedRedials does the same, at 8 a second, for peers at whose address nobody listens. Such a peer dials this one when it
+// starts, so these dials matter only if it no longer knows where this one is.
+const maxRefusedRedials = 16
+
 // maxFirstDials bounds the first dials that are under way at once. It paces a relay that has just started, and needs a
 // link to every other relay. If hundreds start together and all dial at once, the handshakes take processor time from
 // the validators that are voting on the same machines. The handshakes also take so long that most pairs of relays dial
