@@ -9,8 +9,12 @@ import (
 // outage every round waits for it. A ledger node gets two-thirds as much. Its background jobs get a quarter of that, so a
 // node that catches up doesn't hold back its neighbour's block, nor a checkpoint its own.
 //
-// Nothing goes lower: the chain may be waiting for a node that catches up, and other work on the machine would starve it.
+// No job goes lower: the chain may be waiting for a node that catches up, and other work on the machine would starve it.
 const ledgerNiceness, backgroundNiceness = 2, 8
+
+// startNiceness is for a validator's reading of its files, which takes 40 ms with a table of 2,000, or 180 on an empty disk. Beside a
+// program that fills every core, that becomes 1 s, or 4.
+const startNiceness = 14
 
 // cores is how many the process may use at once.
 var cores = runtime.GOMAXPROCS(0)

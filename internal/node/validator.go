@@ -61,7 +61,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 	return nil
 }
 
-// startUpQuietly is startUp at the priority of a background job, with few collections of garbage. When 20 validators start on
+// startUpQuietly is startUp on a thread of low priority, with few collections of garbage. When 20 validators start on
 // one small machine, they then take little from those that are voting there. After a stall nobody is, and they lose nothing.
 // Whatever follows runs at the usual priority, since a validator that stood back would be the last to learn that it is needed.
 func (v *validator) startUpQuietly(steps ...func() error) error {
@@ -74,7 +74,10 @@ func (v *validator) startUpQuietly(steps ...func() error) error {
 	}
 	var quiet background
 	defer quiet.stop()
-	return quiet.run(func() error { return startUp(steps...) })
+	return quiet.run(func() error {
+		lowerOwnPriority(startNiceness)
+		return startUp(steps...)
+	})
 }
 
 // identify reads the validator's keys, and looks for them in the genesis to find its index. If the validator joined
