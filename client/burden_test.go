@@ -74,3 +74,17 @@ func TestOnlyIfABlockCutsMostRelaysShortAreTheyExcused(t *testing.T) {
 		}
 	}
 }
+
+func TestWhileMostRelaysAreFullOneBlockPassesNoneOver(t *testing.T) {
+	c, now := clientInAPeak(), time.Now()
+	c.sendPeak(now.Add(-modelInterval - modelDecision))
+	c.advance(&receipt.Block{Height: 1, Time: uint64(now.Add(-modelDecision).UnixMilli())}, now)
+	for full, l := range c.links {
+		c.findPassedOver(now)
+		if full > 0 && c.links[0].passedOver != (full <= poolSize/2) {
+			t.Errorf("with %d full, it is passed over: %t", full, c.links[0].passedOver)
+		}
+		l.height = 1
+		l.pressure.note(true, now)
+	}
+}

@@ -104,6 +104,9 @@ func (c *Client) findPassedOver(now time.Time) {
 		c.frontier.backlog = 0
 	}
 	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier), c.slack)
+	if count(c.links, func(l *link) bool { return l.pressure.isRecent(now) }) > len(c.links)/2 { // Then blocks are full.
+		c.frontier.backlog = max(c.frontier.backlog, c.frontier.gap/2)
+	}
 	isRead := c.tailsAreCurrent()
 	if isRead && c.wasCutShort() {
 		c.frontier.cutShortAt = c.frontier.height

@@ -3,7 +3,7 @@ package client
 import "time"
 
 // An instruction is barred if the ledger forgets a ref that its sender used after its Checked. If the ledger's memory is
-// shorter than the way to a block, each envelope that gets through bars those behind it, and some are unlucky ten times over.
+// shorter than the way to a block, each envelope that gets through bars those behind it, again and again.
 //
 // So once an instruction has been barred twice, its member's envelopes go in single file for a while. Each is signed only
 // when the keys have every earlier use, and then nothing can bar it.

@@ -159,7 +159,9 @@ func TestARetryThatIsShownAnOldStepStillGetsItsEnding(t *testing.T) {
 		var nodes []Node
 		for validator := range chain.Nodes {
 			nodes = append(nodes, startLiar(t, chain, validator, lie{response: func(response *v1.SettleResponse) {
-				if final := response.GetFinal(); final.GetShared() != nil && !oldStep.CompareAndSwap(nil, final) && shows.Swap(false) {
+				final := response.GetFinal()
+				isForRetry := slices.Contains(final.GetShared().GetSubmissions(), 1) // An earlier client may still be showing its credential.
+				if isForRetry && !oldStep.CompareAndSwap(nil, final) && shows.Swap(false) {
 					response.Event = &v1.SettleResponse_Final{Final: oldStep.Load()}
 				}
 			}}))

@@ -33,7 +33,7 @@ A relay in use is pinged every 100 ms. A lagging ledger no longer counts against
 
 ## The timetable
 
-Five departures a block assumed that the last few hundred milliseconds decide which block a row makes. In a peak that is decided earlier, and after a fault blocks open at odd times. Now there are eleven, and an envelope leaves at 1,024 rows.
+[burden.md](burden.md) outdates this. Five departures a block assumed that the last few hundred milliseconds decide which block a row makes. In a peak that is decided earlier, and after a fault blocks open at odd times. Now there are eleven, and an envelope leaves at 1,024 rows.
 The price is smaller envelopes. With 200 simulated validators at a tenth of the peak day's rate, a relay checked 767 signatures a second for 553, and received 22% more bytes. Nothing there was overloaded, and the p99 stayed at 2.94 s.
 
 ## Processor time

@@ -1,13 +1,27 @@
-# Bug 286: some members wait after archives fail or return
+# Bug 286: some members waited after archives failed or returned
 
-**Known issue.** No answer was wrong, and nothing was lost.
+**Found by.** The outside checker's cases `bucket` and `lost-archives`: seven validators, blocks of 200 ms, and `refs_kept=2000`, on cores that were over 90% busy.
 
-**Found by.** The outside checker's case `bucket`, in both of its runs: seven validators that share one bucket, 2,500 rows a second, and `refs_kept=2000`. Its cores were over 90% busy.
+**How it showed.** Some members waited 16 to 40 s while the chain went on. Most had random refs.
 
-**How it showed.** After two validators returned on empty disks, some members waited while the chain went on and the others waited 1 to 2 s. At `7b66358c`, with seed 194386, three of 20 members waited up to 16 s.
-At `b482526a`, with seed 346753, eight waited up to 40 s, and 11,206 rows were late. Four of the five members with random refs were among those.
-It needs no bucket. In `lost-archives`, with seed 297391, only members with random refs were late, by up to 21 s, once two of three archives had been killed. On quiet cores that case had a worst wait of 1.1 s.
+**Cause.** Not the archives, as we had guessed: on two cores it began before any fault. The faults had only made the cores fuller. Four things then went wrong.
 
-**Cause.** Unknown. A desk of random refs must read its history from an archive, and may have chosen one that had just returned. That is a guess, and doesn't explain the other four.
+1. The ledger remembered 0.8 s of refs, so it forgot too much while an envelope was on its way. That gets no outcome, and no relay watched it. The client asked again only once a minute.
+2. Each envelope that got through barred those behind it, so an unlucky row was signed again and again.
+3. A ledger node kept three blocks of transfers in memory, which was 0.6 s. A tail that fell further behind was read from the disk, one page at a time.
+4. A starved client verified the news of every old block in turn, while its receipts waited behind. These last two hit members with rising refs too.
 
-**Test.** Only `scripts/promises/play.py bucket`, which has not been played on quiet cores.
+**Fix.** A relay watches one instruction of each envelope, and says if that is barred. If it is not, the client sees which others were. A member whose instruction is barred twice sends one envelope at a time for a minute.
+Ledger nodes keep 6 s of blocks, and a client skips news that later news has outdated.
+
+| 2,500 rows a second, with everything on two cores. One run each | Late, of 187,500 | Worst wait |
+|---|---|---|
+| Before | 29,402 | 5,777 had no answer |
+| With the fixes for 1 and 3, twice | 17,229 and 13,311 | 29 and 40 s |
+| With all four | 25 | 10.4 s |
+
+What is left there is [bug 77](bug-77-collapse-on-crowded-machines.md): the twenty clients had half a core between them.
+
+**Cost.** One look-up for each pending envelope at each block. A member in single file waits up to one more block.
+
+**Test.** `TestWhatIsBarredOnItsWayToABlockIsSoonSignedAgainEachTime`, `TestRandomRefsGetThroughALedgerThatForgetsFasterThanTheyArrive`, `TestAClientThatHasFallenBehindSkipsOldNewsButNoReceipt`
