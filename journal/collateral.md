@@ -40,4 +40,4 @@ On the ledger alone, with three cores of a busy machine, by `benchmarks/settleme
 
 The first five runs alone said 9% more, and the next five, in another order, 7% less. A profile puts the checks at under 2% of a block's execution. No bond had terms, and no account shared its cash.
 
-Matched transfers first cost 9 to 14% more, in three runs. An open trade had grown from 384 bytes to 408, which the allocator rounds up to 416, and a progress now holds two strings. The trade is back at 384 bytes. That case has not been timed again.
+Matched transfers first cost 9 to 14% more, in three runs. An open trade had grown from 384 bytes to 408, which the allocator rounds up to 416, and a progress now holds two strings. The trade is back at 384 bytes. Later, in three runs each side by side on three busy cores, a matched transfer took 11.9 to 12.7 µs, against 13.7 to 14.1 before the register was begun. A plain one took 3.3 to 3.5, against 3.4 to 3.6. Other speed work has its part in that.

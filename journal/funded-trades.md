@@ -36,6 +36,8 @@ It costs about 30 to 90 bytes for each open trade, and 0.5 µs as it enters. A h
 | Before | 16.1 | 0.96 s | 28 s |
 | Funded trades alone | 8.9 | 0.54 s | 22 s |
 
+The surcharge for spare room was 4,000. On full cores, 6,000 gave 24 s of blocks, of which the longest took 1.2 s of processor time. We took 9,000, which gave 30 s and 0.9 s.
+
 A day that is all funded takes 4 to 6 µs a trade, where it took 16.
 
 ## The property
@@ -49,9 +51,11 @@ A quarter of the random days now have accounts that are about funded. Four days 
 | 3392 | A linked group debited a position, which then offered a trade of higher precedence. The drain didn't look again |
 | 6485 | A trade that was admitted on an added holiday lapsed at the right time, but out of order |
 
+With those mended, all 10,000 pass. The quick test keeps those days.
+
 ## Hostile members
 
-`BenchmarkHostile` now times a stranger's funded payment, and a circle of its own that needs netting. Cells have the seconds by which each was late.
+`BenchmarkHostile` now times a stranger's funded payment, and a circle of its own that needs netting. Cells have the seconds by which each was late, at a surcharge of 6,000.
 
 | Load | One | Ten | One at midnight | Ten at midnight |
 |---|---|---|---|---|

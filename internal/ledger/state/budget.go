@@ -20,7 +20,7 @@ const (
 
 // SpareRoomWork is added for a dated trade in spare room, as it is admitted, and twice for each outcome. On a night all
 // desks fetch receipts at once, and leave execution only part of a core. Its trades may take longer, and transfers not.
-const SpareRoomWork = 6000
+const SpareRoomWork = 9000
 
 // standardBudget is about a second, so that a closing block is done before the next height gives up on its proposers.
 const standardBudget, hurriedShare = 1_000_000_000, 16

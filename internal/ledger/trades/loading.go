@@ -113,7 +113,7 @@ func QueuesOf(r *Register) *Queues {
 	q := &Queues{alarms: alarms{newest: r.numbered}}
 	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
 	all := r.all()
-	q.debts.owed = hashtable.New(len(all))
+	q.debts.owed = hashtable.New(len(all) * 3 / 2) // About half of all trades have two legs.
 	for i, t := range all {
 		if i+2*stepsApart < len(all) {
 			prefetch.Whole(all[i+2*stepsApart])
