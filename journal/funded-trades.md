@@ -55,7 +55,7 @@ With those mended, all 10,000 pass. The quick test keeps those days.
 
 ## Hostile members
 
-`BenchmarkHostile` now times a stranger's funded payment, and a circle of its own that needs netting. Cells have the seconds by which each was late, at a surcharge of 6,000.
+`BenchmarkHostile` now times a stranger's funded payment, and a circle of its own that needs netting. Cells have the seconds by which each was late, at a surcharge of 6,000. We played two again at 9,000: 268 became 308, and 70 became 92.
 
 | Load | One | Ten | One at midnight | Ten at midnight |
 |---|---|---|---|---|

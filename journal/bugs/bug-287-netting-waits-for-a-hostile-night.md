@@ -1,6 +1,6 @@
 # Bug 287: a trade that needs netting waits for one member's hostile night
 
-**Known issue.** A member that fills its spare room makes a stranger's circle up to 268 s late as a business day starts, and so any trade that is not funded. The aim is 4 s. No ending changes.
+**Known issue.** A member that fills its spare room makes a stranger's circle up to 308 s late as a business day starts, and so any trade that is not funded. The aim is 4 s. No ending changes.
 
 **Cause.** The clock finishes one moment before the next, and windows mix all members' trades.
 
