@@ -30,7 +30,7 @@ A leaked first secret still lets a member choose refs that crowd one shard of th
 ## A large statement
 
 A day of 640,000 movements in 43,200 blocks took 7.0 s from a disk. The node took 85 µs a block, one block after another, and the desk then 1.3 s to write the CSV.
-The node now reads old blocks past the cache of readers, and trusts their checksums in place of hashing each group of leaves: the desk hashes them anyway. A page has up to 128 blocks, and the desk makes its rows on all cores. We did not time these apart.
+The node now reads old blocks past the cache of readers, and trusts their checksums in place of hashing each group of leaves: the desk hashes them anyway. A page has up to 128 blocks, and the desk makes its rows on all cores. We did not time these apart. Together they give 3.4 s on four idle cores, and 4.4 s beside another benchmark. From a bucket it is 3.6 s, where it was 4.1.
 From a disk a statement still reads every block of the day, so it grows with the market. In a bucket it doesn't.
 
 ## What it costs
