@@ -371,7 +371,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [225](bugs/bug-225-an-old-rotation-finished-again.md) | an interrupted rotation turned the next one into none | mended |
 | [226](bugs/bug-226-a-repeat-judged-by-later-operators.md) | a command that was run again was judged by later operators | mended |
 | [227](bugs/bug-227-a-healthy-archive-with-an-unread-backup.md) | a restored archive said that it was healthy before it had read its backup | mended |
-| [228](bugs/bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | |
+| [228](bugs/bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | mended |
 | [229](bugs/bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
 | [230](bugs/bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | mended |
 | [231](bugs/bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | mended |
