@@ -95,6 +95,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
 | [many-relays](many-relays.md) | Mass returns and power cuts on small machines: fewer relays, paced calls, priorities, and starved ledger nodes |
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
+| [returns](returns.md) | Starts stand back, a machine has turns for its ledger nodes, and those that return ask for less |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall (partly superseded) |
 | [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower (partly superseded) |
 | [hardware](hardware.md) | The measurements behind the rule for a relay's cores and bandwidth, and when a node says that it is short |
