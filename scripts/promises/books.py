@@ -14,6 +14,7 @@ from record import Record, Verdict
 TOPICS = "commands", "send-again", "void", "dates", "holds", "parts", "priority", "cancellation", "record-times", "repayments", "large-payout"
 TOPICS += "messages", "verified", "revocation", "offices", "notices", "retraction", "conviction", "users"
 TOPICS += "marks", "dispatches", "links", "repos", "pledges", "claims", "register", "modify", "shared-cash", "withdrawals", "sweeps", "proven-totals", "bucket"
+TOPICS += "colleagues", "lasting-debts", "drafts", "set-cutoffs", "standbys"
 TRADES = "FOP", "DVP", "PAY", "DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE", "PLEDGE", "END_PLEDGE", "CLAIM", "SWEEP", "ASK_WITHDRAWAL"
 Positions = dict[tuple[str, str], int]
 
@@ -96,7 +97,7 @@ def stories(record: Record) -> list[Verdict]:
 def waits(record: Record) -> list[Verdict]:
     """A command that sends one instruction is owed its receipt like any row."""
     verdict, deadlines = Verdict("commands-in-time"), clock.Deadlines(record)
-    for line in (line for line in record.notes("command") if "--ref" in line["words"] and line["desk"] in MEMBERS):
+    for line in (line for line in record.notes("command") if re.search("--ref|--submit", line["words"]) and line["desk"] in MEMBERS):
         owed = deadlines.of(line["asked_ms"])
         if owed and owed[1] < record.reports[-1].at_ms:
             verdict.expect(line["at_ms"] < owed[1], line["words"], "was owed by", owed[1], "and ended at", line["at_ms"], line["errors"])

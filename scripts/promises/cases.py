@@ -7,6 +7,7 @@ import day_stories
 import gateway_stories
 import governance_stories
 import mishaps
+import night_stories
 import payout_stories
 import trade_stories
 import user_stories
@@ -15,7 +16,7 @@ from schedule import at
 from story import Plot
 
 STORIES = *payout_stories.PLOTS, *gateway_stories.PLOTS, *governance_stories.PLOTS, *user_stories.PLOTS, *trade_stories.PLOTS, *trade_stories.OF_FORMAT_2
-MARKET = *collateral_stories.PLOTS, *day_stories.PLOTS
+MARKET = *collateral_stories.PLOTS, *day_stories.PLOTS, user_stories.colleagues
 
 
 @dataclass(frozen=True)
@@ -27,9 +28,10 @@ class Case:
     seconds: int = 150
     # With 0, each member has its own.
     clients: int = 0
-    # More flags for `tidelab workload`, and for the network.
+    # More flags for `tidelab workload`, for the network, and for probe.py.
     workload: str = "--lifecycle 0.3"
     network: str = ""
+    probe: str = ""
     # Rows to add to the workload's. With `reuses`, some of its refs also come again much later, with their own terms and with others.
     holdings: Sequence[str] = ()
     rows: Sequence[str] = ()
@@ -39,10 +41,13 @@ class Case:
     # Of the workload's rows, only the free deliveries are sent.
     is_free: bool = False
     has_bucket: bool = False
+    has_standbys: bool = False
     # The program that operators run can't start a chain that has gone on to the bench's made-up version.
     can_restart: bool = True
     # How it steps outside the assumptions of docs/specification/promises.md, if it does.
     beyond: str = ""
+    # The checks that can't apply, since the documents promise a halt.
+    unpromised: Sequence[str] = ()
 
 
 def quick(_: Table) -> Faults:
@@ -65,6 +70,7 @@ COLLATERAL = Case(
     mishaps.outages, 18, 400, workload="", is_free=True, network="--day 15s --dvp-cutoff 16:00 --block-interval 600ms",
     stories=(*day_stories.AT_CUT_OFFS, *MARKET),
 )
+FORGERY = Case("", 18, 200, 60, workload="", network="--observers 1", probe="--observer", beyond="over a third forges")
 CASES = {
     # The trade SHORT waits until COVER covers it. The workload's own that wait are netted, or lapse.
     "quick": Case(
@@ -84,6 +90,16 @@ CASES = {
     "collateral": COLLATERAL,
     "collateral-blackouts": replace(COLLATERAL, faults="blackouts"),
     "collateral-chaos": replace(COLLATERAL, faults=mishaps.chaos),
+    "collateral-power": replace(COLLATERAL, faults=mishaps.power_cuts, validators=7, workload="--stake equal", stories=(*collateral_stories.PLOTS, user_stories.colleagues)),
+    "lasting-debts": Case(mishaps.absence, 7, 100, 110, workload="--stake equal", network="--day 1s --block-interval 600ms", told_once=[collateral_stories.lasting_debt] * 2),
+    # The load ends before the first cut-off, since the audit knows none that operators set.
+    "set-cutoffs": Case(mishaps.power_cuts, 7, 500, 12, workload="--stake equal", network="--day 16s --block-interval 600ms", probe="--no-issuer", told_once=[day_stories.new_cut_offs]),
+    "drafts": Case(mishaps.thirds, 18, 200, network="--day 1h", stories=[trade_stories.drafts]),
+    "standbys": Case(mishaps.with_standbys, 7, 1000, workload="--stake equal --lifecycle 0.3", network=DAYS + " --round-trips 0s", told_once=MARKET, has_standbys=True),
+    "observers": Case(mishaps.outages, 18, network="--observers 2", probe="--observer"),
+    "forge-36": replace(FORGERY, faults=mishaps.forgery("forge", 36)),
+    "forge-results-36": replace(FORGERY, faults=mishaps.forgery("forge_results", 36)),
+    "forge-55": replace(FORGERY, faults=mishaps.forgery("forge", 55), can_restart=False, unpromised=("answered", "no-crash")),
     "horizon": Case("", rate=200, seconds=80, workload=RANDOM_REFS, network=FORGETFUL, reuses=True),
     "lost-archives": Case(mishaps.lost_archives, 7, 2000, 170, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES),
     "bucket": Case(mishaps.into_a_bucket, 7, 2500, 190, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES, has_bucket=True),
@@ -91,6 +107,9 @@ CASES = {
     "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade", can_restart=False),
     # Left alone, the bench would choose a calendar and a quota for a night, and the devnet would take it for another network.
     "night": Case("", 7, 500, workload="--stake equal --scenario night --dated 100000 --accounts 200000 --bonds 10000", network="--day 1h --max-open 200000"),
+    "night-desks": Case(
+        "", 7, 200, 120, workload="--stake equal --scenario night --dated 400000 --accounts 800000 --bonds 40000", network="--day 1h --max-open 800000", told_once=night_stories.PLOTS,
+    ),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
     "pruning": Case("", 7, 3000, 300, workload="--stake equal --fixed-positions --members 20", network=PRUNING),

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 
 import afterwards
+import alarms
 import blocks
 import books
 import bounds
@@ -23,7 +24,7 @@ from record import Record
 def judges(program, genesis):
     """Each takes a record, and gives some verdicts."""
     of_the_bench = [receipts.check, partial(receipts.signatures, program=program, genesis=genesis), blocks.check, ledger.check, epochs.check, progress.check, bounds.check]
-    return [*of_the_bench, *polled.CHECKS, issuer.check, *books.CHECKS, *market.CHECKS, replies.check, *afterwards.CHECKS]
+    return [*of_the_bench, *polled.CHECKS, issuer.check, *books.CHECKS, *market.CHECKS, replies.check, *afterwards.CHECKS, alarms.check]
 
 
 def judge(record, program, genesis):

@@ -117,6 +117,26 @@ def repo(s: Story) -> None:
     prove_total(s, QUANTITY)
 
 
+def lasting_debt(s: Story) -> None:
+    """A closing leg is short, and perhaps held, until a younger trade has lapsed. That takes 60 days, so they must be short."""
+    begin(s)
+    issue(s, s.source, QUANTITY)
+    credit(s, s.target, PRICE)
+    closing_ms, is_held = (now_ms() + TERM_MS // 2) // 1000 * 1000, s.number % 2
+    join(spawn(s.instruct, member, f"--closing-due {text_of(closing_ms)} --closing-amount {decimal(PRICE + INTEREST)}") for member in (SELLER, BUYER))
+    if is_held:
+        s.do(SELLER, f"hold --target {s.trade}", "settled", "lasting-debts")
+    s.office.sleep_until(closing_ms + 5 * s.office.day_ms)
+    s.do(SELLER, f"transfer {s.bonds} {2 * QUANTITY} --wait-if-short --no-wait", ref=s.ref("younger"))
+    s.expect("lasting-debts", "the younger trade", "lapsed", s.ending(SELLER, s.ref("younger"))["outcome"])
+    s.reaches("lasting-debts", BUYER, step="on hold" if is_held else "awaiting cash", leg="closing")
+    credit(s, s.source, INTEREST)
+    if is_held:
+        s.do(SELLER, f"release --target {s.trade}", "settled", "lasting-debts")
+    s.expect("lasting-debts", "the closing leg", "settled", s.ending(BUYER)["outcome"])
+    book(s.source, s.target, CASH, INTEREST)
+
+
 def pledge(s: Story) -> None:
     """The owner and a third member try to move what is pledged. Then the taker's own release and seizure race for it."""
     begin(s)

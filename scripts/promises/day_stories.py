@@ -1,7 +1,7 @@
 """Stories of the register, of cash and of cut-offs, from docs/specification/register.md, docs/specification/cash.md and docs/specification/business-day.md."""
 from collateral_stories import CASH, begin, credit, issue, prove_total
-from notes import now_ms
-from office import BUYER, ISSUER, SELLER, book
+from notes import ms_of, note, now_ms, spawn
+from office import BUYER, ISSUER, OPERATOR, SELLER, book
 from story import PRICE, QUANTITY, Story, decimal
 
 WITHDRAWALS = f"{ISSUER}/WITHDRAWALS"
@@ -82,6 +82,37 @@ def overnight(s: Story) -> None:
     issue(s, s.source, QUANTITY)
     s.expect("commands", "the trade that had failed", "settled", s.ending(BUYER)["outcome"])
     s.book_trade()
+
+
+def new_cut_offs(s: Story) -> None:
+    """A network without cut-offs gets some, which are replaced before their date, and later moved. Two trades are short all the while, and plain ones go on."""
+    begin(s)
+    office, free = s.office, s.ref("free")
+    credit(s, s.target, PRICE + 1000)
+    issue(s, s.source, 500)
+    for member in SELLER, BUYER:
+        s.instruct(member)
+    s.do(SELLER, f"transfer {s.bonds} {QUANTITY} --wait-if-short --no-wait", ref=free)
+    first_ms = now_ms() + 2 * office.day_ms
+    for days, cash, bonds in (0, "20:00", "22:00"), (0, "08:00", "16:00"), (2, "14:00", "19:00"), (4, "06:00", "10:00"), (-2, "01:00", "02:00"):
+        from_ms = first_ms + days * office.day_ms
+        answer = s.do(OPERATOR, f"set-cutoffs --date {office.date(from_ms)} --dvp-cutoff {cash} --fop-cutoff {bonds}")
+        is_ahead = office.day(ms_of(answer["block_time"])) < office.day(from_ms)
+        s.expect("set-cutoffs", f"those from {office.date(from_ms)}", "settled" if is_ahead else "the day has begun", answer["outcome"])
+        if is_ahead:
+            note("cut-offs", day=office.day(from_ms), dvp_cutoff=cash, fop_cutoff=bonds)
+
+    def keep_sending(desk: int, words: str, *movement: str) -> None:
+        while now_ms() < first_ms + 5 * office.day_ms:
+            book(*movement, int(s.do(desk, words)["outcome"] == "settled"))
+
+    payments = spawn(keep_sending, BUYER, f"pay --from {s.target} --to {BUYER}/0 --currency {CASH} --amount 0.01", s.target, f"{BUYER}/0", CASH)
+    keep_sending(SELLER, f"transfer {s.bonds} 1", s.source, s.target, s.bond)
+    payments.join()
+    issue(s, s.source, 2 * QUANTITY)
+    s.expect("set-cutoffs", "the trades that had failed", ["settled"] * 2, [s.ending(SELLER, ref)["outcome"] for ref in (s.trade, free)])
+    s.book_trade()
+    book(s.source, s.target, s.bond, QUANTITY)
 
 
 PLOTS = bond_terms, shared_cash

@@ -113,6 +113,7 @@ def of_nodes() -> list[tuple[str, Changes]]:
         ("restarts", noted("restarted", setting(has_moved=False))),
         ("never-lost", noted("chain", lambda line: line.update(proofs=line["proofs"][:20]))),
         ("history-kept", noted("archives", lambda line: line.update(validators=line["validators"][:2]))),
+        ("alarms", noted("alarms", lambda line: line["heights"].update({"observers/0": 5}))),
         ("evidence", noted("accused", setting(validators=[0]))),
         ("feeds", noted("feed", lambda line: line["outcomes"].pop(0))),
         ("feeds", noted("feed", drop_outcomes, lambda line: line["member"] <= SELLER)),
@@ -169,6 +170,8 @@ def of_the_market(record: Record) -> list[tuple[str, Changes]]:
         ("cut-offs", in_feeds(is_purchase, lambda outcome: shift(calendar.cut_off(books.time_of(outcome)) - books.time_of(outcome))(outcome))),
         ("cut-offs", in_feeds(lambda outcome: outcome.get("step") == "swept", shift(-1))),
         ("cut-offs", in_feeds(lambda outcome: outcome.get("step") == "failing for lack of securities", setting(step="failing"))),
+        ("turns", in_feeds(lambda outcome: outcome.get("step") == "awaiting its turn", shift(-1))),
+        ("funded", noted("chain", date_early)),
         ("cash-reports", reply(".camt.054", '<Amt Ccy="SEK">')),
         ("cash-reports", reply(".camt.053", '<Amt Ccy="SEK">')),
     ]

@@ -3,7 +3,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from afterwards import desk_receipts
+from afterwards import chain, desk_receipts
 from books import legs, movements, time_of, whole_feeds
 from collateral_stories import CASH
 from days import Calendar
@@ -13,8 +13,9 @@ from record import Record, Verdict
 
 Ref = tuple[str, str]
 PLEDGED = "~pledge~"
-# The kinds that have the cut-off for cash.
+# The kinds that have the cut-off for cash, and those that have the other.
 WITH_CASH = "DVP", "DELIVER", "RECEIVE", "PAY", "CLAIM"
+FREE = "FOP", "DELIVER_FREE", "RECEIVE_FREE"
 FAILING = {"awaiting securities": "failing for lack of securities", "partly settled": "failing for lack of securities", "awaiting cash": "failing for lack of cash"}
 
 
@@ -116,20 +117,38 @@ def business_dates(record: Record) -> list[Verdict]:
 
 
 def cut_offs(record: Record) -> list[Verdict]:
-    """Cash trades move only while the network is open, and one that is short at a cut-off fails at that very time."""
-    verdict, calendar = Verdict("cut-offs"), Calendar(record.genesis)
+    """Trades move only while the network is open for them, and one that is short at its cut-off fails at that very time."""
+    verdict, calendar = Verdict("cut-offs"), Calendar(record.genesis, record.notes("cut-offs"))
     for outcomes in histories(record).values() if calendar.has_cut_off else ():
+        name = "fop_cutoff" if outcomes[0]["kind"] in FREE else "dvp_cutoff"
         for before, outcome in itertools.pairwise([{}, *outcomes]):
             time_ms, step = time_of(outcome), outcome.get("step", "")
+            is_open = time_ms < calendar.cut_off(time_ms, name)
             if step == "swept" or step.startswith("failing"):
-                verdict.expect(time_ms == calendar.cut_off(time_ms), outcome, "is not at a cut-off")
-            if outcome["kind"] in WITH_CASH:
-                verdict.expect(calendar.is_open(time_ms) or not moves(outcome), outcome, "is after the cut-off")
-                if outcome.get("outcome") == "missed the cut-off" and outcome["kind"] == "PAY":
-                    verdict.expect(not calendar.is_open(time_ms), outcome, "is before the cut-off")
-                if before.get("step") in FAILING and time_ms >= (cut_off := calendar.cut_off(time_of(before))):
+                verdict.expect(time_ms == calendar.cut_off(time_ms, name), outcome, "is not at a cut-off")
+            if outcome["kind"] in WITH_CASH + FREE:
+                verdict.expect(is_open or not moves(outcome), outcome, "is after the cut-off")
+                if outcome.get("outcome") == "missed the cut-off" and outcome["kind"] in ("PAY", "FOP"):
+                    verdict.expect(not is_open, outcome, "is before the cut-off")
+                if before.get("step") in FAILING and time_ms >= (cut_off := calendar.cut_off(time_of(before), name)):
                     verdict.expect((time_ms, step) == (cut_off, FAILING[before["step"]]), outcome, "follows", before["step"], "which was to fail at", cut_off)
     return [verdict]
 
 
-CHECKS = links, repos, pledges, totals, business_dates, cut_offs
+def backlog(record: Record) -> list[Verdict]:
+    """What awaited its turn is carried out as of its own block. A funded trade settles as of its due time, in the first block from then on."""
+    turns, funded, blocks, ahead = Verdict("turns"), Verdict("funded"), chain(record), 0
+    for (_, ref), outcomes in histories(record).items():
+        for before, outcome in itertools.pairwise([*outcomes, None]):
+            if before.get("step") == "awaiting its turn":
+                turns.expect(outcome and time_of(outcome) == before["block_ms"], ref, "came at", before["block_ms"], "and goes on with", outcome)
+        if ref.endswith("-funded") and blocks:
+            ending, due_ms = outcomes[-1], ms_of(outcomes[0]["due"])
+            first = min(height for height, header in blocks.items() if header.time_ms >= due_ms)
+            funded.expect((time_of(ending), ending["height"]) == (due_ms, first), ending, "was due at height", first)
+            ahead += any(answer.height > first and 0 < answer.clock_ms < due_ms - record.run["start_unix_ms"] for answer in record.answers)
+            funded.note = f"{ahead} were ahead of a backlog"
+    return [turns, funded]
+
+
+CHECKS = links, repos, pledges, totals, business_dates, cut_offs, backlog

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import schedule
+import standby
 from bucket import READY_SECONDS
 from governance_stories import CULPRIT
 from notes import Line
@@ -218,6 +219,26 @@ def into_a_bucket(t: Table) -> Faults:
     first, second = t.some(30), t.some(30)
     faults = [at(READY_SECONDS + 3 * place, "restart", [validator]) for place, validator in enumerate(t.all)]
     return faults + [at(90, "kill", first, power_loss=True), at(96, "restart", first), at(140, "kill", second, power_loss=True), at(148, "restart_empty_disk", second)]
+
+
+def with_standbys(t: Table) -> Faults:
+    """Some relays restart to take up their two machines. Two of the others are away while those fail for the second and third time."""
+    away = t.others(standby.RELAYS)[:2]
+    return [at(standby.READY_SECONDS - 2, "kill", standby.RELAYS), at(standby.READY_SECONDS + 1, "restart", standby.RELAYS), at(57, "kill", away, power_loss=True), at(104, "restart", away)]
+
+
+def forgery(behaviour: str, percent: int) -> Mishap:
+    return lambda t: [at(12, "byzantine", t.some(percent, t.by_size), behaviour=behaviour)]
+
+
+def power_cuts(t: Table) -> Faults:
+    """Every few seconds everyone loses power, or 30% does, or all ledger nodes are killed."""
+    faults, start = [], 12.0
+    while start < 125:
+        group = t.draw.choice([t.all, t.all, t.some(30), []])
+        faults += [at(start, "kill", group, power_loss=True), at(start + 1, "restart", group)] if group else [at(start, "kill_ledger", t.all)]
+        start += t.draw.uniform(5, 12)
+    return faults
 
 
 def long_stall(t: Table) -> Faults:

@@ -53,8 +53,8 @@ def book(source: str, target: str, asset: str, quantity: int) -> None:
 
 
 class Office:
-    def __init__(self, home: Path, data: Path, program: Path) -> None:
-        self.home, self.data, self.program = home, data, program
+    def __init__(self, home: Path, data: Path, program: Path, start_ms: int = 0) -> None:
+        self.home, self.data, self.program, self.start_ms = home, data, program, start_ms
         self.stopped = threading.Event()
         self.processes: set[subprocess.Popen] = set()
         self.done: list[tuple[int, str, Line]] = []
@@ -101,6 +101,9 @@ class Office:
         if self.stopped.wait(seconds):
             raise SystemExit
 
+    def sleep_until(self, unix_ms: float) -> None:
+        self.sleep(max(0, unix_ms - now_ms()) / 1000)
+
     def signer(self, member: int) -> Signer:
         return Signer(self.home / f"{member}/key", next(answer["chain_id"] for _, _, answer in self.done))
 
@@ -115,7 +118,7 @@ class Office:
         self.sleep(0)
         cache = self.home / f"{desk}/cache{random.getrandbits(64) if desk == FORGETFUL else ''}"
         command, _, flags = words.partition(" --")
-        key = "" if command == "governance" else f"--key {desk}/key"
+        key = "" if command.startswith(("governance", "cosign")) else f"--key {desk}/key"
         arguments = f"{command} --genesis {desk}/genesis.json {key} {flags and '--' + flags}".split()
         process = subprocess.Popen([self.program, *arguments], stdin=subprocess.DEVNULL, stdout=output, stderr=output, text=True, cwd=self.home, env=os.environ | {"XDG_CACHE_HOME": str(cache)})
         self.processes.add(process)

@@ -22,6 +22,7 @@ import canaries
 import check
 import meddling
 import mishaps
+from alarms import note_alarms
 from api import read_addresses
 from bucket import Bucket
 from cases import CASES, Case
@@ -30,6 +31,7 @@ from office import MEMBERS, Office
 from read_back import RETURN_SECONDS, Nodes
 from record import Record
 from signer import Signer
+from standby import Standbys
 from story import Clerks
 
 SCRIPTS = Path(__file__).resolve().parent
@@ -110,7 +112,7 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     if bucket:
         stack.callback(bucket.stop)
     probing = "polls.jsonl", "probe.log", sys.executable, SCRIPTS / "probe.py", data, "--tidewater", tidewater
-    probe = stack.enter_context(running(*probing))
+    probe = stack.enter_context(running(*probing, *case.probe.split()))
     bench = stack.enter_context(running("bench.log", "bench.log", programs / "tidelab", "bench", "--out", "out", f"--clients={case.clients}", *network))
     if not wait_for(lambda: bench.poll() is not None or started.exists() and started.stat().st_size, START_SECONDS) or not started.exists():
         sys.exit("the bench did not start: see bench.log")
@@ -119,15 +121,22 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     spawn(meddling.meddle, json.loads(Path("meddling.json").read_text()), run["start_unix_ms"], data, seed)
     if bucket:
         spawn(bucket.serve, run["start_unix_ms"])
+    standbys = Standbys(Path("machines").resolve(), data, tidewater) if case.has_standbys else None
+    if standbys:
+        stack.callback(standbys.stop)
+        spawn(standbys.serve, run["start_unix_ms"])
     clerks = None
     if case.stories or case.told_once:
-        office = Office(Path("desks").resolve(), data, tidewater)
+        office = Office(Path("desks").resolve(), data, tidewater, run["start_unix_ms"])
         stack.callback(office.stop)
         clerks = Clerks(office, case.told_once, case.stories, seed, run["start_unix_ms"] + 1000 * (case.seconds - LAST_STORY_SECONDS), CLERKS)
     bench.wait()
     note("bench-ended", audit=[verdict for verdict in json.loads(Path("out/report.json").read_text())["audit"]["verdicts"] if verdict["kind"] == "safety"], status=bench.returncode)
+    note_alarms(data)
     expect_running("probe", probe)
     probe.terminate()
+    if standbys:
+        standbys.stop()
     if not case.can_restart:
         return
     devnet = stack.enter_context(running("devnet.log", "devnet.log", tidewater, "devnet", *network))
@@ -177,6 +186,7 @@ def main() -> None:
         play(case, programs, arguments.seed, stack)
     record = Record("workload", ["out"], Path("meddling.json"), ["polls.jsonl", "notes.jsonl"])
     verdicts = check.judge(record, programs / "tidewater", "out/receipts/genesis.json")
+    verdicts = [verdict for verdict in verdicts if verdict.name not in case.unpromised]
     Path("verdicts.txt").write_text("".join(f"{verdict}\n" for verdict in verdicts))
     print(*verdicts, sep="\n")
     if any(verdict.failures for verdict in verdicts):

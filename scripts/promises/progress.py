@@ -92,6 +92,9 @@ def first_votes(record):
 
 
 def is_excused(record, crash):
+    for failure in record.notes("machines-failed"):
+        if crash["validators"][0] in failure["validators"] and -100 <= crash["at_ms"] - failure["at_ms"] < failure["for_ms"] and f'("{failure["setting"]}:' in crash["reason"]:
+            return True
     causes = (fault for fault in record.faults if fault["action"] in EXCUSES and crash["validators"][0] in fault["validators"])
     return any(-100 <= crash["at_ms"] - fault["at_ms"] < EXCUSED_MS and re.search(EXCUSES[fault["action"]], crash["reason"].split("its log ends")[0]) for fault in causes)
 

@@ -2,10 +2,11 @@
 import uuid
 
 from notes import ms_of, now_ms, spawn, text_of
-from office import BOND, BUYER, CURRENCY, FORGETFUL, SELLER, book
+from office import BOND, BUYER, CURRENCY, FORGETFUL, SELLER, book, join
 from story import PRICE, QUANTITY, Story
 
 TOLERANCE_MS = 2000
+DRAFTS = 6
 
 
 def plain(s: Story) -> None:
@@ -160,6 +161,21 @@ def dispatch(s: Story) -> None:
         s.do(SELLER, "void", "cancelled", "dispatches", s.ref(name))
 
 
-# Release 0.1 has neither.
-OF_FORMAT_2 = dispatch, marks
+def drafts(s: Story) -> None:
+    """They are signed together, and submitted one by one without a key, so that some come while the chain's time stands still."""
+    s.stock(DRAFTS)
+
+    def send(name: str, delay_seconds: float) -> None:
+        while not (s.office.home / name).exists():
+            s.office.run(SELLER, f"transfer {s.bonds} 1 --ref {name} --draft {name}")
+        s.office.sleep(delay_seconds)
+        sent_ms, ending = now_ms(), s.office.insist(BUYER, f"cosign {name} --submit")
+        s.expect("drafts", f"{name} settled, and not as of before its sending", ["settled", True], [ending["outcome"], ms_of(ending["block_time"]) >= sent_ms - TOLERANCE_MS])
+
+    join(spawn(send, s.ref(f"draft{place}"), 1 + 2.5 * place) for place in range(DRAFTS))
+    book(s.source, s.target, BOND, DRAFTS)
+
+
+# Release 0.1 has none of these.
+OF_FORMAT_2 = drafts, dispatch, marks
 PLOTS = dated, give_up, plain, hold, file, parts, void, cancel_alone, random_refs_on_new_machines, cancel_race, priority

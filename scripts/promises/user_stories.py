@@ -1,6 +1,7 @@
 """Stories of a member's users, from docs/specification/users.md."""
 from collections import Counter
 
+from collateral_stories import LINK_FAILED, LINKED
 from governance_stories import admit_seller
 from notes import ms_of, spawn
 from office import BOND, book, has_receipt, join
@@ -40,6 +41,26 @@ def four_eyes(s: Story) -> None:
     s.office.run(clerk, f"transfer {s.bonds} 1 --ref {s.ref('revoked')}", 3)
     s.do(member, "void", "cancelled", "users", s.ref("revoked"))
     book(s.source, s.target, BOND, 300 + 101 * (ending["outcome"] == "settled"))
+
+
+def colleagues(s: Story) -> None:
+    """Ben links to Anna's trade, and she sends one under a ref that his link names. Only `--link-colleague` binds them."""
+    member, _ = admit_seller(s)
+    anna, ben = (add_user(s, member + desk, "--role instruct --limit bonds=1000 --daily-limit bonds=10000") for desk in (10_000, 20_000))
+    s.stock(50)
+    send, his, named = f"transfer --wait-if-short --no-wait {s.bonds}", s.ref("his"), s.ref("named")
+    s.do(anna, f"{send} 100", "awaiting securities", "colleagues", s.trade)
+    link = s.draw.choice(["--with", "--after"])
+    s.do(s.draw.choice([ben, member]), f"{send} 1 {link} {s.trade}", "not permitted", "colleagues")
+    s.do(ben, f"{send} 2 {link} {named} --link-colleague", "the linked instruction is not open", "colleagues")
+    s.do(ben, f"{send} 4 {link} {named}", LINKED, "colleagues", his)
+    s.do(anna, f"{s.draw.choice([send, f'transfer {s.bonds}'])} 8", "not permitted", "colleagues", named)
+    s.reaches("colleagues", member, his, outcome=LINK_FAILED)
+    s.do(ben, f"{send} 16 {link} {s.trade} --link-colleague", ref=s.ref("bound"))
+    height = int(s.stock(66)["height"])
+    endings = [s.ending(member, ref) for ref in (s.trade, s.ref("bound"))]
+    s.expect("colleagues", "both settled, once covered", [["settled", True]] * 2, [[ending["outcome"], int(ending["height"]) >= height] for ending in endings])
+    book(s.source, s.target, BOND, 116)
 
 
 PLOTS = (four_eyes,)

@@ -1,0 +1,84 @@
+"""Gives some relays two ledger nodes of their own, as docs/operating.md says, and fails whichever is active. Each is on its own loopback address."""
+import re
+import shutil
+import signal
+import subprocess
+import threading
+from pathlib import Path
+
+from api import FAILURES, Api
+from notes import note, now_ms
+from office import expect
+from probe import admin_address, free_address
+
+# These are over half of the case's seven, so no transfer settles unless their standbys take over. The case has them down at READY_SECONDS.
+RELAYS, READY_SECONDS = [0, 1, 2, 3], 5
+FIRST, SECOND = HOSTS = "127.0.0.1", "127.0.0.2"
+# A validator listens on the API's port too.
+VALIDATORS = "127.0.0.3"
+# When the active machines fail, and how. Each failure lasts for longer than a transfer may wait.
+FAILING = (30, FIRST, "killed"), (58, SECOND, "frozen"), (86, FIRST, "wiped"), (120, SECOND, "killed")
+AWAY_SECONDS, START_SECONDS = 14, 5
+
+
+class Standbys:
+    def __init__(self, home: Path, data: Path, program: Path) -> None:
+        self.home, self.data, self.program = home, data, program
+        self.stopped, self.processes = threading.Event(), dict[tuple[int, str], subprocess.Popen]()
+        home.mkdir()
+
+    def configure(self, relay: int) -> None:
+        """The first machine keeps the relay's ledger and its published addresses."""
+        config, key, port = self.data / f"validators/{relay}/config.toml", self.home / f"{relay}.key", free_address().partition(":")[2]
+        subprocess.run([self.program, "keygen", "link", "--plain", "--out", key], check=True, capture_output=True)
+        text = config.read_text().replace('\nlink = ""', f'\nlink = "{FIRST}:{port}"').replace('\nlink_key = ""', f'\nlink_key = "{key}"')
+        config.write_text(text.replace('\nstandby = ""', f'\nstandby = "{SECOND}:{port}"').replace(f'\napi = "{FIRST}', f'\napi = "{VALIDATORS}'))
+        for host, own in (FIRST, text.replace('\ndata = "ledger"', f'\ndata = "{config.parent}/ledger"')), (SECOND, text.replace(FIRST, SECOND)):
+            (self.home / f"{relay}-{host}").mkdir()
+            (self.home / f"{relay}-{host}/config.toml").write_text(own)
+
+    def start(self, relay: int, host: str) -> None:
+        home = self.home / f"{relay}-{host}"
+        with open(home / "log", "a") as log:
+            self.processes[relay, host] = subprocess.Popen([self.program, "ledger-node", "--home", home], stdout=log, stderr=log)
+
+    def is_ready(self, relay: int) -> bool:
+        connection = Api(admin_address(self.data, relay)).connection
+        try:
+            connection.request("GET", "/metrics")
+            return bool(re.search(rb"\ntidewater_standby_ready\S* 1", connection.getresponse().read()))
+        except FAILURES:
+            return False
+
+    def serve(self, start_ms: int) -> None:
+        def sleep_until(seconds: int) -> None:
+            if self.stopped.wait(max(0, seconds + (start_ms - now_ms()) / 1000)):
+                raise SystemExit
+
+        for relay in RELAYS:
+            self.configure(relay)
+        sleep_until(READY_SECONDS)
+        for relay in RELAYS:
+            for host in HOSTS:
+                self.start(relay, host)
+        for seconds, host, how in FAILING:
+            sleep_until(seconds)
+            expect("standbys", f"the relays with a standby that is ready at {seconds} s", RELAYS, list(filter(self.is_ready, RELAYS)))
+            expect("standbys", "the machines that ended by themselves", [], [name for name, process in self.processes.items() if process.poll() is not None])
+            note("machines-failed", validators=RELAYS, setting="ledger.link" if host == FIRST else "ledger.standby", for_ms=1000 * (AWAY_SECONDS + START_SECONDS))
+            for relay in RELAYS:
+                self.processes[relay, host].send_signal(signal.SIGSTOP if how == "frozen" else signal.SIGKILL)
+            sleep_until(seconds + AWAY_SECONDS)
+            for relay in RELAYS:
+                if how == "wiped":
+                    shutil.rmtree(self.data / f"validators/{relay}/ledger")
+                if how == "frozen":
+                    self.processes[relay, host].send_signal(signal.SIGCONT)
+                else:
+                    self.start(relay, host)
+
+    def stop(self) -> None:
+        self.stopped.set()
+        for process in list(self.processes.values()):
+            process.kill()
+            process.wait()
