@@ -7,18 +7,24 @@ import threading
 import time
 from pathlib import Path
 
-from notes import now_ms, wait_for
+from notes import now_ms, spawn, wait_for
 from office import expect
 from probe import free_address
 
 # The case restarts the validators after the first of these. The store is away between the others.
 READY_SECONDS, KILLED_SECONDS, BACK_SECONDS = 10, 85, 105
+# A case that changes the key restarts the validators between this and KILLED_SECONDS.
+ROTATED_SECONDS = 62
 # A node that holds less than this share of what the bucket has must be reading from that.
 DROPPED = 0.8
 
 
 def size(directory: Path) -> int:
     return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+
+def sleep_until(unix_ms: float) -> None:
+    time.sleep(max(0, unix_ms - now_ms()) / 1000)
 
 
 class Bucket:
@@ -63,7 +69,7 @@ class Bucket:
     def serve(self, start_ms: int) -> None:
         self.configure()
         expect("bucket", "it is set up in time", True, wait_for(lambda: not self.command("init", "--recovery-key", self.home / "recovery.txt"), READY_SECONDS - 2))
-        time.sleep(max(0, start_ms - now_ms() + 1000 * KILLED_SECONDS) / 1000)
+        sleep_until(start_ms + 1000 * KILLED_SECONDS)
         self.server.kill()
         if not self.stopped.wait(BACK_SECONDS - KILLED_SECONDS):
             self.server = self.start()
@@ -73,3 +79,26 @@ class Bucket:
         expect("bucket", "`bucket rehearse` complains of", "", self.command("rehearse", "--recovery-key", self.home / "recovery.txt"))
         stored, kept = size(self.home / "store/history"), [size(chain) for chain in self.data.glob("validators/*/ledger/chain")]
         expect("bucket", f"of nodes with {kept} bytes of blocks, some have dropped what is in the bucket's {stored}", True, min(kept) < DROPPED * stored)
+
+
+class RotatedBucket(Bucket):
+    """Its key is changed under load, and the store fails just as the old objects are being encrypted again."""
+
+    def serve(self, start_ms: int) -> None:
+        serving = spawn(super().serve, start_ms)
+        sleep_until(start_ms + 1000 * ROTATED_SECONDS)
+        shutil.copy(self.home / "bucket.key", self.home / "old.key")
+        (self.home / "recovery.txt").rename(self.home / "old.txt")
+        expect("bucket", "`bucket rotate` complains of", "", self.command("rotate", "--recovery-key", self.home / "recovery.txt"))
+        sleep_until(start_ms + 1000 * KILLED_SECONDS - 200)
+        self.command("reencrypt")
+        serving.join()
+        expect("bucket", "`bucket reencrypt` ends well once the store is back", True, wait_for(lambda: not self.command("reencrypt"), 30))
+
+    def check(self) -> None:
+        super().check()
+        expect("bucket", "the old recovery key is refused", True, bool(self.command("rehearse", "--recovery-key", self.home / "old.txt")))
+        (self.home / "old.key").replace(self.home / "bucket.key")
+        expect("bucket", "the old key is refused", True, bool(self.command("check")))
+        (self.home / "bucket.key").unlink()
+        expect("bucket", "a recovered key's complaints", "", self.command("recover", "--recovery-key", self.home / "recovery.txt") + self.command("check"))

@@ -11,6 +11,7 @@ import night_stories
 import payout_stories
 import trade_stories
 import user_stories
+from bucket import Bucket, RotatedBucket
 from mishaps import DAY_MS, Faults, Mishap, Table, at_start, midnight, orphan
 from schedule import at
 from story import Plot
@@ -40,7 +41,7 @@ class Case:
     told_once: Sequence[Plot] = ()
     # Of the workload's rows, only the free deliveries are sent.
     is_free: bool = False
-    has_bucket: bool = False
+    bucket: type[Bucket] | None = None
     has_standbys: bool = False
     # The program that operators run can't start a chain that has gone on to the bench's made-up version.
     can_restart: bool = True
@@ -65,11 +66,12 @@ DAYS, FORGETFUL = "--day 20s", " --parameter refs_kept=2000"
 PRUNING = FORGETFUL + " --keep-blocks 64 --block-interval 200ms --round-trips 0s"
 RANDOM_REFS = "--lifecycle 0.3 --random-refs 0.25 --members 20"
 CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 600ms --parameter checkpoint_interval=8", stories=STORIES)
-# The bench and its audit know no cut-offs, so the load has nothing that this one applies to.
+# The replay knows no cut-offs, so the load has nothing that this one applies to.
 COLLATERAL = Case(
     mishaps.outages, 18, 400, workload="", is_free=True, network="--day 15s --dvp-cutoff 16:00 --block-interval 600ms",
     stories=(*day_stories.AT_CUT_OFFS, *MARKET),
 )
+BUCKET = Case(mishaps.into_a_bucket, 7, 2500, 190, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES, bucket=Bucket)
 FORGERY = Case("", 18, 200, 60, workload="", network="--observers 1", probe="--observer", beyond="over a third forges")
 CASES = {
     # The trade SHORT waits until COVER covers it. The workload's own that wait are netted, or lapse.
@@ -102,7 +104,8 @@ CASES = {
     "forge-55": replace(FORGERY, faults=mishaps.forgery("forge", 55), can_restart=False, unpromised=("answered", "no-crash")),
     "horizon": Case("", rate=200, seconds=80, workload=RANDOM_REFS, network=FORGETFUL, reuses=True),
     "lost-archives": Case(mishaps.lost_archives, 7, 2000, 170, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES),
-    "bucket": Case(mishaps.into_a_bucket, 7, 2500, 190, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES, has_bucket=True),
+    "bucket": BUCKET,
+    "bucket-rotation": replace(BUCKET, faults=mishaps.new_bucket_key, bucket=RotatedBucket),
     "governance": Case(mishaps.culprit, 18, 200, 120, network=DAYS, stories=governance_stories.PLOTS, told_once=[governance_stories.retraction, governance_stories.conviction]),
     "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade", can_restart=False),
     # Left alone, the bench would choose a calendar and a quota for a night, and the devnet would take it for another network.

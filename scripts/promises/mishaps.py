@@ -5,7 +5,7 @@ from pathlib import Path
 
 import schedule
 import standby
-from bucket import READY_SECONDS
+from bucket import READY_SECONDS, ROTATED_SECONDS
 from governance_stories import CULPRIT
 from notes import Line
 from schedule import at, cut, three_disks
@@ -219,6 +219,10 @@ def into_a_bucket(t: Table) -> Faults:
     first, second = t.some(30), t.some(30)
     faults = [at(READY_SECONDS + 3 * place, "restart", [validator]) for place, validator in enumerate(t.all)]
     return faults + [at(90, "kill", first, power_loss=True), at(96, "restart", first), at(140, "kill", second, power_loss=True), at(148, "restart_empty_disk", second)]
+
+
+def new_bucket_key(t: Table) -> Faults:
+    return into_a_bucket(t) + [at(ROTATED_SECONDS + 3 + 2 * place, "restart", [validator]) for place, validator in enumerate(t.all)]
 
 
 def with_standbys(t: Table) -> Faults:

@@ -24,7 +24,6 @@ import meddling
 import mishaps
 from alarms import note_alarms
 from api import read_addresses
-from bucket import Bucket
 from cases import CASES, Case
 from notes import note, spawn, wait_for
 from office import MEMBERS, Office
@@ -108,7 +107,7 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     data, tidewater, started, stopped = Path("data").resolve(), programs / "tidewater", Path("out/records/host0-0/run.json"), threading.Event()
     network = "--workload", "workload", "--data", data, "--seed", str(seed), *case.network.split()
     stack.callback(stopped.set)
-    bucket = Bucket(Path("bucket").resolve(), data, tidewater) if case.has_bucket else None
+    bucket = case.bucket(Path("bucket").resolve(), data, tidewater) if case.bucket else None
     if bucket:
         stack.callback(bucket.stop)
     probing = "polls.jsonl", "probe.log", sys.executable, SCRIPTS / "probe.py", data, "--tidewater", tidewater
