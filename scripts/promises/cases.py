@@ -111,7 +111,7 @@ CASES = {
     # Left alone, the bench would choose a calendar and a quota for a night, and the devnet would take it for another network.
     "night": Case("", 7, 500, workload="--stake equal --scenario night --dated 100000 --accounts 200000 --bonds 10000", network="--day 1h --max-open 200000"),
     "night-desks": Case(
-        "", 7, 200, 120, workload="--stake equal --scenario night --dated 400000 --accounts 800000 --bonds 40000", network="--day 1h --max-open 800000", told_once=night_stories.PLOTS,
+        "", 7, 200, 120, workload="--stake equal --scenario night --dated 250000 --accounts 500000 --bonds 25000", network="--day 1h --max-open 500000", told_once=night_stories.PLOTS,
     ),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
