@@ -206,9 +206,9 @@ func (c *Client) retireLinks(now time.Time) {
 	}
 }
 
-func count(links []*link, counts func(*link) bool) (total int) {
-	for _, l := range links {
-		if counts(l) {
+func count[T any](all []T, counts func(T) bool) (total int) {
+	for _, one := range all {
+		if counts(one) {
 			total++
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -61,6 +62,20 @@ func hashOfRef(ref string) uint64 { return maphash.String(refSeed, ref) }
 type tailRead struct {
 	link   *link
 	newsAt uint64
+	sent   time.Time
+}
+
+// timeout is longer if pages have been slow, since to break off has all that is pending sent again.
+func (t *tail) timeout() time.Duration { return tailTimeout * (t.patience / minTailPatience) }
+
+// awaitsTail is for a submission that needs another copy. It reports whether its receipts may be in blocks that its tail has
+// yet to read. To send it meanwhile would have a relay look up each of its refs, just when reading is slow.
+func (c *Client) awaitsTail(s *submission) bool {
+	if !s.isReplicated || !s.isTailed() || s.disputed > 0 || s.deferred.Len() > 0 || s.tail.behindSince.IsZero() {
+		return false
+	}
+	s.awaitsTailTo = cmp.Or(s.awaitsTailTo, c.final)
+	return s.tail.complete < s.awaitsTailTo
 }
 
 func (t *tail) readAt(l *link) int {
@@ -207,7 +222,7 @@ func (c *Client) readOn(t *tail, now time.Time) {
 	if t.opening > 0 || c.judging(now).Before(t.askMoreAt) && t.readAt(t.lastAsked) >= 0 && !t.lastAsked.dropped {
 		return
 	}
-	if c.judging(now).Sub(t.behindSince) > tailTimeout || 2*t.declined.Len() > count(c.links, func(l *link) bool { return l.serving }) {
+	if c.judging(now).Sub(t.behindSince) > t.timeout() || 2*t.declined.Len() > count(c.links, func(l *link) bool { return l.serving }) {
 		c.breakOff(t, now)
 		return
 	}
@@ -216,7 +231,9 @@ func (c *Client) readOn(t *tail, now time.Time) {
 		if t.readAt(t.lastAsked) >= 0 && !t.askMoreAt.IsZero() {
 			t.lastAsked.slowReadAt = now
 		}
-		t.asked, t.lastAsked, t.askMoreAt = append(t.asked, tailRead{l, l.newsAt}), l, now.Add(l.shortestTrip+t.patience)
+		// If several are slow, all are probably overloaded, and each further one would only read the same again.
+		slow := count(t.asked, func(r tailRead) bool { return now.Sub(r.sent) < t.timeout() })
+		t.asked, t.lastAsked, t.askMoreAt = append(t.asked, tailRead{l, l.newsAt, now}), l, now.Add(l.shortestTrip+t.patience<<min(slow, 3))
 		c.trace("asked", nil, l)
 		request := &v1.SettleRequest{Tail: &v1.TailRequest{Tail: t.number, FromNumber: t.from.Number, FromHeight: t.from.Height}}
 		l.enqueue(nil, outgoing{SettleRequest: request, reader: t.signer, connection: l.connection}, now)

@@ -435,3 +435,29 @@ func TestAStallLeavesFewEnvelopesAndTheyAllSettleAsItEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestWhileEveryRelayIsSlowWithATailNothingIsSentAgainAndFewAreAsked(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 10, allRelays)
+		var slow atomic.Bool
+		var asked atomic.Int64
+		var nodes []Node
+		for validator := range chain.Nodes {
+			nodes = append(nodes, startLiar(t, chain, validator, lie{request: func(request *v1.SettleRequest) {
+				if request.Tail != nil && slow.Load() {
+					asked.Add(1)
+					time.Sleep(2 * time.Second)
+					slow.Store(false)
+				}
+			}}))
+		}
+		d := startBusyDesk(t, chain, nodes)
+		time.Sleep(2 * pingInterval)
+		before := checked(chain)
+		slow.Store(true)
+		d.settle(d.transfers("", 10)...)
+		if time.Sleep(3 * time.Second); asked.Load() > 4 || checked(chain) != before+10 {
+			t.Errorf("%d were asked, and they checked %d instructions", asked.Load(), checked(chain)-before)
+		}
+	})
+}
