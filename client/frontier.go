@@ -55,8 +55,10 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	age := max(decisionTime, min(now.Sub(time.UnixMilli(int64(block.Time))), now.Sub(f.learnedAt)))
 	f.madeAt, f.gap = now.Add(-age), min(now.Sub(f.learnedAt), answerTimeout)
 	f.blockTime, f.learnedAt, f.blocks, f.height = block.Time, now, f.blocks+1, block.Height
-	for i := 0; i < len(c.links) && c.backOff > 0; i++ {
-		c.links[i].pausedUntil = now
+	for _, l := range c.links {
+		if c.backOff > 0 || l.refusals > 1 { // The block has made room.
+			l.pausedUntil, l.refusals = now, 0
+		}
 	}
 	for _, s := range c.queue {
 		for len(s.copies) > 0 && f.blocks-s.copies[0].blocks > maxBlocks {

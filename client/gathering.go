@@ -122,7 +122,7 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 // relays more just when they have no time to spare.
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
-	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && !c.senders.isQuiet(g.sender)
+	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && (!c.senders.isQuiet(g.sender) || c.unsentBy[g.sender])
 	isStalled := c.now().Sub(g.beganAt) < c.backOff && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)

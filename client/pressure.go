@@ -50,7 +50,7 @@ func (c *Client) askForRoom(now time.Time) {
 	at := slices.IndexFunc(c.queue, func(s *submission) bool { return s.isBulk() && hasNoGoodCopy(s, now) })
 	for i := 0; i < len(c.links) && at >= 0; i++ {
 		l := c.links[i]
-		if l.pressure.full && now.Sub(l.pressure.fullAt) > roomInterval+c.backOff/2 && !l.owesRoom() && len(l.unacknowledged) < maxUnacknowledged {
+		if l.pressure.full && now.Sub(l.pressure.fullAt) > roomInterval+c.backOff/2+min(max(c.lateness, 0)/4, roomInterval*2) && !l.owesRoom() && len(l.unacknowledged) < maxUnacknowledged {
 			l.enqueue(nil, outgoing{SettleRequest: &v1.SettleRequest{Room: c.queue[at].roomRequest()}}, now)
 		}
 	}

@@ -33,7 +33,7 @@ func (all singleFiles) noteUse(member, height uint64) {
 // awaitsItsTurn reports whether a gathering must stay. All of a member's that are ready leave together.
 func (c *Client) awaitsItsTurn(g *gathering, now time.Time) bool {
 	switch file := c.singleFiles[g.sender]; {
-	case file == nil || g.signed || g.beganAt.Before(file.leftAt) || now.Sub(g.beganAt) > answerTimeout:
+	case file == nil || g.signed || g.beganAt.Before(file.leftAt) || now.Sub(g.beganAt) > answerTimeout+6*c.slack:
 	case now.After(file.until):
 		delete(c.singleFiles, g.sender)
 	case c.senders[g.sender] > 0 || c.refs.keysOf(g.sender).height() < file.usedAt:

@@ -407,7 +407,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [283](bugs/bug-283-books-starve-checkpoints.md) | very short days leave no checkpoint saved | mended |
 | [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delayed a stranger's funded trade at midnight | mended |
 | [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | mended |
-| [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | mended |
+| [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | **open** |
 | [287](bugs/bug-287-netting-waits-for-a-hostile-night.md) | a trade that needs netting waits for one member's hostile night | **open** |
 | [288](bugs/bug-288-held-back-for-an-empty-claim.md) | netting held a whole window back for a claim that could not settle | mended |
 

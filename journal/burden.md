@@ -31,6 +31,18 @@ Each client went on sealing five envelopes a second, and offered each to every r
 With 12 validators and 180 clients on four cores, the first two new blocks after 35 s held 111,000 rows, against 44,000 before. The receipts were no sooner there, since the 180 clients had one core between them. Those are single runs.
 Such clients also called relays silent while their own links waited for a proof to be verified. That wait now counts as the client's.
 
+On the standard deployment the first receipt came 5.25 s after the restart, and the backlog was gone after 10 s.
+
+## Under overload
+
+At 50,000 a second the busiest clients sent each row about twice, mostly after a full block had left it out. So while most relays are full, one block passes none over.
+Nor is anything sent again while its receipts may be in a tail that is slow to read, and each further relay that is asked for that tail is given twice as long. Only tests have checked those.
+
+Twelve validators on two cores, offered about five times what they can settle, spent half their time on 180 clients' small submissions and refusals. A quiet member's envelopes now grow behind its own backlog too, and each further refusal doubles the pause.
+They answered 171,000 rows in a minute, against 120,000 before. But runs of the older build gave 118,000 to 198,000, so that proves little, and **the worst 10 s still settle only about half of the best.** Credit that a relay grants unasked would end the polling.
+
 ## Processor time
 
 On a Xeon whose other cores were full, with three busy members at 20,000 rows a second, the door took about 8 µs a row over all four ledger nodes. Its floor is 4.
+Their clients took 21 µs a row with HTTP/2, and 23 before receipts were decoded in place and refs matched by their hashes. The older code had taken 19 at a quieter time, so the gain is within the noise, and the target of 12 is missed.
+The profile is flat: verifying 4.6 µs, sealing 4.8, matching 3.2 and `Submit` 1.8.

@@ -1,5 +1,7 @@
 # Bug 286: some members waited after archives failed or returned
 
+**Known issue,** now only on machines that are badly starved.
+
 **Found by.** The outside checker's cases `bucket` and `lost-archives`: seven validators, blocks of 200 ms, and `refs_kept=2000`, on cores that were over 90% busy.
 
 **How it showed.** Some members waited 16 to 40 s while the chain went on. Most had random refs.
@@ -21,6 +23,7 @@ Ledger nodes keep 6 s of blocks, and a client skips news that later news has out
 | With all four | 25 | 10.4 s |
 
 What is left there is [bug 77](bug-77-collapse-on-crowded-machines.md): the twenty clients had half a core between them.
+With a load average of 200 on six cores, `lost-archives` still shows it. Members with rising refs waited about 20 s there, and those with random refs over 50 s. A gathering kept its place in the file for only 5 s, and now keeps it longer on a starved client. We have not played that case since.
 
 **Cost.** One look-up for each pending envelope at each block. A member in single file waits up to one more block.
 
