@@ -239,7 +239,7 @@ func TestRandomRefsGetThroughALedgerThatForgetsFasterThanTheyArrive(t *testing.T
 		var rows sync.WaitGroup
 		for i := range 60 {
 			rows.Go(func() {
-				if took := d.settle(chain.Transfer(fmt.Sprint("~", i), 1)); took > 8*time.Second {
+				if took := d.settle(chain.Transfer(fmt.Sprint("~", i), 1)); took > 2900*time.Millisecond { // That allows for being barred twice.
 					t.Errorf("row %d took %v", i, took)
 				}
 			})
