@@ -47,3 +47,30 @@ In 110 attacks on new seeds with the production client (`--validators 40 --stake
 
 A seal made every leaf check a certificate in the very moment when the relays on the same machines were making receipts. No leaf needs it before the next block, so relays now pass it on a sixth of an interval later.
 Simulated on 2,000 validators with 256 relays at a slowness of 1.8, one run each: the p99 while the holders of roles were paused fell from 4.00 to 3.83 s, and that of a healthy block from 3.18 to 2.92 s.
+
+## With a client for each member
+
+The runs above had three clients. With 180, both seeds that we tried at a slowness of 2.2 collapsed at `cac28be8`: waits passed 33 and 41 s before the simulator ran out of memory. Desks draw the same large relays as leaves do.
+
+The simulator also still ran ledger nodes at a niceness of 5, where real ones have 2, and 8 for background jobs. We mended that first. Then, with seed 2 at 2.2, up to second 18, one run each:
+
+| Change | Late rows by then |
+|---|---|
+| None | 12,406 |
+| Clients ping only once a second. The busiest relay's API then takes 9% of its time, and not 26% | 12,355 |
+| A full anchor is spared standing questions until the sixth repeat | 12,302 |
+| A full relay takes 64 leaves, and not 128 | 9,854 |
+| The last two, and no quicker pings while a relay is in doubt | 203 |
+
+We had expected the questions to be the latch. No one thing is: the needed machine is full of many small jobs. Counting its messages showed up to 2,600 of votes a second, most while its own block was slow. So a full relay now collects nothing for its own blocks either.
+We kept the three rules for full relays, and left the pings as they are. Single runs this near the edge can't show what each rule gains. At about `ddfa6e91`, with new seeds:
+
+| Slowness | Seed 11 | 12 | 13 | 14 |
+|---|---|---|---|---|
+| 1.5: worst wait, with no row late | 4.0 s | 3.8 s | 4.2 s | 3.8 s |
+| 1.8: worst wait, and late rows of 94,646 | 13.8 s, 28,885 | 5.3 s, none | 11.7 s, 10,387 | 4.5 s, none |
+| 2.2, stopped at second 24: late rows, and rows still open | 32,055, 83,391 | 12,842, 54,695 | 30,227, 81,563 | none, 41,549 |
+
+So 244 stays open. In the late runs that we read, the longest steps waited for one large relay whose machine was full, while the median machine was 40% busy or less. What is left to try is for such a relay to send desks away too, and to propose last.
+
+**The simulator's costs** were left as they are. Real profiles of the peak day give about 4.3 µs for executing a row, against the table's 4.8. A real relay took 0.17 core over all of `tail-stampede`, and a simulated one 0.15 in this window, scaled to a slowness of 1. Batchers' signatures, which were 4% of a real ledger node, are not charged.

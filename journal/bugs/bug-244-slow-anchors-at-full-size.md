@@ -1,6 +1,6 @@
 # Bug 244: on 2,000 simulated validators, the chain collapsed when the largest 100 were lost
 
-**Known issue.** At a slowness of 2.2, rows are still late. [work-budget](../work-budget.md) and [rounds](../rounds.md) have the cause, and what is mended. The rest of this entry is from before that.
+**Known issue.** With a client for each member, rows are late in two seeds of four at a slowness of 1.8, and in at least three at 2.2. [work-budget](../work-budget.md) and [rounds](../rounds.md) have the cause, and what is mended. The rest of this entry is from before that.
 
 **Found by.** A developer, in the simulator's runs of the five workloads.
 
