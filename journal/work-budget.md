@@ -71,6 +71,8 @@ We kept the three rules for full relays, and left the pings as they are. Single 
 | 1.8: worst wait, and late rows of 94,646 | 13.8 s, 28,885 | 5.3 s, none | 11.7 s, 10,387 | 4.5 s, none |
 | 2.2, stopped at second 24: late rows, and rows still open | 32,055, 83,391 | 12,842, 54,695 | 30,227, 81,563 | none, 41,549 |
 
+A build from 20 minutes earlier, without the three rules, had 58,076 late rows at 1.8 with seed 13, and 24,690 still open at second 34. Other changes lie between the two.
+
 So 244 stays open. In the late runs that we read, the longest steps waited for one large relay whose machine was full, while the median machine was 40% busy or less. What is left to try is for such a relay to send desks away too, and to propose last.
 
 **The simulator's costs** were left as they are. Real profiles of the peak day give about 4.3 µs for executing a row, against the table's 4.8. A real relay took 0.17 core over all of `tail-stampede`, and a simulated one 0.15 in this window, scaled to a slowness of 1. Batchers' signatures, which were 4% of a real ledger node, are not charged.
