@@ -104,3 +104,5 @@ We did not play `split-brain`, `blackout`, a night of repos, the ramp with 30% a
 
 On one machine a relay returns to the deep book in 22 s, and here in 142. A thaw costs no wait there, and over a second here. Only these machines have the round trips, the tunnels, and two cores that a live relay shares with a dozen returning processes.
 So we record each process's time every 150 ms, and the phases of each return. We also play `tail-stampede` with format 1 on the same machines, to learn whether 14 s is a regression.
+
+The last question is whether the final code keeps every promise there, on all the days, with seeds that we have not tuned on.
