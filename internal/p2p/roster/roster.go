@@ -134,7 +134,7 @@ func (e Epochs) HasKey(validator stake.Index, key genesis.Key) bool {
 // Verify reports whether a message is signed with a network key that is a validator's in any of the epochs.
 func (e Epochs) Verify(validator stake.Index, message, signature []byte) bool {
 	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool {
-		return voi.Verify(entry.NetworkKey[:], message, signature) // in half the time of the standard library's
+		return voi.VerifyWithOptions(entry.NetworkKey[:], message, signature, &voi.Options{Verify: voi.VerifyOptionsZIP_215}) // as in package equation
 	})
 }
 
