@@ -254,7 +254,7 @@ func TestAnObserverWithNoStreamOpenStillGivesTheReceiptThatEndsItsPermit(t *test
 
 	next := config.ObserverKey{Network: config.NewSeed()}
 	replacement := &instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Ref: "replace", Expiry: time.Now().Add(time.Hour).UnixMilli(), Key: instruction.Key(next.Public())}
-	replacement.Sign(desk.ChainID(), n.member)
+	replacement.Sign(desk.ChainID(), n.member.At(time.Now())) // Without the time, the client would withhold it from a stalled node.
 	// Only the observer passes the replacement on, so its desk is waiting before the permit ends. A later one is refused.
 	go func() {
 		defer cut.Store(false)
