@@ -123,7 +123,7 @@ func TestMatching(t *testing.T) {
 
 	expect("cancel --key 1.key --ref late --target A", "nothing to cancel", "refused")
 	expect("receive --key 2.key --ref C --no-wait"+trade, "step unmatched", "")
-	expect("cancel --key 2.key --ref D --target C", "outcome settled", "")
+	expect("cancel --key 2.key --ref D --target C", "outcome done: C is cancelled", "")
 	expect("receive --key 2.key --ref C"+trade, "outcome cancelled", "refused")
 	expect("receive --key 2.key --ref E --expires-in 1s"+trade, "outcome lapsed", "refused")
 }

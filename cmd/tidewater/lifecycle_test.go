@@ -24,7 +24,7 @@ func TestATradeIsHeldWaitsAndSettlesInParts(t *testing.T) {
 	expect("verify A.json", "verified status open step unmatched", "")
 	expect("receive --key 2.key --ref B --amount 101.50 --no-wait"+terms+"2021-01-11", "step on hold", "")
 	expect("trades --key 2.key", "member 1 to release B", "")
-	expect("release --key 1.key --ref A1 --target A", "outcome settled", "")
+	expect("release --key 1.key --ref A1 --target A", "outcome done: A has been released", "")
 	expect("status B --key 2.key", "status open step awaiting securities", "")
 	expect(supply+" --ref S1 --quantity 4", "outcome settled", "")
 	expect("trades --key 2.key", "cash from you B", "")
@@ -67,7 +67,6 @@ func TestAFileOfDatedTrades(t *testing.T) {
 	expect("receive --key 2.key --ref C --no-wait"+free, "step awaiting date", "")
 	expect("submit day.csv --key 1.key --json", `"outcome": "open", "step": "awaiting date"`, "")
 	expect("cancel --key 1.key --ref A1 --target A --no-wait", "step cancellation requested", "")
-	expect("cancel --key 2.key --ref C1 --target C", "outcome settled", "")
-	expect("cancel --key 2.key --ref C1 --target C", "meaning C is cancelled", "")
+	expect("cancel --key 2.key --ref C1 --target C", "outcome done: C is cancelled", "")
 	expect("submit day.csv --key 1.key", "line 2 (A): cancelled", "did not settle")
 }

@@ -17,7 +17,7 @@ func TestABondsLife(t *testing.T) {
 	expect("coupon --ref late --record-date 2020-01-02"+terms, "", "the record time has passed")
 	expect("coupon --ref ahead --record-date 2999-01-02 --no-wait"+terms, "step awaiting date", "")
 	expect("trades --key 1.key", "2999-01-03 ahead", "")
-	expect("cancel --key 1.key --ref X --target ahead", "outcome settled", "")
+	expect("cancel --key 1.key --ref X --target ahead", "outcome done: ahead is cancelled", "")
 
 	expect("coupon --ref C --wait-if-short --no-wait"+terms, "step awaiting cash", "")
 	expect("pay --key 2.key --ref P --from 2/0 --to 1/TREASURY --currency USD --amount 5.00", "outcome settled", "")

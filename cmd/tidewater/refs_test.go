@@ -104,8 +104,9 @@ func TestASenderIsNotTrickedIntoUsingItsRefTwice(t *testing.T) {
 func TestRequestsNeedNoRef(t *testing.T) {
 	_, expect := openForgetfulDesk(t)
 	expect("deliver --key 1.key --ref T --no-wait"+trade, "step unmatched", "")
+	done := map[string]string{"hold": "has been put on hold", "release": "has been released", "cancel": "is cancelled"}
 	for _, request := range []string{"hold", "release", "hold", "cancel"} {
-		expect(request+" --key 1.key --target T", "outcome settled kind "+strings.ToUpper(request)+" sender 1 ref ~", "")
+		expect(request+" --key 1.key --target T", "outcome done: T "+done[request]+" kind "+strings.ToUpper(request)+" sender 1 ref ~", "")
 	}
 }
 

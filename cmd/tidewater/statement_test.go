@@ -94,11 +94,11 @@ func TestAPastDaysStatementIsOfThatDayAlone(t *testing.T) {
 	pair("FAILING", 700, day)
 	pair("CANCELLED", 400, day)
 	expect("cancel --key 2.key --ref X --target CANCELLED --no-wait", "cancellation requested", "")
-	expect("cancel --key 3.key --ref X --target THEIR-CANCELLED", "outcome settled", "")
+	expect("cancel --key 3.key --ref X --target THEIR-CANCELLED", "outcome done: THEIR-CANCELLED is cancelled", "")
 	expect("fund --key 3.key --ref RTGS-IN --to 1/0 --currency CHF --amount 5000", "outcome settled", "")
 	expect("coupon --key 1.key --ref C-1 --from 1/0 --currency CHF --amount 1 --per 1000000000 --isin "+apitest.Bond, "outcome settled", "")
 	chain.SetLag(-2 * time.Hour)
-	expect("release --key 2.key --ref R --target FAILING", "outcome settled", "")
+	expect("release --key 2.key --ref R --target FAILING", "outcome done: FAILING has been released", "")
 	pair("NEXT-DAY", 900, day+1)
 
 	dates := fmt.Sprint(" --from ", day, " --to ", day)

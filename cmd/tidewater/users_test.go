@@ -110,7 +110,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run("deliver --key anna.key --ref A-6"+sale, "step unmatched")
 	f.run("receive --key members/4.key --ref R-1"+sale, "step awaiting date")
 	f.run("deliver --key anna.key --ref A-7"+sale, "step unmatched")
-	f.run("hold --key anna.key --target A-7", "outcome settled")
+	f.run("hold --key anna.key --target A-7", "outcome done: A-7 has been put on hold")
 	f.run(pay+"--key ben.key --from 2/CLIENT-1 --amount 77 --ref B-4 --hold --no-wait", "step on hold")
 	f.run("release --target B-4 --ref G-1 --no-wait --key "+machine, "step awaiting approval")
 	f.run("trades --key anna.key", "approval of this RELEASE of B-4")

@@ -18,12 +18,17 @@ var meanings = map[instruction.Kind]string{
 	instruction.Modify:  "has been changed",
 }
 
-// fieldsForPeople are a receipt's fields, and what a request has done to its target.
+// fieldsForPeople are a receipt's fields, where a request's outcome says what it has done to its target.
 func fieldsForPeople(r *receipt.Receipt) []receipt.Field {
+	fields := r.Fields()
 	if meaning := meanings[r.Instruction.Kind]; meaning != "" && r.Outcome == instruction.Settled {
-		return append(r.Fields(), receipt.Field{Name: "meaning", Value: r.Instruction.Target + " " + meaning})
+		for i := range fields {
+			if fields[i].Name == "outcome" {
+				fields[i].Value = "done: " + r.Instruction.Target + " " + meaning
+			}
+		}
 	}
-	return r.Fields()
+	return fields
 }
 
 // nameCounterparties prints the names of the founders that a member's open trades are with.
