@@ -80,6 +80,8 @@ R-3;DELIVER;0;0;3;1;%[1]s;100;EUR;2,50;;;FALSE
 	open := expect("trades --key 3.key --json", `"kind": "CLAIM"`, "")
 	claim, _, _ := strings.Cut(open[strings.Index(open, "~claim-"):], `"`)
 	expect("status --key 0.key "+claim, "target FAIL", "")
+	expect("release --key 3.key --target "+claim+nextDay, "outcome not open", "name it with --target-sender")
+	expect("release --key 3.key --target-sender 0 --target "+claim+nextDay, "has been released", "")
 	expect("pay --key 0.key --ref COVER --from 0/0 --to 0/5 --currency EUR --amount 0.10"+nextDay, "", "")
 	expect("status --key 0.key --wait "+claim, "outcome settled", "")
 	expect("status --key 3.key "+claim, "outcome settled", "")

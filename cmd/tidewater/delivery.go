@@ -79,6 +79,9 @@ func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt
 	if links := r.Instruction.Schedule.Links; r.Outcome == instruction.NotPermitted && links != (instruction.Links{}) && !links.ToColleague {
 		return fmt.Errorf("refused: %v. If another key has sent the linked trade, read that, and then give a new ref and --link-colleague", r.Outcome)
 	}
+	if in := &r.Instruction; instruction.IsClaimRef(in.Target) && in.TargetSender == nil && (r.Outcome == instruction.NotOpen || r.Outcome == instruction.NothingToCancel) {
+		return fmt.Errorf("refused: %v. If another member is to pay the claim, name it with --target-sender", r.Outcome)
+	}
 	return fmt.Errorf("refused: %v", r.Outcome)
 }
 

@@ -122,7 +122,7 @@ func requestCommand(in *instruction.Instruction, help cobra.Command) *cobra.Comm
 	s := submission{makesUpRef: true}
 	command := s.command(in, help)
 	command.Flags().StringVar(&in.Target, "target", "", "the `REF` of the instruction")
-	command.Flags().Func("target-sender", "the `MEMBER` whose ref that is, if you signed another's transfer", func(text string) error {
+	command.Flags().Func("target-sender", "the `MEMBER` whose ref that is, if you signed another's transfer, or the payer of a market claim", func(text string) error {
 		member, err := strconv.ParseUint(text, 10, 64)
 		in.TargetSender = &member
 		return err
