@@ -176,7 +176,9 @@ func TestARetryThatIsShownAnOldStepStillGetsItsEnding(t *testing.T) {
 		expectEndings(t, endings)
 		time.Sleep(3 * testInterval)
 		shows.Store(true)
-		expectEndings(t, retry())
+		if expectEndings(t, retry()); shows.Load() {
+			t.Error("it was never shown the old step")
+		}
 	})
 }
 

@@ -289,6 +289,20 @@ func TestAChangeCanBeRetractedUntilItStartsAndNeverComesBack(t *testing.T) {
 	}
 }
 
+func TestAnAmendmentCannotFollowItsOwnSerial(t *testing.T) {
+	c := newCouncil(t, 4)
+	first := c.setStake(0, 99)
+	serial := c.serial
+	c.expect(instruction.Settled, first)
+	c.expect(instruction.Settled, retraction(serial))
+	later := c.serial
+	c.serial = serial - 1
+	again := c.setStake(0, 99) // This one could be handed in after each retraction.
+	c.serial = later
+	c.expect(instruction.AmendmentRefused, again)
+	c.expect(instruction.Settled, c.setStake(0, 99))
+}
+
 func TestAnAmendmentOvertakesEveryDraftThatFollowsTheSameOne(t *testing.T) {
 	for name, draft := range map[string]func(*council) instruction.Instruction{
 		"stakes":   func(c *council) instruction.Instruction { return c.setStake(0, 99) },

@@ -94,6 +94,9 @@ func (s *script) replayAtOtherBudgets() {
 		return
 	}
 	for _, budget := range []int{1, 20_000, 300_000, state.StandardLimits.Budget} {
+		if s.play.Limits.Owed == 0 {
+			s.replayWithFundedTrades(budget)
+		}
 		p := newPlay(s.found())
 		p.Limits.Budget = budget
 		for i, block := range s.blocks {
@@ -108,6 +111,21 @@ func (s *script) replayAtOtherBudgets() {
 			if p.fates[name] != s.play.fates[name] {
 				s.Fatalf("%s: at the budget %d, %s has had %q, and not %q", s.place, budget, name, p.fates[name], s.play.fates[name])
 			}
+		}
+	}
+}
+
+// replayWithFundedTrades checks that a case in which no trade counts as funded ends the same under the usual limit, but for the times.
+func (s *script) replayWithFundedTrades(budget int) {
+	p, times := newPlay(s.found()), regexp.MustCompile(` at [^ ]+; `)
+	p.Limits.Budget, p.Limits.Owed = budget, state.StandardLimits.Owed
+	for _, block := range s.blocks {
+		p.apply(block)
+	}
+	p.catchUp()
+	for _, name := range slices.Concat(slices.Sorted(maps.Keys(s.play.fates)), slices.Sorted(maps.Keys(p.fates))) {
+		if !slices.Equal(times.Split(p.fates[name], -1), times.Split(s.play.fates[name], -1)) {
+			s.Fatalf("%s: with funded trades, at the budget %d, %s has had %q, and not %q", s.place, budget, name, p.fates[name], s.play.fates[name])
 		}
 	}
 }

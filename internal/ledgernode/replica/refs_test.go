@@ -113,6 +113,18 @@ func TestAnArchiveThatHasJumpedDeniesNothingUntilItIsWhole(t *testing.T) {
 	}
 }
 
+func TestAnArchiveDeniesNothingInAGapAboveWhatItHasIndexed(t *testing.T) {
+	w := newForgetfulWorld(t)
+	leader, archive := w.validatorWith(archiveOptions), w.validatorWith(archiveOptions)
+	links, sent := leader.leadTransfers(7*testInterval + testInterval/2)
+	archive.follow(links[:testInterval])
+	must.Do(archive.importFrom(leader))
+	archive.follow(links)
+	if use := archive.FindUse(nameOf(&sent[testInterval+1])); archive.archivedHeight() == 0 || use.Used || use.Forgotten == 0 {
+		t.Errorf("with its index at height %d, it says %+v", archive.archivedHeight(), use)
+	}
+}
+
 func TestAJumpOverAllRememberedRefsSurvivesAFailureAtAnyWrite(t *testing.T) {
 	w := newForgetfulWorld(t)
 	leader := w.validatorWith(store.Options{RefTableEntries: 128})
@@ -228,7 +240,9 @@ func TestAnArchiveIndexesNoRepairedBlockThatMayYetBeReplaced(t *testing.T) {
 		must.Do(errors.Join(err, archive.store.Repair(listing.Final, batches, listing.Outcomes)))
 	}
 	archive.follow(links)
-	must.Do(archive.upkeep())
+	if must.Do(archive.upkeep()); archive.archivedHeight() > 0 {
+		t.Errorf("it has indexed %d forged blocks", archive.archivedHeight())
+	}
 	for archive.repairFrom(leader) > 0 {
 	}
 	more, _ := leader.leadTransfers(1)

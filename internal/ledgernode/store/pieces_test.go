@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/minio/minlz"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -194,4 +196,36 @@ func TestAPiecesFileIsDamagedUnderAnotherName(t *testing.T) {
 	writeLetters(s, 1, "ab", "ab")
 	must.Do(disk.WriteFile(files, s.pieces.path(hashes[1]), must.Get(disk.ReadFile(files, s.pieces.path(hashes[0])))))
 	expectLetters(t, s, "a", 1)
+}
+
+// A peer chooses the bytes. Whatever passes for a piece must read as that piece, and be fit to pass on.
+func FuzzPackedPiece(f *testing.F) {
+	for _, piece := range [][]byte{nil, []byte("short"), slices.Repeat([]byte("a row, "), 1000)} {
+		f.Add(must.Get(minlz.Encode(nil, piece, minlz.LevelFastest)))
+	}
+	f.Add([]byte{0, 0xff, 0xff, 0xff, 0xff, 0x0f, 0})
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		if IsPackedPiece(packed, chain.Hash{}) {
+			t.Fatal("it passes under a wrong hash")
+		}
+		if size, err := minlz.DecodedLen(packed); err != nil || size > minlz.MaxBlockSize {
+			return
+		}
+		piece, _ := minlz.Decode(nil, slices.Clone(packed))
+		hash := chain.Hash(sha256.Sum256(piece))
+		if !IsPackedPiece(packed, hash) {
+			return
+		}
+		s := open(t, disk.NewMemory(), small)
+		must.Do(s.PutPackedPiece(hash, packed))
+		for _, room := range [][]byte{nil, slices.Repeat([]byte{0xaa}, len(piece)+len(packed))} {
+			if got, err := s.PieceIn(hash, room); err != nil || !slices.Equal(got, piece) {
+				t.Fatalf("it reads as %q, and not %q: %v", got, piece, err)
+			}
+		}
+		answer, _, err := s.AppendPackedPiece(nil, hash)
+		if err != nil || !IsPackedPiece(wire.NewReader(answer).Bytes(len(answer)), hash) {
+			t.Fatalf("it is passed on as %q: %v", answer, err)
+		}
+	})
 }

@@ -102,9 +102,9 @@ func TestTheFileThatOutputGoesToIsAddedToAndNotReplaced(t *testing.T) {
 	defer func(usual *os.File) { os.Stdout = usual; log.Close() }(os.Stdout)
 	os.Stdout = log
 	must.Get(log.WriteString("before, "))
-	err := WriteFile(fmt.Sprintf("/dev/fd/%d", log.Fd()), []byte("a receipt, "))
+	err := errors.Join(WriteFile(fmt.Sprintf("/dev/fd/%d", log.Fd()), []byte("a receipt, ")), WriteFile(log.Name(), []byte("another, ")))
 	must.Get(log.WriteString("after"))
-	if held := must.Get(os.ReadFile(log.Name())); err != nil || string(held) != "before, a receipt, after" {
+	if held := must.Get(os.ReadFile(log.Name())); err != nil || string(held) != "before, a receipt, another, after" {
 		t.Errorf("it holds %q: %v", held, err)
 	}
 }
