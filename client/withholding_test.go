@@ -39,6 +39,25 @@ func TestWhatHasExpiredIsSentOnlyOnceTheChainsTimeHasPassedThat(t *testing.T) {
 	})
 }
 
+// The chain lags by too little for a draft to be withheld as such.
+func TestWhatHasOnlyJustExpiredIsWithheldToo(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		c, late := warmClient(t, chain, nodesOf(chain)), chain.Transfer("late", 1)
+		c.mutex.Lock()
+		tolerance := c.table.network.Parameters.ClockTolerance.Duration()
+		c.mutex.Unlock()
+		chain.SetLag(tolerance * 3 / 4)
+		chain.Run(tolerance / 20)
+		time.Sleep(2 * tolerance)
+		must.Get(c.Final(testContext(t)))
+		late.Expiry, late.Signatures = time.Now().UnixMilli()-1, nil
+		if ending, err := c.Transfer(testContext(t), signedBy(chain, late, payer)); ending == nil || ending.Outcome != instruction.Expired {
+			t.Errorf("got %+v, %v", ending, err)
+		}
+	})
+}
+
 func TestWhatIsKeptBackIsAnsweredWhenNobodyWaitsAnyMore(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -110,6 +110,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [machines](machines.md) | The simulator charges for work: what was measured, what was fitted, and what it still misses |
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
+| [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
 | [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |
 | [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
@@ -18,5 +19,17 @@ func TestUvarintReadsAsTheLibraryDoes(t *testing.T) {
 		if got, size := Uvarint(data); got != want || size != wantSize {
 			t.Fatalf("%x is %d in %d bytes, and not %d in %d", data, want, wantSize, got, size)
 		}
+	}
+}
+
+func TestWhatIsTakenOutlastsARefillOfTheBuffer(t *testing.T) {
+	stream := append([]byte("key"), make([]byte, 2*BufferSize)...)
+	d := NewDecoder(bytes.NewReader(stream), int64(len(stream)))
+	key := d.Take(3)
+	for range 2 * BufferSize {
+		d.Number()
+	}
+	if string(key) != "key" || d.Err != nil {
+		t.Errorf("it has become %q: %v", key, d.Err)
 	}
 }

@@ -19,3 +19,12 @@ func TestAClaimThatCountsOnADroppedOneHoldsNothingBack(t *testing.T) {
 		t.Error("the only trade that brings the bonds is held back for a claim on them")
 	}
 }
+
+func TestAPartsClaimKeepsOnlyThePriceOfTheBondsThatAreThere(t *testing.T) {
+	const seller, buyer = 0, 1
+	s := newSolver([]Candidate{{Trade: Trade{Leg{From: seller, Quantity: 1}, Leg{From: buyer, Quantity: 2}}, Standing: Claim, Whole: Size{10, 20}}}, []int64{4, 100})
+	s.flip(0)
+	if s.enlarge(0, Size{}); s.candidates[0].Securities.Quantity != 4 || s.candidates[0].Cash.Quantity != 8 {
+		t.Errorf("it keeps %+v", s.candidates[0].Trade)
+	}
+}

@@ -77,3 +77,15 @@ func TestATornEndIsOnlyCut(t *testing.T) {
 		t.Errorf("%d entries, in %v", x.Len(), files.Paths())
 	}
 }
+
+func TestALogThatBeginsAgainLowerDownIsSetAside(t *testing.T) {
+	files := disk.NewMemory()
+	x := openWith(t, files, small)
+	x.Seek(100)
+	must.Succeed(t, x.Append(entries(0, 100, 110)))
+	x.Seek(0)
+	must.Succeed(t, x.Append(entries(0, 0, 10)))
+	if aside := setAsideIn(files); len(aside) != 1 {
+		t.Errorf("it has set aside %v", aside)
+	}
+}
