@@ -102,9 +102,9 @@ def new_cut_offs(s: Story) -> None:
         if is_ahead:
             note("cut-offs", day=office.day(from_ms), dvp_cutoff=cash, fop_cutoff=bonds)
 
-    def keep_sending(desk: int, words: str, *movement: str) -> None:
+    def keep_sending(desk: int, words: str, source: str, target: str, asset: str) -> None:
         while now_ms() < first_ms + 5 * office.day_ms:
-            book(*movement, int(s.do(desk, words)["outcome"] == "settled"))
+            book(source, target, asset, int(s.do(desk, words)["outcome"] == "settled"))
 
     payments = spawn(keep_sending, BUYER, f"pay --from {s.target} --to {BUYER}/0 --currency {CASH} --amount 0.01", s.target, f"{BUYER}/0", CASH)
     keep_sending(SELLER, f"transfer {s.bonds} 1", s.source, s.target, s.bond)

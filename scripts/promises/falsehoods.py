@@ -140,7 +140,7 @@ def in_feeds(holds: Callable[[Line], object], change: Callable[[Line], object]) 
     return each("polls", lambda line: line["call"] == "feed" and line["member"] in (SELLER, ISSUER), lambda feed: list(map(change, filter(holds, feed["outcomes"]))))
 
 
-def shift(by_ms: int) -> Callable[[Line], None]:
+def shift(by_ms: float) -> Callable[[Line], None]:
     def change(outcome: Line) -> None:
         outcome.update(block_ms=books.time_of(outcome) + by_ms)
         outcome.pop("as_of", None)

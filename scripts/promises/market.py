@@ -139,7 +139,7 @@ def backlog(record: Record) -> list[Verdict]:
     """What awaited its turn is carried out as of its own block. A funded trade settles as of its due time, in the first block from then on."""
     turns, funded, blocks, ahead = Verdict("turns"), Verdict("funded"), chain(record), 0
     for (_, ref), outcomes in histories(record).items():
-        for before, outcome in itertools.pairwise([*outcomes, None]):
+        for before, outcome in itertools.pairwise([*outcomes, {}]):
             if before.get("step") == "awaiting its turn":
                 turns.expect(outcome and time_of(outcome) == before["block_ms"], ref, "came at", before["block_ms"], "and goes on with", outcome)
         if ref.endswith("-funded") and blocks:
