@@ -411,6 +411,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | **open** |
 | [287](bugs/bug-287-netting-waits-for-a-hostile-night.md) | a trade that needs netting waits for one member's hostile night | **open** |
 | [288](bugs/bug-288-held-back-for-an-empty-claim.md) | netting held a whole window back for a claim that could not settle | mended |
+| [289](bugs/bug-289-a-held-trades-claim-lapses.md) | a limited user's hold of a trade lets its firm's claim lapse | mended |
 
 | What no design can mend | |
 |---|---|

@@ -20,7 +20,7 @@ type sent struct {
 // findTarget fills in what an instruction must know of its target, and notes the instruction for later ones.
 func (s *script) findTarget(in *instruction.Instruction, keyVersion uint64) {
 	if trade, coupon, isClaim := strings.Cut(in.Target, "+"); isClaim {
-		claim, _ := new(s.sent[coupon]).ClaimOn(&new(s.sent[trade]).Instruction, 1, false)
+		claim, _ := new(s.sent[coupon]).ClaimOn(&new(s.sent[trade]).Instruction, 1, s.sent[trade].Schedule.Repo.Due != 0)
 		if in.Target = claim.Ref; claim.Sender() != in.By {
 			in.TargetSender = new(claim.Sender())
 		}

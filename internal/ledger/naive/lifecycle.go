@@ -96,11 +96,8 @@ func (n *Ledger) lapse(t *trade) int64 {
 		days = 20
 	}
 	lapse := n.file.Calendar().Start(n.file.Calendar().AddBusinessDays(t.day, days+t.spared)+1) - 1
-	if t.isSweep() || t.progress.Closing {
+	if t.isSweep() || t.isClaim() || t.progress.Closing {
 		return instruction.MaxTime
-	}
-	if t.isClaim() {
-		return lapse
 	}
 	for _, in := range t.sides {
 		if !in.Scheduled() {

@@ -24,7 +24,8 @@ func atPar(claim *instruction.Instruction) uint64 {
 	return (claim.Amount-1)/uint64(math.Pow10(instruction.Decimals(claim.Currency))) + 1
 }
 
-// becomeClaim gives a trade that tradeOf has made of a Claim what its terms imply.
+// becomeClaim gives a trade that tradeOf has made of a Claim what its terms imply. It is a debt, and never lapses.
+// Otherwise whoever could hold its trade could give the coupon away.
 func (t *trade) becomeClaim() {
 	t.seller, t.buyer, t.bond, t.whole.Quantity = t.buyer, t.seller, 0, 0
 	t.agreed, t.wait, t.immediate, t.giveUp = instruction.BothSides, true, false, instruction.MaxTime

@@ -105,7 +105,7 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 	if in.Kind == instruction.Cancel && terms.Kind != instruction.Claim {
 		terms = forgoneByCancelling(terms, signer.Member)
 	}
-	// To hold or modify gives nothing away, though a claim that is held lapses. To release does, unless the same key has
+	// To hold or modify gives nothing away, though a held claim goes unpaid. To release does, unless the same key has
 	// already answered for the trade.
 	if terms == nil || in.Kind == instruction.Hold && terms.Kind != instruction.Claim || in.Kind == instruction.Modify || in.Kind == instruction.Release && terms.IsSignedWith(signer.Member, signer.KeyVersion) {
 		return true
