@@ -28,7 +28,7 @@ def main() -> None:
         rows, worst = ("".join(re.findall(pattern, text)) for pattern in (r" answered +\d+ of (\d+)", r"worst (\S+ s)"))
         late, others = (", ".join(f"`{name}`" for name in broken if (name in OF_TIME) == is_late) for is_late in (True, False))
         name = f"`{case['name']}`" + (f" ({case['beyond']})" if case["beyond"] else "")
-        print(f"| {name} | {case['seed']} | {case['validators']} | {int(rows):,} | {worst} | {full} s | {late} | {others} |")
+        print(f"| {name} | {case['seed']} | {case['validators']} | {rows and format(int(rows), ',')} | {worst} | {full} s | {late} | {others} |")
     print("\nNot exercised:", ", ".join(sorted(idle - exercised)) or "none")
 
 
