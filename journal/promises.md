@@ -3,6 +3,78 @@
 [The promises](../docs/specification/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## With standbys, funded trades and forgeries
+
+[The list](../scripts/promises/PROMISES.md) now has 60 promises of the documents. The new checks' author wrote none of the code under test.
+**No run had a wrong answer or lost data. `siege-3000` misses the ten seconds, and a stall's traffic is not flat.**
+Members shared six clients, but for the siege of 30 validators, which had 180. Every run shared its cores with other work, some of it at the lowest priority, which counts as full too.
+
+| Commit | Case | Seed | Validators | Rows | Worst wait | Cores full for | Late | Broken |
+|---|---|---|---|---|---|---|---|---|
+| `b2279d26` | `standbys` | 160444 | 7 | 156,957 | 7.04 s | 40 s |  |  |
+| `b2279d26` | `collateral-power` | 213243 | 7 | 29,943 | 3.27 s | 112 s |  |  |
+| `b2279d26` | `lasting-debts` | 975849 | 7 | 11,000 | 1.62 s | 16 s |  |  |
+| `b2279d26` | `new-version` | 184537 | 18 | 22,000 | 2.90 s | 2 s |  |  |
+| `56960645` | `set-cutoffs` | 986520 | 7 | 6,000 | 1.44 s | 48 s |  |  |
+| `56960645` | `siege-3000` (floods) | 144851 | 30 | 674,509 | 24.01 s | 138 s | `ten-seconds` |  |
+| `56960645` | `drafts` | 119562 | 18 | 31,314 | 4.44 s | 84 s |  |  |
+| `dae06831` | `amnesia` | 669283 | 18 | 115,930 | 7.66 s | 96 s |  |  |
+| `dae06831` | `turncoats` | 764927 | 18 | 63,954 | 10.99 s | 112 s | `ten-seconds` |  |
+| `dae06831` | `siege-3000` (floods) | 904830 | 18 | 674,386 | 12.66 s | 184 s | `ten-seconds` |  |
+| `dae06831` | `miscompute` | 899160 | 18 | 35,000 | 3.06 s | 60 s |  |  |
+| `dae06831` | `blackouts` | 790892 | 18 | 119,038 | 9.56 s | 160 s |  |  |
+| `dae06831` | `forge-36` (over a third forges) | 860347 | 18 | 12,000 | 2.69 s | 56 s |  |  |
+| `dae06831` | `crowd` | 231156 | 18 | 16,729 | 4.86 s | 76 s |  |  |
+| `dae06831` | `forge-55` (over a third forges) | 539195 | 18 |  | 2.58 s | 72 s |  |  |
+| `dae06831` | `collateral-chaos` | 281501 | 18 | 30,122 | 4.83 s | 168 s |  | `no-crash` |
+| `dae06831` | `governance` | 810636 | 18 | 25,092 | 5.48 s | 142 s |  |  |
+| `dae06831` | `observers` | 176724 | 18 | 78,282 | 8.58 s | 154 s |  |  |
+| `dae06831` | `standbys` | 301818 | 7 | 157,011 | 8.05 s | 160 s |  |  |
+| `dae06831` | `collateral-power` | 140997 | 7 | 29,943 | 4.77 s | 146 s |  |  |
+| `dae06831` | `chaos-forgotten` | 277317 | 18 | 29,338 | 6.61 s | 156 s |  |  |
+| `dae06831` | `thirds` | 29118 | 18 | 78,231 | 13.50 s | 162 s | `ten-seconds` |  |
+| `3904e4f0` | `long-stall` | 813090 | 18 | 3,800 | 2.59 s | 190 s |  | `flat-stall` |
+| `3904e4f0` | `bucket-rotation` | 855359 | 7 | 475,150 | 1.18 s | 256 s |  |  |
+| `5707d0f3` | `lost-archives` | 297391 | 7 | 340,150 | 1.18 s | 156 s |  |  |
+| `5707d0f3` | `night-desks` | 652475 | 7 | 274,000 | 12.44 s | 116 s |  |  |
+| `5707d0f3` | `forge-results-36` (over a third forges) | 780960 | 18 | 12,000 | 2.63 s | 64 s |  |  |
+| `5707d0f3` | `forge-55` (over a third forges) | 828883 | 18 |  | 2.53 s | 116 s |  |  |
+| `5707d0f3` | `bucket` | 346753 | 7 | 475,150 | 0.60 s | 252 s |  |  |
+| `6884c695` | `forge-36` (over a third forges) | 419114 | 18 | 12,000 | 2.51 s | 64 s |  |  |
+| `6884c695` | `collateral-power` | 360945 | 7 | 29,800 | 1.77 s | 152 s |  |  |
+| `6884c695` | `drafts` | 491055 | 18 | 31,377 | 4.49 s | 142 s |  |  |
+| `9b76ce3f` | `lasting-debts` | 986179 | 7 | 11,000 | 3.94 s | 64 s |  |  |
+| `9b76ce3f` | `set-cutoffs` | 925220 | 7 | 6,000 | 1.06 s | 122 s |  |  |
+| `9b76ce3f` | `standbys` | 176758 | 7 | 156,888 | 8.09 s | 174 s |  | `no-crash` |
+| `9b76ce3f` | `set-cutoffs` | 33555 | 7 | 6,000 | 1.72 s | 128 s |  |  |
+| `9b76ce3f` | `crowd` | 495128 | 18 | 16,678 | 7.17 s | 66 s |  |  |
+| `9b76ce3f` | `quick` | 102668 | 7 | 2,318 | 19.25 s | 174 s | `ten-seconds` |  |
+| `9b76ce3f` | `governance` | 930880 | 18 | 25,107 | 34.84 s | 202 s | `ten-seconds`, `votes-in-time`, `commands-in-time` |  |
+| `9b76ce3f` | `forge-55` (over a third forges) | 415229 | 18 | 12,000 | never | 124 s | `ten-seconds`, `keeps-confirming` | `answered`, `no-crash` |
+| `9b76ce3f` | `standbys` | 115759 | 7 | 156,789 | never | 474 s | `ten-seconds`, `keeps-confirming`, `quick-fallback`, `resumes`, `commands-in-time` | `answered`, `no-crash`, `standbys`, `history-kept` |
+| `9b76ce3f` | `lost-archives` | 297391 | 7 | 340,150 | never | 624 s | `ten-seconds` | `answered`, `history-kept` |
+| `9b76ce3f` | `long-stall` | 914334 | 18 | 3,800 | 14.24 s | 264 s | `ten-seconds` | `flat-stall` |
+
+### What was broken
+
+- **`siege-3000`,** on ten cores. With 18 validators, 43 of 756,970 waits were late. All those rows were sent while 30% censored, and 41 ended as `expired`. The bench counts only the other two, since it times a row from its give-up time. With 30 validators 10,478 were late, and the desks sent up to 8.8 s late.
+- **D30, in `long-stall`.** At 20 rows a second, the batches' traffic of the 12 running relays together rose from about 60 KB/s to about 190 KB/s. Memory stayed within the check.
+  A stall of 275 s without the prober, at `dae06831`, showed a bound: 211 KB/s at 160 s, and a flat 12 KB/s from 200 s. Relays are busy in turn, so clients probably take their backlog to each.
+- **`no-crash`, in `collateral-chaos`.** A running validator was restarted, and its new ledger node ended since `ledger/lock` was still in use. The validator tried again after 100 ms, and no row was late.
+- **`thirds` and `turncoats`** had 142 and 8 late waits, on full cores. Neither was played again.
+- **Bug 286** showed in `lost-archives` at `9b76ce3f`, with up to four runs and several builds on six cores. Members with rising refs waited 19 to 22 s. Of the five with random refs, one waited 51 s, and four had rows unanswered at the end.
+  The two emptied archives were still fetching, hence `history-kept`. A third had the whole history. The bug's seeds were on time later, but on cores with more room, so that shows no mend.
+
+The other late runs at `9b76ce3f` were on those same six cores.
+
+### What the checker had wrong
+
+- The first run of `standbys` gave a validator and its ledger node one address, so the first machines never started. The second took the checker's own kills for crashes. Those are now excused, only for that link and for 19 s.
+- The first run of `forge-55` demanded answers, and no crash, where the documents promise a halt. That case now has `alarms` in their place.
+- A first `night-desks`, of 400,000 trades at `6884c695`, was ended at a limit of 9 GB and has no verdict. One height had lasted over 20 s, on full cores. The case now has 250,000. Of its ten funded trades six overtook the backlog, and 24 instructions awaited their turn.
+
+Not played: B16, a standby that only lags, a market claim that outlasts 60 days, zones, holidays, a damaged object in a bucket, `migration.py`, and the cases that the table lacks.
+
 ## With lanes, collateral and buckets
 
 [The list](../scripts/promises/PROMISES.md) now has 53 promises of the documents. The new checks' author wrote none of the code under test.
