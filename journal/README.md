@@ -80,6 +80,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [migration](migration.md) | Why format 2 starts from a new genesis |
 | [performance](performance.md) | The measurements of format 1, with [earlier ones](performance/earlier.md), [CometBFT](performance/one-machine.md) and [the fault trials](performance/faults.md) |
 | [full-size](full-size.md) | The four days on 2,000 validators |
+| [long-run](long-run.md) | An hour under load, the last sweeps, short blocks, and CometBFT |
 | [statements](statements.md) | Proving a member's positions for about 1% of a relay |
 
 | Faults | |
@@ -412,6 +413,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [287](bugs/bug-287-netting-waits-for-a-hostile-night.md) | a trade that needs netting waits for one member's hostile night | **open** |
 | [288](bugs/bug-288-held-back-for-an-empty-claim.md) | netting held a whole window back for a claim that could not settle | mended |
 | [289](bugs/bug-289-a-held-trades-claim-lapses.md) | a limited user's hold of a trade lets its firm's claim lapse | mended |
+| [290](bugs/bug-290-slow-disk-taken-for-a-hang.md) | a ledger node on the bench's slow disk was taken for hung | **open** |
+| [291](bugs/bug-291-relays-lack-one-receipt.md) | two simulated relays never gave one receipt | **open** |
+| [292](bugs/bug-292-closing-leg-in-a-statement.md) | a statement gave a closing leg the opening leg's direction and date | mended |
 
 | What no design can mend | |
 |---|---|

@@ -61,7 +61,7 @@ func Describe(o receipt.FeedOutcome, member uint64, calendar genesis.Calendar) (
 		for i := range movements {
 			m := &movements[i]
 			m.ID, m.Date = ID{member, o.Number, uint64(i + 1)}, calendar.DateAt(int64(o.AsOf()))
-			m.setDate(&o.Instruction, calendar)
+			m.setDate(&AsLeg(o.Receipt).Instruction, calendar)
 		}
 	}
 	return moved, supplied
@@ -83,8 +83,11 @@ func (l *legs) add(side instruction.Sides, counterparty uint64, securities, cash
 	if account.Member != l.member {
 		return
 	}
+	if l.Progress.Closing {
+		side ^= instruction.BothSides
+	}
 	m := Movement{Account: account.ID, Height: l.Height, Time: timeAt(l.AsOf()), Kind: in.Kind.String(), Ref: in.Ref,
-		Counterparty: counterparty, Terms: termsOf(in, side, l.Moved().Amount)}
+		Counterparty: counterparty, Terms: termsOf(&AsLeg(l.Receipt).Instruction, side, l.Moved().Amount)}
 	if m.Asset, m.Quantity = in.ISIN, securities; securities != 0 {
 		l.moved = append(l.moved, m)
 	}

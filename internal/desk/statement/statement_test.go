@@ -63,3 +63,16 @@ func TestAnOpenTradeSaysWhatIsLeftAndWhoIsAtFault(t *testing.T) {
 		}
 	}
 }
+
+func TestEachLegOfARepoHasItsOwnDirectionAndDate(t *testing.T) {
+	const day = 24 * 60 * 60 * 1000
+	repo := instruction.Instruction{Kind: instruction.Deliver, From: instruction.Account{Member: 1, ID: "10"}, To: instruction.Account{Member: 2, ID: "20"},
+		ISIN: "US0378331005", Quantity: 5, Currency: "USD", Amount: 70, Schedule: instruction.Schedule{Due: day, Repo: instruction.Repo{Due: 3 * day, Amount: 71}}}
+	for want, closing := range map[string]bool{"-5 deliver 1970-01-02 20": false, "5 receive 1970-01-04 20": true} {
+		settled := &receipt.Receipt{Block: new(receipt.Block), Instruction: repo, Outcome: instruction.Settled, Progress: instruction.Progress{Closing: closing, Moved: instruction.Movement{Quantity: 5}}}
+		moved, _ := Describe(receipt.FeedOutcome{Receipt: settled}, 1, new(genesis.File).Calendar())
+		if m := moved[0]; fmt.Sprint(m.Quantity, " ", m.Direction, " ", m.SettlementDate, " ", m.CounterpartyAccount) != want {
+			t.Errorf("got %+v, want %s", m, want)
+		}
+	}
+}
