@@ -11,8 +11,15 @@ Members shared six clients, but for the siege of 30 validators, which had 180. E
 
 | Commit | Case | Seed | Validators | Rows | Worst wait | Cores full for | Late | Broken |
 |---|---|---|---|---|---|---|---|---|
+| `b2279d26` | `full-rate` | 370786 | 18 | 240,000 | 3.11 s | 6 s |  |  |
+| `b2279d26` | `frozen` | 764887 | 18 | 44,477 | 9.23 s | 18 s |  |  |
+| `b2279d26` | `emergency` | 607835 | 18 | 41,761 | 4.93 s | 2 s |  |  |
+| `b2279d26` | `rot` | 185155 | 18 | 57,472 | 4.84 s | 10 s |  |  |
 | `b2279d26` | `standbys` | 160444 | 7 | 156,957 | 7.04 s | 40 s |  |  |
+| `b2279d26` | `lost-archives` | 297391 | 7 | 340,150 | 7.15 s | 208 s |  |  |
+| `b2279d26` | `bucket` | 194386 | 7 | 475,150 | 8.24 s | 178 s |  |  |
 | `b2279d26` | `collateral-power` | 213243 | 7 | 29,943 | 3.27 s | 112 s |  |  |
+| `b2279d26` | `pruning` | 11591 | 7 | 900,000 | 3.55 s | 64 s |  |  |
 | `b2279d26` | `lasting-debts` | 975849 | 7 | 11,000 | 1.62 s | 16 s |  |  |
 | `b2279d26` | `new-version` | 184537 | 18 | 22,000 | 2.90 s | 2 s |  |  |
 | `56960645` | `set-cutoffs` | 986520 | 7 | 6,000 | 1.44 s | 48 s |  |  |
