@@ -106,3 +106,44 @@ On one machine a relay returns to the deep book in 22 s, and here in 142. A thaw
 So we record each process's time every 150 ms, and the phases of each return. We also play `tail-stampede` with format 1 on the same machines, to learn whether 14 s is a regression.
 
 The last question is whether the final code keeps every promise there, on all the days, with seeds that we have not tuned on.
+
+## What those runs showed
+
+Runs 19 to 24 had one set of VMs, and the rest another.
+
+| Peak day | Build | Seed | p99 around the worst fault | Worst wait |
+|---|---|---|---|---|
+| 19 | `da17a3ce`: nearly run 15's code | 55203 | 4.48 s | 7.07 s |
+| 20 | The same, with 248 relays for a slack of 7% | 55203 | 6.36 s | 7.45 s |
+| 21 | `adcbcc19`: [cheaper returns](deep-return.md), [fewer copies from clients](burden.md), joint checks of batchers | 55203 | 4.06 s | 5.07 s |
+| 22 | `9d86191d`: [a proposer finishes its checks, and relays send fewer packets](capacity.md) | 55203 | 3.78 s | 4.61 s |
+| 23, 24 | With [right of way](right-of-way.md), after two runs that we spoilt | 55203 | 4.15, 4.16 s | 5.04, 5.03 s |
+| 25 | `c32d15b1` | 20931 | **4.004 s** | **5.03 s** |
+| 26 | The same | 64457 | **3.71 s** | **5.07 s** |
+| 27 | The same | 77023 | **3.60 s** | **4.63 s** |
+
+No row of format 2 was late. We had tuned on 55203, and on none of the last three seeds.
+
+| Other days | Build | Result |
+|---|---|---|
+| `tail-stampede` | `da17a3ce` | Worst 5.9 s; the last ledger node was back after 20 s |
+| | `c32d15b1`, less two machines | Those held 6.75% of stake, so it rightly stalled whenever 30% more was away: 595,170 rows count as late |
+| The deep book | `da17a3ce` | Worst 5.7 s; returns took up to 105 s |
+| | `6884c695` | Worst 4.8 s; up to 68 s on an empty disk, and 30 s with one |
+| A stall of 35 s | `adcbcc19` | First receipt after 5.25 s, and the backlog gone after 10 s |
+| 50,000 a second, with bursts of twice that | `adcbcc19` | p99 8.5 s, and 464 late; 10 µs a row |
+| A steady 50,000 | `6884c695` | p99 12.8 s, and 120,427 late; 11 µs a row |
+| `blackout` | `6884c695` | None late; confirming 5.8 s after the restart |
+| `split-brain` | `6884c695` | None late, but 9.95 s while 33% equivocated |
+| A night of repos | `6884c695` | Last ending 25.5 s; worst immediate wait 4.9 s |
+| The night | `c32d15b1`, less two machines | 33.3 s and 4.8 s |
+| The grey day | `c32d15b1` | p99 5.14 s and worst 5.8 s; [bug 290](bugs/bug-290-slow-disk-taken-for-a-hang.md) |
+
+- **The stampede's 14 s was probably our own doing.** With its regions spread evenly over the machines, and none lost, nearly the same code took 5.9 s. So we did not play format 1.
+- **The deep book had no late row even before its fix,** with another seed. In both runs the last relays were still away when the second drop came, so that is luck as much as margin.
+- **The steady 50,000 was worse than the earlier one with bursts.** The VMs and the seed differed, and so did the relays' window. We don't know which mattered. Pairs took 3 to 4 s, most of it execution.
+- **The grey day got worse than its 4.66 s,** again with another seed. Its worst stretch is the last, in which 30% computes wrongly and returns.
+- **A slack of 7% costs 1.9 s,** since most machines then have two ledger nodes. It stays off.
+
+After the loss of those machines we gave up format 1's peak day, and 40,000 a second with 30% away. The outside checker could not read a record from many machines: it looks for the genesis and the rows' expiry on the first, which has no desks.
+We did not play two million trades, twice the highest rate, or any rate between 25,000 and 50,000 without a fault.

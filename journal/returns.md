@@ -67,3 +67,8 @@ Two changes were not timed by themselves, and the simulator has neither. Handsha
 ## Wrong guesses
 
 We suspected syncs, and a program that had grown from 39 to 56 MB. Neither shows in the profiles. We also took the 14 s for a cost of the code. It came with 23 validators on some machines, and three machines lost.
+
+## Small networks
+
+The low priority has a price. On a machine with six runnable threads for each core, restarted validators of a ten-validator trial took 7 and 10 s to vote, and two trials ended before one had caught up. We took the niceness for the cause, without proving it.
+So only a validator whose genesis file has 512 KiB or more now starts quietly. Large networks keep both the gain and the price.

@@ -66,7 +66,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 // Whatever follows runs at the usual priority, since a validator that stood back would be the last to learn that it is needed.
 func (v *validator) startUpQuietly(steps ...func() error) error {
 	const startPercent = 300 // Go then collects from 12 MB on.
-	if !v.OwnsProcess {
+	if !v.OwnsProcess || !v.hasLargeGenesis() {
 		return startUp(steps...)
 	}
 	if os.Getenv("GOGC") == "" {
@@ -78,6 +78,13 @@ func (v *validator) startUpQuietly(steps ...func() error) error {
 		lowerOwnPriority(startNiceness)
 		return startUp(steps...)
 	})
+}
+
+// hasLargeGenesis reports whether a start is dear enough to be worth a low priority, as it is from about a thousand
+// validators on. A cheaper one would spare its neighbours little, and could still take seconds on a busy machine.
+func (v *validator) hasLargeGenesis() bool {
+	info, err := os.Stat(v.Home.Paths.Genesis)
+	return err == nil && info.Size() >= 512<<10
 }
 
 // identify reads the validator's keys, and looks for them in the genesis to find its index. If the validator joined
