@@ -9,7 +9,17 @@ Clients were sending again what they had only been slow to read. They [now resen
 
 The second try, at `28ff208f`, had the same rows, cores and faults, but the absence first. So it is no repeat of the first.
 
-HOUR_RESULT
+All 36 million rows were answered. These figures are from the bench's running count, and not from its audit:
+
+| | |
+|---|---|
+| Worst wait while 30% was away | 6.9 s |
+| When it returned | **12.9 s, so some rows were late** |
+| In the random faults, which include stalls | 30.8 s |
+| A ledger node that never restarted, after five minutes | 200 to 203 descriptors. Its memory went from about 590 to 750 MB, and was once 1,040 |
+| Its validator | 21 to 26 descriptors, and 11 to 14 MB |
+
+So memory was not quite flat. We did not find out what grew.
 
 ## Sweeps
 
