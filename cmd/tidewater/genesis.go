@@ -43,7 +43,11 @@ Everyone needs genesis.json. opening.state shows every member's positions, so se
 relays that this command names.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			charter.Parameters, err = parameters.Parameters()
+			validators, err := charter.CountValidators()
+			if err != nil {
+				return err
+			}
+			charter.Parameters, err = parameters.Parameters(validators)
 			if err != nil {
 				return err
 			}

@@ -18,13 +18,21 @@ var meanings = map[instruction.Kind]string{
 	instruction.Modify:  "has been changed",
 }
 
-// fieldsForPeople are a receipt's fields, where a request's outcome says what it has done to its target.
+// whatWasDone says what a request has done to its target. It is empty for a refusal, and for any other kind.
+func whatWasDone(r *receipt.Receipt) string {
+	if meaning := meanings[r.Instruction.Kind]; meaning != "" && r.Outcome == instruction.Settled {
+		return "done: " + r.Instruction.Target + " " + meaning
+	}
+	return ""
+}
+
+// fieldsForPeople are a receipt's fields, where a request's outcome says what it has done.
 func fieldsForPeople(r *receipt.Receipt) []receipt.Field {
 	fields := r.Fields()
-	if meaning := meanings[r.Instruction.Kind]; meaning != "" && r.Outcome == instruction.Settled {
+	if done := whatWasDone(r); done != "" {
 		for i := range fields {
 			if fields[i].Name == "outcome" {
-				fields[i].Value = "done: " + r.Instruction.Target + " " + meaning
+				fields[i].Value = done
 			}
 		}
 	}

@@ -62,6 +62,9 @@ func NewReader(source io.Reader, format Format) (*Reader, error) {
 	r.records.Comma, r.records.ReuseRecord, r.records.FieldsPerRecord = separatorOf(text), true, -1
 	r.row = Row{words: map[string]string{}, commaSeparated: r.records.Comma == ','}
 	err := r.nextRecord()
+	if err == nil && strings.Join(r.row.fields, "") == "sep=" { // This line tells Excel the separator.
+		err = r.nextRecord()
+	}
 	if err == io.EOF {
 		return nil, fmt.Errorf("it is empty; its first line must name the columns, among %s", r.columnNames())
 	} else if err != nil {

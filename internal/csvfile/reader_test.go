@@ -37,6 +37,7 @@ func TestAFileAsASpreadsheetSavesItReadsLikeACleanOne(t *testing.T) {
 		"one only after the header": strings.ReplaceAll(clean, "e\n", "e,\n"),
 		"an empty first column":     "," + strings.ReplaceAll(clean, "\n", "\n,"),
 		"semicolons":                strings.ReplaceAll(clean, ",", ";"),
+		"a line for Excel":          "sep=;\r\n" + strings.ReplaceAll(clean, ",", ";"),
 		"English thousands":         "name,amount,hold\nSociété,\"1,497.50\",true\nOak,\"1,250,000\",\n",
 		"German":                    "name;amount;hold\nSociété;1.497,50;true\nOak;1.250.000;\n",
 		"French":                    "name;amount;hold\nSociété;1497,50;true\nOak;1\u202f250\u202f000;\n",

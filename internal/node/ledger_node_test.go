@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,7 +18,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -186,4 +190,31 @@ func TestAStandbyKeepsUpWithTheChainAndTakesOverFromALedgerNodeThatHangs(t *test
 	n.transfer("while the other hangs")
 	t.Log("the transfer took", time.Since(began))
 	machine.awaitVoting(40)
+}
+
+// A lingeringLock is a disk on which a dying process keeps its lock until others have tried for it three times.
+type lingeringLock struct {
+	disk.OS
+	held  io.Closer
+	tries int
+}
+
+func (l *lingeringLock) Lock(path string) (io.Closer, error) {
+	if l.tries++; l.tries == 4 {
+		must.Do(l.held.Close())
+	}
+	return l.OS.Lock(path)
+}
+
+func TestALedgerNodeIsNotStartedUntilItsPredecessorHasGone(t *testing.T) {
+	v := startNetwork(t, 1).validators[0]
+	v.stop()
+	v.run(func(ctx context.Context, options node.Options) error {
+		options.LedgerFS = &lingeringLock{held: must.Get(datadir.Lock(disk.OS{}, v.home.Ledger.Data))}
+		return node.Run(ctx, options)
+	})
+	v.transfer("after")
+	if len(v.ledgerEnded) > 0 {
+		t.Errorf("it ended with: %v", <-v.ledgerEnded)
+	}
 }

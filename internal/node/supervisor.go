@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link/socket"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/watchdog"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
@@ -157,6 +158,7 @@ func (s *supervisor) repeat(ctx context.Context, relay bool, live func(context.C
 
 // runChild starts a ledger node, waits for it to end, and returns why it ended.
 func (s *supervisor) runChild(ctx context.Context, relay bool) error {
+	s.awaitPredecessor(ctx)
 	ours, theirs, err := socket.Pair()
 	if err != nil {
 		return err
@@ -176,6 +178,16 @@ func (s *supervisor) runChild(ctx context.Context, relay bool) error {
 	err = wait()
 	stop()
 	return cmp.Or(<-hung, err, linkErr)
+}
+
+// awaitPredecessor waits for the ledger node of this validator's last run to be gone. That is killed with its validator, but
+// keeps its lock and its ports until the kernel has freed its memory, and the validator may be back sooner. Any other
+// holder of the lock is for the new ledger node to report.
+func (s *supervisor) awaitPredecessor(ctx context.Context) {
+	ctx, stop := context.WithTimeout(ctx, predecessorPatience)
+	defer stop()
+	for datadir.IsLocked(cmp.Or(s.LedgerFS, s.FS), s.Home.Ledger.Data) && sleep(ctx, shortestRestartPause) {
+	}
 }
 
 // killIfHung watches a ledger node until ctx ends, or until it has had to kill it.
@@ -201,7 +213,7 @@ func (s *supervisor) killIfHung(ctx context.Context, process *os.Process) error 
 // startChild starts a ledger node, and hands it its end of the link. If the ledger node runs inside this process, the
 // returned process is nil.
 func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Process, wait func() error, err error) {
-	if s.LedgerCommand == nil || s.Rewire != nil {
+	if s.hostsLedgerNode() {
 		stream, err := socket.FromFile(end)
 		if err != nil {
 			return nil, nil, err

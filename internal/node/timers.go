@@ -23,6 +23,8 @@ const (
 	longestDrought = 6 * time.Second
 	// clockWatchInterval is how often a validator looks whether the machine's clock has been set.
 	clockWatchInterval = 200 * time.Millisecond
+	// predecessorPatience is how long a killed ledger node may take to let go of its directory.
+	predecessorPatience = 10 * time.Second
 	// stopPatience is how long a ledger node has to stop, once it has been asked to, before it is killed.
 	stopPatience = 3 * time.Second
 )

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
@@ -86,7 +85,9 @@ func checked(record []byte) []byte {
 }
 
 func (j *journal) nextLine(s *state) ([]byte, error) {
-	record, err := json.Marshal(s)
+	fields := s.changes()
+	fields["Progress"] = s.Progress
+	record, err := json.Marshal(fields)
 	for _, table := range s.tables() {
 		table.markSaved()
 	}
@@ -135,8 +136,7 @@ func (j *journal) save(s *state) error {
 func (j *journal) canSkip(s *state) bool {
 	idle := s.Progress
 	idle.Cursor = j.saved.Cursor
-	changed := slices.ContainsFunc(s.tables(), func(table changeLog) bool { return !table.IsZero() })
-	return !changed && idle == j.saved && s.Progress.Cursor.Height < j.saved.Cursor.Height+idleHeights
+	return len(s.changes()) == 0 && idle == j.saved && s.Progress.Cursor.Height < j.saved.Cursor.Height+idleHeights
 }
 
 func (j *journal) close() error {

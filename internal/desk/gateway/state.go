@@ -11,24 +11,24 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// state is all that a gateway must not forget. Its JSON is what has changed since it was
-// last saved, so reading each of the journal's records into it in turn builds it up again.
+// state is all that a gateway must not forget. A record of the journal has what has changed since
+// the last, so reading each of them into it in turn builds it up again.
 type state struct {
 	Progress progress
 	// Entries are the member's instructions that have not ended. A trade's name is its TxId, and a request's is its ref.
-	Entries table[string, entry] `json:",omitzero"`
+	Entries table[string, entry]
 	// TxIDs maps a ref to its trade's TxId, for each entry whose Ref is set.
-	TxIDs table[string, string] `json:",omitzero"`
+	TxIDs table[string, string]
 	// Waiting are the numbers, up to Progress.Read, of the messages that have yet to be acted on.
-	Waiting table[uint64, struct{}] `json:",omitzero"`
+	Waiting table[uint64, struct{}]
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
-	Alleged table[string, allegement] `json:",omitzero"`
+	Alleged table[string, allegement]
 	// Postings are the movements of bonds since the last day's statement. Queries are the statements that are still to
 	// be written.
-	Postings table[uint64, posting] `json:",omitzero"`
-	Queries  table[uint64, query]   `json:",omitzero"`
+	Postings table[uint64, posting]
+	Queries  table[uint64, query]
 	// Admitted are the BICs of members who are not founders. Nodes may prune the receipts that proved them.
-	Admitted table[uint64, string] `json:",omitzero"`
+	Admitted table[uint64, string]
 
 	// requested counts, by TxId, the entries of requests.
 	requested map[string]int
@@ -171,13 +171,27 @@ func (s *state) unanswered() []*entry {
 
 // changeLog is what the journal needs of a table.
 type changeLog interface {
-	IsZero() bool
+	changes() (rows any, count int)
 	markSaved()
 	markAllChanged()
 }
 
-func (s *state) tables() []changeLog {
-	return []changeLog{&s.Entries, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
+func (s *state) tables() map[string]changeLog {
+	return map[string]changeLog{
+		"Entries": &s.Entries, "TxIDs": &s.TxIDs, "Waiting": &s.Waiting, "Alleged": &s.Alleged,
+		"Postings": &s.Postings, "Queries": &s.Queries, "Admitted": &s.Admitted,
+	}
+}
+
+// changes returns the changed rows of each table that has any, by the names of the state's fields.
+func (s *state) changes() map[string]any {
+	record := map[string]any{}
+	for name, table := range s.tables() {
+		if rows, count := table.changes(); count > 0 {
+			record[name] = rows
+		}
+	}
+	return record
 }
 
 // A table is a map that knows which of its rows have changed.
@@ -206,13 +220,9 @@ func (t *table[Key, Row]) keys() []Key     { return slices.Sorted(maps.Keys(t.ro
 func (t *table[Key, Row]) markSaved()      { clear(t.changed) }
 func (t *table[Key, Row]) markAllChanged() { maps.Copy(t.changed, t.rows) }
 
-// IsZero leaves a table that has not changed out of a record.
-func (t *table[Key, Row]) IsZero() bool { return len(t.changed) == 0 }
+func (t *table[Key, Row]) changes() (rows any, count int) { return t.changed, len(t.changed) }
 
-// MarshalJSON writes the changes.
-func (t *table[Key, Row]) MarshalJSON() ([]byte, error) { return json.Marshal(t.changed) }
-
-// UnmarshalJSON applies the changes that MarshalJSON wrote.
+// UnmarshalJSON applies the changes in a record.
 func (t *table[Key, Row]) UnmarshalJSON(data []byte) error {
 	var changes map[Key]*Row
 	err := json.Unmarshal(data, &changes)

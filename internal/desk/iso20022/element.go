@@ -135,7 +135,8 @@ func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*eleme
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("only UTF-8 is read") }
-	open, texts := []*element{{}}, [][]byte{nil}
+	// text has that of each open element, one after another, and starts says where each begins.
+	open, text, starts := []*element{{}}, []byte(nil), []int{0}
 	for count := 0; ; {
 		token, err := decoder.Token()
 		if err == io.EOF {
@@ -148,7 +149,7 @@ func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*eleme
 		case xml.Directive:
 			return nil, errors.New("it has a DOCTYPE")
 		case xml.CharData:
-			texts[last] = append(texts[last], token...)
+			text = append(text, token...)
 		case xml.StartElement:
 			count++
 			if count > maxElements || last >= maxDepth {
@@ -156,13 +157,13 @@ func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*eleme
 			}
 			child := newElement(token)
 			open[last].children = append(open[last].children, child)
-			open, texts = append(open, child), append(texts, nil)
+			open, starts = append(open, child), append(starts, len(text))
 		case xml.EndElement:
-			open[last].text = strings.Trim(string(texts[last]), " \t\r\n")
+			open[last].text = string(bytes.Trim(text[starts[last]:], " \t\r\n"))
 			if isEnough(open[last-1], open[last]) {
 				return open[0], nil
 			}
-			open, texts = open[:last], texts[:last]
+			open, text, starts = open[:last], text[:starts[last]], starts[:last]
 		}
 	}
 }

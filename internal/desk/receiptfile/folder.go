@@ -1,13 +1,14 @@
 package receiptfile
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -68,9 +69,12 @@ func keep(path string, text []byte) (kept bool, err error) {
 }
 
 // Close returns once all is on the disk. Syncing each file as it is written would hold up the receipts that follow.
-func (f *Folder) Close() (err error) {
+func (f *Folder) Close() error {
+	const together = 64 // The file system commits these as one.
+	var syncing errgroup.Group
+	syncing.SetLimit(together)
 	for _, path := range f.unsynced {
-		err = cmp.Or(err, durable.Sync(path))
+		syncing.Go(func() error { return durable.Sync(path) })
 	}
-	return errors.Join(err, f.directory.Sync(), f.directory.Close())
+	return errors.Join(syncing.Wait(), f.directory.Sync(), f.directory.Close())
 }

@@ -17,7 +17,7 @@ type millis = workload.Millis
 // never is the time of what did not happen.
 const never = record.Never
 
-// run is a workload and its record, arranged for the checks.
+// run is a workload and its record, arranged for the checks. They run side by side, so none may change it.
 type run struct {
 	workload *workload.Workload
 	record   *record.Record
@@ -30,6 +30,7 @@ type run struct {
 	stated uint64
 	// lastEnding is the time by which every row that the run waits for should have been tried for the last time.
 	lastEnding millis
+	lastRow    millis
 	nights     workload.Nights
 
 	// answers holds each row's answers, earliest first. A row has several if its desk lost power and sent it again.
@@ -47,7 +48,10 @@ type run struct {
 	// blockTimes has the time of each block, by height.
 	blockTimes map[uint64]millis
 	timeline   *timeline
-	replayed   func() *replay
+	// These go through all rows, once, for whichever check asks first.
+	replayed func() *replay
+	owed     func() (calm, attacked []wait)
+	members  func() []uint64
 }
 
 // order is one instruction, however often it was sent.
@@ -69,7 +73,7 @@ type order struct {
 }
 
 func newRun(played *workload.Workload, recorded *record.Record, outside []workload.Fault) (r *run, err error) {
-	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastEnding: played.LastEnding()}
+	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastEnding: played.LastEnding(), lastRow: played.LastRow()}
 	if err := r.validate(); err != nil {
 		return nil, err
 	}
@@ -85,9 +89,12 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 		}
 		r.stated = max(r.stated, statement.Height)
 	}
-	r.nights, r.buyers = played.Nights(), recorded.BuyersTimes()
-	r.arrangeAnswers()
-	r.arrangeOrders()
+	var arranging sync.WaitGroup
+	arranging.Go(func() { r.nights, r.buyers = played.Nights(), recorded.BuyersTimes() })
+	arranging.Go(r.arrangeAnswers)
+	firstUses := played.FirstUses()
+	arranging.Wait()
+	r.arrangeOrders(firstUses)
 	for index := range recorded.Steps {
 		o := r.orders[recorded.Steps[index].Row]
 		o.steps = append(o.steps, &recorded.Steps[index])
@@ -95,7 +102,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	r.arrangeReports()
 	r.arrangeBlockTimes()
 	r.timeline = newTimeline(played, r.faults, recorded.Events, r.finals, r.handovers())
-	r.replayed = sync.OnceValue(r.replay)
+	r.replayed, r.owed, r.members = sync.OnceValue(r.replay), sync.OnceValues(r.owedWaits), sync.OnceValue(played.Members)
 	return r, nil
 }
 
@@ -156,9 +163,9 @@ func (r *run) arrangeAnswers() {
 	}
 }
 
-func (r *run) arrangeOrders() {
+func (r *run) arrangeOrders(firstUses []int) {
 	r.orders = make([]*order, len(r.workload.Transfers))
-	for row, firstUse := range r.workload.FirstUses() {
+	for row, firstUse := range firstUses {
 		transfer := &r.workload.Transfers[row]
 		sent, _ := transfer.SentAt(r.record.Runs[0].SidesApart)
 		o := join(r.orders[firstUse], &order{Transfer: transfer, row: row, first: sent, firstWhole: transfer.At})
@@ -173,7 +180,7 @@ func (r *run) arrangeOrders() {
 			r.executed = append(r.executed, o)
 		}
 	}
-	slices.SortFunc(r.executed, inChainOrder)
+	record.SortByBlock(r.executed, func(o *order) uint64 { return o.answer.Height }, inChainOrder)
 }
 
 // isBookable reports whether an answer says all that the replay needs: its exact place, if it has one of its own.
@@ -262,7 +269,7 @@ func (r *run) gaps() (gaps []string) {
 			listed[statement.Member] = true
 		}
 	}
-	members := len(r.workload.Members())
+	members := len(r.members())
 	lack(members-len(listed), members, "members have no closing statement")
 	return gaps
 }

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -151,12 +150,12 @@ func (w wait) length() millis {
 func (w wait) isLate() bool { return w.length() >= w.allowed }
 
 func (r *run) checkTenSeconds(t *Tally) {
-	calm, _ := r.owedWaits()
+	calm, _ := r.owed()
 	tallyWaits(t, calm)
 }
 
 func (r *run) checkUnderAttack(t *Tally) {
-	_, attacked := r.owedWaits()
+	_, attacked := r.owed()
 	tallyWaits(t, attacked)
 }
 
@@ -164,13 +163,14 @@ func tallyWaits(t *Tally, waits []wait) {
 	if len(waits) == 0 {
 		return
 	}
-	for _, w := range waits {
-		if t.fails(w.isLate()) {
+	lengths := make([]millis, len(waits))
+	for index, w := range waits {
+		if lengths[index] = w.length(); t.fails(w.isLate()) {
 			t.example("row %d had 70%% of stake from %s, and was confirmed: %s", w.row, seconds(w.from), seconds(w.until))
 		}
 	}
-	slices.SortFunc(waits, func(a, b wait) int { return cmp.Compare(a.length(), b.length()) })
-	t.Note = fmt.Sprintf("p99 %s, worst %s", seconds(waits[(len(waits)*99+99)/100-1].length()), seconds(waits[len(waits)-1].length()))
+	slices.Sort(lengths)
+	t.Note = fmt.Sprintf("p99 %s, worst %s", seconds(lengths[(len(waits)*99+99)/100-1]), seconds(lengths[len(waits)-1]))
 }
 
 // checkKeepsConfirming looks at the times when a quorum votes, but under 70% of stake is connected. No particular row

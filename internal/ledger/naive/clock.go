@@ -30,7 +30,10 @@ func (c cycles) clone() cycles {
 }
 
 // An occasion says what a moment does.
-type occasion struct{ isCycle, isRegular, isCutOff, paysHolders bool }
+type occasion struct{ isCycle, isRegular, isCutOff, paysHolders, skipsShortPayouts bool }
+
+// lastCall is one that is not a cut-off's.
+var lastCall = occasion{isCycle: true, skipsShortPayouts: true}
 
 // lastCalls begins a block.
 func (n *Ledger) lastCalls(parentTime int64) {
@@ -40,7 +43,7 @@ func (n *Ledger) lastCalls(parentTime int64) {
 		if change <= min(cutOff, blockTime) {
 			n.lastCallsBefore(change-1, change-1)
 			if n.isLastCall() {
-				n.moment(occasion{isCycle: true})
+				n.moment(lastCall)
 			}
 			n.inForce = n.cutOffs[n.file.Calendar().DateAt(change)]
 			n.lastCallsBefore(change, change-1)
@@ -90,7 +93,7 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 		if n.now == end {
 			return
 		}
-		n.moment(occasion{isCycle: true})
+		n.moment(lastCall)
 	}
 }
 
@@ -108,7 +111,7 @@ func (n *Ledger) endBlock(isEmpty bool) {
 func (n *Ledger) moment(at occasion) {
 	before := len(n.Leaves)
 	if !at.isCutOff {
-		n.attendToPayouts(at.paysHolders)
+		n.attendToPayouts(at)
 	}
 	n.endTradesInRepaidBonds()
 	n.soundAlarms()

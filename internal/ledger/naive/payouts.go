@@ -204,13 +204,14 @@ func (n *Ledger) endPayouts(ending instruction.Outcome, wanted func(*payout) boo
 	return found
 }
 
-func (n *Ledger) attendToPayouts(idle bool) {
+func (n *Ledger) attendToPayouts(at occasion) {
 	for _, p := range n.payouts {
-		if p.step != instruction.Paying {
+		isSkipped := at.skipsShortPayouts && p.step == instruction.AwaitingCash && n.now <= p.lapse
+		if p.step != instruction.Paying && !isSkipped {
 			n.fund(p)
 		}
 	}
-	paying := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.step != instruction.Paying || !idle })
+	paying := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.step != instruction.Paying || !at.paysHolders })
 	paid := make([]instruction.Movement, len(paying))
 	for i, p := range paying {
 		paid[i] = n.payHolders(p)

@@ -48,9 +48,24 @@ type Ref struct {
 // Emit adds a leaf of the instruction that has used a ref to the block.
 func (u *Update) Emit(leaf Leaf, key instruction.RefKey) {
 	if leaf.IsFirstOrLast() {
-		u.Places = append(u.Places, Ref{key, u.Height, uint32(len(u.Leaves))})
+		u.addPlace(&key)
 	}
-	u.Leaves = append(u.Leaves, leaf)
+	u.addLeaf(leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress)
+}
+
+// addPlace and addLeaf write field by field. To copy a struct that has just been filled in, the processor would first wait
+// for all earlier writes, and some of those miss the cache.
+func (u *Update) addPlace(key *instruction.RefKey) {
+	u.Places = append(u.Places, Ref{})
+	place := &u.Places[len(u.Places)-1]
+	place.Key = *key
+	place.Height, place.Leaf = u.Height, uint32(len(u.Leaves))
+}
+
+func (u *Update) addLeaf(body []byte, source int32, outcome instruction.Outcome, progress *instruction.Progress) {
+	u.Leaves = append(u.Leaves, Leaf{})
+	leaf := &u.Leaves[len(u.Leaves)-1]
+	leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress = body, source, outcome, progress
 }
 
 // Reported is what an instruction's handler returns when it has written the instruction's leaf itself.
@@ -82,14 +97,10 @@ func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, pro
 		source = u.Source
 	}
 	if source != Earlier || outcome.Ended() { // This is IsFirstOrLast, without a look at the body: it can't be proceeds.
-		u.Places = append(u.Places, Ref{})
-		place := &u.Places[len(u.Places)-1]
-		place.Key, place.Height, place.Leaf = open.Newest.Key, u.Height, uint32(len(u.Leaves))
+		u.addPlace(&open.Newest.Key)
 	}
 	open.Newest.Height, open.Newest.Leaf = u.Height, uint32(len(u.Leaves))
-	u.Leaves = append(u.Leaves, Leaf{})
-	leaf := &u.Leaves[len(u.Leaves)-1]
-	leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress = open.Body, source, outcome, progress
+	u.addLeaf(open.Body, source, outcome, progress)
 }
 
 // Said returns a progress as a leaf takes it, with the clock's time if the clock is at work.
@@ -97,7 +108,7 @@ func (u *Update) Said(progress instruction.Progress) *instruction.Progress {
 	if u.OnClock {
 		progress.Clock = u.Now
 	}
-	if progress == (instruction.Progress{}) {
+	if progress.IsZero() {
 		return nil
 	}
 	if len(u.said) == cap(u.said) {

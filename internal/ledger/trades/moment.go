@@ -117,11 +117,15 @@ func (x *Run) Step() bool {
 	switch r.phase {
 	case judging:
 		if !x.judgeNext() {
-			r.phase, r.funded = settlingFunded, inRounds(r.funded)
+			r.phase = settlingFunded
+			x.orderFunded()
 		}
 	case settlingFunded:
-		if !x.settleNextFunded() {
-			x.endMoment()
+		if len(r.funded) > 0 {
+			return x.settleNextFunded()
+		}
+		if x.endMoment(); !r.wasOvertakenAt(x.Now) {
+			r.ofSmall = nil
 		}
 	case lapsing:
 		if x.ringNextAlarm() {
@@ -209,7 +213,7 @@ func (x *Run) admitNext() bool {
 	case t.hasLinks():
 		x.consider(t, false)
 	default:
-		x.Charge(state.AdmitWork + t.surcharge())
+		x.Charge(state.AdmitWork + x.register.surcharge(t))
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})
 		x.register.stir(t.lacks(), t.priority)

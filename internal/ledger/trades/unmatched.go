@@ -21,16 +21,18 @@ type alike struct {
 	others int
 }
 
-// hash has two chains, which the processor works out side by side.
-func (k *matchKey) hash() uint64 {
+// hashOfTerms has two chains, which the processor works out side by side.
+func hashOfTerms(seller, buyer, bond, quantity, due uint64) uint64 {
 	scramble := hashtable.Scramble
-	return scramble(scramble(scramble(k[0])^k[1])^k[2]) + scramble(scramble(k[3])^k[4])
+	return scramble(scramble(scramble(seller)^buyer)^bond) + scramble(scramble(quantity)^due)
 }
+
+func (k *matchKey) hash() uint64 { return hashOfTerms(k[0], k[1], k[2], k[3], k[4]) }
 
 func (u *unmatched) like(key matchKey) alike { return u.byTerms.Get(key.hash()) }
 
 func (u *unmatched) add(t *trade) {
-	hash := new(t.matchKey(t.kind)).hash()
+	hash := hashOfTerms(t.mandatory(t.kind))
 	if like := u.byTerms.Get(hash); like.first == nil {
 		u.byTerms.Set(hash, alike{t, like.others})
 		return
@@ -41,7 +43,7 @@ func (u *unmatched) add(t *trade) {
 }
 
 func (u *unmatched) remove(t *trade) {
-	hash := new(t.matchKey(t.kind)).hash()
+	hash := hashOfTerms(t.mandatory(t.kind))
 	like := u.byTerms.Get(hash)
 	if like.first == t {
 		u.byTerms.Set(hash, alike{nil, like.others})

@@ -62,7 +62,18 @@ func prefixOf(network *chain.Network) string { return fmt.Sprintf("tidewater/%x/
 
 // Open makes no request. All requests end with ctx.
 func Open(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key) *Bucket {
-	return &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key), key.Derive("names")}
+	b := &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key), key.Derive("names")}
+	b.vault.MayChange = b.mayChange
+	return b
+}
+
+// mayChange reads the settings before each write or removal. To an old key, an object under a newer one looks damaged. But none
+// is written until the settings are under that key too. So if they still open after an object has failed to, the damage is real.
+func (b *Bucket) mayChange(name string) (err error) {
+	if name != settingsName {
+		_, err = b.readLimits(true)
+	}
+	return err
 }
 
 // IDOf returns the id of the bucket that has a key. It is no secret.

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 
 	"filippo.io/age"
@@ -102,4 +103,64 @@ func TestAllThatIsWrittenAfterARotationWasCutShortCanBeRecovered(t *testing.T) {
 		}
 	}
 	a.expectSoundBucket()
+}
+
+// contents returns every object's bytes.
+func (w *world) contents() map[string]string {
+	all := map[string]string{}
+	for name := range Open(w.Context(), w.bucket, w.Network.Network, w.key).vault.All() {
+		all[name] = string(w.get(name))
+	}
+	return all
+}
+
+// An archive reads the settings once a minute. Until then, all that is under the new key looks damaged to it.
+func TestAnArchiveThatHasYetToNoticeARotationRemovesAndReplacesNothing(t *testing.T) {
+	t.Parallel()
+	late := filled(t, new(objects.Memory), 24)
+	late.settle()
+	must.Do(late.rotate(late.bucket, must.Get(age.GenerateHybridIdentity())))
+	prompt := late.newArchive(late.bucket)
+	late.world.grow(24, prompt)
+	prompt.settle()
+	late.reencrypt()
+	before := late.contents()
+	for range 3 {
+		late.world.grow(4, late)
+		for _, d := range late.keeper.duties[1:] {
+			for late.keeper.do(d) {
+			}
+		}
+	}
+	after := late.contents()
+	for name, was := range before {
+		if is, found := after[name]; !found {
+			t.Errorf("%s has been removed", name)
+		} else if is != was {
+			t.Errorf("%s has been replaced", name)
+		}
+	}
+	if status := late.keeper.Status(); len(after) > len(before) || !strings.Contains(status.Failure, "rotated") {
+		t.Errorf("%d objects have become %d, and the archive has %+v", len(before), len(after), status)
+	}
+}
+
+func TestAnObserverWhoseKeyIsRotatedWhileItFetchesACheckpointRemovesNoPiece(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 24)
+	observer := a.newArchive(a.bucket)
+	rotate := sync.OnceFunc(func() {
+		must.Do(a.rotate(a.bucket, must.Get(age.GenerateHybridIdentity())))
+		a.reencrypt()
+	})
+	observer.link.intercept(func(_ context.Context, _, name string) error {
+		if strings.Contains(name, pieceFolder) {
+			rotate()
+		}
+		return nil
+	})
+	before := len(a.contents())
+	if _, err := observer.keeper.FetchCheckpoint(observer.store); err == nil || !strings.Contains(err.Error(), "rotated") || len(a.contents()) != before {
+		t.Errorf("%d objects have become %d, and the observer says %v", before, len(a.contents()), err)
+	}
 }

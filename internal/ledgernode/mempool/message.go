@@ -31,6 +31,7 @@ const (
 	kindAnswer                          // as requested
 	kindStop                            // push nothing to me for a while
 	kindSmallRequest                    // send me as many of these as are few bytes together
+	kindForecast                        // the next block will begin with these
 	kindCount
 )
 
@@ -43,6 +44,8 @@ type message struct {
 	slots   []Slot // in rising order
 	digests []chain.Hash
 	batches [][]byte
+	// forecast is there only in its own kind.
+	forecast forecast
 }
 
 func (m message) encode() []byte {
@@ -59,6 +62,9 @@ func (m message) encode() []byte {
 	out = binary.AppendUvarint(chain.AppendHashes(out, m.digests), uint64(len(m.batches)))
 	for _, batch := range m.batches {
 		out = wire.AppendBytes(out, batch)
+	}
+	if m.kind == kindForecast {
+		out = m.forecast.append(out)
 	}
 	return out
 }
@@ -80,6 +86,9 @@ func decodeMessage(payload []byte) (message, error) {
 	m.digests = chain.ReadHashes(r, maxDigests)
 	for range r.Count(maxPushed) {
 		m.batches = append(m.batches, r.Bytes(MaxSize))
+	}
+	if m.kind == kindForecast {
+		m.forecast = readForecast(r)
 	}
 	return m, r.Finish()
 }

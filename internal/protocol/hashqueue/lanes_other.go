@@ -4,6 +4,10 @@ package hashqueue
 
 var hasLanes = false
 
-func hashLanes(*[lanes][blockSize]byte, *[lanes][mostBlocks * blockSize]byte, int) {
+func hashLanes(*[lanes]*Digest, *[lanes][mostBlocks * blockSize]byte, int) {
+	panic("hashqueue: this build has no lanes")
+}
+
+func hashPrefixedLanes(*[lanes]*Digest, *[lanes]*Block, uint32) {
 	panic("hashqueue: this build has no lanes")
 }

@@ -21,13 +21,15 @@ const formatPrefix, formatVersion = "format-", "2"
 // FormatFile is that name in a directory of this build's.
 const FormatFile = formatPrefix + formatVersion
 
+const lockFile = "lock"
+
 // Lock keeps other processes out of a directory, making it if need be. It refuses a directory whose data is in another
 // format.
 func Lock(files disk.FS, directory string) (io.Closer, error) {
 	if err := files.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
-	lock, err := files.Lock(filepath.Join(directory, "lock"))
+	lock, err := files.Lock(filepath.Join(directory, lockFile))
 	if err != nil {
 		return nil, err
 	}
@@ -35,6 +37,15 @@ func Lock(files disk.FS, directory string) (io.Closer, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// IsLocked reports whether another process has a directory's lock.
+func IsLocked(files disk.FS, directory string) bool {
+	lock, err := files.Lock(filepath.Join(directory, lockFile))
+	if err == nil {
+		_ = lock.Close() // Nothing was written.
+	}
+	return errors.Is(err, disk.ErrLocked)
 }
 
 // checkFormat refuses a directory in another format, and marks a new directory with this build's format. It must run

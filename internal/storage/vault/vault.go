@@ -35,6 +35,9 @@ const patience, leastRate = 10 * time.Second, 256 << 10
 
 // A Vault is the objects under one prefix of a store, with their key. It is safe for concurrent use.
 type Vault struct {
+	// MayChange is asked just before an object is written or removed. Set it before the first request.
+	MayChange func(name string) error
+
 	ctx    context.Context
 	store  objects.Store
 	prefix string
@@ -46,7 +49,7 @@ type Vault struct {
 
 // New makes no request. All requests end with ctx.
 func New(ctx context.Context, store objects.Store, prefix string, key Key) *Vault {
-	v := &Vault{ctx: ctx, store: store, prefix: prefix}
+	v := &Vault{MayChange: func(string) error { return nil }, ctx: ctx, store: store, prefix: prefix}
 	for secret := range key.each() {
 		aead, _ := chacha20poly1305.NewX(derive(secret, "objects")) // Can't fail: the key has 32 bytes.
 		v.ciphers = slices.Insert(v.ciphers, 0, aead)
@@ -92,6 +95,9 @@ func (v *Vault) get(name string, offset, size int64) (data []byte, _ error) {
 
 // Put writes an object, and reads it back to see that the store has it.
 func (v *Vault) Put(o *Object) error {
+	if err := v.MayChange(o.name); err != nil {
+		return err
+	}
 	data := o.layout.Load().held
 	if err := v.request(o.name, int64(len(data)), func(ctx context.Context) error { return v.store.Put(ctx, v.prefix+o.name, data) }); err != nil {
 		return err
@@ -106,6 +112,9 @@ func (v *Vault) Put(o *Object) error {
 
 // Delete removes an object, if it is there.
 func (v *Vault) Delete(name string) error {
+	if err := v.MayChange(name); err != nil {
+		return err
+	}
 	return v.request(name, 0, func(ctx context.Context) error { return v.store.Delete(ctx, v.prefix+name) })
 }
 
