@@ -294,7 +294,7 @@ func TestManyOpenTradesSoonGoToRelaysOfWhichOneMustBeHonest(t *testing.T) {
 	c := openTrades(t, began)
 	for after := time.Duration(0); after < 10*time.Second; after += reviewInterval {
 		for _, l := range c.links {
-			l.unreplicated, l.unacknowledged, l.outgoing = 0, nil, make(chan *outgoing, maxUnacknowledged)
+			l.unreplicated, l.unacknowledged, l.outgoing = 0, nil, make(chan outgoing, maxUnacknowledged)
 		}
 		c.reviewAwaiting(nil, began.Add(after))
 	}

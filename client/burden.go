@@ -38,21 +38,11 @@ func (l *link) burden(isNear bool, now time.Time) int {
 
 // lateness is the longest that the relay has lately taken over an acknowledgement, or is taking, beyond a round trip.
 func (l *link) lateness(now time.Time) time.Duration {
-	longest := l.usualDelay(now)
+	longest := time.Duration(l.delay.at(now, delayMemory))
 	if len(l.unacknowledged) > 0 {
 		return max(longest, min(now.Sub(l.unacknowledged[0].sent)-l.shortestTrip, time.Second))
 	}
 	return longest
-}
-
-func (l *link) usualDelay(now time.Time) time.Duration {
-	return time.Duration(l.delay.at(now, delayMemory))
-}
-
-// rest is how long a relay that answers late is spared pings, while it is not in use. The largest relays are in every
-// client's pool, and pings would otherwise be a quarter of their work just when every block is waiting for them.
-func (l *link) rest(now time.Time) time.Duration {
-	return min(pingInterval*l.usualDelay(now)/delayStep, longestRest)
 }
 
 // A fading value falls to 1/e in the memory that it is read with.

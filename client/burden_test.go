@@ -85,6 +85,6 @@ func TestWhileMostRelaysAreFullOneBlockPassesNoneOver(t *testing.T) {
 			t.Errorf("with %d full, it is passed over: %t", full, c.links[0].passedOver)
 		}
 		l.height = 1
-		c.rooms.noteFull(0, l, now)
+		l.pressure.note(true, now)
 	}
 }

@@ -367,24 +367,3 @@ func TestEveryRelayOfThePoolIsShownAMembersSignature(t *testing.T) {
 		}
 	})
 }
-
-// This is the likeliest cause of bug 98: the desk's own machine loses the network, while blocks go on.
-func TestADeskThatWasCutOffForMostOfAMinuteIsSoonAnsweredAgain(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		const outage = 50 * time.Second
-		chain := startChain(t, 4)
-		chain.Run(modelInterval)
-		d := busyDesk{warmClient(t, chain, nodesOf(chain)), t, chain}
-		d.settle(chain.Transfer("first", 1))
-		for _, node := range chain.Nodes {
-			time.AfterFunc(modelInterval/2, func() { node.Fail(apitest.Paused) })
-			time.AfterFunc(outage, func() { node.Fail(apitest.None) })
-		}
-		began, onItsWay := time.Now(), d.send(chain.Transfer("on-its-way", 1))
-		time.Sleep(modelInterval)
-		d.settle(d.transfers("later-", 100)...)
-		if got := <-onItsWay; got.err != nil || time.Since(began) < outage || time.Since(began) > outage+10*time.Second {
-			t.Errorf("the answers came after %v: %v", time.Since(began), got.err)
-		}
-	})
-}

@@ -33,10 +33,6 @@ type FeedRequest struct {
 	// AllowWithheld is for a user that may be limited to some accounts. If nodes with a third of stake say that it is, the
 	// feed goes on, and the other accounts' outcomes have no Receipt. That those are not the user's is then one node's word.
 	AllowWithheld bool
-
-	// asksNoWitnesses lets the feed end at the newest block that the client has verified. To learn of a newer one takes relays
-	// with a third of stake, and so up to queryTimeout in an outage.
-	asksNoWitnesses bool
 }
 
 // ErrSomeAccounts means that the answer takes a member's whole history, and the key may read only some accounts.
@@ -51,9 +47,7 @@ var ErrSomeAccounts = errors.New("this key may read only some accounts, and the 
 func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request FeedRequest, each func(*receipt.FeedPage) error) (err error) {
 	request.Detail = cmp.Or(request.Detail, receipt.Outcomes)
 	f := &feedReader{FeedRequest: request, sources: sources{client: c}, signer: signer, each: each}
-	if request.asksNoWitnesses {
-		f.floor = c.floorNow()
-	} else if !request.Follow {
+	if !request.Follow {
 		if f.floor, err = c.freshFloor(ctx); err != nil {
 			return err
 		}

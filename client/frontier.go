@@ -39,8 +39,6 @@ type frontier struct {
 	height, cutShortAt uint64
 	// gap is the time between the last two blocks, up to answerTimeout.
 	gap time.Duration
-	// took has the last two gaps, or the differences of the blocks' own times where those are less.
-	took [2]time.Duration
 	// answeredAt is when the last receipt came.
 	answeredAt time.Time
 }
@@ -56,8 +54,12 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	}
 	age := max(decisionTime, min(now.Sub(time.UnixMilli(int64(block.Time))), now.Sub(f.learnedAt)))
 	f.madeAt, f.gap = now.Add(-age), min(now.Sub(f.learnedAt), answerTimeout)
-	f.took = [2]time.Duration{min(f.gap, time.Duration(block.Time-f.blockTime)*time.Millisecond), f.took[0]}
 	f.blockTime, f.learnedAt, f.blocks, f.height = block.Time, now, f.blocks+1, block.Height
+	for _, l := range c.links {
+		if c.backOff > 0 || l.refusals > 1 { // The block has made room.
+			l.pausedUntil, l.refusals = now, 0
+		}
+	}
 	for _, s := range c.queue {
 		for len(s.copies) > 0 && f.blocks-s.copies[0].blocks > maxBlocks {
 			s.failedBy.Add(s.copies[0].link.validator)
@@ -94,7 +96,7 @@ func (c *Client) findPassedOver(now time.Time) {
 	}
 	c.frontier.backlog = time.Hour // With no relay to compare them with, none is passed over.
 	for _, l := range c.links {
-		if l.working && !c.rooms.wasFull(l) && !l.isWitness() {
+		if l.working && !l.overloaded && !l.pressure.isRecent(now) && !l.isWitness() {
 			c.frontier.backlog = min(c.frontier.backlog, c.frontier.madeAt.Sub(l.clearedTo))
 		}
 	}
@@ -103,8 +105,8 @@ func (c *Client) findPassedOver(now time.Time) {
 	if c.frontier.backlog <= passMargin {
 		c.frontier.backlog = 0
 	}
-	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier), c.slack+c.lag)
-	if c.isSaturated() || count(c.links, c.rooms.wasFull) > len(c.links)/2 { // Then blocks are full.
+	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier), c.slack)
+	if count(c.links, func(l *link) bool { return l.pressure.isRecent(now) }) > len(c.links)/2 { // Then blocks are full.
 		c.frontier.backlog = max(c.frontier.backlog, c.frontier.gap/2)
 	}
 	isRead := c.tailsAreCurrent()

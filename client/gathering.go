@@ -62,7 +62,6 @@ type platform struct {
 type gathering struct {
 	platform
 	items   []*item
-	drafts  trays
 	beganAt time.Time
 }
 
@@ -79,9 +78,6 @@ func (all gatherings) end(g *gathering) (items []*item) {
 }
 
 func (c *Client) gather(it *item, via route) {
-	if c.isCrowded() || c.unsentBy[it.sender] != nil { // Each route would make small envelopes of its own.
-		via = route{apart: via.apart}
-	}
 	at := platform{it.sender, via, it.envelope != nil}
 	g := c.gatherings[at]
 	if g == nil {
@@ -89,9 +85,7 @@ func (c *Client) gather(it *item, via route) {
 		c.gatherings[at] = g
 		c.departAfter(c.gatherTime(at, g.beganAt), g)
 	}
-	if g.items = append(g.items, it); !at.signed {
-		it.draft.Instruction = g.drafts.move(it.draft.Instruction)
-	}
+	g.items = append(g.items, it)
 	if size := len(g.items); size == maxSubmissionItems || size%largeEnvelope == 0 && !c.backlogged && c.now().Sub(g.beganAt) >= largeTime {
 		delete(c.gatherings, at)
 		c.departAfter(0, g)
@@ -99,7 +93,7 @@ func (c *Client) gather(it *item, via route) {
 }
 
 func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
-	if at.signed || at.route.apart || c.senders[at.sender] == 0 {
+	if at.signed || c.senders[at.sender] == 0 {
 		return linger
 	}
 	age := now.Sub(time.UnixMilli(int64(c.frontier.blockTime)))
@@ -111,8 +105,8 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 	if c.lateness > lagMargin || age > 2*interval {
 		wait = min(wait, interval/10)
 	}
-	// Machines that are short of cores save most by fewer envelopes.
-	return max(wait, min(max(c.slack+c.lag, c.overrun)/2, longestGathering/2))
+	// A machine that is short of cores saves most by signing less often.
+	return max(wait, min(c.slack/2, longestGathering/2))
 }
 
 // isLastCall reports whether the next block is so close that the way to a far relay may decide whether an envelope makes it.
@@ -128,7 +122,7 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 // relays more just when they have no time to spare.
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
-	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && (!c.senders.isQuiet(g.sender) || c.unsentBy[g.sender] != nil)
+	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && (!c.senders.isQuiet(g.sender) || c.unsentBy[g.sender])
 	isStalled := c.now().Sub(g.beganAt) < c.backOff && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)
@@ -140,9 +134,6 @@ func (c *Client) depart(g *gathering) {
 	c.mutex.Unlock()
 
 	sealed, answers := c.seal(items)
-	if len(items) > 0 { // A gathering that leaves early departs twice.
-		g.drafts.release()
-	}
 
 	c.mutex.Lock()
 	c.senders.count(g.sender, -len(items))

@@ -223,7 +223,6 @@ func byKey(all []*inquiry) map[instruction.RefKey][]*inquiry {
 
 // read shows inquiries their outcomes from a height on, until it has read enough or has reached the head.
 func (s search) read(ctx context.Context, wanted map[instruction.RefKey][]*inquiry, request FeedRequest, enough func(receipt.Completeness) bool) error {
-	request.asksNoWitnesses = true // A finding says itself up to which height it holds.
 	err := s.network.Feed(ctx, s.signer, request, func(page *receipt.FeedPage) error {
 		for _, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {

@@ -55,7 +55,6 @@ type candidate struct {
 	// awaitedUntil is how long a node whose handshake is slow may still turn out to be in reach. The fault may be this
 	// machine's, if that is starved.
 	awaitedUntil time.Time
-	parked       parked
 }
 
 // drawTurn gives a node a place in the line, somewhere after the given turn. The distance is exponentially distributed,

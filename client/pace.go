@@ -17,8 +17,6 @@ type pace struct {
 	backloggedAt time.Time
 	// lateness is how much later than the block interval the last block came, or the next is already.
 	lateness time.Duration
-	// overrun is how much longer than the block interval both of the last two blocks took. A fault seldom delays two.
-	overrun time.Duration
 	// backOff is zero unless the chain has stalled, and then grows with the stall. Gatherings stay for that long, and so
 	// long passes between tries. Otherwise the end of a stall would find thousands of tiny envelopes, each at every relay.
 	backOff time.Duration
@@ -30,16 +28,7 @@ func (p *pace) review(f *frontier, interval time.Duration, now time.Time) {
 		p.lateness = max(f.gap, now.Sub(f.learnedAt)) - interval
 		p.backOff = min(max(now.Sub(f.learnedAt)-interval-stallTime, 0)/2, maxBackOff)
 	}
-	if f.blocks > 2 {
-		p.overrun = min(f.took[0], f.took[1]) - interval
-	}
 }
-
-// isSaturated reports whether blocks follow each other as fast as the relays can work, and so may have no room for all that waits.
-func (p *pace) isSaturated() bool { return p.overrun > lagMargin }
-
-// isCrowded reports whether relays are short of time everywhere. The client then spares them all that it does only for speed.
-func (c *Client) isCrowded() bool { return c.isSaturated() || c.lag > 0 }
 
 // noteReplication takes a sample. One relay's delay counts for little, unless blocks are late too, or other relays have
 // done no better. A member sends only a few envelopes for each block, so that must tell soon. It takes several slow relays

@@ -24,7 +24,7 @@ func lineOf(weights []float64) *Client {
 
 func linkTo(node *candidate) *link {
 	node.linked, node.failing = true, false
-	return &link{node: node, hangUp: func() {}, serving: true, working: true, outgoing: make(chan *outgoing, maxUnacknowledged)}
+	return &link{node: node, hangUp: func() {}, serving: true, working: true, outgoing: make(chan outgoing, maxUnacknowledged)}
 }
 
 // Fifty large relays hold as much as 150 small ones, and every link is replaced as soon as it is made.

@@ -52,7 +52,7 @@ func askAll[Answer any](links []*link, ask func(*Connection) (Answer, error)) <-
 	return replies
 }
 
-// firstAnswer asks one node after another until one answers, and two at a time once two have failed.
+// firstAnswer asks one node after another until one answers.
 func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Duration, ask func(context.Context, *Connection) (Answer, error)) (Answer, error) {
 	links, err := c.working(ctx)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -60,7 +60,7 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Durati
 	last, floor := reply[Answer]{err: err}, c.floorNow()
 	replies := make(chan reply[Answer], len(links))
 	for asked, failed := 0, 0; failed < len(links); {
-		for range min(len(links)-asked, max(failed, 1), 2) {
+		if asked < len(links) {
 			l := links[asked]
 			asked++
 			go func() {

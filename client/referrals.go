@@ -118,7 +118,7 @@ func (c *Client) onFindings(s *submission, it *item, q *inquiry, failure error) 
 		if it.checked > 0 {
 			c.singleFiles.begin(it.sender, c.now())
 		}
-		c.signAgain(s, it, s.route).checked = q.checked
+		c.signAgain(s, it).checked = q.checked
 	}
 	return nil
 }

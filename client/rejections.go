@@ -68,7 +68,7 @@ func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.setApart(s, said); len(said.AskAgain) > 0 {
+	if len(said.AskAgain) > 0 {
 		s.askAgain(l, c.now())
 	}
 	for _, index := range said.Open {
@@ -94,26 +94,6 @@ func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) 
 	}
 	c.submitAfresh(s, afresh)
 	return answers, nil
-}
-
-// setApart signs a few instructions again by themselves, if a relay has taken the rest of a large submission, and strikes
-// them from what it said. They may have to go to every relay, and one reused ref would take a thousand transfers along.
-func (c *Client) setApart(s *submission, said *v1.Acknowledgement) {
-	const large, fewInLarge = 64, 4
-	if s.route.apart || len(s.items) < large || (len(said.AskAgain)+len(said.Rejections))*large > fewInLarge*len(s.items) {
-		return
-	}
-	move := func(index uint32) bool {
-		it := s.items[index]
-		if !it.answered.Load() && it.gathered && !it.fixed && it.steppedAt == 0 && !it.awaitingSettlement && it.dispute == nil {
-			c.signAgain(s, it, route{apart: true})
-		}
-		return it.answered.Load()
-	}
-	said.AskAgain = slices.DeleteFunc(said.AskAgain, move)
-	for _, index := range slices.Sorted(maps.Keys(said.Rejections)) {
-		move(index)
-	}
 }
 
 func (c *Client) badSignatureIn(e *envelope) error {

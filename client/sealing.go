@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -12,17 +13,14 @@ import (
 
 // An envelope is sent again as it is, but for its dispatch, since relays know a copy by its bytes.
 type envelope struct {
-	encoded     []byte
-	count, load int
+	encoded []byte
+	count   int
 	// dispatcher, unless it is nil, addresses each copy to its relay. sentAt is when the desk sent it, in Unix milliseconds.
 	dispatcher *instruction.Signer
 	sentAt     int64
 	// mixed says that its instructions don't all have the same signers.
 	mixed bool
 }
-
-// dispatchLoad is at least what a dispatch adds to an envelope's load.
-const dispatchLoad = 100 * instruction.SealWeight
 
 // allButFirst is a SettleRequest's Unwanted.
 func (e *envelope) allButFirst() []byte {
@@ -38,15 +36,27 @@ func (c *Client) enclose(items []*item, sealed instruction.Sealed, sentAt int64,
 	if e.dispatcher != nil {
 		sealed = sealed.WithoutDispatch()
 	}
-	e.encoded, e.load = sealed.Encode(), sealed.Load()+dispatchLoad
+	e.encoded = sealed.Encode()
 	sealed, _ = instruction.ReadSealed(e.encoded) // so that the bodies share its memory
 	for i, it := range items {
+		if it.draft.Instruction != nil {
+			spareInstructions.Put(it.draft.Instruction)
+		}
 		it.envelope, it.body, it.draft = e, sealed.Bodies[i], instruction.Draft{}
 	}
 }
 
 func areMixed(items []*item) bool {
 	return slices.ContainsFunc(items, func(it *item) bool { return it.cosigner() != items[0].cosigner() })
+}
+
+// spareInstructions are for drafts. An Instruction is five times the size of its body, which is all that is kept of it.
+var spareInstructions = sync.Pool{New: func() any { return new(instruction.Instruction) }}
+
+func copyForDraft(in *instruction.Instruction) *instruction.Instruction {
+	spare := spareInstructions.Get().(*instruction.Instruction)
+	*spare = *in
+	return spare
 }
 
 // A class says which of a gathering's instructions may share an envelope. An envelope is taken or held back as a whole,
@@ -143,13 +153,13 @@ func (c *Client) draftsOf(items []*item) (_ []instruction.Draft, latest int64) {
 }
 
 // signAgain moves an outstanding item, whose keys the client has, to a new envelope. It returns the item's successor.
-func (c *Client) signAgain(s *submission, it *item, via route) *item {
+func (c *Client) signAgain(s *submission, it *item) *item {
 	in, next := it.instruction(), it.successor()
 	it.answered.Store(true) // It stays, so that the others keep their indexes.
 	it.leaveTail()
 	c.leaveQueue(s, it)
 	in.Signatures, next.envelope, next.body = nil, nil, nil
 	next.draft = instruction.Draft{Instruction: &in, Signers: it.signers}
-	c.gather(next, via)
+	c.gather(next, s.route)
 	return next
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -14,8 +13,6 @@ type starvation struct {
 	reviewedAt time.Time
 	// slack is that allowance. It fades by half in about slackMemory.
 	slack time.Duration
-	// lag is the same allowance for relays that are all short of cores: see noteLag.
-	lag time.Duration
 }
 
 func (s *starvation) noteReview(now time.Time) {
@@ -28,21 +25,7 @@ func (s *starvation) noteReview(now time.Time) {
 }
 
 // judging returns the time as of which to judge how late a relay is.
-func (s *starvation) judging(now time.Time) time.Time { return now.Add(-s.slack - s.lag) }
-
-// noteLag goes by how late three-quarters of the pool have been with acknowledgements. To leave one of those for another
-// gains nothing, and makes both later. Faulty relays are too few to raise it, and dead ones acknowledge nothing.
-func (s *starvation) noteLag(links []*link, now time.Time) {
-	delays := make([]time.Duration, 0, 2*poolSize)
-	for _, l := range links {
-		if l.serving {
-			delays = append(delays, time.Duration(l.delay.at(now, delayMemory)))
-		}
-	}
-	if slices.Sort(delays); len(delays) > 0 {
-		s.lag = 4 * max(delays[len(delays)/4]-lagMargin/2, 0)
-	}
-}
+func (s *starvation) judging(now time.Time) time.Time { return now.Add(-s.slack) }
 
 // verifierFor verifies the proofs of blocks that come on a link, and shows reviews how long that is taking. Every link
 // waits for the same proof, and on a starved machine for seconds, while the reviews' timer still fires on time.

@@ -24,7 +24,7 @@ func offlineClient() *Client {
 	c.table = latestTable(c.receipts)
 	for validator := range stake.Index(2) {
 		c.links = append(c.links, &link{
-			node: &candidate{linked: true}, validator: validator, serving: true, working: true, outgoing: make(chan *outgoing, maxUnacknowledged),
+			node: &candidate{linked: true}, validator: validator, serving: true, working: true, outgoing: make(chan outgoing, maxUnacknowledged),
 		})
 		c.candidates = append(c.candidates, c.links[validator].node)
 	}
@@ -121,7 +121,7 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 func (c *Client) crowdOfLinks(count int) {
 	for validator := len(c.links); validator < count; validator++ {
 		l := *c.links[0]
-		l.node, l.validator, l.outgoing = &candidate{linked: true}, stake.Index(validator), make(chan *outgoing, maxUnacknowledged)
+		l.node, l.validator, l.outgoing = &candidate{linked: true}, stake.Index(validator), make(chan outgoing, maxUnacknowledged)
 		c.links, c.candidates = append(c.links, &l), append(c.candidates, l.node)
 	}
 }

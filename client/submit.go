@@ -18,7 +18,7 @@ type submitOptions struct {
 }
 
 // Via sends the instruction first to the n-th of the connected relays, wrapping round if there are fewer. So
-// submissions with different n start at different nodes. It is ignored while the network is overloaded.
+// submissions with different n start at different nodes.
 func Via(n int) SubmitOption {
 	return func(o *submitOptions) { o.route = route{fixed: true, slot: uint(n) % poolSize} }
 }

@@ -52,8 +52,6 @@ type tail struct {
 	opening   int
 	// patience grows while asking another turns out to be of no use, as on a slow line.
 	patience time.Duration
-	// askedInVain says that it has grown for lastAsked already.
-	askedInVain bool
 }
 
 var refSeed = maphash.MakeSeed()
@@ -236,7 +234,6 @@ func (c *Client) readOn(t *tail, now time.Time) {
 		// If several are slow, all are probably overloaded, and each further one would only read the same again.
 		slow := count(t.asked, func(r tailRead) bool { return now.Sub(r.sent) < t.timeout() })
 		t.asked, t.lastAsked, t.askMoreAt = append(t.asked, tailRead{l, l.newsAt, now}), l, now.Add(l.shortestTrip+t.patience<<min(slow, 3))
-		t.askedInVain = false
 		c.trace("asked", nil, l)
 		request := &v1.SettleRequest{Tail: &v1.TailRequest{Tail: t.number, FromNumber: t.from.Number, FromHeight: t.from.Height}}
 		l.enqueue(nil, outgoing{SettleRequest: request, reader: t.signer, connection: l.connection}, now)
@@ -244,11 +241,11 @@ func (c *Client) readOn(t *tail, now time.Time) {
 }
 
 // nextSource returns the nearest relay that has more. One that is far, or has lately been slow, first leaves the others a
-// moment in which to show the block. None waits for a relay that has lagged with the last blocks.
+// moment in which to show the block.
 func (c *Client) nextSource(t *tail, hasMore func(*link) bool, now time.Time) (best *link) {
 	nearest := answerTimeout
 	for _, l := range c.links {
-		if l.serving && (hasMore(l) || now.Sub(l.laggedAt) > lagMemory) {
+		if l.serving {
 			nearest = min(nearest, l.shortestTrip)
 		}
 	}
@@ -349,8 +346,8 @@ func (t *tail) isMovedBy(page *receipt.SentPage) bool {
 func (t *tail) noteProgress(from *link, size int, now time.Time) {
 	if from == t.lastAsked {
 		t.patience = max(t.patience*7/8, minTailPatience)
-	} else if !t.askedInVain {
-		t.patience, t.askedInVain = min(2*t.patience, maxTailPatience), true
+	} else {
+		t.patience = min(2*t.patience, maxTailPatience)
 	}
 	t.behindSince, t.declined = now, nil
 	if until := now.Add(t.patience * time.Duration(min(size, fullPageBytes)) / fullPageBytes); until.After(t.askMoreAt) {
@@ -362,43 +359,33 @@ const fullPageBytes = 512 << 10
 
 // takePage gives the waiting items their receipts, and moves the cursor past the page.
 func (c *Client) takePage(t *tail, from *link, page *receipt.SentPage) (answers []answer) {
-	start, now := t.from, c.now()
+	claims, answers := make([]claim, 0, len(page.Sent)), make([]answer, 0, len(page.Sent))
+	for _, outcome := range page.Sent {
+		if r := outcome.Receipt; outcome.Number >= t.from.Number && r.Height >= t.from.Height && c.refs.usedRef(r) {
+			for it := t.waiting[hashOfRef(r.Instruction.Ref)]; it != nil; it = it.sameRef {
+				claims = append(claims, claim{submission: it.tailedIn, item: it, receipt: r})
+				if it.sameRef == nil && !it.isBehind && !it.awaitingSettlement && len(it.tailedIn.envelopes) == 1 {
+					it.tailedIn.carriedOutAt = r.Height
+				}
+			}
+		}
+	}
 	t.complete, t.reach = max(t.complete, page.Complete), max(t.reach, page.Reach)
 	t.from = receipt.Cursor{Number: max(t.from.Number, page.Next), Height: t.complete + 1}
 	t.works, t.epoch = true, page.Head.Electorate.Epoch()
-	answers = make([]answer, 0, len(page.Sent)*5/4)
-	var sameRef []*item
-	for _, outcome := range page.Sent {
-		r := outcome.Receipt
-		if outcome.Number < start.Number || r.Height < start.Height || !c.refs.usedRef(r) {
-			continue
-		}
-		sameRef = sameRef[:0]
-		for it := t.waiting[hashOfRef(r.Instruction.Ref)]; it != nil; it = it.sameRef {
-			sameRef = append(sameRef, it)
-		}
-		for _, it := range sameRef {
-			answers = c.takeOutcome(answers, claim{submission: it.tailedIn, item: it, receipt: r}, len(sameRef) == 1, now)
+	now := c.now()
+	for _, claim := range claims {
+		switch it, r := claim.item, claim.receipt; {
+		case it.answered.Load():
+		case r.Instruction.Answers(it.body):
+			answers = c.accept(answers, claim, now)
+		case it.steppedAt == 0:
+			if in := it.instruction(); in.Ref == r.Instruction.Ref {
+				answers = c.conclude(answers, claim.submission, it, nil, refUsed(r, &in))
+			}
 		}
 	}
 	c.noteAnswers(from, answers, now)
-	return answers
-}
-
-// takeOutcome is for a receipt with the item's ref, or with another of the same hash. isOnly says that no other item has that.
-func (c *Client) takeOutcome(answers []answer, claim claim, isOnly bool, now time.Time) []answer {
-	s, it, r := claim.submission, claim.item, claim.receipt
-	if isOnly && !it.awaitingSettlement && len(s.envelopes) == 1 {
-		s.carriedOutAt = r.Height
-	}
-	if r.Instruction.Answers(it.body) {
-		return c.accept(answers, claim, now)
-	}
-	if it.steppedAt == 0 {
-		if in := it.instruction(); in.Ref == r.Instruction.Ref {
-			return c.conclude(answers, s, it, nil, refUsed(r, &in))
-		}
-	}
 	return answers
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -225,27 +224,8 @@ func (d busyDesk) checkedNow(ref string) *instruction.Instruction {
 	return signedBy(d.chain, in, payer)
 }
 
-// This is bug 286 too.
+// This is bug 286 too. The way to a block takes as long as three blocks, and the ledger remembers one.
 func TestRandomRefsGetThroughALedgerThatForgetsFasterThanTheyArrive(t *testing.T) {
-	sendToAForgetfulLedger(t, "~%d", 2900*time.Millisecond) // That allows for being barred twice.
-}
-
-func TestRisingRefsWaitNoLongerForALedgerThatForgetsFasterThanTheyArrive(t *testing.T) {
-	sendToAForgetfulLedger(t, "T-%02d", unbarredWait)
-}
-
-func TestRandomRefsWaitNoLongerForALedgerThatForgetsFasterThanTheyArrive(t *testing.T) {
-	if openbug.Fails(t, 286, "row [0-9]+ took") {
-		return
-	}
-	sendToAForgetfulLedger(t, "~%d", unbarredWait)
-}
-
-// unbarredWait is the longest gathering, and the way to a block.
-const unbarredWait = 1200 * time.Millisecond
-
-// The way to a block takes as long as three blocks, and the ledger remembers one.
-func sendToAForgetfulLedger(t *testing.T, refFormat string, limit time.Duration) {
 	bubble.Run(t, func(t *testing.T) {
 		const interval = 100 * time.Millisecond
 		chain := startChainWithArchives(t, 1, 1, keeping(0))
@@ -261,7 +241,7 @@ func sendToAForgetfulLedger(t *testing.T, refFormat string, limit time.Duration)
 		var rows sync.WaitGroup
 		for i := range 60 {
 			rows.Go(func() {
-				if took := d.settle(chain.Transfer(fmt.Sprintf(refFormat, i), 1)); took > limit {
+				if took := d.settle(chain.Transfer(fmt.Sprint("~", i), 1)); took > 2900*time.Millisecond { // That allows for being barred twice.
 					t.Errorf("row %d took %v", i, took)
 				}
 			})
@@ -480,69 +460,6 @@ func TestWhileEveryRelayIsSlowWithATailNothingIsSentAgainAndFewAreAsked(t *testi
 		d.settle(d.transfers("", 10)...)
 		if time.Sleep(3 * time.Second); asked.Load() > 4 || checked(chain) != before+10 {
 			t.Errorf("%d were asked, and they checked %d instructions", asked.Load(), checked(chain)-before)
-		}
-	})
-}
-
-func TestATailWaitsForANearRelayOnlyIfThatHasKeptUp(t *testing.T) {
-	for _, lagged := range []bool{false, true} {
-		c, now := offlineClient(), time.Now()
-		near, far := c.links[0], c.links[1]
-		if far.shortestTrip = 160 * time.Millisecond; lagged {
-			near.laggedAt = now.Add(-modelInterval)
-		}
-		if asked := c.nextSource(&tail{behindSince: now}, func(l *link) bool { return l == far }, now); (asked == far) != lagged {
-			t.Errorf("the near relay has lagged: %t; the far one is asked at once: %t", lagged, !lagged)
-		}
-	}
-}
-
-func TestOneDoubtfulInstructionDoesNotTakeALargeEnvelopeToEveryRelay(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		const rows = 500
-		chain := startChain(t, 4)
-		d := startBusyDesk(t, chain, nodesOf(chain))
-		before := submitted(chain)
-		reused := d.send(chain.Transfer("first", 2))
-		var sizes []int
-		d.mutex.Lock()
-		d.refs.searches.TryAcquire(maxSearches) // as while a long history is read
-		d.options.Trace = func(e Event) {
-			if e.What == "sent" {
-				sizes = append(sizes, e.Count)
-			}
-		}
-		d.mutex.Unlock()
-		time.AfterFunc(3*time.Second, func() { d.refs.searches.Release(maxSearches) })
-		d.settle(d.transfers("row-", rows)...)
-		if _, isUsed := errors.AsType[*RefUsedError]((<-reused).err); !isUsed {
-			t.Error("the ref was not called used")
-		}
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if len(sizes) < 3 || slices.Max(sizes[1:]) > 1 || submitted(chain)-before > rows+1 {
-			t.Errorf("the submissions had %v instructions", sizes)
-		}
-	})
-}
-
-// With the largest relays away, so are the archives, and those that are left are too few to be credible.
-func TestARetryOfAForgottenRefWaitsForNoWitnesses(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		chain := startChainWithArchives(t, 4, 1, keeping(0))
-		for _, away := range chain.Nodes[1:] {
-			away.Fail(apitest.Paused)
-		}
-		chain.Run(modelInterval / 10)
-		nodes := append(nodesOf(chain)[1:], startPruned(t, chain, 0, nil))
-		d := busyDesk{startClient(t, Options{Genesis: chain.Genesis, Nodes: nodes, OnlyNodes: true}), t, chain}
-		for i := range 10 {
-			d.settle(chain.Transfer(fmt.Sprint("T", i), 1))
-		}
-		for range 3 {
-			if took := d.settle(chain.Transfer("T0", 1)); took > time.Second/2 {
-				t.Errorf("its first receipt took %v", took)
-			}
 		}
 	})
 }

@@ -66,10 +66,8 @@ const (
 	nearMargin = 25 * time.Millisecond
 	// suspicionTime is how long a relay is a last resort after failing to get a submission through.
 	suspicionTime = time.Minute
-	// A relay that is full is asked at most each roomInterval whether it has room, and counts as nearly full for roomMemory.
-	roomInterval, roomMemory = 250 * time.Millisecond, 3 * time.Second
-	// A member with a backlog asks some relay that often, according to how slow the network is.
-	minQuestionInterval, maxQuestionInterval = 50 * time.Millisecond, time.Second
+	// A relay that is full is asked each roomInterval whether it has room, and counts as nearly full for pressureMemory.
+	roomInterval, pressureMemory = 250 * time.Millisecond, 5 * time.Second
 	// An overloaded relay is left alone for as long as it asks, within these bounds.
 	minPause, maxPause = 50 * time.Millisecond, 2 * time.Second
 
@@ -77,8 +75,6 @@ const (
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
 	// acknowledgement, and inUsePingInterval for a link that has an envelope to replicate, or will probably get the next.
 	pingInterval, minPingInterval, inUsePingInterval = time.Second, 200 * time.Millisecond, 100 * time.Millisecond
-	// longestRest takes the place of pingInterval for a relay that is very slow, and so is among the last to be chosen.
-	longestRest = 4 * time.Second
 	// answerTimeout is how long a node has to connect, or to acknowledge a message while it sends nothing else.
 	answerTimeout = 5 * time.Second
 	// greetingTimeout is how long the client goes on with a handshake, although another relay stands in after answerTimeout.

@@ -48,7 +48,7 @@ func (c *Client) traceState(l *link, now time.Time) {
 		state = "behind"
 	case l.passedOver:
 		state = "passed over"
-	case c.rooms.wasFull(l):
+	case l.overloaded || l.pressure.full:
 		state = "full"
 	}
 	if state != l.tracedState {

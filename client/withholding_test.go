@@ -105,33 +105,3 @@ func dateAhead(chain *apitest.Chain) {
 func signedNow(chain *apitest.Chain, in *instruction.Instruction) *instruction.Instruction {
 	return signedBy(chain, in, payer.At(time.Now()))
 }
-
-// The drafts are withheld when the nodes fail, and must then find the one that works.
-func TestDraftsNeedOnlyOneGoodNode(t *testing.T) {
-	t.Parallel()
-	for _, fault := range faults {
-		t.Run(string(fault), bubble.Test(func(t *testing.T) {
-			const drafts = 20
-			chain, answers := startChain(t, 5), make(chan reply[*receipt.Ending], drafts)
-			c, ctx := warmClient(t, chain, nodesOf(chain)), testContext(t)
-			for i := range drafts {
-				if i == drafts/2 {
-					for _, node := range chain.Nodes[1:] {
-						node.Fail(fault)
-					}
-				}
-				must.Do(c.Submit(ctx, chain.Transfer(i, 1), func(r *receipt.Ending, err error) { answers <- reply[*receipt.Ending]{r, err} }))
-				time.Sleep(2 * linger)
-			}
-			chain.Run(testInterval)
-			settled := map[string]bool{}
-			for range drafts {
-				got := <-answers
-				if got.err != nil || got.answer.Outcome != instruction.Settled || settled[got.answer.Instruction.Ref] {
-					t.Fatalf("got %+v, %v", got.answer, got.err)
-				}
-				settled[got.answer.Instruction.Ref] = true
-			}
-		}))
-	}
-}

@@ -94,6 +94,10 @@ const MinBlockBatches = 256
 const MinCommitteeSeats = 100
 
 // DefaultParameters suit some 2,000 validators with round trips of up to 160 ms.
+//
+// They leave out a reserve of relays: RelayStakePercent 79 and PreferredRelays 248 would double the stake whose ledger
+// nodes may fail beside an outage of 30%, to 7%. That takes 25% more ledger nodes, which made transfers late at peak
+// load where validators shared their cores. Turn it on where relays have cores to spare: see journal/slack.md.
 func DefaultParameters() Parameters {
 	return Parameters{
 		BlockInterval:        2000,

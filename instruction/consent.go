@@ -70,13 +70,6 @@ func newSigners(instructions int) signers {
 	return signers{consents: make([]consent, 0, min(1+instructions, 8))}
 }
 
-// reset keeps the memory.
-func (s *signers) reset() {
-	clear(s.consents)
-	clear(s.cosigners)
-	s.consents, s.cosigned = s.consents[:0], s.cosigned[:0]
-}
-
 // add takes the next instruction, which is valid by itself.
 func (s *signers) add(index int, in *Instruction, body []byte) error {
 	if err := s.check(in); err != nil {

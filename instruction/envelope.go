@@ -3,8 +3,6 @@ package instruction
 import (
 	"crypto/ed25519"
 	"fmt"
-	"slices"
-	"sync"
 )
 
 var errWrongSeal = invalid("instruction", "is malformed: it must end with one signature for each signer, and no path")
@@ -51,24 +49,21 @@ func ParseEnvelope(data []byte) (*Envelope, error) {
 // Open validates the instructions, and works out what each signer must have signed. Errors wrap a *FieldError. Unless
 // visit is nil, it is called with each valid instruction. It must not keep that, since the memory is used for the next.
 func (s Sealed) Open(visit func(index int, in *Instruction)) (*Envelope, error) {
-	room := openings.Get().(*opening)
-	defer openings.Put(room)
-	e, in := &Envelope{Sealed: s}, &room.in
-	room.signers.reset()
+	e := &Envelope{Sealed: s, signers: newSigners(len(s.Bodies))}
+	var in Instruction
 	for index, body := range s.Bodies {
 		err := in.ParseBody(body)
 		if err == nil {
-			err = room.signers.add(index, in, body)
+			err = e.add(index, &in, body)
 		}
 		if err != nil {
 			return nil, s.FaultAt(index, err)
 		}
-		e.note(in)
+		e.note(&in)
 		if visit != nil {
-			visit(index, in)
+			visit(index, &in)
 		}
 	}
-	e.consents, e.cosigned = slices.Clone(room.signers.consents), slices.Clone(room.signers.cosigned)
 	if len(s.Seal) != seedSizeFor(len(s.Bodies))+len(e.consents)*ed25519.SignatureSize {
 		return nil, errWrongSeal
 	}
@@ -78,14 +73,6 @@ func (s Sealed) Open(visit func(index int, in *Instruction)) (*Envelope, error) 
 	e.finish(e.seed(), s.Bodies)
 	return e, nil
 }
-
-// An opening is the memory that Open needs only while it runs.
-type opening struct {
-	in      Instruction
-	signers signers
-}
-
-var openings = sync.Pool{New: func() any { return new(opening) }}
 
 func (e *Envelope) note(in *Instruction) {
 	e.SignedAt = max(e.SignedAt, in.SignedAt())

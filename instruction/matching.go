@@ -31,17 +31,17 @@ func (m Matching) append(b []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, m.CommonRef), m.FromClient), m.ToClient)
 }
 
-func (m *Matching) read(r *wire.Reader) {
-	if m.CommonRef, m.FromClient, m.ToClient = readText(r), readText(r), readText(r); m.isEmpty() {
+func readMatching(r *wire.Reader) Matching {
+	m := Matching{CommonRef: readText(r), FromClient: readText(r), ToClient: readText(r)}
+	if m == (Matching{}) {
 		r.Fail("empty matching terms")
 	}
+	return m
 }
 
-func (m *Matching) isEmpty() bool { return len(m.CommonRef)|len(m.FromClient)|len(m.ToClient) == 0 }
-
-func (m *Matching) validate(kind Kind) error {
+func (m Matching) validate(kind Kind) error {
 	switch {
-	case m.isEmpty():
+	case m == Matching{}:
 		return nil
 	case !kind.OneSided():
 		return invalid("schedule", "a %v is not matched, so it has no common reference or clients", kind)

@@ -6,28 +6,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// AppendParties appends the members that a valid body Concerns, each once. There are at most four. Unless the body is of
-// proceeds, the first is its sender.
-func AppendParties(parties []uint64, body []byte) []uint64 {
-	kind := kindIn(body[0])
-	if kind.fields()&(hasBy|hasFrom|hasTo|hasSubject) != hasFrom|hasTo {
-		var in Instruction
-		in.readTerms(wire.NewReader(body))
-		return in.appendParties(parties)
+// ParseParties reads just enough of a valid body for Kind, Ref, Subject, Sender and Concerns, which is several times as
+// fast as ParseBody. Other fields keep whatever they held. The strings point into body.
+func (in *Instruction) ParseParties(body []byte) {
+	if in.readParties(wire.NewReader(body)); in.Kind.HasSubject() {
+		in.readBody(wire.NewReader(body))
 	}
-	r := wire.NewReader(body[1:])
-	readText(r) // the ref
-	sender, other := readAccount(r).Member, r.Uvarint()
-	if kind.Receives() {
-		sender, other = other, sender
-	}
-	if sender == other {
-		return append(parties, sender)
-	}
-	return append(parties, sender, other)
 }
 
-func (in *Instruction) appendParties(parties []uint64) []uint64 {
+// AppendParties appends the members that the instruction Concerns, each once. There are at most four.
+func (in *Instruction) AppendParties(parties []uint64) []uint64 {
 	if in.Kind.IsProceeds() {
 		if taker, pledged := in.Taker(); pledged {
 			return append(parties, in.To.Member, taker)

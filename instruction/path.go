@@ -64,7 +64,7 @@ func (e *Envelope) Extract(index int) Instruction {
 	for i := range in.Signatures {
 		signature, signer := &in.Signatures[i], 0
 		if i > 0 {
-			signer = 1 + slices.IndexFunc(e.consents[1:], func(c consent) bool { return c.signing == signature.signing() })
+			signer = e.cosigners[signature.signing()]
 		}
 		if copy(signature.Bytes[:], e.signature(signer)); e.consents[signer].count > 1 {
 			leaves := e.leaves(new(workspace), e.seed(), e.Bodies)

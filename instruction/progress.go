@@ -46,12 +46,6 @@ type Progress struct {
 	Clock int64
 }
 
-// IsZero reports whether nothing is set, several times as fast as ==.
-func (p *Progress) IsZero() bool {
-	return p.Moved.Quantity|p.Moved.Amount|p.Total.Quantity|p.Total.Amount|uint64(p.Held|p.Cancelling)|uint64(p.Clock) == 0 &&
-		!p.Netted && !p.Closing && p.FromCash == "" && p.ToCash == ""
-}
-
 // SaysMoreThanClock reports whether anything but the Clock is set.
 func (p Progress) SaysMoreThanClock() bool { return p != Progress{Clock: p.Clock} }
 
@@ -69,7 +63,7 @@ const nettedBit, clockBit, closingBit, cashBit = 1 << 4, 1 << 5, 1 << 6, 1 << 7
 
 // Append appends nothing for the zero Progress.
 func (p *Progress) Append(b []byte) []byte {
-	if p.IsZero() {
+	if *p == (Progress{}) {
 		return b
 	}
 	namesCash := p.FromCash != "" || p.ToCash != ""

@@ -48,66 +48,43 @@ func (in *Instruction) ValidateUnsigned() error {
 	if uses == 0 {
 		return invalid("kind", "%v is not known", in.Kind)
 	}
-	if name := in.strayField(uses); name != "" {
-		return invalid(name, "has no place in a %v", in.Kind)
+	for _, field := range [...]struct {
+		name string
+		bit  fields
+		set  bool
+	}{
+		{"by", hasBy, in.By != 0},
+		{"from", hasFrom, in.From != Account{}},
+		{"to", hasTo, in.To != Account{}},
+		{"isin", hasSecurities, in.ISIN != ""},
+		{"quantity", hasSecurities, in.Quantity != 0},
+		{"currency", hasCash, in.Currency != ""},
+		{"amount", hasCash, in.Amount != 0},
+		{"target", hasTarget, in.Target != ""},
+		{"target_sender", hasTarget, in.TargetSender != nil},
+		{"subject", hasSubject, in.Subject != 0},
+		{"key", hasKey, in.Key != Key{}},
+		{"bic", hasBIC, in.BIC != ""},
+		{"name", hasBIC, in.SubjectName != ""},
+		{"minimum", hasBondTerms, in.BondTerms != nil},
+		{"date", hasDate, in.Date != 0},
+		{"dvp_cutoff", hasCutOffs, in.CutOffs != CutOffs{}},
+		{"priority", hasChange, in.Change != Change{}},
+		{"unsolicited", hasUnsolicited, in.Unsolicited},
+		{"record", hasRecord, in.Record != 0},
+		{"until", hasUntil, in.Until != 0},
+		{"rights", hasRights, in.Rights != nil},
+		{"policy", hasPolicy, in.Policy != Policy{}},
+		{"terms_hash", hasTermsHash, in.TermsHash != [32]byte{}},
+	} {
+		if field.set && uses&field.bit == 0 {
+			return invalid(field.name, "has no place in a %v", in.Kind)
+		}
 	}
 	if len(in.OtherOperators) > 0 && in.Kind != Repay {
 		return invalid("other_operators", "has no place in a %v", in.Kind)
 	}
 	return cmp.Or(in.checkGovernanceUnused(), in.validateUsedFields())
-}
-
-// strayField names the first field that is set and not used, if any.
-func (in *Instruction) strayField(uses fields) string {
-	switch {
-	case uses&hasBy == 0 && in.By != 0:
-		return "by"
-	case uses&hasFrom == 0 && in.From != Account{}:
-		return "from"
-	case uses&hasTo == 0 && in.To != Account{}:
-		return "to"
-	case uses&hasSecurities == 0 && in.ISIN != "":
-		return "isin"
-	case uses&hasSecurities == 0 && in.Quantity != 0:
-		return "quantity"
-	case uses&hasCash == 0 && in.Currency != "":
-		return "currency"
-	case uses&hasCash == 0 && in.Amount != 0:
-		return "amount"
-	case uses&hasTarget == 0 && in.Target != "":
-		return "target"
-	case uses&hasTarget == 0 && in.TargetSender != nil:
-		return "target_sender"
-	case uses&hasSubject == 0 && in.Subject != 0:
-		return "subject"
-	case uses&hasKey == 0 && in.Key != Key{}:
-		return "key"
-	case uses&hasBIC == 0 && in.BIC != "":
-		return "bic"
-	case uses&hasBIC == 0 && in.SubjectName != "":
-		return "name"
-	case uses&hasBondTerms == 0 && in.BondTerms != nil:
-		return "minimum"
-	case uses&hasDate == 0 && in.Date != 0:
-		return "date"
-	case uses&hasCutOffs == 0 && in.CutOffs != CutOffs{}:
-		return "dvp_cutoff"
-	case uses&hasChange == 0 && in.Change != Change{}:
-		return "priority"
-	case uses&hasUnsolicited == 0 && in.Unsolicited:
-		return "unsolicited"
-	case uses&hasRecord == 0 && in.Record != 0:
-		return "record"
-	case uses&hasUntil == 0 && in.Until != 0:
-		return "until"
-	case uses&hasRights == 0 && in.Rights != nil:
-		return "rights"
-	case uses&hasPolicy == 0 && in.Policy != Policy{}:
-		return "policy"
-	case uses&hasTermsHash == 0 && in.TermsHash != [32]byte{}:
-		return "terms_hash"
-	}
-	return ""
 }
 
 func (in *Instruction) validateUsedFields() error {

@@ -16,7 +16,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [anchors](anchors.md) | One way for votes, with a bound on time and on work, against sending every vote to hubs (partly superseded) |
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
-| [outsized-relays](outsized-relays.md) | What a large relay on a full machine sheds, and the simulator's costs against a real run |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
@@ -32,8 +31,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [tails](tails.md) | Why a busy desk reads its receipts from the feed, and how soon it leaves a relay |
 | [burden](burden.md) | Which relay gets an envelope, and what a client does in a stall |
-| [flat-stall](flat-stall.md) | Why traffic grew in a long stall, and where a backlog waits |
-| [crowded-door](crowded-door.md) | Why offering more settled less, and what clients added to the tail at 50,000 a second |
 | [door](door.md) | Envelopes and shared proofs between a desk and a relay, and what they cost |
 | [sending-again](sending-again.md) | How a client gets the first answer for a ref, and the 10,000 sequences that checked it |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
@@ -45,7 +42,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [throughput](throughput.md) | What limited the rate, before every relay batched (partly superseded) |
 | [cometbft](cometbft.md) | Making the comparison fair |
 | [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block (partly superseded) |
-| [funded-sets](funded-sets.md) | Chains and circles overtake a backlog, issuers who can't pay, and two million trades |
 | [funded-trades](funded-trades.md) | Funded trades overtake a backlog, the night costs half, and a larger last window |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
@@ -66,7 +62,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [envelopes](envelopes.md) | A member's instructions travel whole from the desk to the disk, and what a transfer costs a ledger node |
 | [hot-path](hot-path.md) | Hashing and signatures in lanes, huge pages, prefetching and priorities, from a proposal to its receipts |
 | [capacity](capacity.md) | Larger blocks, fewer packets, and a window that follows the chain: from 32,000 rows a second to 49,000 |
-| [head-start](head-start.md) | Executing a block before it is proposed, and what fresh memory costs |
 | [right-of-way](right-of-way.md) | Holding other work back while a block executes, which gained nothing |
 | [groups](groups.md) | One signature for many instructions, when a desk sends them, and the end of that equation (superseded) |
 | [relay-cpu](relay-cpu.md) | A relay's CPU, down to 56%, and why the large savings that are left would make desks wait |
@@ -77,7 +72,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
 | [expiry](expiry.md) | Why an expired instruction leaves its ref unused (superseded) |
 | [checkpoint-log](checkpoint-log.md), [checkpoints](checkpoints.md) | Checkpoints and returns that cost what has changed; the first design, which wrote the whole state |
-| [packed-trades](packed-trades.md) | Trades that wait take under half the memory; the deep book's figures |
 | [deep-return](deep-return.md) | Where a return to 20 million positions spends its time; packing pieces |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return (superseded) |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
@@ -103,8 +97,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [many-relays](many-relays.md) | Mass returns and power cuts on small machines: fewer relays, paced calls, priorities, and starved ledger nodes |
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
 | [returns](returns.md) | Starts stand back, a machine has turns for its ledger nodes, and those that return ask for less |
-| [one-machine](one-machine.md) | The stampede on one machine waits for its disk; cores by stake; and the siege's handshakes |
-| [early-tickets](early-tickets.md) | Relays whose clocks are a little wrong proposed stale blocks |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall (partly superseded) |
 | [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower (partly superseded) |
 | [hardware](hardware.md) | The measurements behind the rule for a relay's cores and bandwidth, and when a node says that it is short |
@@ -252,7 +244,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [95](bugs/bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [96](bugs/bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
 | [97](bugs/bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
-| [98](bugs/bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | not seen again |
+| [98](bugs/bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | **open** |
 | [99](bugs/bug-99-retired-relay-left-unread.md) | a relay that had just retired was left unread | mended |
 | [100](bugs/bug-100-a-lone-validators-nonce.md) | a validator with a quorum of its own reported no final block for up to a minute | mended |
 | [101](bugs/bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | mended |
@@ -398,7 +390,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [241](bugs/bug-241-a-draft-was-added-to.md) | a draft that was given as `/dev/fd/3` was added to, and so spoilt | mended |
 | [242](bugs/bug-242-an-old-move-finished-again.md) | a home from a backup had `rotate-keys` say that a replaced address was in force | mended |
 | [243](bugs/bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
-| [244](bugs/bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | mended |
+| [244](bugs/bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | **open** |
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | mended |
 | [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | mended |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
@@ -418,20 +410,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [284](bugs/bug-284-a-hostile-night.md) | one member's spare room delayed a stranger's funded trade at midnight | mended |
 | [285](bugs/bug-285-dropped-without-a-second-reading.md) | a returning archive drops blocks without reading their volumes again | mended |
 | [286](bugs/bug-286-some-members-wait-after-empty-returns.md) | some members wait after archives fail or return | **open** |
-| [287](bugs/bug-287-netting-waits-for-a-hostile-night.md) | a trade that is in no funded set waits for one member's hostile night | **open** |
+| [287](bugs/bug-287-netting-waits-for-a-hostile-night.md) | a trade that needs netting waits for one member's hostile night | **open** |
 | [288](bugs/bug-288-held-back-for-an-empty-claim.md) | netting held a whole window back for a claim that could not settle | mended |
 | [289](bugs/bug-289-a-held-trades-claim-lapses.md) | a limited user's hold of a trade lets its firm's claim lapse | mended |
-| [290](bugs/bug-290-slow-disk-taken-for-a-hang.md) | a ledger node on the bench's slow disk was taken for hung | mended |
-| [291](bugs/bug-291-relays-lack-one-receipt.md) | two simulated relays never gave one receipt | the test was wrong |
+| [290](bugs/bug-290-slow-disk-taken-for-a-hang.md) | a ledger node on the bench's slow disk was taken for hung | **open** |
+| [291](bugs/bug-291-relays-lack-one-receipt.md) | two simulated relays never gave one receipt | **open** |
 | [292](bugs/bug-292-closing-leg-in-a-statement.md) | a statement gave a closing leg the opening leg's direction and date | mended |
-| [294](bugs/bug-294-predecessor-kept-the-lock.md) | a restarted ledger node found its directory locked | mended |
-| [293](bugs/bug-293-old-key-changed-the-bucket.md) | a node with a bucket's old key removed and replaced newer objects | mended |
-| [295](bugs/bug-295-unpaid-coupons-in-last-calls.md) | an issuer's unpaid coupons were tried in each of its last calls | mended |
-| [296](bugs/bug-296-holding-back-brought-down-windows.md) | holding back for priority brought down whole windows | mended |
-| [297](bugs/bug-297-every-issuer-unpaid.md) | over 120 issuers who can't pay keep the clock behind | **open** |
-| [298](bugs/bug-298-late-in-a-one-way-cut.md) | a few transfers are late as a one-way cut begins | **open** |
-| [299](bugs/bug-299-censored-until-it-expired.md) | under censorship, a trade's first receipt can be late | **open** |
-| [300](bugs/bug-300-late-in-the-deep-books-audit.md) | the audit found late receipts in a deep book | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -52,21 +52,3 @@ small ones load in 5 s on 32 cores. The failure on 2,000 validators had ten time
 With leaves that keep no ledger, the same two and `mass-return` have no late row (one run each, at a load average of 50 to 160 from other work). Every
 validator voted within 5.0 s of its start. The worst waits were 3.9 s in `handover` and 4.0 s in `mass-return`. When we first ran all three side by side,
 which asks more than the 32 cores have, all three were late, by up to 14 s: the promise assumes that machines keep up.
-
-## An hour's record
-
-The audit of 36 million rows had not ended after 17 minutes. We expected the reading of JSON to be at fault, and that was a sixth of it. The check of changes asked for the time of the last row once for each block,
-and each answer went through all rows. So ten times the run took a hundred times as long, even with no change to check.
-
-We repeated a real record of 30 s twelve times, to 3.6 million rows, and gave it 172 faults. These are seconds of CPU in one run of each build, on two cores.
-
-| Part | Before | After | By |
-|---|---|---|---|
-| The time of the last row | 67 | 0 | Finding it once |
-| The waits around each fault | 15 | 6 | A search in a sorted list, for a pass over all rows |
-| Reading the record | 22 | 24, on all cores | Chunks of lines, beside the reading of the workload |
-| The checks, and the report's parts | In turn | Side by side | |
-| All, by the wall's clock | 141 | 52 | |
-
-The output was the same, but for which five wrong positions it gave as examples. 18 million rows now take 182 s and 15 GB. What is still serial takes about 6 µs a row, mostly to read the CSV and to replay the books.
-The desks' orders are now encoded on all cores too. That was a fifth of a run's preparation, which we did not time again.

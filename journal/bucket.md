@@ -47,10 +47,8 @@ Ten years of 1.6 million a day make 77,000 volumes, since each has 4,096 heights
 | A middling member's day | 0.8 s, 143 | 1.2 s, 208 | 2.3 s |
 | A large member's | 1.3 s, 123 | 1.8 s, 163 | 2.9 s |
 | The busiest's | 5.4 s, then 4.0 s | 5.0 s | 5.5 to 6 s |
-| The same, with [faster statements](#a-large-statement), on two cores | 3.5 s, 97 | 3.8 s, 126 | 4.4 s |
 
 The busiest member has a quarter of all trades. Its time is the desk's own, in checking and printing 640,000 rows. Its first figure at 71 volumes shared the cores with a compiler. Between the two we took a linear search and some copying out of the statement. The run at 641 came before that.
-The run of the last line repeated the others, at 71 and 641 volumes: a start took 0.15 to 0.22 and 0.14 to 0.18 s, a receipt 0.33 and 0.46 s, and the two smaller days 0.8 and 1.2 s, and 1.4 and 1.6 s. It wrote 17 GB in all, days' books and checkpoints included.
 A middling member's 60 days, which are 96 million transfers of the market, took 6.3 s and 29 MB. So a day at 3,000 a second would take about as long.
 
 ## What went wrong on the way

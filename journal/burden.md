@@ -35,8 +35,6 @@ On the standard deployment the first receipt came 5.25 s after the restart, and 
 
 ## Under overload
 
-[crowded-door.md](crowded-door.md) outdates this.
-
 At 50,000 a second the busiest clients sent each row about twice, mostly after a full block had left it out. So while most relays are full, one block passes none over.
 Nor is anything sent again while its receipts may be in a tail that is slow to read, and each further relay that is asked for that tail is given twice as long. Only tests have checked those.
 

@@ -60,4 +60,4 @@ Two more changes followed, and have not been measured by themselves.
 The first three floors are those of [the hot path](hot-path.md), and the others are computed for the bytes alone. No line of ours but the prefetch takes over 2%. Reaching 6 µs would take fixed records without pointers for instructions, leaves and trades.
 
 **Nodes with a sixth of a core collapse under 180 clients.** Twelve relays on two cores, offered 22,000 a second, settled 3,700, and a receipt came 5 s after its block was stored. The build before these changes did no better.
-Nothing hangs: each node then holds all 180 sessions, whose small submissions, refusals and signs of being busy take 45 to 57% of its time. Executing gets a sixth, so a block of 30,000 rows takes about 10 s. [That has since been mended](crowded-door.md).
+Nothing hangs: each node then holds all 180 sessions, whose small submissions, refusals and signs of being busy take 45 to 57% of its time. Executing gets a sixth, so a block of 30,000 rows takes about 10 s. That is not mended.

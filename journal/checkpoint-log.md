@@ -64,18 +64,4 @@ On 2,000 validators, the first run of this design had ledger nodes back after 12
 - **A day's books had lost their 13 s of grace too,** and were a third of all work as the night's backlog began. They now wait for the settlement clock. In the deep book they still take longer than their grace, so a block is probably a few seconds late once a day.
 - **Saving was one job of 20 syncs.** On a slow disk the watchdog took that for a hang, and killed 37 ledger nodes. It is now steps of three pieces.
 
-An open trade then took about 600 bytes. [Packed trades](packed-trades.md) has the later figures.
-
-## At 50,000 a second
-
-Checkpoints were 9 to 13% of a ledger node there. These are microseconds an instruction for cutting and saving, from profiles of `BenchmarkRecorded` on 2.1 million. Each is one run, with the opening positions' checkpoint in it.
-
-| Change | Before | After | |
-|---|---|---|---|
-| Changed positions are dealt out by member and sorted in the cache, without most repeats | 1.01 | 0.89 | Kept |
-| Beyond 4 MiB, a sweep is only a quarter larger than the changes (`3ab24124`) | 0.89 | 0.87 | Dropped: a whole checkpoint would be up to 1.8 times the state |
-| Sixteen refs to a row, and varints written without a loop | 0.89 | 0.81 | Kept |
-
-Three more pairs side by side, without that first checkpoint: 0.93, 0.88 and 0.87 before, and 0.66, 0.70 and 0.78 after. **That is a fifth less, and far from the floor of 0.05.** A quarter of the rest hashes members' lists, which costs the same at any rate, and could be halved only by older proofs. The profile is otherwise flat.
-
-We first meant to sweep half as much as has changed. But refs and trades are queues, whose keys only rise. A slower sweep would never reach the end, and the log would grow for ever.
+**What fell short.** An open trade still takes about 600 bytes, and the collector must scan a gigabyte, so memory misses the aim of 1.5 GB. Packed trades without pointers were not built.

@@ -147,52 +147,3 @@ No row of format 2 was late. We had tuned on 55203, and on none of the last thre
 
 After the loss of those machines we gave up format 1's peak day, and 40,000 a second with 30% away. The outside checker could not read a record from many machines: it looks for the genesis and the rows' expiry on the first, which has no desks.
 We did not play two million trades, twice the highest rate, or any rate between 25,000 and 50,000 without a fault.
-
-## The fourth question: who waits at 50,000 a second?
-
-Pairs of blocks took under 4 s in that run, and yet a hundredth of the rows waited 13 s. We kept no logs or profiles of it, or of the grey day. One machine can't give 198 ledger nodes half a core each.
-So we play both again with those, and the runs that we gave up. Then we play each mend, and last every day on the final code, beside format 1.
-
-## The last runs
-
-All had one set of VMs, of which three were lost and replaced. `3f2a022d` lacks only `d2a52d7b`, a mend for validators on old disks. Each figure is a p99, around the worst fault if there is one, and then the worst wait.
-
-| Peak day | Build | Relays | Seed | |
-|---|---|---|---|---|
-| 28 | `d9c241bb`: [the head start](head-start.md), and [clients that ask for room](crowded-door.md) | 198 | 20931 | 4.40, 5.23 s |
-| 29 | The same | 248 | 20931 | 3.82, 5.16 s |
-| 30 | `71677b60` | 248 | 55203 | 3.97, 5.05 s |
-| 31 | The same | 198 | 55203 | 3.84, 5.39 s |
-| 32 | Format 1, `72bda034` | 198 | 55203 | 971,641 unanswered |
-| 33 | `3f2a022d`, spoilt | 250 | 41213 | 6.08, 7.34 s |
-| 34 | `3f2a022d` | 250 | 86069 | **3.91, 4.67 s** |
-| 35 | The same | 250 | 13577 | **4.25, 4.80 s** |
-| 36 | The same, an hour later | 250 | 41213 | **5.22, 6.30 s** |
-
-Run 33 began while machines were still making loads, and four of them joined only after its first drop. Its other faults gave 3.5 to 3.7 s. Run 36 repeats it, and was slow around every fault. We don't know why, and had deleted its machines' counters before we read it.
-
-| | `13152dee`, 198 relays | `d9c241bb`, 198 | `71677b60`, 248 | `3f2a022d`, 250, new seeds |
-|---|---|---|---|---|
-| 50,000 a second | 18.4, 28.4 s | 7.8, 13.2 s | 4.20, 6.1 s | **5.62, 8.2 s** |
-| 40,000, with 30% away | 10.9, 12.2 s | 5.97, 7.2 s | 4.36, 14.1 s | **6.00, 7.3 s** |
-| The grey day | 4.88, 5.9 s | 3.94, 5.1 s | | **4.75, 6.0 s** |
-| The deep book, and its last return | 3.90, 4.7 s; 48 s | | | 3.49, 4.1 s; 41 s |
-| `tail-stampede`, which has one seed, and its last return | 3.59, 4.3 s; 12.3 s | | | 3.88, 4.5 s; 14.7 s |
-
-At `71677b60`, 50,000 a second also gave 7.44 s with 198 relays and a machine less, and 3.93 s with 248 and a warm heap.
-
-| Also | Result |
-|---|---|
-| The night | The last ending after 33.4 s, and a worst immediate wait of 5.3 s |
-| Two million trades, at `4c48b024` | 237 s and 13.4 s, and 202,986 late. At 19 validators a process ended by itself. Those that we read were ledger nodes that had been killed, three of 3 GB sharing 8 GB |
-| The same with 198 relays, less a machine | 245 s and 15.9 s, and 277,029 late. Two ended. No outcome was wrong in either |
-| 100,000 a second for a minute, at `4c48b024` | 21,700 settled a second in the first 10 s, and then 44,400 to 49,200. By the report's rule the worst 10 s had 35,000. The run ended with 1.66 million unanswered |
-| `split-brain` | None late; 8.6 s under attack |
-| `blackout`, which lost a machine | None late. But confirming resumed 5.4 s after a quorum was back, where 5 are promised |
-| The ramp, less that machine | 3.1 to 3.5 s up to 30,000 a second, 4.6 s at 50,000, and 14 s at 70,000 |
-| A stall of 35 s, less that machine | The first receipt after 5.3 s, and the backlog gone after 11.3 s |
-
-**The last build's runs were slower than those just before it.** The hosts took more of the machines' time: 14% of a core at 50,000 a second, against 9. But the seeds and the build differ too, and machines sent 15% more packets. So we can't rule out a regression, or that [250 relays](slack.md) cost the peak day more than runs 28 to 31 say.
-The next run should play `71677b60` and this build in turn, each with 198 and 250.
-
-Format 1's audit calls 10,157 refusals wrong. Those that we read are `too many open instructions`, as in run 4.

@@ -105,32 +105,3 @@ We chose the second, since `syncfs` waits for other programs' data too, and a ho
 Together those took 20,000 messages from 19.5 and 18.3 s to 12.6 and 12.0 s, in turn. We did not time them apart. `GOGC=300` saved no time, and cost 200 MB.
 
 What is left of its CPU: a quarter each for system calls and `encoding/xml`, and a tenth each for JSON and the collector.
-
-### A second look
-
-Now the desk and one validator shared two cores, and a disk that others were using. Where there are two figures, the builds ran in turn. Ten rows took 0.9 to 2.0 s by each interface, which is the wait for a block.
-
-| 100,000 rows | Before | After | The change | What bounds it |
-|---|---|---|---|---|
-| `submit` | | 5.7 s, or 7.1 s with a file of receipts | | Three blocks |
-| The same into a folder, for 20,000 | 7.4, 7.3 s | 4.9, 5.5 s | 64 syncs at once | 1.5 s for the files, and a block. 100,000 take 19 s |
-| `verify` | 14.9 s | 9.4 s | All cores | 170 µs of CPU each |
-| TypeScript | 28.3, 26.4 s | 9.6, 10.0 s | It sends up to 65,536 ahead, and asks for their receipts in turn | 11 s of CPU. With eight relays the limit hardly bound: 16.9 s became 15.5 s |
-| The gateway | 79, 79 s | 73, 65 s | See below | 75 to 87 s of CPU, and waiting for the disk |
-
-While the disk was much busier, the new build took 114 s for the gateway and 29 s for the folder. Minutes before, the old one had taken 96 s and 14 s.
-
-A file that is written, synced and renamed takes 75 µs here. So three of them, two more renames and one parse with `encoding/xml` make a floor of about 37 s of CPU, or 20 s on two cores. **The gateway is three times above that.**
-Its limit of 4,096 unanswered instructions was also a floor of 49 s on any machine, and made it parse most messages twice. It is now 16,384, which costs up to 200 MB.
-
-| Change | CPU saved, by the profile |
-|---|---|
-| One parse | 10 s |
-| A journal record is marshalled once, and not again around each table | 3.4 s |
-| Fewer listings of a full inbox, and a cheaper sort | 3.1 s |
-| No `lstat` before a rename | 1.7 s |
-| No `json.Marshal` for a receipt's plain fields | 0.9 s |
-
-A turn spends a quarter of its time on renames and the syncs of their folders. We tried doing those during the next turn, in the commit "Deliver one turn's replies while the gateway writes the next turn's".
-40,000 messages took 26.2 s against 26.1 s, or 24.1 s against 25.2 s with six threads. It also failed the test of crashes, so we took it out.
-The rest is spread thin, over the collector (9 s), building and encoding replies (10 s) and receipts (5 s). A large gain needs fewer files, which would change the interface.

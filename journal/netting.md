@@ -47,24 +47,6 @@ those that it allows, even if something else then has to go. The usual day takes
 - **One budget for all was unfair.** Two members could spend it on a puzzle of their own, and leave everyone with the 39 to 68% above. So while dropping, each position has steps in
   proportion to its trades. The second stage has one budget, and a puzzle of valuable trades can use that up, which costs the others the last few points.
 
-## Avalanches
-
-A trace of [the mixed days](bugs/bug-296-holding-back-brought-down-windows.md) showed that holding back rivals put off nine-tenths of each window. These are 500,000 trades, with one seed.
-
-| | Value | Of top priority |
-|---|---|---|
-| As it was | 43.6% | about 49% |
-| No holding back at all, which breaks its promise on any day | 87.8% | |
-| A dropped trade with priority leaves its rivals in the set | 75.4% | 79.5% |
-| Drop only as many rivals as leave enough | 44.0% | |
-| Both of those (`a7fb1a50`) | 80.2% | 83.2% |
-| Both, and take the trade itself into the set | 78.8% | 82.3% |
-| **Keep what was held back, and choose again by value among the trades put off** | **87.9%** | **89.1%** |
-| That, and then hold back once more | 43.5% | 48.8% |
-
-We had guessed that too many rivals were dropped. But a few drops are enough, since each overdraft is repaired blindly. The choice by value can pass over a trade with priority, so it applies only once 1,024 are put off. Even so, far more of top priority settles.
-A million now settle 87.0%, and 100,000 settle 90.9%, in 10 s of blocks in place of 14.
-
 ## What it doesn't do
 
 It maximises cash value, with all currencies' minor units counted alike. In that search, priority only decides between equals: [another](bugs/bug-35-priority-loses-its-cash.md) then sees to it. A free delivery is worth the least, unless a paid one needs it.

@@ -3,221 +3,6 @@
 [The promises](../docs/specification/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
-## The whole check, with funded sets and forecasts
-
-All 65 cases were played, each run with a new seed, by someone who wrote none of the code under test. Every check was exercised.
-**Within the documents' assumptions, no run had a wrong answer or lost data. Two cases missed the ten seconds. Four that go beyond the assumptions broke promises, as they had before.**
-
-It was not all on one commit. 25 cases had begun on `3f2a022d` when `d2a52d7b` changed how a validator notices an old disk. The other 40 ran on that, and so did the 14 of those 25 that have old disks.
-Only `siege-3000` had its own size, 30 validators and 180 clients, on ten cores. The others had at most 18 validators and six clients, and 2.4 to 2.8 cores each in a shared pool.
-Other work at idle priority filled what they left, so the time for which the cores were full says nothing, and is left out.
-
-| Case | What broke |
-|---|---|
-| `siege-3000` | One wait of 759,814 took 10.02 s: [bug 299](bugs/bug-299-censored-until-it-expired.md) |
-| `desks-forgotten` | 50 waits of 102,765 took up to 11.53 s: [bug 298](bugs/bug-298-late-in-a-one-way-cut.md) |
-| `leap-start` | **6,055 transfers got a wrong `expired`:** [the limit on a quorum's clocks](limit-a-quorums-clocks.md) |
-| `orphan-reserve` | **Three final blocks were lost,** and the chain stopped: [the limit on copies of a block](limit-copies-of-a-block.md) |
-| `wiped`, `rollback-36` | The chain stalled for good, and lost nothing: [the limit on lost records](limit-lost-records.md) |
-
-- **B16.** `check.py` read a peak day of the standard deployment at `3f2a022d`: 125 machines, 2,000 validators and 1,842,331 rows. It kept all 24 checks that such a record exercises, with a p99 of 3.77 s and a worst wait of 4.67 s. No prober or story ran there.
-- **D29 and D30** were kept: in `governance` and `new-version`, and in `long-stall`, `pruning`, `crowd` and `night`.
-- `migration.py` kept its 428 checks at `d2a52d7b`. `doctor.py` noticed all 109 falsehoods in the record of `quick`.
-
-| Commit | Case | Seed | Validators | Rows | Worst wait | Late | Broken |
-|---|---|---|---|---|---|---|---|
-| `3f2a022d` | `amnesia` | 550996 | 18 | 115,998 | 5.04 s |  |  |
-| `3f2a022d` | `blackouts` | 67988 | 18 | 119,198 | 4.97 s |  |  |
-| `3f2a022d` | `bucket-rotation` | 131994 | 7 | 475,150 | 6.91 s |  |  |
-| `3f2a022d` | `bucket` | 214970 | 7 | 475,150 | 2.87 s |  |  |
-| `3f2a022d` | `chaos-forgotten` | 528448 | 18 | 29,389 | 4.01 s |  |  |
-| `3f2a022d` | `chaos` | 294118 | 18 | 29,290 | 2.30 s |  |  |
-| `3f2a022d` | `collateral-blackouts` | 143156 | 18 | 45,812 | 1.95 s |  |  |
-| `3f2a022d` | `collateral-chaos` | 578338 | 18 | 30,043 | 2.40 s |  |  |
-| `3f2a022d` | `collateral-power` | 336112 | 7 | 29,934 | 1.79 s |  |  |
-| `3f2a022d` | `collateral` | 954862 | 18 | 30,018 | 2.92 s |  |  |
-| `3f2a022d` | `desks-churn` | 240623 | 18 | 75,290 | 6.98 s |  |  |
-| `3f2a022d` | `desks-forgotten` | 544995 | 18 | 92,133 | 11.53 s | `ten-seconds` |  |
-| `3f2a022d` | `drafts` | 635410 | 18 | 31,371 | 4.51 s |  |  |
-| `3f2a022d` | `flood` (floods) | 360995 | 18 | 41,506 | 4.75 s |  |  |
-| `3f2a022d` | `forecasts-turncoats` | 243003 | 18 | 106,647 | 6.20 s |  |  |
-| `3f2a022d` | `forecasts` | 917586 | 18 | 78,279 | 9.95 s |  |  |
-| `3f2a022d` | `full-rate` | 55923 | 18 | 240,000 | 3.19 s |  |  |
-| `3f2a022d` | `governance` | 805800 | 18 | 24,999 | 4.73 s |  |  |
-| `3f2a022d` | `lasting-debts` | 980063 | 7 | 11,000 | 1.42 s |  |  |
-| `3f2a022d` | `night-desks` | 209140 | 7 | 274,000 | 10.61 s |  |  |
-| `3f2a022d` | `outages` | 536247 | 18 | 78,570 | 6.65 s |  |  |
-| `3f2a022d` | `quick` | 989201 | 7 | 2,336 | 7.04 s |  |  |
-| `3f2a022d` | `set-cutoffs` | 17559 | 7 | 6,000 | 1.22 s |  |  |
-| `3f2a022d` | `siege-3000` (floods) | 41608 | 30 | 674,810 | 10.02 s | `ten-seconds` |  |
-| `3f2a022d` | `thirds` | 311431 | 18 | 78,483 | 5.13 s |  |  |
-| `d2a52d7b` | `amnesia` | 803506 | 18 | 116,207 | 5.33 s |  |  |
-| `d2a52d7b` | `backlog` | 193359 | 18 | 251,172 | 4.80 s |  |  |
-| `d2a52d7b` | `blackouts` | 671068 | 18 | 119,127 | 6.68 s |  |  |
-| `d2a52d7b` | `brink` | 813624 | 18 | 125,661 | 4.66 s |  |  |
-| `d2a52d7b` | `chaos-forgotten` | 71903 | 18 | 29,218 | 2.88 s |  |  |
-| `d2a52d7b` | `chaos` | 755405 | 18 | 29,278 | 3.34 s |  |  |
-| `d2a52d7b` | `collateral-blackouts` | 643628 | 18 | 45,421 | 3.60 s |  |  |
-| `d2a52d7b` | `collateral-chaos` | 200520 | 18 | 29,935 | 3.23 s |  |  |
-| `d2a52d7b` | `collateral` | 883094 | 18 | 30,214 | 3.17 s |  |  |
-| `d2a52d7b` | `crowd` | 116637 | 18 | 16,687 | 4.51 s |  |  |
-| `d2a52d7b` | `drafts` | 966468 | 18 | 31,368 | 5.28 s |  |  |
-| `d2a52d7b` | `emergency` | 400573 | 18 | 41,728 | 5.64 s |  |  |
-| `d2a52d7b` | `forecasts-power` | 696992 | 7 | 299,835 | 2.20 s |  |  |
-| `d2a52d7b` | `forecasts` | 54352 | 18 | 78,348 | 8.03 s |  |  |
-| `d2a52d7b` | `forge-36` (over a third forges) | 712575 | 18 | 12,000 | 2.50 s |  |  |
-| `d2a52d7b` | `forge-55` (over a third forges) | 605663 | 18 |  | 2.56 s |  |  |
-| `d2a52d7b` | `forge-results-36` (over a third forges) | 543864 | 18 | 12,000 | 2.42 s |  |  |
-| `d2a52d7b` | `frozen` | 986633 | 18 | 44,375 | 6.45 s |  |  |
-| `d2a52d7b` | `full-rate` | 914342 | 18 | 240,000 | 5.16 s |  |  |
-| `d2a52d7b` | `governance` | 403854 | 18 | 25,020 | 5.54 s |  |  |
-| `d2a52d7b` | `horizon` | 559048 | 18 | 16,897 | 4.41 s |  |  |
-| `d2a52d7b` | `lasting-debts` | 110642 | 7 | 11,000 | 5.48 s |  |  |
-| `d2a52d7b` | `leap-start` (wrong clocks) | 685514 | 18 | 8,000 | 6.01 s |  | `outcomes`, `positions`, `proven-positions`, `accounts`, `coupons`, `statements`, `audit`, `never-early` |
-| `d2a52d7b` | `leap` (wrong clocks) | 751670 | 18 | 8,000 | 6.98 s |  |  |
-| `d2a52d7b` | `logjam` | 109958 | 18 | 117,562 | 6.80 s |  |  |
-| `d2a52d7b` | `long-stall` | 21965 | 18 | 3,800 | 2.52 s |  |  |
-| `d2a52d7b` | `lost-archives` | 39571 | 7 | 340,150 | 1.17 s |  |  |
-| `d2a52d7b` | `midnight-fast` (wrong clocks) | 572481 | 18 | 22,000 | 2.74 s |  |  |
-| `d2a52d7b` | `midnight-slow` (wrong clocks) | 654060 | 18 | 22,000 | 4.00 s |  |  |
-| `d2a52d7b` | `miscompute` | 270819 | 18 | 35,000 | 2.88 s |  |  |
-| `d2a52d7b` | `new-version` | 756825 | 18 | 22,000 | 2.75 s |  |  |
-| `d2a52d7b` | `night` | 284868 | 7 | 175,000 | 3.96 s |  |  |
-| `d2a52d7b` | `observers` | 847544 | 18 | 78,345 | 6.30 s |  |  |
-| `d2a52d7b` | `orphan-no-cut` | 892064 | 18 | 14,000 | 2.55 s |  |  |
-| `d2a52d7b` | `orphan-reserve` (over a third loses disks) | 615600 | 18 | 14,000 | never | `ten-seconds`, `keeps-confirming` | `answered`, `restarts`, `never-lost`, `history-kept`, `feeds` |
-| `d2a52d7b` | `orphan` (over a third loses disks) | 558507 | 18 | 14,000 | 2.58 s |  |  |
-| `d2a52d7b` | `outages` | 188775 | 18 | 78,222 | 5.72 s |  |  |
-| `d2a52d7b` | `pruning` | 121560 | 7 | 900,000 | 0.62 s |  |  |
-| `d2a52d7b` | `rollback-30` | 987333 | 18 | 19,000 | 2.56 s |  |  |
-| `d2a52d7b` | `rollback-36` (over a third is rolled back) | 625076 | 18 | 19,000 |  |  | `answered`, `restarts`, `history-kept`, `feeds` |
-| `d2a52d7b` | `rot` | 556704 | 18 | 57,403 | 4.53 s |  |  |
-| `d2a52d7b` | `siege` (floods) | 120873 | 18 | 112,427 | 7.25 s |  |  |
-| `d2a52d7b` | `skewed` (wrong clocks) | 312464 | 18 | 78,384 | 5.77 s |  |  |
-| `d2a52d7b` | `sleepers` | 789744 | 18 | 122,097 | 5.56 s |  |  |
-| `d2a52d7b` | `stale` | 270469 | 18 | 56,509 | 4.65 s |  |  |
-| `d2a52d7b` | `stampede` | 557273 | 18 | 31,395 | 4.73 s |  |  |
-| `d2a52d7b` | `standbys` | 910026 | 7 | 156,927 | 6.81 s |  |  |
-| `d2a52d7b` | `starved` (slow machines) | 783454 | 18 | 180,000 | 2.89 s |  |  |
-| `d2a52d7b` | `stuck` (slow machines) | 352287 | 18 | 31,437 | 4.67 s |  |  |
-| `d2a52d7b` | `thirds` | 322877 | 18 | 78,399 | 6.51 s |  |  |
-| `d2a52d7b` | `turncoats` | 160168 | 18 | 64,047 | 5.06 s |  |  |
-| `d2a52d7b` | `wiped` (over a third loses disks) | 475714 | 18 | 12,000 | 2.48 s |  | `answered`, `restarts`, `history-kept`, `feeds` |
-| `d2a52d7b` | `wrong-date-start` (wrong clocks) | 493817 | 18 | 12,000 | 2.74 s |  |  |
-| `d2a52d7b` | `wrong-date` (wrong clocks) | 355473 | 18 | 12,000 | 2.73 s |  |  |
-
-### The fault trials
-
-We played 60 of the 71 trials of `make faults` at `d2a52d7b`, on 100 validators at 3,000 a second, and **all 60 passed.** There was no time for `random-20` to `random-30`.
-Three or four ran at once on 24 cores, and the last ten alone on eight. These waits include the times without a quorum.
-An earlier `kill-largest`, at `13152dee` on only three cores, left 152,164 of its 180,000 rows unanswered.
-
-| Trial | p99 | Worst | Resumed after | Voting again after |
-|---|---|---|---|---|
-| healthy | 4.60 s | 5.80 s |  |  |
-| cut-region | 2.94 s | 5.63 s |  |  |
-| second-wave | 2.88 s | 3.25 s |  | 3.22 s |
-| under-third | 6.52 s | 7.20 s |  | 2.39 s |
-| third-killed | 18.49 s | 19.17 s | 2.94 s | 4.18 s |
-| third-paused | 15.81 s | 16.60 s | 0.34 s |  |
-| split | 18.52 s | 20.54 s | 1.51 s |  |
-| kill-largest | 2.81 s | 3.33 s |  | 1.32 s |
-| pause-largest | 2.78 s | 3.31 s |  |  |
-| kill-smallest | 2.79 s | 3.06 s |  | 7.06 s |
-| pause-smallest | 2.98 s | 3.55 s |  |  |
-| kill-region | 2.91 s | 3.44 s |  | 6.76 s |
-| pause-region | 2.84 s | 3.49 s |  |  |
-| kill-roles | 2.84 s | 3.50 s |  | 2.28 s |
-| pause-roles | 2.87 s | 3.47 s |  |  |
-| stampede | 2.89 s | 3.54 s |  | 2.44 s |
-| stampede-checkpoint | 2.79 s | 3.27 s |  | 3.22 s |
-| handover | 2.84 s | 3.25 s |  | 11.76 s |
-| dark | 50.69 s | 52.42 s | 4.92 s | 5.94 s |
-| stampede-pruned | 2.73 s | 3.31 s |  | 3.77 s |
-| mass-return | 2.85 s | 4.41 s |  | 3.65 s |
-| bad-upgrade | 2.66 s | 2.95 s |  | 1.99 s |
-| long-stall | 48.94 s | 49.64 s | 3.18 s | 3.67 s |
-| rolling-upgrade | 2.92 s | 3.71 s |  | 3.23 s |
-| power-cut | 10.38 s | 11.54 s | 3.68 s | 7.71 s |
-| clocks | 3.29 s | 4.18 s |  |  |
-| clocks-all | 5.44 s | 5.85 s |  |  |
-| clocks-at-start | 3.55 s | 4.47 s |  | 5.72 s |
-| clocks-at-start-all | 10.01 s | 11.41 s |  | 6.64 s |
-| equivocate | 4.44 s | 5.34 s |  |  |
-| censor | 3.75 s | 6.20 s |  |  |
-| silent | 3.27 s | 3.87 s |  |  |
-| flood | 3.49 s | 4.30 s |  |  |
-| flood-smallest | 3.81 s | 4.82 s |  |  |
-| drop-votes | 3.08 s | 3.76 s |  |  |
-| false-roll | 2.75 s | 3.11 s |  |  |
-| stuff | 3.08 s | 4.62 s |  |  |
-| swamp | 2.71 s | 3.00 s |  |  |
-| forge | 3.60 s | 5.61 s |  |  |
-| observed-outage | 4.02 s | 5.71 s |  |  |
-| random-01 | 2.84 s | 3.22 s |  | 3.91 s |
-| random-02 | 2.82 s | 3.48 s |  |  |
-| forge-40 | ∞ | ∞ |  |  |
-| random-03 | 21.19 s | 22.31 s | 3.23 s | 6.75 s |
-| random-04 | 2.88 s | 3.29 s |  | 4.44 s |
-| random-05 | 14.78 s | 15.60 s | 3.38 s | 5.68 s |
-| random-06 | 3.95 s | 6.13 s |  | 3.87 s |
-| random-07 | 3.17 s | 3.56 s |  | 6.84 s |
-| random-08 | 17.03 s | 18.09 s | 3.61 s | 7.16 s |
-| random-09 | 3.01 s | 5.58 s |  | 2.92 s |
-| random-10 | 2.94 s | 3.44 s |  | 4.48 s |
-| random-11 | 20.11 s | 21.16 s | 3.06 s |  |
-| random-12 | 3.21 s | 4.57 s |  | 17.74 s |
-| random-13 | 3.00 s | 3.75 s |  | 11.82 s |
-| random-14 | 10.83 s | 12.39 s | 2.65 s | 17.03 s |
-| random-15 | 21.00 s | 22.97 s | 5.84 s | 9.52 s |
-| random-16 | 3.35 s | 4.72 s |  | 7.39 s |
-| random-17 | 3.09 s | 3.58 s |  | 6.01 s |
-| random-18 | 3.76 s | 4.74 s |  | 6.27 s |
-| random-19 | 23.66 s | 25.45 s | 5.35 s | 12.04 s |
-
-### While the code was changing
-
-These had three cores, at times beside builds. `make test-promises` also passed, at `0302644c`.
-
-| Commit | Case | Seed | Validators | Rows | Worst wait | Cores full for | Late | Broken |
-|---|---|---|---|---|---|---|---|---|
-| `c024fdd8` | `chaos-forgotten` | 528546 | 18 | 29,266 | 8.71 s | 198 s |  |  |
-| `c024fdd8` | `midnight-slow` (wrong clocks) | 719555 | 18 | 22,000 | 6.41 s | 190 s |  |  |
-| `c024fdd8` | `rot` | 383342 | 18 | 57,511 | 4.77 s | 46 s |  |  |
-| `0304336b` | `collateral-chaos` | 664973 | 18 | 29,988 | 3.89 s | 140 s |  |  |
-| `0304336b` | `flood` (floods) | 412971 | 18 | 41,550 | 15.82 s | 106 s | `ten-seconds` |  |
-| `0304336b` | `lost-archives` | 193277 | 7 | 340,150 | 3.23 s | 38 s |  |  |
-| `0304336b` | `night-desks` | 484765 | 7 | 274,000 | 11.83 s | 14 s |  |  |
-| `ef7a78a2` | `forecasts-power` | 685045 | 7 | 300,168 | 1.64 s | 36 s |  |  |
-| `ef7a78a2` | `forecasts` | 614342 | 18 | 78,390 | 8.00 s | 28 s |  |  |
-| `13152dee` | `flood` (floods) | 412971 | 18 | 41,550 | 15.15 s | 44 s | `ten-seconds` |  |
-| `4a68b947` | `flood` (floods) | 412971 | 18 | 41,550 | 11.35 s | 28 s | `ten-seconds` |  |
-| `0302644c` | `long-stall` | 343548 | 18 | 3,800 | 3.19 s | 56 s |  |  |
-| `6a60cde9` | `bucket-rotation` | 532859 | 7 | 475,150 | 10.27 s | 228 s | `ten-seconds` | `history-kept` |
-| `6a60cde9` | `forecasts-turncoats` | 283437 | 18 | 106,644 | 8.92 s | 60 s |  |  |
-| `6a60cde9` | `frozen` | 362885 | 18 | 44,447 | 7.16 s | 0 s |  |  |
-| `6a60cde9` | `standbys` | 414853 | 7 | 156,738 | 6.70 s | 0 s |  |  |
-
-- `flood` had 192 late waits beside builds. Alone, its seed had 19 on the older code, and one on the newer, which was a flooder's own row. We take these, and the 26 of `bucket-rotation`, for bug 77.
-- **One faulty relay could have hung every ledger node.** Nothing bounded a forecast's time, and the ledger never returned from a block dated 2^63 − 1. We made that happen in the ledger alone, and read the way there. `1756d419` mends it.
-- No case had enough load for a forecast. The three `forecasts` cases have blocks of 1 MiB. In the two runs at `ef7a78a2`, whose build also printed each head start, there were 2,918, of which 212 were undone.
-
-### What the checker had wrong
-
-- It took the genesis and the rows' expiry from the first machine, which need have no desks. A whole peak day from five local addresses now takes it 203 s and 5.7 GB. That run had four validators on three cores, and waits of up to 10.4 s.
-- It counted 17 late rows there, and the bench 26. It had timed only the seller of a matched trade, and now times the buyer too.
-- `history-kept` in `bucket-rotation` was a false alarm. Started again from those disks, five of the seven nodes gave the whole history, and the two that had been emptied were still fetching it. The checker had asked four of them on connections that had been idle for two minutes. It now opens new ones.
-
-### The naive ledger
-
-Its rule for funded trades had been written by the author of the real one. Written again from the specification alone, it differed in one point: the last moment counts added holidays. No random day tells the two apart.
-Funded sets were then added from the specification, without sight of their code. 600 days with new seeds agree, half of them with circles and chains.
-A trade that overtakes the clock may now have another mark `netted`. In return, the test books those days' bonds outcome by outcome, and allows an overdraft only amid marked ones.
-
-We planted ten faults in the naive rule, and the usual days noticed six. Coupons that wait for cash made that eight. The other two are that holiday, and rounds of 1,024 trades.
-
-`BenchmarkHostile` had gone from 60 blocks to 30. In the 18 cases that we played with both, all of one member and five of ten, the delays were the same. We played none at midnight.
-
 ## With standbys, funded trades and forgeries
 
 [The list](../scripts/promises/PROMISES.md) now has 60 promises of the documents. The new checks' author wrote none of the code under test.

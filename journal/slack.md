@@ -8,7 +8,7 @@
 | 80% and 256 relays for every network | 7.4% | A small network often shares one machine, and [already has too few cores](bugs/bug-77-collapse-on-crowded-machines.md) for its ledger nodes |
 | Cap the reserve at a share of the validators, in the rule that chooses relays | about 7% | The TypeScript client has that rule too, and old networks' relays would change |
 | 80% and 256 relays for a network that is founded with 1,000 validators or more | 7.4% | Our first choice, until real machines tried it |
-| The same, only where the founders ask for it | 7.4% | Our second |
+| **The same, only where the founders ask for it** | 7.4% | Chosen |
 
 It costs 58 more ledger nodes, which is 29% more of their work on the same machines. On the [real peak day](full-size.md), 198 relays gave a p99 of 6.6 s and no late row, and 256 gave 13.2 s and 58,246 late rows. Two earlier pairs of runs ranked them the same way.
 
@@ -24,21 +24,7 @@ The slack is the relays' stake, less 30% and the ledger share. So it takes more 
 | Reserves with no desks, lane or forwarding | 7.0% | In real profiles of a peak, the API takes 3% of a ledger node and all its writing to sockets 3%. Executing, checking batches and checkpoints take 57%, and a reserve must do those to be of use. Not built |
 | Reserves that only store batches, with Execute at half of the relays' stake | 7.5% | They would do about two-fifths of the work, and forging a result would take 37.5%. Not built |
 
-So the default stayed at 3.3% for a while.
-
-## The reserve becomes the default
-
-Once ledger nodes had [a head start](head-start.md), a neighbour mattered less. And with a reserve, a block can do without more of the slowest. These are p99s on the standard deployment, one run each.
-
-| | 198 relays | 248 |
-|---|---|---|
-| The peak day, seed 20931 | 4.40 s, while a desks' machine stalled | 3.82 s |
-| Seed 55203 | 3.84 s | 3.97 s |
-| 50,000 a second | 7.44 s, less one machine | 4.20 s |
-| 40,000 with 30% away, on builds 20 minutes apart | 5.76 s | 4.25 s |
-
-We chose the reserve for networks of 1,000 validators or more, with 250 relays, since 248 leave just under 7%. It is not free. Some machines now have three ledger nodes, and ran out of memory in a night of two million trades.
-[The last runs](full-size.md#the-last-runs) were slower than these, and had no twin with 198.
+So the default stays at 3.3%, and misses the aim of 7%. The guide gives the first and the third, each with its price.
 
 ## A relay with more stake than the slack
 

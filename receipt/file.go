@@ -97,29 +97,15 @@ func marshalFields(fields []Field) ([]byte, error) {
 	}
 	out, separator := make([]byte, 0, size), byte('{')
 	for _, field := range fields {
+		value, err := json.Marshal(field.Value)
+		if err != nil {
+			return nil, err
+		}
 		out = append(append(out, separator, '"'), field.Name...) // No name needs an escape.
-		out, separator = appendString(append(out, '"', ':'), field.Value), ','
+		out, separator = append(append(out, '"', ':'), value...), ','
 	}
 	return append(out, '}'), nil
 }
-
-// appendString spares json.Marshal the digits and letters that make up most of a file.
-func appendString(out []byte, text string) []byte {
-	for _, c := range []byte(text) {
-		if !isPlain[c] {
-			escaped, _ := json.Marshal(text) // Can't fail for a string.
-			return append(out, escaped...)
-		}
-	}
-	return append(append(append(out, '"'), text...), '"')
-}
-
-var isPlain = func() (table [256]bool) {
-	for _, c := range "0123456789abcdefghijklmnopqrstuvwxyz" {
-		table[c] = true
-	}
-	return table
-}()
 
 // verifyFile verifies a receipt in its JSON form. It checks the proof in the file, and then that the file's readable
 // fields say exactly what the proof says. So a person who reads a file that passed is never misled.

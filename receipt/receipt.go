@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -95,27 +94,13 @@ func orderOf(sides uint64, length int) uint32 {
 }
 
 // receiptOf decodes a leaf that has been proven. The caller adds the proof.
-func (b *Block) receiptOf(leaf []byte) (*Receipt, error) {
-	return b.receiptIn(new(receiptMemory), leaf)
-}
-
-// A receiptMemory has room for a usual receipt's signers too.
-type receiptMemory struct {
-	receipt    Receipt
-	signatures [2]instruction.Signature
-}
-
-func (b *Block) receiptIn(memory *receiptMemory, leaf []byte) (_ *Receipt, err error) {
+func (b *Block) receiptOf(leaf []byte) (_ *Receipt, err error) {
 	if b.isFormat1 {
 		return b.format1Receipt(leaf)
 	}
-	r := &memory.receipt
-	r.Block, r.Instruction.Signatures = b, memory.signatures[:0]
+	r := &Receipt{Block: b}
 	if r.Outcome, r.Progress, err = r.Instruction.ParseLeaf(bytes.Clone(leaf)); err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
-	}
-	if r.Instruction.Signatures = slices.Clip(r.Instruction.Signatures); len(r.Instruction.Signatures) == 0 {
-		r.Instruction.Signatures = nil
 	}
 	return r, nil
 }

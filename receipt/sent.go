@@ -99,14 +99,8 @@ func (p *SentPage) add(entry *history.PageEntry, block *Block, proof SentProof) 
 		places[i] = int(place)
 	}
 	err := proven.climb(proof.Count, places, hashes, proof.Hashes)
-	// Receipts that lie side by side miss the cache less. Each keeps the whole page in memory anyway.
-	const together = 28
-	var memory []receiptMemory
 	for i := 0; i < len(hashes) && err == nil; i++ {
-		if i%together == 0 {
-			memory = make([]receiptMemory, min(together, len(hashes)-i))
-		}
-		p.Sent[first+i].Receipt, err = proven.receiptIn(&memory[i%together], i)
+		p.Sent[first+i].Receipt, err = proven.receiptOf(i)
 	}
 	return err
 }

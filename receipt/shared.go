@@ -64,13 +64,11 @@ func (p *Proven) climb(count uint32, places []int, hashes []merkle.Hash, encoded
 
 // Receipt returns the receipt of the i-th outcome. It stands alone, and shows nothing of the others. Its own path is
 // only put together when it is asked for, so until it is dropped it keeps the whole proof in memory.
-func (p *Proven) Receipt(i int) (*Receipt, error) {
-	return p.receiptIn(new(receiptMemory), int(p.leafOf[i]))
-}
+func (p *Proven) Receipt(i int) (*Receipt, error) { return p.receiptOf(int(p.leafOf[i])) }
 
-func (p *Proven) receiptIn(memory *receiptMemory, leaf int) (*Receipt, error) {
+func (p *Proven) receiptOf(leaf int) (*Receipt, error) {
 	at := placeInProof{p, leaf}
-	r, err := p.block.receiptIn(memory, p.leaves[at.leaf])
+	r, err := p.block.receiptOf(p.leaves[at.leaf])
 	if err == nil {
 		r.Order, r.inProof = orderOf(p.tree.Turns(at.leaf)), at
 	}

@@ -43,9 +43,6 @@ func openMarket(holdings []ledger.Holding, accounts []ledger.Account, quotas gen
 	var opening bytes.Buffer
 	file := &genesis.File{Opening: must.Get(ledger.WriteOpening(&opening, holdings, accounts...)), Settlement: quotas}
 	ledgertest.NewMarket(1).Found(file)
-	for _, member := range file.Members {
-		file.Roles.Issuers = append(file.Roles.Issuers, member.ID)
-	}
 	file.Parameters, file.Validators = genesis.DefaultParameters(), []genesis.Validator{{Stake: 1}}
 	return &market{Ledger: must.Get(ledger.Open(file, &opening, int64(opening.Len()))), file: file, now: midnight - hour}
 }
@@ -136,7 +133,7 @@ func (m *market) reportLongest(b *testing.B) {
 }
 
 func isin(i int) string {
-	body := fmt.Sprintf("XS%09d", i*7919%1_000_000_000)
+	body := fmt.Sprintf("XS%09d", i*7919)
 	digit, _ := instruction.ISINCheckDigit(body)
 	return body + string(digit)
 }

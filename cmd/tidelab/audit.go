@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -51,7 +52,7 @@ The audit shares no code with the node. The bench's report sums up the same verd
 
 func auditRecords(workloadDir, outsidePath string, records []string) (*audit.Findings, error) {
 	defer bench.SpareMemory()()
-	played, recorded, err := readRun(workloadDir, records)
+	played, err := workload.Read(workloadDir)
 	if err != nil {
 		return nil, err
 	}
@@ -60,6 +61,10 @@ func auditRecords(workloadDir, outsidePath string, records []string) (*audit.Fin
 		if outside, err = played.ReadFaults(outsidePath); err != nil {
 			return nil, fmt.Errorf("--outside-faults: %w", err)
 		}
+	}
+	recorded, err := record.Read(records...)
+	if err != nil {
+		return nil, err
 	}
 	return audit.Check(played, recorded, outside)
 }

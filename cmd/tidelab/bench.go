@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
@@ -123,21 +121,13 @@ func newReportCommand() *cobra.Command {
 	return command
 }
 
-// readRun reads a workload and its records side by side.
-func readRun(workloadDir string, records []string) (played *workload.Workload, recorded *record.Record, err error) {
-	var reading errgroup.Group
-	reading.Go(func() (err error) {
-		recorded, err = record.Read(records...)
-		return err
-	})
-	played, err = workload.Read(workloadDir)
-	err = cmp.Or(err, reading.Wait())
-	return played, recorded, err
-}
-
 func writeReport(command *cobra.Command, workloadDir, out string, records ...string) error {
 	defer bench.SpareMemory()()
-	played, recorded, err := readRun(workloadDir, records)
+	played, err := workload.Read(workloadDir)
+	if err != nil {
+		return err
+	}
+	recorded, err := record.Read(records...)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 func newPlayCommand() *cobra.Command {
-	play := sim.Play{Deployment: sim.StandardDeployment(), Costs: costs.Measured()}
+	play := sim.Play{Deployment: sim.StandardDeployment(), Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
 	var directory, parameters string
 	var seed uint64
 	var weight float64
@@ -38,12 +38,11 @@ func newPlayCommand() *cobra.Command {
 				}
 			}
 			play.Costs.Weigh(weight)
-			if play.Workload, err = workload.Read(directory); err != nil {
-				return err
-			}
-			play.Parameters = genesis.ParametersFor(len(play.Workload.Validators))
 			if err := cli.ChangeParameters(&play.Parameters, parameters); err != nil {
 				return fmt.Errorf("--parameters: %w", err)
+			}
+			if play.Workload, err = workload.Read(directory); err != nil {
+				return err
 			}
 			if play.Progress = command.ErrOrStderr(); trace {
 				play.Trace = command.OutOrStdout()

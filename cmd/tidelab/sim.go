@@ -66,22 +66,21 @@ func newSimCommand() *cobra.Command {
 func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRange) error) *cobra.Command {
 	var seeds seedRange
 	var parameters string
-	study, table := sim.Study{}, cli.StakeFlags{Validators: 2000, Shape: "solana"}
+	study, table := sim.Study{Parameters: genesis.DefaultParameters()}, cli.StakeFlags{Validators: 2000, Shape: "solana"}
 	seeds.addFlags(command, count)
 	table.Add(command.Flags())
 	command.Flags().Float64Var(&study.Share, "share", 0.3, "fraction of stake that drops out or attacks")
 	command.Flags().StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if study.Stakes, err = table.Stakes(0); err != nil {
-			return err
-		}
-		study.Parameters = genesis.ParametersFor(len(study.Stakes))
 		if err := cli.ChangeParameters(&study.Parameters, parameters); err != nil {
 			return fmt.Errorf("--parameters: %w", err)
 		}
 		if study.Share < 0 || study.Share >= 1.0/3 {
 			return errors.New("--share must be at least 0 and under a third")
+		}
+		if study.Stakes, err = table.Stakes(0); err != nil {
+			return err
 		}
 		if study.Trace, err = seeds.trace(command); err != nil {
 			return err

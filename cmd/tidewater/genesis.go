@@ -43,11 +43,7 @@ Everyone needs genesis.json. opening.state shows every member's positions, so se
 relays that this command names.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			validators, err := charter.CountValidators()
-			if err != nil {
-				return err
-			}
-			charter.Parameters, err = parameters.Parameters(validators)
+			charter.Parameters, err = parameters.Parameters()
 			if err != nil {
 				return err
 			}

@@ -5,16 +5,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/release"
 )
 
 func main() { cli.Run(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:     "tidewater",
-		Version: release.Version(),
-		Short:   "A settlement ledger for tokenized bonds",
+		Use:   "tidewater",
+		Short: "A settlement ledger for tokenized bonds",
 		Long: `A settlement ledger for tokenized bonds.
 
 To try it, run "tidewater devnet", or follow docs/tutorial.md.`,

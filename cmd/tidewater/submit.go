@@ -41,8 +41,7 @@ that is refused, and stops at one that is undecided.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status
-is 0 only if every line settled, is open, or is a request such as CANCEL that was done. JSON and
-receipts call such a request "settled".`,
+is 0 only if every line settled or is open.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -82,8 +81,6 @@ type tally struct {
 	Lines    []lineOutcome `json:"lines"`
 	// reused counts those of the refused whose ref other terms have used.
 	reused int
-	// requests counts those of the settled that have cancelled, held, released or changed a trade, and so moved nothing.
-	requests int
 }
 
 type lineOutcome struct {
@@ -97,8 +94,6 @@ type lineOutcome struct {
 	// FirstOutcome is that of the other instruction that has used the line's ref.
 	FirstOutcome string `json:"first_outcome,omitempty"`
 	Error        string `json:"error,omitempty"`
-	// done says what a request has done.
-	done string
 }
 
 func (f *fileSubmission) submit(command *cobra.Command, path string) (err error) {
@@ -210,9 +205,6 @@ func (t *tally) noteReceipt(line *lineOutcome, r *receipt.Receipt) {
 	switch {
 	case r.Outcome == instruction.Settled:
 		t.Settled++
-		if line.done = whatWasDone(r); line.done != "" {
-			t.requests++
-		}
 	case !r.Outcome.Ended():
 		line.Outcome, line.Step = "open", line.Outcome
 		t.Open++
@@ -247,14 +239,10 @@ func (f *fileSubmission) print(command *cobra.Command) error {
 	for _, line := range t.Lines {
 		if line.Error != "" {
 			fmt.Fprintf(output, "line %d (%s): %s: %s\n", line.Line, printable(line.Ref), line.Outcome, printable(line.Error))
-		} else if line.done != "" || line.Height > 0 && line.Outcome != instruction.Settled.String() {
-			fmt.Fprintf(output, "line %d (%s): %s\n", line.Line, printable(line.Ref), cmp.Or(printable(line.done), line.Step, line.Outcome))
+		} else if line.Height > 0 && line.Outcome != instruction.Settled.String() {
+			fmt.Fprintf(output, "line %d (%s): %s\n", line.Line, printable(line.Ref), cmp.Or(line.Step, line.Outcome))
 		}
 	}
-	summary := fmt.Sprintf("%d settled, %d open, %d refused, %d rejected, %d unknown", t.Settled-t.requests, t.Open, t.Refused, t.Rejected, t.Unknown)
-	if t.requests > 0 {
-		summary += fmt.Sprintf(", %d done (cancelled, held, released or changed)", t.requests)
-	}
-	_, err := fmt.Fprintln(output, summary)
+	_, err := fmt.Fprintf(output, "%d settled, %d open, %d refused, %d rejected, %d unknown\n", t.Settled, t.Open, t.Refused, t.Rejected, t.Unknown)
 	return err
 }

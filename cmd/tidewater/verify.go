@@ -1,13 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -136,29 +134,14 @@ func (v *verification) verifyFile(command *cobra.Command, path string) error {
 		defer file.Close()
 		input = file
 	}
-	// Lines are verified on all cores, and reported in order.
-	var reports []func() error
-	reportAllBut := func(ahead int) (err error) {
-		for ; len(reports) > ahead && err == nil; reports = reports[1:] {
-			err = reports[0]()
-		}
-		return err
-	}
 	err := receiptfile.Read(input, func(line int, data []byte) error {
-		const linesAhead = 64
-		name := path
+		fields, err := v.verify(data)
 		if line > 0 {
-			name, data = fmt.Sprint(path, ":", line), bytes.Clone(data)
+			return v.report(output, fmt.Sprint(path, ":", line), fields, err)
 		}
-		verdict := sync.OnceValues(func() ([]receipt.Field, error) { return v.verify(data) })
-		go verdict()
-		reports = append(reports, func() error {
-			fields, err := verdict()
-			return v.report(output, name, fields, err)
-		})
-		return reportAllBut(min(line, linesAhead))
+		return v.report(output, path, fields, err)
 	})
-	if err := cmp.Or(reportAllBut(0), err); err != nil {
+	if err != nil {
 		return v.report(output, path, nil, err)
 	}
 	return nil

@@ -18,21 +18,13 @@ var meanings = map[instruction.Kind]string{
 	instruction.Modify:  "has been changed",
 }
 
-// whatWasDone says what a request has done to its target. It is empty for a refusal, and for any other kind.
-func whatWasDone(r *receipt.Receipt) string {
-	if meaning := meanings[r.Instruction.Kind]; meaning != "" && r.Outcome == instruction.Settled {
-		return "done: " + r.Instruction.Target + " " + meaning
-	}
-	return ""
-}
-
-// fieldsForPeople are a receipt's fields, where a request's outcome says what it has done.
+// fieldsForPeople are a receipt's fields, where a request's outcome says what it has done to its target.
 func fieldsForPeople(r *receipt.Receipt) []receipt.Field {
 	fields := r.Fields()
-	if done := whatWasDone(r); done != "" {
+	if meaning := meanings[r.Instruction.Kind]; meaning != "" && r.Outcome == instruction.Settled {
 		for i := range fields {
 			if fields[i].Name == "outcome" {
-				fields[i].Value = done
+				fields[i].Value = "done: " + r.Instruction.Target + " " + meaning
 			}
 		}
 	}

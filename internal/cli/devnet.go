@@ -43,7 +43,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
 	options.Observers, options.Settlement = n.observers, n.settlement
-	options.Parameters, err = n.parameters.Parameters(len(founded.Validators), "observers=true")
+	options.Parameters, err = n.parameters.Parameters("observers=true")
 	if err != nil || n.hosts == "" {
 		return options, err
 	}

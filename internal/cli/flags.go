@@ -33,9 +33,9 @@ func (p *ParameterFlags) Add(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&p.others, "parameter", nil, "any parameter, by its name in genesis.json, such as committee_seats=128; repeatable")
 }
 
-// Parameters returns the defaults for so many validators, as any usual settings and then the flags have changed them.
-func (p *ParameterFlags) Parameters(validators int, usual ...string) (genesis.Parameters, error) {
-	parameters := genesis.ParametersFor(validators)
+// Parameters returns the defaults, as any usual settings and then the flags have changed them.
+func (p *ParameterFlags) Parameters(usual ...string) (genesis.Parameters, error) {
+	parameters := genesis.DefaultParameters()
 	settings := []string{fmt.Sprint("block_interval_ms=", p.blockInterval.Milliseconds())}
 	if p.forceEmergency {
 		settings = append(settings, "sequential_iterations=0")

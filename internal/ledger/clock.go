@@ -81,7 +81,6 @@ func (x *execution) runClockTo(kind state.EventKind) {
 	for paused := false; !paused && x.isBehind() && !x.Budget.IsSpent(); {
 		if x.register.IsIdle() {
 			x.reach(x.Agenda.Events[0])
-			paused = kind == state.BlockBegins && x.trading.YieldToOvertakers()
 		} else {
 			paused = !x.trading.Step()
 		}
@@ -97,9 +96,12 @@ func (x *execution) reach(e state.Event) {
 		if x.beginLastCall(e.Value) {
 			return // The event stays, since there may be another last call before it.
 		}
-	case state.Tick, state.ClosingTick:
-		if !x.beginBlocksMoment(e) {
-			return
+	case state.Tick:
+		x.beginMoment(e.Value, trades.NoCycle)
+	case state.ClosingTick:
+		x.beginMoment(e.Value, x.register.CycleAt(e.Value))
+		if repayments := x.paying.SweepHolders(); repayments != nil {
+			x.register.BeginReview(repayments)
 		}
 	case state.Changed:
 		if x.Charge(state.EventWork); e.IsCredit() {
@@ -111,8 +113,6 @@ func (x *execution) reach(e state.Event) {
 	case state.TradeFrozen:
 		x.SetClock(e.Value)
 		x.trading.ReviewOne(e.Subject)
-	case state.Overtaken:
-		x.trading.FollowOvertakers(e.Value)
 	case state.TimeReached:
 		x.SetClock(e.Value)
 	case state.RefFailed:
@@ -157,24 +157,8 @@ func (r *registry) IsPayoutDue(from state.PositionKey, time int64, onClock bool)
 	return r.payouts.IsDue(from, time, onClock)
 }
 
-// beginBlocksMoment reports false if payouts have taken all of the budget, and it must be called again.
-func (x *execution) beginBlocksMoment(tick state.Event) bool {
-	switch x.SetClock(tick.Value); {
-	case !x.paying.TryDueWithinBudget():
-		return false
-	case tick.Kind == state.Tick:
-		x.trading.BeginMoment(trades.NoCycle)
-	default:
-		x.trading.BeginMoment(x.register.CycleAt(tick.Value))
-		if repayments := x.paying.SweepHolders(); repayments != nil {
-			x.register.BeginReview(repayments)
-		}
-	}
-	return true
-}
-
 func (x *execution) beginMoment(time int64, cycle trades.CycleKind) {
 	x.SetClock(time)
-	x.paying.TryDue(cycle == trades.LastCall)
+	x.paying.TryDue()
 	x.trading.BeginMoment(cycle)
 }

@@ -21,8 +21,6 @@ type execution struct {
 	block    Block
 	// shown is how many leaves the block's Emitted has been shown.
 	shown int
-	// count is how many bodies have been executed.
-	count int
 }
 
 func (l *Ledger) begin(block Block) *execution {
@@ -30,7 +28,7 @@ func (l *Ledger) begin(block Block) *execution {
 	top := &layer{registry: parent.registry}
 	top.Height, top.Time, top.register = parent.Height+1, block.Time, parent.register.Fork()
 	l.layers = append(l.layers, top)
-	u := l.store.Begin(&parent.Version, &top.Version, &top.undo, &l.Limits, len(block.Bodies)+block.Expected)
+	u := l.store.Begin(&parent.Version, &top.Version, &top.undo, &l.Limits, len(block.Bodies))
 	top.Agenda.Pace = parent.paceAt(block.Time)
 	u.Budget = state.BudgetOf(top.Agenda.Pace.Of(l.Limits.Budget), block.Hurried || len(block.Bodies) > 0)
 	x := &execution{Update: u, layer: top, ledger: l, block: block, trading: trades.Begin(u, top.register, l.queues, &top.tradeLog, &top.registry)}
@@ -40,19 +38,14 @@ func (l *Ledger) begin(block Block) *execution {
 	return x
 }
 
-func (x *execution) start() {
+func (x *execution) run() {
 	x.forgetRefs()
 	x.trading.ForgetSettlements()
 	x.beginBlock()
 	x.followHeader()
-	x.trading.BeginInstructions()
-	x.executeAll(x.block.Bodies, x.block.Valid)
-}
-
-func (x *execution) finish() {
-	x.trading.EndInstructions()
+	x.executeAll()
 	x.endBlock()
-	x.End(x.count)
+	x.End(len(x.block.Bodies))
 	x.proposeChange()
 }
 

@@ -48,8 +48,6 @@ type Ledger struct {
 	layers []*layer
 	final  int
 	ahead  lookahead
-	// unfinished is the top layer's block, from Begin until End or Undo.
-	unfinished *execution
 }
 
 // layer is the state after one block, apart from the positions, with what it takes to undo that block.
@@ -79,8 +77,6 @@ type Block struct {
 	Time int64
 	// Bodies are its instructions, without their signatures.
 	Bodies [][]byte
-	// Expected is about how many more bodies Continue will bring. It saves memory, and changes no result.
-	Expected int
 	// Valid says that the bodies are known to be valid, or else empty. That saves time, and changes no result.
 	Valid bool
 	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
@@ -130,38 +126,10 @@ func (l *Ledger) tip() *layer { return l.layers[len(l.layers)-1] }
 // Apply executes the next block, whose signatures have been checked. The ledger keeps no reference to the block's
 // bodies, but the returned leaves point into them.
 func (l *Ledger) Apply(block Block) Effects {
-	l.Begin(block)
-	return l.End()
-}
-
-// Begin, Continue and End are Apply for a block whose bodies come in parts. Begin must have at least one, if the block has any.
-// Until End, the block may be undone, and earlier ones may be read and committed.
-func (l *Ledger) Begin(block Block) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.unfinished != nil {
-		panic("ledger: beginning a block before the last has ended")
-	}
-	l.unfinished = l.begin(block)
-	l.unfinished.start()
-}
-
-// Continue executes more of the block's bodies. valid is as in Block.
-func (l *Ledger) Continue(bodies [][]byte, valid bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.tip().undo.Unshare()
-	l.unfinished.executeAll(bodies, valid)
-}
-
-// End returns what Apply does.
-func (l *Ledger) End() Effects {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	x := l.unfinished
-	l.unfinished = nil
-	l.tip().undo.Unshare()
-	x.finish()
+	x := l.begin(block)
+	x.run()
 	return Effects{Emission: Emission{x.Leaves, x.Places}, UsedRefs: x.refs.Used(), Positions: x.Digest(), Succession: x.amendments.Succession,
 		Clock: x.Clock, Behind: x.isBehind()}
 }
@@ -175,7 +143,6 @@ func (l *Ledger) Undo() {
 		panic("ledger: undoing a block that is committed or in a snapshot")
 	}
 	top := l.tip()
-	l.unfinished = nil
 	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
 	l.store.Revert(&top.undo, &l.tip().Version)
 	l.queues.Revert(&top.tradeLog)
@@ -186,7 +153,7 @@ func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.final++
-	l.queues.Recycle(&l.layers[l.final].tradeLog)
+	l.layers[l.final].tradeLog = trades.UndoLog{}
 	l.publishMembership(l.layers[l.final])
 	l.trim()
 }
@@ -202,10 +169,4 @@ func (l *Ledger) trim() {
 	}
 	l.layers = slices.Delete(l.layers, 0, drop)
 	l.final -= drop
-	// A layer that only lies between others is needed for its undo log. Its registry would keep ended trades in memory.
-	for i, between := range l.layers[:l.final] {
-		if between.register != nil && between.snapshots == 0 && !l.isListed(between) {
-			l.layers[i] = &layer{undo: between.undo}
-		}
-	}
 }

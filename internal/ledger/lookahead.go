@@ -17,13 +17,13 @@ type lookahead [2 * state.Stride]state.Prepared
 
 func (l *lookahead) at(index int) *state.Prepared { return &l[uint(index)%uint(len(l))] }
 
-// executeAll executes a block's next instructions.
-func (x *execution) executeAll(bodies [][]byte, valid bool) {
-	ahead := &x.ledger.ahead
+// executeAll executes a block's instructions.
+func (x *execution) executeAll() {
+	ahead, bodies := &x.ledger.ahead, x.block.Bodies
 	has := func(index int) bool { return uint(index) < uint(len(bodies)) }
 	for i := -state.Stride; i < len(bodies); i++ {
 		if next := i + state.Stride; next%state.Stride == 0 && has(next) {
-			state.Prepare(ahead[next%len(ahead):][:min(state.Stride, len(bodies)-next)], bodies[next:], valid)
+			state.Prepare(ahead[next%len(ahead):][:min(state.Stride, len(bodies)-next)], bodies[next:], x.block.Valid)
 			x.HashWritten()
 			x.showLeaves()
 		}
@@ -32,7 +32,7 @@ func (x *execution) executeAll(bodies [][]byte, valid bool) {
 		}
 		if p := ahead.at(i + 3*stepsApart); has(i + 3*stepsApart) {
 			x.Aim(p)
-			x.refs.Prefetch(p.Name)
+			x.refs.Prefetch(p.Name())
 		}
 		if has(i + 2*stepsApart) {
 			x.trading.Resolve(ahead.at(i + 2*stepsApart))
@@ -41,8 +41,7 @@ func (x *execution) executeAll(bodies [][]byte, valid bool) {
 			x.trading.Reach(ahead.at(i + stepsApart))
 		}
 		if has(i) {
-			x.execute(ahead.at(i), bodies[i])
-			x.count++
+			x.execute(ahead.at(i), i)
 		}
 	}
 }

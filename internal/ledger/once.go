@@ -17,21 +17,21 @@ func (x *execution) forgetRefs() {
 
 // execute gives an instruction its outcome. It gets none, and leaves its ref as it was, if it is malformed, is not
 // signed by those who may speak for its sender, was signed well after the block's time, or can't use its ref.
-func (x *execution) execute(p *state.Prepared, body []byte) {
+func (x *execution) execute(p *state.Prepared, index int) {
 	if p.Malformed || x.authorise(&p.Instruction) != nil {
 		return
 	}
 	if p.IsAheadOf(x.block.Time, x.amendments.Epoch.Parameters.ClockTolerance.Duration()) {
 		return
 	}
-	if x.checkRef(p.Name, x.checkedOf(&p.Instruction), x.Height) != nil {
+	if x.checkRef(p.Name(), x.checkedOf(&p.Instruction), x.Height) != nil {
 		return
 	}
-	x.refs.Use(p.Name)
+	x.refs.Use(p.Name())
 	if p.Kind == instruction.Approve {
 		x.vetting.NoteUse(&p.Instruction)
 	}
-	leaf := Leaf{Body: body, Source: int32(x.count)}
+	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}
 	x.Source = leaf.Source
 	switch {
 	case x.block.Time > p.Expiry:

@@ -93,7 +93,7 @@ func (f FinalRefs) Open(key RefKey) (body []byte, newest Ref) {
 func (l *Ledger) PendingUse(name refs.Name) (height uint64, found bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for i := l.final + 1; i < len(l.layers) && (l.unfinished == nil || l.layers[i] != l.tip()); i++ {
+	for i := l.final + 1; i < len(l.layers); i++ {
 		if l.layers[i].refs.Has(name) && !l.layers[i-1].refs.Has(name) {
 			return l.layers[i].Height, true
 		}

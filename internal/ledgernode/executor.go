@@ -21,10 +21,6 @@ const (
 	instructionCost = 3 * time.Microsecond
 )
 
-func costOf(batches []*mempool.Batch) time.Duration {
-	return blockCost + instructionCost*time.Duration(mempool.CountOf(batches))
-}
-
 // The executor moves the ledger along behind consensus. It executes each block of the branch as soon as it has the
 // contents, since the next height can't be voted on until enough ledger nodes have the results. It finalizes blocks as
 // they are proven final. It has one job at a time.
@@ -46,7 +42,6 @@ type executor struct {
 	heldUntil time.Time
 	// executed is the height of the highest block that has been executed.
 	executed uint64
-	ahead    headStart
 }
 
 // A hashedBlock is a block of the branch, with its hash worked out once.
@@ -85,9 +80,6 @@ func (n *Node) takeBranch(now time.Time, ratified []*chain.Block, favourite *cha
 		n.branch = append(n.branch, hashedBlock{favourite, favourite.Hash()})
 	}
 	n.pool.Ratified(now, ratified)
-	if closing, found := n.closingAtTop(); found {
-		n.pool.Closing(now, closing.Block)
-	}
 }
 
 // startNextJob starts the executor's next job, unless one is running. Finalizing goes before executing, because desks
@@ -101,8 +93,6 @@ func (n *Node) startNextJob(now time.Time) {
 	case !n.starved:
 		if next := slices.IndexFunc(n.branch, n.isExecutable); next >= 0 && !n.holdsBack(now, n.branch[next]) {
 			n.startExecuting(now, n.branch[next])
-		} else if next < 0 {
-			n.startAhead(now)
 		}
 	}
 }
@@ -137,13 +127,14 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 	if n.starved {
 		return
 	}
-	done := &execution{block: block.Block}
+	done, cost := &execution{block: block.Block}, blockCost
 	for _, digest := range block.Batches {
-		done.batches = append(done.batches, n.pool.Get(digest))
+		batch := n.pool.Get(digest)
+		done.batches = append(done.batches, batch)
+		cost += instructionCost * time.Duration(batch.Count)
 	}
-	ahead := n.endHeadStart(done)
 	var err error
-	n.startJob(costOf(done.batches[len(ahead.Batches):]), func() error {
+	n.startJob(cost, func() error {
 		done.results, err = n.replica.Execute(done.block, done.batches)
 		if errors.Is(err, replica.ErrUnknownParent) {
 			return nil
@@ -162,7 +153,7 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 		}
 		n.reportExecuted(block.hash)
 		n.config.Listener.Executed(now.Sub(since))
-		n.pool.Executed(done.batches, ahead.took+now.Sub(since))
+		n.pool.Executed(done.batches, now.Sub(since))
 	})
 }
 

@@ -169,7 +169,7 @@ func (n *Node) follow(now time.Time) {
 	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() && !n.pool.AwaitsOffers() && !n.pool.AwaitsChecks(now) {
 		batches := n.host.Select(now, n.path.Blocks)
 		next := &chain.Block{Header: chain.Header{Electorate: n.forest.TipBlock().Next}, Batches: batches}
-		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next), NeededTime: n.pool.NeededTime(next), ForecastTime: n.pool.ForecastTime()})
+		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next), NeededTime: n.pool.NeededTime(next)})
 		n.selectFor = chain.Hash{}
 		if short := n.pool.ShortfallOf(next); short.LeftOut > max(short.Taken/10, mempool.MaxSize) {
 			n.config.Log.Info("its proposal leaves batches waiting", "height", n.tipHeight()+1, "taken", short.Taken, "left", short.LeftOut, "unchecked", short.Unchecked, "window", short.Window)

@@ -105,8 +105,6 @@ type Config struct {
 	Transport peer.Links
 	Jobs      job.Runner
 	Listener  Listener
-	// Placed, if not nil, is called once History has the validator's table, before the ledger is loaded.
-	Placed func()
 	// Congested is as in mempool.Config.
 	Congested func() stake.Set
 	// Beside and WhileLoading are as in replica.Config.
@@ -171,9 +169,6 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	n.evidence.Store(new([]chain.Evidence))
 	if err := n.openMembership(); err != nil {
 		return nil, err
-	}
-	if config.Placed != nil {
-		config.Placed()
 	}
 	if config.ArchiveByStake && !config.Observer {
 		archive, err := custody.Assume(config.Files, config.Data, config.History.Current().Table, n.self)

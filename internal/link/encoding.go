@@ -137,7 +137,7 @@ func AppendReport(out []byte, report Report) []byte {
 		return wire.AppendBool(append(append(out, verdictKind), r.Candidate[:]...), r.Fit)
 	case Selection:
 		out = chain.AppendHashes(append(append(out, selectionKind), r.Parent[:]...), r.Batches)
-		return wire.AppendUvarints(wire.AppendBool(out, r.Full), r.NeededTime, r.ForecastTime)
+		return binary.AppendUvarint(wire.AppendBool(out, r.Full), r.NeededTime)
 	case Want:
 		return binary.AppendUvarint(append(append(out, wantKind), r.Block[:]...), r.Ancestors)
 	case Pong:
@@ -163,7 +163,7 @@ func ReadReport(r *wire.Reader) Report {
 	case verdictKind:
 		return Verdict{Candidate: chain.ReadHash(r), Fit: r.Bool()}
 	case selectionKind:
-		return Selection{Parent: chain.ReadHash(r), Batches: chain.ReadHashes(r, genesis.MaxBlockBatchesLimit), Full: r.Bool(), NeededTime: r.Uvarint(), ForecastTime: r.Uvarint()}
+		return Selection{Parent: chain.ReadHash(r), Batches: chain.ReadHashes(r, genesis.MaxBlockBatchesLimit), Full: r.Bool(), NeededTime: r.Uvarint()}
 	case wantKind:
 		return Want{Block: chain.ReadHash(r), Ancestors: r.Uvarint()}
 	case pongKind:

@@ -105,8 +105,6 @@ type Selection struct {
 	Full bool
 	// NeededTime is the earliest time at which the block carries out all of their instructions.
 	NeededTime uint64
-	// ForecastTime, unless it is zero, is the time with which ledger nodes have begun to execute the block.
-	ForecastTime uint64
 }
 
 // A Want asks the validator for a ratified block that the ledger node lacks. It replaces any earlier Want. The zero

@@ -34,14 +34,6 @@ func favourBlocksInFlight() *background {
 type background struct {
 	mutex sync.Mutex
 	idle  []chan func()
-	// deference is added to the niceness of all the process's threads.
-	deference int
-}
-
-// giveWay makes a ledger node nicer by so many steps. Call it before the first job.
-func (b *background) giveWay(deference int) {
-	b.deference = deference
-	lowerPriority(ledgerNiceness + deference)
 }
 
 // run returns once the work has.
@@ -66,18 +58,18 @@ func (b *background) take() (thread chan func()) {
 		return thread
 	}
 	thread = make(chan func())
-	go b.serve(thread, make(chan struct{}))
+	go serveInBackground(thread, make(chan struct{}))
 	return thread
 }
 
-// serve closes locked once it has a thread, which ends with it.
-func (b *background) serve(thread <-chan func(), locked chan struct{}) {
+// serveInBackground closes locked once it has a thread, which ends with it.
+func serveInBackground(thread <-chan func(), locked chan struct{}) {
 	runtime.LockOSThread()
 	close(locked)
-	if !lowerOwnPriority(backgroundNiceness + b.deference) {
+	if !lowerOwnPriority(backgroundNiceness) {
 		defer runtime.UnlockOSThread()
 		locked = make(chan struct{})
-		go b.serve(thread, locked)
+		go serveInBackground(thread, locked)
 		<-locked
 		return
 	}

@@ -39,7 +39,6 @@ type front struct {
 	// slack returns how much garbage may pile up, given how much memory must be scanned.
 	slack func(scanned uint64) uint64
 	lulls *lulls
-	warm  *warmHeap
 
 	// clock is Options.Now without its jumps.
 	clock *clocks.Steady
@@ -64,7 +63,7 @@ func newFront(options Options, data, adminField, admin string) front {
 		options.Versions = versions.Released()
 	}
 	return front{
-		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, lulls: newLulls(), warm: new(warmHeap), drought: new(drought), clock: clocks.NewSteady(options.Now, kernel.Suspended),
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, lulls: newLulls(), drought: new(drought), clock: clocks.NewSteady(options.Now, kernel.Suspended),
 		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/socket"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
-	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/release"
 )
@@ -116,7 +115,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 	}
 	l.assemble(l.backend(), l.transport.Version)
 	l.metrics.watchLedgerNode(l)
-	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.adaptToPressure, l.warm.keep}
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.adaptToPressure}
 	if status.Relay {
 		if err := l.listenForDesks(); err != nil {
 			return err
@@ -165,9 +164,6 @@ func (l *ledgerNode) open() (err error) {
 	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
 	settings.WrapHost, settings.NewVerifier = l.wiring.WrapHost, l.wiring.NewVerifier
 	settings.Remote, settings.Congested = l.Home.Ledger.IsRemote(), l.transport.Congested
-	if l.OwnsProcess {
-		settings.Placed = func() { l.loop.lanes.background.giveWay(pressure.Deference(l.history.Current(), l.table.Self)) }
-	}
 	if l.node, err = ledgernode.Open(settings, l.clock.Now); err != nil {
 		return err
 	}

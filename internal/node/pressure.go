@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
 // watchPressure keeps the gauge up to date, and passes each reading on. It does nothing for a node that shares its
@@ -41,7 +42,7 @@ func (v *validator) slowdownSoFar() float64 {
 // awaitTurn returns once the ledger node may start. Until then it tells the engine how idle the cores are.
 func (v *validator) awaitTurn(ctx context.Context) {
 	began := time.Now()
-	for before := pressure.IdleTime(); v.engine.Status().Staggered && sleep(ctx, turnPoll); {
+	for before := pressure.IdleTime(); v.engine.Status().Staggered && sleep(ctx, engine.StaggerPoll); {
 		if time.Since(began) >= turnsFrom {
 			if turn, found := takeTurn("tidewater/returning", runtime.NumCPU()); found {
 				time.AfterFunc(turnLength, func() { turn.Close() })

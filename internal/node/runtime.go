@@ -18,9 +18,9 @@ const (
 	ledgerSlack = 24 << 20
 	// busySlack is the most that a ledger node gets beyond that, for the blocks and envelopes that it has in hand.
 	busySlack = 256 << 20
-	// Garbage may take the heap up to roomyHeap, or half as much again if collections have that much to scan. Beyond that, memory
-	// is scarcer than time, and garbage may be only one part in tightParts of what is live.
-	roomyHeap, tightParts = 1400 << 20, 8
+	// Garbage may take the heap up to roomyHeap. Beyond that, memory is scarcer than time, and garbage may be only one part in
+	// tightParts of what is live.
+	roomyHeap, tightParts = 2100 << 20, 8
 	// leastSlackPercent is the least garbage that is allowed, as a percentage of the live memory. It keeps collections
 	// rare however large the positions grow.
 	leastSlackPercent = 10
@@ -54,11 +54,9 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	for percent := 0; ; {
 		runtimemetrics.Read(heap)
-		live, scanned := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		roomy := roomyHeap + min(scanned, roomyHeap/2)
-		slack := min(f.slack(scanned), max(roomy-min(live, roomy), live/tightParts))
-		warmRoom := max(f.warm.size.Load(), live) - live
-		if wanted := int(max(100*slack/max(live, slack), 100*warmRoom/max(live, 1), leastSlackPercent)); wanted != percent {
+		live, slack := heap[0].Value.Uint64(), f.slack(heap[1].Value.Uint64())
+		slack = min(slack, max(roomyHeap-min(live, roomyHeap), live/tightParts))
+		if wanted := int(max(100*slack/max(live, slack), leastSlackPercent)); wanted != percent {
 			percent = wanted
 			tuning.Lock()
 			debug.SetGCPercent(percent)

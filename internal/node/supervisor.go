@@ -213,7 +213,7 @@ func (s *supervisor) killIfHung(ctx context.Context, process *os.Process) error 
 // startChild starts a ledger node, and hands it its end of the link. If the ledger node runs inside this process, the
 // returned process is nil.
 func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Process, wait func() error, err error) {
-	if s.hostsLedgerNode() {
+	if s.LedgerCommand == nil || s.Rewire != nil {
 		stream, err := socket.FromFile(end)
 		if err != nil {
 			return nil, nil, err

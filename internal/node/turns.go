@@ -15,8 +15,6 @@ const (
 	coresPerTurn = 8
 	// turnsFrom lets the leaves that started at the same moment finish first. turnLength is a return on a busy machine.
 	turnsFrom, turnLength = time.Second, 5 * time.Second
-	// turnPoll is how often a relay looks for a turn, and at the idle time, which takes a millisecond on a large machine.
-	turnPoll = 250 * time.Millisecond
 )
 
 // takeTurn takes one of the turns of a machine with so many cores, if any is free. Close it to pass it on.

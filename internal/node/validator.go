@@ -144,19 +144,13 @@ func (v *validator) assemble() {
 	})
 	v.metrics = newMetrics(&v.front)
 	v.metrics.watchValidator(v)
-	v.slack = func(scanned uint64) uint64 {
-		switch {
-		case !v.engine.Status().Relay:
-			return leafSlack
-		case v.hostsLedgerNode():
-			return slackWithLedger(scanned)
+	v.slack = func(uint64) uint64 {
+		if v.engine.Status().Relay {
+			return relaySlack
 		}
-		return relaySlack
+		return leafSlack
 	}
 }
-
-// hostsLedgerNode reports whether its ledger node runs in this same process.
-func (v *validator) hostsLedgerNode() bool { return v.LedgerCommand == nil || v.Rewire != nil }
 
 // review follows each call of the engine.
 func (v *validator) review() (halted bool, err error) {

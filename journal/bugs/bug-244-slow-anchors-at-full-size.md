@@ -1,6 +1,6 @@
 # Bug 244: on 2,000 simulated validators, the chain collapsed when the largest 100 were lost
 
-**Mended.** No row is late at a slowness of 1.5, 1.8 or 2.2, in four seeds each. [work-budget](../work-budget.md), [rounds](../rounds.md) and [outsized-relays](../outsized-relays.md) have the causes and the fixes. The rest of this entry, but for the tests, is from before those.
+**Known issue.** With a client for each member, rows are late in two seeds of four at a slowness of 1.8, and in at least three at 2.2. [work-budget](../work-budget.md) and [rounds](../rounds.md) have the cause, and what is mended. The rest of this entry is from before that.
 
 **Found by.** A developer, in the simulator's runs of the five workloads.
 
@@ -20,5 +20,4 @@ One seed can't tell a regression from luck at the edge.
 
 **Fix.** None. We took out [the crowded wait](bug-77-collapse-on-crowded-machines.md), and then [the larger ledger share](bug-1-receipts-for-lost-blocks.md). Both runs had the same first waits of over 11 s, so neither is the cause.
 
-**Test.** `TestAnOutsizedRelayServesNoLeafUntilAQuorumLacksTheirVotes` and `TestAnOutsizedRelayLeavesProposingToOthersOnlyWhileItIsSlowed`. The case itself takes six minutes and 12 GB.
-`TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull` still fails. It charges each row a hundredfold on one slow core, so the needed ledger node is simply very slow. It now counts under [bug 83](bug-83-slow-ledger-nodes.md).
+**Test.** `TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull` is expected to fail. It shows only the cause that is left, and harshly. The case itself takes about eight minutes and several GB. In 16 runs of 30 and 60 validators on slow computers, rows were late, but no honest validator was left unread.

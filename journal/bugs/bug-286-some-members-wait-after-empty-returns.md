@@ -25,9 +25,6 @@ Ledger nodes keep 6 s of blocks, and a client skips news that later news has out
 What is left there is [bug 77](bug-77-collapse-on-crowded-machines.md): the twenty clients had half a core between them.
 With a load average of 200 on six cores, `lost-archives` still shows it. Members with rising refs waited about 20 s there, and those with random refs over 50 s. A gathering kept its place in the file for only 5 s, and now keeps it longer on a starved client. We have not played that case since.
 
-**Why it stays open.** A random ref is safe only if its signer has seen every use that the ledger has forgotten. If the ledger forgets sooner than a transfer arrives, an envelope must wait for the one before, which is two trips. Only a longer memory helps.
-`TestRandomRefsWaitNoLongerForALedgerThatForgetsFasterThanTheyArrive` is expected to fail, and its twin with rising refs passes.
-
 **Cost.** One look-up for each pending envelope at each block. A member in single file waits up to one more block.
 
 **Test.** `TestWhatIsBarredOnItsWayToABlockIsSoonSignedAgainEachTime`, `TestRandomRefsGetThroughALedgerThatForgetsFasterThanTheyArrive`, `TestAClientThatHasFallenBehindSkipsOldNewsButNoReceipt`

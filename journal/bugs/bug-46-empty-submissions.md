@@ -24,11 +24,6 @@ What is left for newcomers at a stranger's address is [bug 111](bug-111-newcomer
 With all 12 validators as relays, four of them attacking, the four cores have no time to spare, and the siege is not surely borne. At 500 a second the worst waits were 9.4, 9.6 and 16.4 s, and a fourth run had not ended after 85 s.
 We suspect streams that have proved no member when a backlog reaches them. So the Go client now shows each relay one instruction that the ledger has had, and three runs then gave 8.6 to 9.2 s. That is too few to be sure.
 
-Since clients [stopped adding work to a slow network](../crowded-door.md), one such siege, now with 180 clients, gave 9.9 s. That was at its start, when the attackers, who share the desks' process, had rows sent 2.8 s late. After that the worst was 7.9 s.
-
-**Why it stays open.** The budget is a quarter of a core, whatever the node has. To shrink it on a starved node would make a newcomer at the stranger's address wait as many times longer: at a quarter, its 3 to 6 s would become 12 to 24. So this needs [bug 111](bug-111-newcomers-at-a-strangers-address.md)'s pass first.
-`TestStrangersGetAtMostAQuarterOfANodeThatHasASixthOfACore` is expected to fail.
-
 **Cost.** A node serves at most about 1,800 calls a second that bring no new instruction, and 30 MB of their answers. It makes at most 330 handshakes a second, whatever they bring, which bounds the calls of all TypeScript clients with `pinnedPost` together. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
 
 **Test.** `TestEveryRelayOfThePoolIsShownAMembersSignature`, `TestShowingManyMembersGetsAnAddressNoMoreTurns`, `TestShowingManyMembersGetsAnAddressNoMoreMemory`, `TestReflectionIsRationedThoughItsQuestionsHaveAllArrived`, `TestAnObserversPermitProvesItsMember`, `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`

@@ -83,7 +83,7 @@ With 140, the votes' traffic after the return fell to a third. On an idle host, 
 Opening no iteration during the crowded wait did as well as the rule above, but let a proposer waste it by showing its candidate to a few. Raising the odds until the window is full gained nothing.
 Earlier, executing no candidate that has a rival gained nothing. Nor did having winners of tickets wait for lower ones, while the repeats went on.
 
-[Later work](../returns.md) has starts stand back, and lets a lone ledger node go ahead. What is left of the 500 on one machine is [its disk](../one-machine.md).
+[Later work](../returns.md) has starts stand back, and lets a lone ledger node go ahead.
 
 **What is left.** On full cores, a proposer that is faulty or cut off has [still made rows wait over 10 s](bug-198-all-tickets-at-once.md). A return still adds work that a full machine has no room for, and the last ledger nodes take 30 s. Where the window is smaller than a few submissions and stays half full, large ones still lose to small ones: in the outside check on three cores, which were full before any return, one waited 61 s with a first form of these fixes, and 55 s without.
 We have not tested the slower repairs or the founders' rule apart from the rest.

@@ -37,11 +37,6 @@ With the studies' own desk the same seeds give 6.5 and 5.0 s: it replaces all it
 
 No attack that is written stacks all of its tricks on one transfer, so these figures can't show that the sum holds. To get it under 10 s with a rival takes about 3 s out of it, and the censor's height (3.8 s) is the only term that large. That is a new rule for censorship, and has not been built.
 
-**Why it stays open.** No attack that we can play reaches 10 s. Just after `4912a5ea`, on 40 equal stakes with the production client, 16 new seeds each gave 5.3 s for `flicker`, 6.5 s for `distract-relays` and 7.3 s for `distract-and-mute`. 133 runs of all 73 attacks gave 7.0 s. But the sum is as it was, and the last test below still fails.
-
-**The 9.95 s of [the real `split-brain`](../full-size/split-brain.txt) is not this bug.** 33% equivocated, and the honest stake was split in two halves that could not reach each other. The slowest rows were sent at second 135, and missed two blocks. Their own then took 5.7 s, since another 10% lost power and the quorum needed it back.
-That is far outside the promise, and 4.4 s of it was the restart. The other rows sent from second 125 to 135 waited 6.05 s at worst. So we saw no cheap margin in consensus, and changed nothing.
-
 **Cost.** On a quick network, a seal that really is spoilt is given up about 0.35 s later. The sum is unchanged. The TypeScript client asks up to five relays in a healthy wait of 2.7 s, where it asked two. They have the instruction already, so each costs a call, a lookup and a receipt, and with `pinnedPost` [a handshake](bug-46-empty-submissions.md).
 
 **Test.** `TestAClosingBlockCannotBeGivenATicket`, `TestAnAttestationThatIsShownEarlyEarnsNoVeto`, `TestRelaysThatAreCutOffInTurnKeepThePromisedWait`, `TestAStudysDeskKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn`, and the TypeScript client's "turns from silent nodes as soon as the desk of the simulator's studies does". `TestARivalThatFewRelaysAreShownHoldsUpNoHonestBlock` is expected to fail, and shows one trick's cause.

@@ -1,6 +1,6 @@
 # Bug 98: on one run the chain went on, and no desk was answered
 
-**Closed, with no proven cause.** On two runs, desks got no more receipts from about the time of a third outage, though blocks went on. Neither [the long run](../long-run.md) of 36 million rows nor any of [over 20 later peak days](../full-size.md) at full size has shown it.
+**Known issue.** On two runs, desks got no more receipts from about the time of a third outage, though blocks went on. We have not found the cause. If you see it, keep the clients' warnings, the nodes' logs and `/health`.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -55,5 +55,3 @@ Clients would then have called all 198 relays at once, 12,000 calls from each ma
 
 The next time should tell. A client's warning says what is wrong with each relay of its pool, and also comes if blocks arrive but no receipts. The bench records those, and saves all its stacks after 10 s without an answer.
 We wrote no random test of proofs' shapes, since the timing rules them out.
-
-`TestADeskThatWasCutOffForMostOfAMinuteIsSoonAnsweredAgain` plays that loss of the network, and passes.

@@ -15,7 +15,7 @@ var checkpointMutants = []mutant{
 	{"checkpoint: a torn leftover stays", store + "/pieces.go",
 		`s.fail(s.pieces.dropLeftover(hash))`, `s.fail(nil)`, []string{store}},
 	{"checkpoint: its pieces are not synced", store + "/pieces.go",
-		`errors.Join(file.Trickle(), file.Sync(), file.Close())`, `file.Close()`, []string{store, replica}},
+		`errors.Join(file.Sync(), file.Close())`, `file.Close()`, []string{store, replica}},
 	{"checkpoint: its pieces' names are not synced", store + "/checkpoints.go",
 		`s.fail(s.fs.SyncDirectory(s.pieces.directory))`, `s.fail(nil)`, []string{store, replica}},
 	{"checkpoint: a piece that a power cut may have torn is trusted", store + "/pieces.go",

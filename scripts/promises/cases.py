@@ -64,8 +64,6 @@ def small(faults: Mishap | str, seconds: int, network: str = "", beyond: str = "
 DAYS, FORGETFUL = "--day 20s", " --parameter refs_kept=2000"
 # Relays prune whole segments of 12 MiB or more, and may keep 1,024 more heights for an archive.
 PRUNING = FORGETFUL + " --keep-blocks 64 --block-interval 200ms --round-trips 0s"
-# Blocks are forecast only while a twenty-fourth of one waits.
-SMALL_BLOCKS = " --parameter max_block_bytes=1048576"
 RANDOM_REFS = "--lifecycle 0.3 --random-refs 0.25 --members 20"
 CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 600ms --parameter checkpoint_interval=8", stories=STORIES)
 # The replay knows no cut-offs, so the load has nothing that this one applies to.
@@ -100,9 +98,6 @@ CASES = {
     "set-cutoffs": Case(mishaps.power_cuts, 7, 500, 12, workload="--stake equal", network="--day 16s --block-interval 600ms", probe="--no-issuer", told_once=[day_stories.new_cut_offs]),
     "drafts": Case(mishaps.thirds, 18, 200, network="--day 1h", stories=[trade_stories.drafts]),
     "standbys": Case(mishaps.with_standbys, 7, 1000, workload="--stake equal --lifecycle 0.3", network=DAYS + " --round-trips 0s", told_once=MARKET, has_standbys=True),
-    "forecasts": Case(mishaps.outages, 18, network=DAYS + SMALL_BLOCKS, stories=STORIES),
-    "forecasts-power": replace(COLLATERAL, faults=mishaps.power_cuts, validators=7, rate=4000, workload="--stake equal", network=COLLATERAL.network + SMALL_BLOCKS, stories=collateral_stories.PLOTS),
-    "forecasts-turncoats": Case("turncoats", 18, network=SMALL_BLOCKS),
     "observers": Case(mishaps.outages, 18, network="--observers 2", probe="--observer"),
     "forge-36": replace(FORGERY, faults=mishaps.forgery("forge", 36)),
     "forge-results-36": replace(FORGERY, faults=mishaps.forgery("forge_results", 36)),

@@ -45,10 +45,7 @@ def make_parser(description):
 
 def main():
     arguments = make_parser(__doc__).parse_args()
-    gc.disable()
-    record = Record(arguments.workload, arguments.records, arguments.outside_faults, arguments.polls)
-    print(f"{len(record.hosts)} records, of {len(record.watched)} of the {len(record.stake)} validators and {len(record.first_answers)} of the {len(record.rows)} rows", flush=True)
-    verdicts = judge(record, arguments.tidewater, arguments.genesis)
+    verdicts = judge(Record(arguments.workload, arguments.records, arguments.outside_faults, arguments.polls), arguments.tidewater, arguments.genesis)
     print(*verdicts, sep="\n")
     raise SystemExit(any(verdict.failures for verdict in verdicts))
 

@@ -1,7 +1,7 @@
 """Stories that are told while the settlement clock works off a night, from docs/specification/settlement.md. market.py judges their times."""
 from collateral_stories import begin, issue
 from notes import ms_of, spawn, text_of
-from office import ACCOUNTS, FORGETFUL, ISSUER, SELLER, book, join
+from office import FORGETFUL, ISSUER, SELLER, book, join
 from story import Story
 
 # When the bench's night falls due, and for how many seconds from then the stories act.
@@ -23,22 +23,6 @@ def funded(s: Story) -> None:
     join(spawn(s.do, FORGETFUL, f"{terms} --due {text_of(due_ms)}", "awaiting date", "dates", ref) for ref, due_ms in dues.items())
     s.expect("dates", "the endings", ["settled"] * SECONDS, [s.ending(FORGETFUL, ref)["outcome"] for ref in dues])
     book(source, target, s.bond, SECONDS)
-
-
-def funded_sets(s: Story) -> None:
-    """A circle of two empty accounts falls due each second. In the last, one way asks for a bond too many."""
-    begin(s)
-    issue(s, f"{FORGETFUL}/{s.number}", 1)
-    expected, sending = {}, []
-    for place, due_ms in enumerate(seconds_of_the_night(s)):
-        accounts, is_even = [f"{FORGETFUL}/{ACCOUNTS - 2 * place - side}" for side in (1, 2)], place < SECONDS - 1
-        for way, (source, target) in enumerate((accounts, accounts[::-1])):
-            ref = s.ref(f"{place}-{way}" + "-funded" * is_even)
-            terms = f"transfer --from {source} --to {target} --isin {s.bond} --quantity {5 if is_even else 5 + way} --no-wait --due {text_of(due_ms)}"
-            expected[ref] = "settled" if is_even else "short of securities"
-            sending.append(spawn(s.do, FORGETFUL, terms, "awaiting date", "dates", ref))
-    join(sending)
-    s.expect("dates", "the circles' endings", expected, {ref: s.ending(FORGETFUL, ref)["outcome"] for ref in expected})
 
 
 def links_in_a_backlog(s: Story) -> None:
@@ -74,4 +58,4 @@ def cover_in_a_backlog(s: Story) -> None:
     book(s.source, s.target, s.bond, 10 * expected.count("settled"))
 
 
-PLOTS = funded, funded_sets, links_in_a_backlog, cover_in_a_backlog
+PLOTS = funded, links_in_a_backlog, cover_in_a_backlog

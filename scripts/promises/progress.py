@@ -13,15 +13,10 @@ EXCUSES, EXCUSED_MS = {"stop_ledger": "hangs", "starve": "hangs", "kill_ledger":
 def debts(record):
     """Yield each row with a time from which it is owed a receipt, and when that came.
 
-    One that is told to wait is owed a first receipt at once, and its ending when the wait is over. A matched one has ended once both sides know."""
-    buyers = {buyer.row: buyer for buyer in reversed(record.buyers)}
+    One that is told to wait is owed a first receipt at once, and its ending when the wait is over."""
     for index, row in enumerate(record.rows):
         answer, until = record.first_answers.get(index), waits_until(row)
         ended = answer.answered_ms if answer else math.inf
-        if answer and index in buyers and buyers[index][3:6] == answer[3:6]:
-            ended = max(ended, buyers[index].answered_ms)
-        elif answer and row.kind == "MATCHED" and answer.outcome == "settled":
-            ended = math.inf
         if until > row.at_ms:
             yield index, row.at_ms, min(ended, record.entered.get(index, math.inf))
         if until == row.at_ms or until <= min(ended, record.last_ending):

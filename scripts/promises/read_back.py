@@ -45,8 +45,6 @@ class Nodes:
     def find_archives(self, signer: Signer) -> None:
         """Those that give the first block, and one member's whole history. An archive that has lost its disk first gets time to fetch those."""
         wait_for(lambda: all(api.call("GetNetwork").get("condition") != "CONDITION_REPAIRING" for api in self.apis.values()), REPAIR_SECONDS)
-        for api in self.apis.values():
-            api.connection.close()  # A node may have dropped one that was idle meanwhile.
         has_all = [node for node, api in self.apis.items() if api.call("ListBlocks", fromHeight=1) and api.stream("Feed", signer.token(node), detail="DETAIL_KEYS")]
         note("archives", validators=has_all)
 

@@ -102,14 +102,8 @@ class Record:
         self.hosts = sorted(run.parent for directory in directories for run in Path(directory).glob("**/records/*/run.json"))
         if not self.hosts:
             raise SystemExit("there is no record in those directories")
-        runs = {host: json.loads((host / "run.json").read_text()) for host in self.hosts}
-        # Only machines with desks record the genesis and an expiry. Each sets its own as it starts, and no row expires before the first.
-        desks = sorted((host for host in self.hosts if "expiry_unix_ms" in runs[host]), key=lambda host: runs[host]["expiry_unix_ms"])
-        if not desks or len({(run["chain_id"], run["start_unix_ms"]) for run in runs.values()}) > 1:
-            raise SystemExit("the records must all be of one run, and include those of the machines with desks")
-        self.run = runs[desks[0]]
-        self.genesis = json.loads((desks[0] / "genesis.json").read_text())
-        self.watched = {validator for run in runs.values() for validator in run["validators"] or []}
+        self.run = json.loads((self.hosts[0] / "run.json").read_text())
+        self.genesis = json.loads((self.hosts[0] / "genesis.json").read_text())
         self.stake = {int(row["validator"]): int(row["stake"]) for row in read_csv(self.workload / "stake.csv")}
         self.rows = [read_row(row) for row in read_csv(self.workload / "transfers.csv")]
         self.answers = [fill(BLANK_ANSWER, line) for line in self.lines("answers") if line["outcome"] != "unknown"]

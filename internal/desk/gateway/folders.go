@@ -267,8 +267,6 @@ func (d sharedDisk) Create(path string) (disk.File, error) {
 	return created, os.Chmod(path, 0o644)
 }
 
-func (sharedDisk) Rename(from, to string) error { return renameFile(from, to) }
-
 // Open opens a message only for reading. It follows no link, which might lead to the
 // member's key, and waits on no pipe.
 func (d sharedDisk) Open(path string) (disk.File, error) {
@@ -285,8 +283,6 @@ func (d sharedDisk) Open(path string) (disk.File, error) {
 type messageFile struct{ *os.File }
 
 func (messageFile) StartSync() {}
-
-func (messageFile) Trickle() error { return nil }
 
 func (m messageFile) Size() int64 {
 	size, _ := m.Seek(0, io.SeekEnd)

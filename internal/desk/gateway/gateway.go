@@ -50,8 +50,8 @@ const (
 	// turnSize bounds the messages that one turn takes and the outcomes that it reports, and so its memory.
 	turnSize = 256
 	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further ones wait in the
-	// inbox. It is also the most that one block can settle.
-	maxUnanswered = 16384
+	// inbox.
+	maxUnanswered = 4096
 	// claimSize bounds the messages that one turn claims, and so those that the next looks through.
 	claimSize = 8192
 	// maxNoted bounds the outcomes that one turn takes, and pagesAhead the pages of them that wait for a turn.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
@@ -85,9 +86,7 @@ func checked(record []byte) []byte {
 }
 
 func (j *journal) nextLine(s *state) ([]byte, error) {
-	fields := s.changes()
-	fields["Progress"] = s.Progress
-	record, err := json.Marshal(fields)
+	record, err := json.Marshal(s)
 	for _, table := range s.tables() {
 		table.markSaved()
 	}
@@ -136,7 +135,8 @@ func (j *journal) save(s *state) error {
 func (j *journal) canSkip(s *state) bool {
 	idle := s.Progress
 	idle.Cursor = j.saved.Cursor
-	return len(s.changes()) == 0 && idle == j.saved && s.Progress.Cursor.Height < j.saved.Cursor.Height+idleHeights
+	changed := slices.ContainsFunc(s.tables(), func(table changeLog) bool { return !table.IsZero() })
+	return !changed && idle == j.saved && s.Progress.Cursor.Height < j.saved.Cursor.Height+idleHeights
 }
 
 func (j *journal) close() error {

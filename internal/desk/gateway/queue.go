@@ -131,7 +131,7 @@ func (g *Gateway) parse(q *queued) *arrival {
 // claim adds the next messages of the inbox to the queue. A listing is used up before another is made. The longer the
 // queue, whose files are in the inbox too, the more turns pass between listings.
 func (g *Gateway) claim() (err error) {
-	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/claimSize {
+	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/(2*claimSize) {
 		g.sinceListing = 0
 		if g.listed, err = g.folders.arrived(); err != nil {
 			return err

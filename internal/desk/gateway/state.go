@@ -11,24 +11,24 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// state is all that a gateway must not forget. A record of the journal has what has changed since
-// the last, so reading each of them into it in turn builds it up again.
+// state is all that a gateway must not forget. Its JSON is what has changed since it was
+// last saved, so reading each of the journal's records into it in turn builds it up again.
 type state struct {
 	Progress progress
 	// Entries are the member's instructions that have not ended. A trade's name is its TxId, and a request's is its ref.
-	Entries table[string, entry]
+	Entries table[string, entry] `json:",omitzero"`
 	// TxIDs maps a ref to its trade's TxId, for each entry whose Ref is set.
-	TxIDs table[string, string]
+	TxIDs table[string, string] `json:",omitzero"`
 	// Waiting are the numbers, up to Progress.Read, of the messages that have yet to be acted on.
-	Waiting table[uint64, struct{}]
+	Waiting table[uint64, struct{}] `json:",omitzero"`
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
-	Alleged table[string, allegement]
+	Alleged table[string, allegement] `json:",omitzero"`
 	// Postings are the movements of bonds since the last day's statement. Queries are the statements that are still to
 	// be written.
-	Postings table[uint64, posting]
-	Queries  table[uint64, query]
+	Postings table[uint64, posting] `json:",omitzero"`
+	Queries  table[uint64, query]   `json:",omitzero"`
 	// Admitted are the BICs of members who are not founders. Nodes may prune the receipts that proved them.
-	Admitted table[uint64, string]
+	Admitted table[uint64, string] `json:",omitzero"`
 
 	// requested counts, by TxId, the entries of requests.
 	requested map[string]int
@@ -171,27 +171,13 @@ func (s *state) unanswered() []*entry {
 
 // changeLog is what the journal needs of a table.
 type changeLog interface {
-	changes() (rows any, count int)
+	IsZero() bool
 	markSaved()
 	markAllChanged()
 }
 
-func (s *state) tables() map[string]changeLog {
-	return map[string]changeLog{
-		"Entries": &s.Entries, "TxIDs": &s.TxIDs, "Waiting": &s.Waiting, "Alleged": &s.Alleged,
-		"Postings": &s.Postings, "Queries": &s.Queries, "Admitted": &s.Admitted,
-	}
-}
-
-// changes returns the changed rows of each table that has any, by the names of the state's fields.
-func (s *state) changes() map[string]any {
-	record := map[string]any{}
-	for name, table := range s.tables() {
-		if rows, count := table.changes(); count > 0 {
-			record[name] = rows
-		}
-	}
-	return record
+func (s *state) tables() []changeLog {
+	return []changeLog{&s.Entries, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
 }
 
 // A table is a map that knows which of its rows have changed.
@@ -220,9 +206,13 @@ func (t *table[Key, Row]) keys() []Key     { return slices.Sorted(maps.Keys(t.ro
 func (t *table[Key, Row]) markSaved()      { clear(t.changed) }
 func (t *table[Key, Row]) markAllChanged() { maps.Copy(t.changed, t.rows) }
 
-func (t *table[Key, Row]) changes() (rows any, count int) { return t.changed, len(t.changed) }
+// IsZero leaves a table that has not changed out of a record.
+func (t *table[Key, Row]) IsZero() bool { return len(t.changed) == 0 }
 
-// UnmarshalJSON applies the changes in a record.
+// MarshalJSON writes the changes.
+func (t *table[Key, Row]) MarshalJSON() ([]byte, error) { return json.Marshal(t.changed) }
+
+// UnmarshalJSON applies the changes that MarshalJSON wrote.
 func (t *table[Key, Row]) UnmarshalJSON(data []byte) error {
 	var changes map[Key]*Row
 	err := json.Unmarshal(data, &changes)

@@ -135,8 +135,7 @@ func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*eleme
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("only UTF-8 is read") }
-	// text has that of each open element, one after another, and starts says where each begins.
-	open, text, starts := []*element{{}}, []byte(nil), []int{0}
+	open, texts := []*element{{}}, [][]byte{nil}
 	for count := 0; ; {
 		token, err := decoder.Token()
 		if err == io.EOF {
@@ -149,7 +148,7 @@ func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*eleme
 		case xml.Directive:
 			return nil, errors.New("it has a DOCTYPE")
 		case xml.CharData:
-			text = append(text, token...)
+			texts[last] = append(texts[last], token...)
 		case xml.StartElement:
 			count++
 			if count > maxElements || last >= maxDepth {
@@ -157,13 +156,13 @@ func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*eleme
 			}
 			child := newElement(token)
 			open[last].children = append(open[last].children, child)
-			open, starts = append(open, child), append(starts, len(text))
+			open, texts = append(open, child), append(texts, nil)
 		case xml.EndElement:
-			open[last].text = string(bytes.Trim(text[starts[last]:], " \t\r\n"))
+			open[last].text = strings.Trim(string(texts[last]), " \t\r\n")
 			if isEnough(open[last-1], open[last]) {
 				return open[0], nil
 			}
-			open, text, starts = open[:last], text[:starts[last]], starts[:last]
+			open, texts = open[:last], texts[:last]
 		}
 	}
 }

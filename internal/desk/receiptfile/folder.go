@@ -1,14 +1,13 @@
 package receiptfile
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -69,12 +68,9 @@ func keep(path string, text []byte) (kept bool, err error) {
 }
 
 // Close returns once all is on the disk. Syncing each file as it is written would hold up the receipts that follow.
-func (f *Folder) Close() error {
-	const together = 64 // The file system commits these as one.
-	var syncing errgroup.Group
-	syncing.SetLimit(together)
+func (f *Folder) Close() (err error) {
 	for _, path := range f.unsynced {
-		syncing.Go(func() error { return durable.Sync(path) })
+		err = cmp.Or(err, durable.Sync(path))
 	}
-	return errors.Join(syncing.Wait(), f.directory.Sync(), f.directory.Close())
+	return errors.Join(err, f.directory.Sync(), f.directory.Close())
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 )
 
 // Action names what a fault does.
@@ -132,8 +131,8 @@ const maxMillis = 1 << 40
 
 // UnmarshalJSON accepts 1500.0 as well as 1500, since scripts write both.
 func (m *Millis) UnmarshalJSON(text []byte) error {
-	value, err := strconv.ParseFloat(string(text), 64)
-	if err != nil && string(text) != "null" || math.Abs(value) > maxMillis {
+	var value float64
+	if err := json.Unmarshal(text, &value); err != nil || math.Abs(value) > maxMillis {
 		return fmt.Errorf("%s is not a number of milliseconds", text)
 	}
 	*m = Millis(math.Round(value))

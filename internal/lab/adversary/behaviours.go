@@ -7,7 +7,7 @@ var Behaviours = map[workload.Behaviour][]Tactic{
 	workload.Equivocate:    {Equivocate},
 	workload.Censor:        {OmitNewest, serveNoBatches, dropSubmissions},
 	workload.Silent:        {ProposeNothing},
-	workload.LieAndFlood:   {forgeSignatures, forgeHistory, forgeReceipts, ForecastFalsely, flood},
+	workload.LieAndFlood:   {forgeSignatures, forgeHistory, forgeReceipts, flood},
 	workload.Replay:        {replay},
 	workload.DropVotes:     {WithholdVotes},
 	workload.LieInRollCall: {LieInRolls, checkInWrongly, Backdate},

@@ -10,7 +10,6 @@ package audit
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
@@ -149,17 +148,12 @@ func Check(played *workload.Workload, recorded *record.Record, outside []workloa
 	if err != nil {
 		return nil, err
 	}
-	findings := &Findings{Verdicts: make([]Verdict, len(promises)), Presence: r.timeline.presence()}
-	var checks sync.WaitGroup
-	checks.Go(func() { findings.Gaps, findings.Late = r.gaps(), r.lateRows() })
-	for index, promise := range promises {
-		checks.Go(func() {
-			var tally Tally
-			promise.check(r, &tally)
-			findings.Verdicts[index] = Verdict{promise.name, promise.kind, promise.text, tally.result(), tally}
-		})
+	findings := &Findings{Gaps: r.gaps(), Late: r.lateRows(), Presence: r.timeline.presence()}
+	for _, promise := range promises {
+		var tally Tally
+		promise.check(r, &tally)
+		findings.Verdicts = append(findings.Verdicts, Verdict{promise.name, promise.kind, promise.text, tally.result(), tally})
 	}
-	checks.Wait()
 	return findings, nil
 }
 

@@ -157,15 +157,6 @@ var doctorings = []struct {
 	{"a clock that goes back", "due", func(s *soundRun) {
 		s.Answers[rowDated].BlockTime, s.Answers[rowDated].Clock, s.Answers[rowNetted].Clock = 74_600, 74_600, 74_500
 	}},
-	{"a funded trade overtakes the clock", "", func(s *soundRun) { s.overtake() }},
-	{"a trade overtakes the clock in a later block than its first", "due", func(s *soundRun) {
-		s.overtake()
-		s.Answers[rowDated-1].BlockTime = 74_600
-	}},
-	{"a trade overtakes the clock though its position owes too much", "due", func(s *soundRun) {
-		s.overtake()
-		s.workload.Transfers[rowLapsed].Due, s.Steps[4].Step = 78_001, "awaiting date"
-	}},
 	// The block with the receipt is dated 4 s. Its last row is due 3 s after the start.
 	{"sent just as its block is dated", "", func(s *soundRun) { s.Runs[0].Start = 1000 }},
 	{"sent after its block's time", "backdating", func(s *soundRun) { s.Runs[0].Start = 1001 }},
@@ -423,10 +414,4 @@ func TestANetworkThatWasAlreadyRunningMayHaveOtherStakes(t *testing.T) {
 	if _, err := Check(&s.workload, &s.Record, nil); err != nil {
 		t.Error(err)
 	}
-}
-
-// overtake has the dated row settle as of its due time, while the clock has yet to settle an earlier one.
-func (s *soundRun) overtake() {
-	s.workload.Transfers[rowDated].Due = 74_600
-	s.Answers[rowDated].BlockTime, s.Answers[rowDated].Clock, s.Answers[rowNetted].Clock = 74_600, 74_600, 74_500
 }

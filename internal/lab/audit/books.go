@@ -28,8 +28,6 @@ type position struct {
 	listed uint64
 	// credited is the latest time as of which the position grew.
 	credited millis
-	// owed is kept by debts.
-	owed units
 }
 
 // leg is one of a transfer's movements.

@@ -70,39 +70,7 @@ func (r *run) putOffUntil(o *order) (until millis) {
 	return until
 }
 
-// upsetByCutOffs returns the orders whose endings a cut-off may have changed. Those are the ones that it has ended or
-// put off, and then any that did not go as planned, and debits a position that one of those was to move.
-func (r *run) upsetByCutOffs() map[*order]bool {
-	var next []*order
-	for _, o := range r.orders {
-		if r.putOffUntil(o) != 0 || o.answer != nil && r.mayHaveMissedCutOff(o) {
-			next = append(next, o)
-		}
-	}
-	if len(next) == 0 {
-		return nil
-	}
-	b, debiting, upset := books{}, map[*position][]*order{}, map[*order]bool{}
-	for _, o := range r.orders {
-		if !o.wentAsPlanned() {
-			for _, leg := range b.legs(o.lastLeg()) {
-				debiting[leg.from] = append(debiting[leg.from], o)
-			}
-		}
-	}
-	for ; len(next) > 0; next = next[1:] {
-		upset[next[0]] = true
-		for _, leg := range b.legs(next[0].Terms) {
-			for _, moved := range []*position{leg.from, leg.to} {
-				next = append(next, debiting[moved]...)
-				delete(debiting, moved)
-			}
-		}
-	}
-	return upset
-}
-
-// wentAsPlanned reports whether an order ended as expected, and did not settle only after it was seen to be short.
-func (o *order) wentAsPlanned() bool {
-	return o.answer != nil && o.endedAsExpected() && (o.answer.Outcome != record.Settled || !slices.ContainsFunc(o.steps, isShort))
+// hasCutAnyOff reports whether a cut-off has ended or put off any order.
+func (r *run) hasCutAnyOff() bool {
+	return slices.ContainsFunc(r.orders, func(o *order) bool { return r.putOffUntil(o) != 0 || o.answer != nil && r.mayHaveMissedCutOff(o) })
 }

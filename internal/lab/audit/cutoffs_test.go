@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
@@ -46,20 +45,5 @@ func TestARowFailsOnlyOnceTheNetworkHasClosed(t *testing.T) {
 		if r := withCutOff(o); r.putOffUntil(o) != until || (r.faultOfStep(o, o.steps[0]) == "") != (until != 0) {
 			t.Errorf("at %d it is put off until %d, %s", at, r.putOffUntil(o), r.faultOfStep(o, o.steps[0]))
 		}
-	}
-}
-
-func TestACutOffExcusesOnlyTheEndingsThatDependOnIt(t *testing.T) {
-	trade := func(kind workload.Kind, from, to uint64, reason string) *order {
-		terms := workload.Terms{Kind: kind, From: workload.Account{Number: from}, To: workload.Account{Number: to}, ISIN: bond}
-		answer := &record.Answer{Outcome: record.Refused, Reason: reason, Place: record.Place{BlockTime: 17_000}}
-		return &order{Transfer: &workload.Transfer{Terms: terms, Expected: instruction.Settled}, answer: answer}
-	}
-	r := withCutOff(trade(workload.DVP, 1, 2, missedCutOff))
-	r.orders = append(r.orders, trade(workload.FOP, 3, 4, shortOfSecurities), trade(workload.FOP, 2, 3, shortOfSecurities), trade(workload.FOP, 5, 2, shortOfSecurities))
-	r.executed = r.orders
-	var tally Tally
-	if r.checkExpected(&tally); tally.Checked != 1 || tally.Failed != 1 {
-		t.Errorf("all but the last trade depend on the first: %+v", tally)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
@@ -27,7 +26,7 @@ func (r *run) checkBothSides(t *Tally) {
 // ending only if the trades that it depends on are there when it falls due. So a bond is left out if any of its dated
 // rows with an expected ending was not seen to await its date. Nor does a workload know of cut-offs.
 func (r *run) checkExpected(t *Tally) {
-	unsure, leftOut, upset := map[string]bool{}, 0, sync.OnceValue(r.upsetByCutOffs)
+	unsure, leftOut, isCutOff := map[string]bool{}, 0, r.hasCutAnyOff()
 	awaitsDate := func(step *record.Step) bool { return step.Step == "awaiting date" || step.Step == repoOpened }
 	for _, o := range r.orders {
 		if o.Expected != 0 && o.Due > o.At && o.rival == o && !slices.ContainsFunc(o.steps, awaitsDate) {
@@ -38,8 +37,8 @@ func (r *run) checkExpected(t *Tally) {
 		if o.Expected == 0 {
 			continue
 		}
-		differs := !o.endedAsExpected()
-		if differs && (unsure[o.ISIN] || upset()[o]) {
+		differs := cmp.Or(o.answer.Reason, string(o.answer.Outcome)) != o.Expected.String()
+		if differs && (unsure[o.ISIN] || isCutOff) {
 			leftOut++
 		} else if t.fails(differs) {
 			t.example("%s, but was to end as %v", describeAnswer(o.answer), o.Expected)
@@ -48,10 +47,6 @@ func (r *run) checkExpected(t *Tally) {
 	if leftOut > 0 {
 		t.Note = fmt.Sprintf("%d more ended otherwise, after a cut-off or in bonds whose trades had not all entered when they fell due", leftOut)
 	}
-}
-
-func (o *order) endedAsExpected() bool {
-	return cmp.Or(o.answer.Reason, string(o.answer.Outcome)) == o.Expected.String()
 }
 
 // addEndingsReadBack gives the orders that had no answer what the chain said of them after the run. The books need

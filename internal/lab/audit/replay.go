@@ -16,7 +16,6 @@ import (
 // even wrong ones, so that one wrong outcome counts as one failure and doesn't make later ones look wrong.
 type replay struct {
 	books books
-	debts *debts
 	// now is the time as of which the outcome that is being booked counts, or failing that a later one.
 	now millis
 	// doubts are the valid orders that never got a receipt, sorted by when they were first due. From that time on, each
@@ -35,7 +34,7 @@ type replay struct {
 }
 
 func (r *run) replay() *replay {
-	p := &replay{books: r.openBooks(), debts: r.debts(), doubts: r.doubts(), openings: r.openings(), statements: r.closingStatements()}
+	p := &replay{books: r.openBooks(), doubts: r.doubts(), openings: r.openings(), statements: r.closingStatements()}
 	if len(p.doubts) > 0 {
 		p.outcomes.Note = fmt.Sprintf("allowing for %d unanswered instructions, which may have settled", len(p.doubts))
 	}
@@ -58,15 +57,13 @@ func (r *run) replay() *replay {
 		} else {
 			p.now = o.answer.Answered
 		}
-		p.debts.end(o, p.books)
 		p.execute(o, r.mayHaveExpired(o) || r.mayHaveMissedCutOff(o) || o.answer.Reason == tooManyOpen && quotas().mayHaveRefused(o))
 	}
 	p.closeSet()
-	p.debts.closeSet(p.books)
 	p.admitDoubts(never)
 	p.bookOpenings(&record.Place{Height: math.MaxUint64})
 	p.compareStatements(math.MaxUint64)
-	p.books = nil // They are large, and no check reads them.
+	p.books = nil // Only the tallies are needed from here on.
 	return p
 }
 
@@ -204,7 +201,7 @@ func (r *run) statementsOfOneMoment() (last map[uint64]record.AccountStatement, 
 	for _, statement := range r.closingStatements() {
 		last[statement.Member] = statement
 	}
-	if len(last) < len(r.members()) {
+	if len(last) < len(r.workload.Members()) {
 		return nil, "not every member has a closing statement"
 	}
 	var lowest, highest uint64 = math.MaxUint64, 0

@@ -17,7 +17,7 @@ type millis = workload.Millis
 // never is the time of what did not happen.
 const never = record.Never
 
-// run is a workload and its record, arranged for the checks. They run side by side, so none may change it.
+// run is a workload and its record, arranged for the checks.
 type run struct {
 	workload *workload.Workload
 	record   *record.Record
@@ -30,7 +30,6 @@ type run struct {
 	stated uint64
 	// lastEnding is the time by which every row that the run waits for should have been tried for the last time.
 	lastEnding millis
-	lastRow    millis
 	nights     workload.Nights
 
 	// answers holds each row's answers, earliest first. A row has several if its desk lost power and sent it again.
@@ -48,10 +47,7 @@ type run struct {
 	// blockTimes has the time of each block, by height.
 	blockTimes map[uint64]millis
 	timeline   *timeline
-	// These go through all rows, once, for whichever check asks first.
-	replayed func() *replay
-	owed     func() (calm, attacked []wait)
-	members  func() []uint64
+	replayed   func() *replay
 }
 
 // order is one instruction, however often it was sent.
@@ -73,7 +69,7 @@ type order struct {
 }
 
 func newRun(played *workload.Workload, recorded *record.Record, outside []workload.Fault) (r *run, err error) {
-	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastEnding: played.LastEnding(), lastRow: played.LastRow()}
+	r = &run{workload: played, record: recorded, faults: slices.Concat(played.Faults, outside), lastEnding: played.LastEnding()}
 	if err := r.validate(); err != nil {
 		return nil, err
 	}
@@ -89,12 +85,9 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 		}
 		r.stated = max(r.stated, statement.Height)
 	}
-	var arranging sync.WaitGroup
-	arranging.Go(func() { r.nights, r.buyers = played.Nights(), recorded.BuyersTimes() })
-	arranging.Go(r.arrangeAnswers)
-	firstUses := played.FirstUses()
-	arranging.Wait()
-	r.arrangeOrders(firstUses)
+	r.nights, r.buyers = played.Nights(), recorded.BuyersTimes()
+	r.arrangeAnswers()
+	r.arrangeOrders()
 	for index := range recorded.Steps {
 		o := r.orders[recorded.Steps[index].Row]
 		o.steps = append(o.steps, &recorded.Steps[index])
@@ -102,7 +95,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	r.arrangeReports()
 	r.arrangeBlockTimes()
 	r.timeline = newTimeline(played, r.faults, recorded.Events, r.finals, r.handovers())
-	r.replayed, r.owed, r.members = sync.OnceValue(r.replay), sync.OnceValues(r.owedWaits), sync.OnceValue(played.Members)
+	r.replayed = sync.OnceValue(r.replay)
 	return r, nil
 }
 
@@ -163,9 +156,9 @@ func (r *run) arrangeAnswers() {
 	}
 }
 
-func (r *run) arrangeOrders(firstUses []int) {
+func (r *run) arrangeOrders() {
 	r.orders = make([]*order, len(r.workload.Transfers))
-	for row, firstUse := range firstUses {
+	for row, firstUse := range r.workload.FirstUses() {
 		transfer := &r.workload.Transfers[row]
 		sent, _ := transfer.SentAt(r.record.Runs[0].SidesApart)
 		o := join(r.orders[firstUse], &order{Transfer: transfer, row: row, first: sent, firstWhole: transfer.At})
@@ -180,7 +173,7 @@ func (r *run) arrangeOrders(firstUses []int) {
 			r.executed = append(r.executed, o)
 		}
 	}
-	record.SortByBlock(r.executed, func(o *order) uint64 { return o.answer.Height }, inChainOrder)
+	slices.SortFunc(r.executed, inChainOrder)
 }
 
 // isBookable reports whether an answer says all that the replay needs: its exact place, if it has one of its own.
@@ -269,7 +262,7 @@ func (r *run) gaps() (gaps []string) {
 			listed[statement.Member] = true
 		}
 	}
-	members := len(r.members())
+	members := len(r.workload.Members())
 	lack(members-len(listed), members, "members have no closing statement")
 	return gaps
 }

@@ -31,16 +31,10 @@ func (r *run) onWorkloadsClock(unixMilli int64) millis {
 
 // checkDue checks that each ending counts as of a time that its row allows. It goes by the settlement clock, and also
 // by when the desk got the receipt, since a false time would excuse anything. That clock may be behind the blocks'
-// time, but never ahead of it, and never goes back. Only a funded trade or set may overtake it: that settles as of its
-// due time, in the first block that is not before that.
+// time, but never ahead of it, and never goes back. Only a trade that settles by itself, as of its due time, may overtake it.
 func (r *run) checkDue(t *Tally) {
 	tolerance, clock := millis(r.record.Runs[0].Parameters.ClockTolerance), -never
-	unfunded := r.replayed().debts.unfunded
-	var block, earlierBlock record.Place
 	for _, o := range r.executed {
-		if o.answer.BlockTime != 0 && o.answer.Height > block.Height {
-			block, earlierBlock = o.answer.Place, block
-		}
 		if !o.Scheduled() || o.answer.Reason == expired {
 			continue
 		}
@@ -51,11 +45,11 @@ func (r *run) checkDue(t *Tally) {
 		if o.answer.Clock == 0 {
 			continue
 		}
-		mayHaveOvertaken := at == o.Due && earlierBlock.BlockTime < at && !unfunded[o] && o.answer.Outcome == record.Settled
+		isFunded := at == o.Due && o.answer.Outcome == record.Settled && !o.answer.Netted
 		if t.fails(at < clock || at > o.answer.BlockTime) {
 			t.example("%s, dated %s, with the clock at %s after %s", describeAnswer(o.answer), seconds(o.answer.BlockTime), seconds(at), seconds(max(0, clock)))
 		}
-		if !mayHaveOvertaken {
+		if !isFunded {
 			clock = at
 		}
 	}
@@ -126,10 +120,6 @@ func (r *run) faultOfStep(o *order, step *record.Step) string {
 	return ""
 }
 
-func isShort(step *record.Step) bool {
-	return step.Step == "awaiting securities" || step.Step == "awaiting cash"
-}
-
 func isShortage(outcome string) bool { return outcome == shortOfSecurities || outcome == shortOfCash }
 
 // checkWaited finds a trade that lapsed although it was due, matched and covered long before its give-up time.
@@ -137,7 +127,7 @@ func (p *replay) checkWaited(o *order, legs []leg) {
 	overlooked := o.answer.Reason == lapsed && !slices.ContainsFunc(legs, func(l leg) bool {
 		return l.mayBeShort() || l.from.credited+promisedWait >= o.GiveUp
 	}) && slices.ContainsFunc(o.steps, func(step *record.Step) bool {
-		return isShort(step) && step.AsOf()+promisedWait < o.GiveUp
+		return (step.Step == "awaiting securities" || step.Step == "awaiting cash") && step.AsOf()+promisedWait < o.GiveUp
 	})
 	if p.waiting.fails(overlooked || isShortage(o.answer.Reason)) {
 		p.waiting.example("%s, though it was to wait until %s, or until it was covered", describeAnswer(o.answer), seconds(o.GiveUp))

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -150,12 +151,12 @@ func (w wait) length() millis {
 func (w wait) isLate() bool { return w.length() >= w.allowed }
 
 func (r *run) checkTenSeconds(t *Tally) {
-	calm, _ := r.owed()
+	calm, _ := r.owedWaits()
 	tallyWaits(t, calm)
 }
 
 func (r *run) checkUnderAttack(t *Tally) {
-	_, attacked := r.owed()
+	_, attacked := r.owedWaits()
 	tallyWaits(t, attacked)
 }
 
@@ -163,14 +164,13 @@ func tallyWaits(t *Tally, waits []wait) {
 	if len(waits) == 0 {
 		return
 	}
-	lengths := make([]millis, len(waits))
-	for index, w := range waits {
-		if lengths[index] = w.length(); t.fails(w.isLate()) {
+	for _, w := range waits {
+		if t.fails(w.isLate()) {
 			t.example("row %d had 70%% of stake from %s, and was confirmed: %s", w.row, seconds(w.from), seconds(w.until))
 		}
 	}
-	slices.Sort(lengths)
-	t.Note = fmt.Sprintf("p99 %s, worst %s", seconds(lengths[(len(waits)*99+99)/100-1]), seconds(lengths[len(waits)-1]))
+	slices.SortFunc(waits, func(a, b wait) int { return cmp.Compare(a.length(), b.length()) })
+	t.Note = fmt.Sprintf("p99 %s, worst %s", seconds(waits[(len(waits)*99+99)/100-1].length()), seconds(waits[len(waits)-1].length()))
 }
 
 // checkKeepsConfirming looks at the times when a quorum votes, but under 70% of stake is connected. No particular row

@@ -1,12 +1,11 @@
 package bench
 
 import (
-	"bytes"
 	"encoding/gob"
+	"errors"
 	"io"
 	"os"
 	"slices"
-	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
@@ -22,10 +21,7 @@ type order struct {
 
 // An orderFile keeps the orders on disk until they are nearly due. So a desk's memory, and the garbage collector's
 // work while waits are measured, don't grow with the length of the run.
-type orderFile struct {
-	*os.File
-	size *atomic.Int64
-}
+type orderFile struct{ *os.File }
 
 // newOrderFile makes a file without a name, which vanishes however the run ends.
 func newOrderFile(dir string) (orderFile, error) {
@@ -33,13 +29,13 @@ func newOrderFile(dir string) (orderFile, error) {
 	if err != nil {
 		return orderFile{}, err
 	}
-	return orderFile{file, new(atomic.Int64)}, os.Remove(file.Name())
+	return orderFile{file}, os.Remove(file.Name())
 }
 
-// add writes one sender's orders, and returns the means to read them back. It is safe for concurrent use.
+// add writes one sender's orders, and returns the means to read them back.
 func (f orderFile) add(rows []workload.Transfer, sendings []workload.Sending) (orderStream, error) {
-	var encoded bytes.Buffer
-	encoder, orders := gob.NewEncoder(&encoded), make([]order, ordersAtOnce)
+	start, err := f.Seek(0, io.SeekCurrent)
+	encoder, orders := gob.NewEncoder(f), make([]order, ordersAtOnce)
 	for some := range slices.Chunk(sendings, ordersAtOnce) {
 		for index, sending := range some {
 			orders[index] = order{sending, rows[sending.Row]}
@@ -48,10 +44,8 @@ func (f orderFile) add(rows []workload.Transfer, sendings []workload.Sending) (o
 			return orderStream{}, err
 		}
 	}
-	size := int64(encoded.Len())
-	start := f.size.Add(size) - size
-	_, err := f.WriteAt(encoded.Bytes(), start)
-	return orderStream{*io.NewSectionReader(f, start, size)}, err
+	end, unknown := f.Seek(0, io.SeekCurrent)
+	return orderStream{*io.NewSectionReader(f, start, end-start)}, errors.Join(err, unknown)
 }
 
 // An orderStream is one sender's orders, by when they are due.

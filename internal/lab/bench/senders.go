@@ -40,17 +40,14 @@ func (d *desk) prepareOrders() (err error) {
 	if d.orders, err = newOrderFile(d.Out); err != nil {
 		return err
 	}
-	var writing errgroup.Group
-	writing.SetLimit(runtime.GOMAXPROCS(0))
 	for _, sendings := range d.deal() {
-		next := &sender{count: len(sendings)}
-		d.senders = append(d.senders, next)
-		writing.Go(func() (err error) {
-			next.orders, err = d.orders.add(d.workload.Transfers, sendings)
+		orders, err := d.orders.add(d.workload.Transfers, sendings)
+		if err != nil {
 			return err
-		})
+		}
+		d.senders = append(d.senders, &sender{orders: orders, count: len(sendings)})
 	}
-	return writing.Wait()
+	return nil
 }
 
 // deal returns what each sender is to send, and fills senderOf. A member that sends nothing gets no sender.

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
-	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 // These pin what docs/specification/promises.md assumes of clocks. journal/clocks.md says why it assumes that much.
@@ -213,35 +212,5 @@ func TestAValidatorThatRefusesBlocksForTheirDateSaysSo(t *testing.T) {
 	expectTransfer(t, w, 2*promisedWait)
 	if says(wrong) {
 		t.Error("it still says so")
-	}
-}
-
-// Such a candidate lacks the last second's transfers, and would win whenever the first proposer is slow or away.
-func TestAClockThatIsALittleFastProposesNoTicketLongBeforeTheBlockIsDue(t *testing.T) {
-	expectNoEarlyTicket(t, 1500*time.Millisecond)
-}
-
-func TestAClockThatIsALittleSlowProposesNoTicketLongBeforeTheBlockIsDue(t *testing.T) {
-	expectNoEarlyTicket(t, -1500*time.Millisecond)
-}
-
-func expectNoEarlyTicket(t *testing.T, skew time.Duration) {
-	w := twenty(t)
-	resetClocks(w, w.machines[:1], skew)
-	w.drop(stake.SetOf(3, 4, 5, 6), true)
-	w.run(3 * promisedWait)
-	tickets := 0
-	w.screen = func(_, _ *process, arrived message) bool {
-		decoded, _ := overlay.Decode(arrived.payload)
-		if candidate, is := decoded.(*overlay.Candidate); is && candidate.Block.Ticket != nil {
-			due := w.judge.blocks[candidate.Block.Parent].Time + uint64(w.network.Parameters.BlockInterval)
-			if tickets++; dawn.Add(w.now + 600*time.Millisecond).Before(time.UnixMilli(int64(due))) {
-				t.Fatalf("a ticket's candidate for height %d came early", candidate.Block.Height)
-			}
-		}
-		return true
-	}
-	if w.run(time.Minute); tickets == 0 || w.failure != nil {
-		t.Errorf("%d tickets' candidates came (%v)", tickets, w.failure)
 	}
 }

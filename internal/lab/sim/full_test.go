@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -131,50 +130,5 @@ func TestLeavesThatStartTogetherSpreadTheirCallsToTheLargestRelays(t *testing.T)
 	w.run(time.Second)
 	if later, all := countCalls(); 2*atOnce > later || all < len(leaves)*int(w.network.Parameters.Uplinks) {
 		t.Errorf("the largest relays had %d calls at once and %d in the end, of %d in all", atOnce, later, all)
-	}
-}
-
-const besideTheGiant = 27
-
-// giantWorld has one relay with 40% of stake, on one core. The small relays hold 29.7%.
-func giantWorld(t *testing.T) (w *world, small stake.Set) {
-	parameters := withRelays(1 + besideTheGiant)
-	parameters.PreferredRelays = parameters.MinimumRelays
-	w = unstarted(t, parameters, slices.Concat([]uint64{40_000}, slices.Repeat([]uint64{1100}, besideTheGiant), slices.Repeat([]uint64{303}, 100))...)
-	w.machines[0].cores = 1
-	return w, stake.SetOf(w.network.Table.Largest()[1 : 1+besideTheGiant]...)
-}
-
-func TestAnOutsizedRelayServesNoLeafUntilAQuorumLacksTheirVotes(t *testing.T) {
-	w, small := giantWorld(t)
-	w.expectLiars()
-	w.warmUp()
-	for _, m := range w.machines {
-		if !m.relay && m.process.link(0).kept {
-			t.Fatalf("it serves %v", m)
-		}
-	}
-	w.liars.launch(adversary.Plot{Accomplices: small}, small, adversary.WithholdVotes)
-	expectTransfer(t, w, promisedWait)
-	expectTransfer(t, w, promisedWait)
-}
-
-func TestAnOutsizedRelayLeavesProposingToOthersOnlyWhileItIsSlowed(t *testing.T) {
-	w, _ := giantWorld(t)
-	w.warmUp()
-	isGiants := func(block *chain.Block) bool {
-		if block.Ticket != nil {
-			return block.Ticket.Proposer == 0
-		}
-		return !chain.IsClosing(block.Height) && w.network.Proposer(block.Height, 0) == 0
-	}
-	for _, slowdown := range []float64{5, 1} {
-		w.machines[0].process.engine.SlowDown(slowdown)
-		from := w.judge.highest + 5
-		w.run(20 * time.Second)
-		expectTransfer(t, w, promisedWait/2)
-		if proposed := slices.ContainsFunc(w.finalBlocks(from), isGiants); proposed != (slowdown == 1) {
-			t.Errorf("at a slowdown of %v, it has proposed a block: %t", slowdown, proposed)
-		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	messages "github.com/tidewater-clearing/tidewater/internal/link"
-	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
 	"github.com/tidewater-clearing/tidewater/internal/node/watchdog"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -193,10 +192,6 @@ func (p *process) openLedger(notices []messages.Notice) {
 	}
 	if w.play != nil {
 		config.ExtraPieces = w.positions / positionsPerPiece
-		config.Placed = func() {
-			p.deference = cores.Priority(pressure.Deference(p.history.Current(), config.Table.Self))
-			p.program.Yield(cores.Nice2+p.deference, 0)
-		}
 	}
 	w.note("%v starts", p)
 	var err error

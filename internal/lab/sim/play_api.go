@@ -36,8 +36,9 @@ type stream struct {
 	session *api.Session
 	early   []*v1.SettleRequest
 	closed  bool
-	// requests are those that the relay has yet to serve. It is at work on the first.
-	requests []*v1.SettleRequest
+	// waiting counts its requests that the relay has yet to serve. pulsing is set while sayBusy's timer runs.
+	waiting int
+	pulsing bool
 	// unreplicated has the rows of each submission that the relay has taken.
 	unreplicated map[uint64][]*fate
 }
@@ -137,9 +138,11 @@ type front struct {
 	streams []*stream
 	// resolved is the first height that the server has yet to look at.
 	resolved uint64
-	// One thread checks all requests, as on two cores.
-	checker, sender *cores.Queue
-	woken           bool
+	// requests wait for the checker, which takes one at a time, as on two cores.
+	requests []request
+	checker  *cores.Thread
+	sender   *cores.Queue
+	woken    bool
 }
 
 type request struct {
@@ -149,7 +152,7 @@ type request struct {
 
 func (f *front) admit(p *process, s *stream) (err error) {
 	if f.server == nil {
-		f.process, f.checker, f.sender, f.resolved = p, p.program.NewQueue(), p.program.NewQueue(), p.ledger.Replica().Final().Height+1
+		f.process, f.checker, f.sender, f.resolved = p, p.program.NewThread(), p.program.NewQueue(), p.ledger.Replica().Final().Height+1
 		backend := api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.ledger.Replica(), Pool: f, Status: f.status, Now: func() time.Time { return p.ledger.TrueTime(p.clock()) }}
 		if p.agent != nil {
 			backend.Pool = p.agent.WrapPool(f)
@@ -201,36 +204,33 @@ func (f *front) close() {
 	}
 }
 
-// take queues a request. As on a real node, it waits for those of its own stream, and not for other desks'.
 func (f *front) take(s *stream, next *v1.SettleRequest) {
 	if s.closed {
 		return
 	}
-	if s.requests = append(s.requests, next); len(s.requests) == 1 {
-		f.check(request{next, s})
+	if f.requests = append(f.requests, request{next, s}); len(f.requests) == 1 {
+		f.check()
+	}
+	if s.waiting++; !s.pulsing {
+		f.sayBusy(s)
 	}
 }
 
-// sayBusy does what the real server's pulse does, for as long as one request takes.
-func (f *front) sayBusy(current request) {
+// sayBusy does what the real server's timer does. There is one for a stream, however many of its requests wait.
+func (f *front) sayBusy(s *stream) {
+	s.pulsing = true
 	f.after(100*time.Millisecond, func() {
-		if s := current.stream; !s.closed && len(s.requests) > 0 && s.requests[0] == current.SettleRequest {
+		if s.pulsing = false; !s.closed && s.waiting > 0 {
 			s.respond(&v1.SettleResponse{Event: &v1.SettleResponse_Busy{Busy: true}})
-			f.sayBusy(current)
+			f.sayBusy(s)
 		}
 	})
 }
 
-// check spends the time of a request's admission check beside the loop. The server then does that check on the loop, and
-// finds the signatures remembered. A request that asks nothing of the mempool doesn't wait for the loop.
-func (f *front) check(next request) {
-	meter := &f.world.meter
-	f.sayBusy(next)
+// check spends the time of a request's admission check beside the loop. The server then does that check on the loop, and finds the signatures remembered.
+func (f *front) check() {
+	next, meter := f.requests[0], &f.world.meter
 	f.spend(f.checker, costs.API, meter.Receive+meter.Submission, func() {
-		if len(next.Instructions) == 0 && next.Room == nil {
-			f.metered(func() { f.serve(next) })
-			return
-		}
 		spent := f.metered(func() {
 			envelopes := ledgertest.Envelopes(f.toCheck(next)...)
 			for _, e := range envelopes {
@@ -251,8 +251,9 @@ func (f *front) toCheck(next request) [][]byte {
 }
 
 func (f *front) serve(next request) {
-	w, s := f.world, next.stream
-	if !s.closed {
+	w := f.world
+	next.stream.waiting--
+	if s := next.stream; !s.closed {
 		s.unreplicated[next.Submission] = s.desk.fatesOf(next.Instructions)
 		for _, row := range s.unreplicated[next.Submission] {
 			if row.takenAt == 0 {
@@ -264,8 +265,8 @@ func (f *front) serve(next request) {
 		}
 		w.meter.Spent.Time[costs.Mempool] = 0 // It has been charged once.
 	}
-	if s.requests = s.requests[1:]; len(s.requests) > 0 {
-		f.check(request{s.requests[0], s})
+	if f.requests = f.requests[1:]; len(f.requests) > 0 {
+		f.check()
 	}
 }
 

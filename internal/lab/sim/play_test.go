@@ -283,7 +283,7 @@ func TestTheGreyDayIsAnsweredInTime(t *testing.T) {
 func TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if openbug.Fails(t, 83, "rows are late") {
+	if openbug.Fails(t, 244, "rows are late") {
 		return
 	}
 	play := smallPlay(30*time.Second, workload.Fault{At: 2_000, Action: workload.Kill, Validators: []int{0, 1, 2}})

@@ -32,7 +32,6 @@ var strategies = []strategy{
 	{"split-tickets", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.SplitTickets}, nil},
 	{"waste-every-turn", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.NameMissingBatch}, nil},
 	{stuffBlocks, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.Stuff, adversary.Postdate}, nil},
-	{"false-forecast", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.ProposeNothing, adversary.ForecastFalsely}, nil},
 	{"rare-batch", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.NameRareBatch}, nil},
 
 	// Attacks with two blocks at a height.

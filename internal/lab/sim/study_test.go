@@ -39,7 +39,7 @@ func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
 
 func TestEveryAttackOnTheDefaultsKeepsThePromisedWaitOfTheProductionClient(t *testing.T) {
 	study := smallStudy(t, 32)
-	study.Parameters, study.Clients = genesis.ParametersFor(len(study.Stakes)), true
+	study.Parameters, study.Clients = genesis.DefaultParameters(), true
 	tryEveryAttack(t, study, 1, nil)
 }
 
@@ -61,8 +61,8 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 		"distract-relays": "distracted relays", "distract-and-mute": "distracted relays",
 		"skip-first-wave": "attested early", "veto-blocks": "jumped the queue",
 		"starve-fetches": "wasted requests", "starve-closing": "named rare batches", "bury-transfers": "front-ran a batch",
-		"late-then-spoil": "completed a block late", "false-forecast": "forecast falsely",
-		"last-moment": "completed a block late", "split-tickets": "split a ticket", "capture-uplinks": "told leaves first",
+		"late-then-spoil": "completed a block late",
+		"last-moment":     "completed a block late", "split-tickets": "split a ticket", "capture-uplinks": "told leaves first",
 		"split-vote": "showed a secret block", "emergency-loop": "closed a rival", "late-seal": "sealed late",
 		"favour-ratify-late": "held a certificate back", "keep-asking": "repeated a question", "pester-relays": "repeated a question",
 		"shadow-chain": "went on in the shadow", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",

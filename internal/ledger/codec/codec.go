@@ -165,17 +165,6 @@ func (d *Decoder) Flags(into ...*bool) {
 }
 
 func (d *Decoder) Words(into []uint64) {
-	window, at := d.Window, 0
-	for len(into) > 0 && at < len(window) { // Most are in the window, and need no more of the decoder.
-		value, size := uint64(window[at]), 1
-		if value >= 0x80 {
-			if value, size = Uvarint(window[at:]); size <= 0 {
-				break
-			}
-		}
-		into[0], into, at = value, into[1:], at+size
-	}
-	d.Window, d.Remaining = window[at:], d.Remaining-int64(at)
 	for i := range into {
 		into[i] = d.Number()
 	}

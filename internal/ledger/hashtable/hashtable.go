@@ -68,13 +68,9 @@ func (t *Map[Value]) Get(key uint64) (value Value) {
 	return t.slots[t.find(key)].value
 }
 
-// sparseSlots is up to what size a table is kept an eighth full, and not half. The processor then guesses rightly that a
-// search ends at once, which matters for the members: each instruction looks for several.
-const sparseSlots = 2048
-
 // Set stores a value. Zero removes the key.
 func (t *Map[Value]) Set(key uint64, value Value) {
-	if t.used*2 >= len(t.slots) || t.used*8 >= len(t.slots) && len(t.slots) < sparseSlots {
+	if t.used*2 >= len(t.slots) {
 		t.resize(2*len(t.slots) + 8)
 	}
 	at, next := t.find(key), slot[Value]{key, value}
@@ -124,13 +120,3 @@ func (t *Map[Value]) Prefetch(key uint64) {
 		prefetch.Slice(t.slots[at:min(at+2, len(t.slots))])
 	}
 }
-
-// Publish fills a slot of a table that others may be reading, if they check whatever they find there against their own
-// version of the data. Go's memory model lets them see only the old word or the new. An atomic store would also wait
-// for all earlier writes to reach the cache.
-//
-//go:norace
-func Publish[Word uint32 | uint64](slot *Word, value Word) { *slot = value }
-
-// A slot must be one word of the machine.
-const _ = uint(bits.UintSize - 64)

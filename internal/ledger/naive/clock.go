@@ -30,10 +30,7 @@ func (c cycles) clone() cycles {
 }
 
 // An occasion says what a moment does.
-type occasion struct{ isCycle, isRegular, isCutOff, paysHolders, skipsShortPayouts bool }
-
-// lastCall is one that is not a cut-off's.
-var lastCall = occasion{isCycle: true, skipsShortPayouts: true}
+type occasion struct{ isCycle, isRegular, isCutOff, paysHolders bool }
 
 // lastCalls begins a block.
 func (n *Ledger) lastCalls(parentTime int64) {
@@ -43,7 +40,7 @@ func (n *Ledger) lastCalls(parentTime int64) {
 		if change <= min(cutOff, blockTime) {
 			n.lastCallsBefore(change-1, change-1)
 			if n.isLastCall() {
-				n.moment(lastCall)
+				n.moment(occasion{isCycle: true})
 			}
 			n.inForce = n.cutOffs[n.file.Calendar().DateAt(change)]
 			n.lastCallsBefore(change, change-1)
@@ -93,7 +90,7 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 		if n.now == end {
 			return
 		}
-		n.moment(lastCall)
+		n.moment(occasion{isCycle: true})
 	}
 }
 
@@ -111,7 +108,7 @@ func (n *Ledger) endBlock(isEmpty bool) {
 func (n *Ledger) moment(at occasion) {
 	before := len(n.Leaves)
 	if !at.isCutOff {
-		n.attendToPayouts(at)
+		n.attendToPayouts(at.paysHolders)
 	}
 	n.endTradesInRepaidBonds()
 	n.soundAlarms()

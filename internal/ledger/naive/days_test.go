@@ -31,7 +31,7 @@ var budgets = []int{1, 3_000, 20_000, 100_000, 1_000_000}
 func seeds() []uint64 {
 	all := []uint64{175, 579, 1904, 3392, 3727, 6485}
 	for day := range *days {
-		all = append(all, *firstDay+day, firstDayWithSets+*firstDay+day)
+		all = append(all, *firstDay+day)
 	}
 	return all
 }
@@ -53,7 +53,7 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 			})
 		}
 	})
-	for _, expected := range []any{"behind", "ahead of the clock", "netted ahead of the clock", "netted", "proceeds", instruction.Settled, instruction.PartlySettled, instruction.Lapsed, instruction.ShortOfCash, instruction.BeingRepaid,
+	for _, expected := range []any{"behind", "ahead of the clock", "netted", "proceeds", instruction.Settled, instruction.PartlySettled, instruction.Lapsed, instruction.ShortOfCash, instruction.BeingRepaid,
 		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted, instruction.Repeated,
 		instruction.UnknownBond, instruction.UnknownCurrency, instruction.Repaid, instruction.BelowMinimum, instruction.NotAMultiple, instruction.AlreadyRegistered,
 		instruction.MissedCutOff, instruction.DayHasBegun, instruction.Failing, instruction.FailingForCash, instruction.FailingForSecurities,
@@ -67,34 +67,19 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 }
 
 // stories has, for each instruction, the outcomes that moved something or ended it, each with the time as of which it counts.
-type stories map[string][]event
+type stories map[string][]naive.Leaf
 
-// An event that is funded happened at its trade's due time, by the rule for funded trades. Only the naive ledger says so.
-type event struct {
-	naive.Leaf
-	isFunded bool
-}
-
-// isAs lets a funded trade have another mark, since it may overtake the clock in another set. bondBooks checks the marks.
-func (e event) isAs(want event) bool {
-	if want.isFunded {
-		e.Progress.Netted = want.Progress.Netted
-	}
-	return e.Leaf == want.Leaf
-}
-
-func (s stories) add(leaves, funded []naive.Leaf, blockTime int64) {
+func (s stories) add(leaves []naive.Leaf, blockTime int64) {
 	for _, leaf := range leaves {
-		isFunded := slices.Contains(funded, leaf)
 		if leaf.Progress.Clock = leaf.Progress.AsOf(blockTime); leaf.Outcome.Ended() || leaf.Progress.Moved != (instruction.Movement{}) {
-			s[leaf.Body] = append(s[leaf.Body], event{leaf, isFunded})
+			s[leaf.Body] = append(s[leaf.Body], leaf)
 		}
 	}
 }
 
 func (s stories) compare(want stories) error {
 	for _, body := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(s))) {
-		if !slices.EqualFunc(s[body], want[body], event.isAs) {
+		if !slices.Equal(s[body], want[body]) {
 			return fmt.Errorf("the ledger has\n%v\nand the naive one\n%v", s[body], want[body])
 		}
 	}
@@ -124,7 +109,7 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 			t.Fatalf("at height %d, in windows of %d, %v", height+1, d.window, err)
 		}
 		unlimited.Commit()
-		told.add(n.Leaves, n.Funded, block.Time)
+		told.add(n.Leaves, block.Time)
 		for _, leaf := range n.Leaves {
 			seen.Store(leaf.Outcome, true)
 			noteWhatSettled(leaf, seen)
@@ -155,7 +140,7 @@ func noteWhatSettled(leaf naive.Leaf, seen *sync.Map) {
 // from a ledger that is spared both, since nodes that paused the clock at different points would fork.
 func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 	l, spared, told, random := d.open(budget), d.open(budget), stories{}, rand.New(rand.NewPCG(d.seed, uint64(budget)))
-	books, clock := d.openBooks(), int64(0)
+	var clock int64
 	for height, block := range d.blocks {
 		if l.Limits.Budget = budget; random.IntN(5) == 0 {
 			l.Apply(ledger.Block{Time: block.Time + random.Int64N(3000), Bodies: d.blocks[min(height+random.IntN(6), len(d.blocks)-1)].Bodies})
@@ -167,7 +152,7 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 			l.Limits.Budget = math.MaxInt
 		}
 		spared.Limits = l.Limits
-		effects := d.applyInParts(l, height)
+		effects := l.Apply(block.Block)
 		leaves := leavesOf(effects)
 		if want := spared.Apply(block.Block); !slices.Equal(leaves, leavesOf(want)) || effects.Positions != want.Positions || effects.Clock != want.Clock {
 			t.Fatalf("at a budget of %d, an undone block or a restart has changed block %d", budget, height+1)
@@ -175,18 +160,15 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 		if effects.Clock < clock || slices.ContainsFunc(leaves, func(leaf naive.Leaf) bool { return leaf.Progress.AsOf(block.Time) < clock }) {
 			t.Fatalf("at a budget of %d, block %d goes back before the clock's time", budget, height+1)
 		}
-		if err := books.book(leaves); err != nil {
-			t.Fatalf("at a budget of %d, in block %d, %v", budget, height+1, err)
-		}
 		for _, leaf := range leaves {
 			if leaf.Progress.Clock > effects.Clock {
-				seen.Store(map[bool]string{false: "ahead of the clock", true: "netted ahead of the clock"}[leaf.Progress.Netted], true)
+				seen.Store("ahead of the clock", true)
 			}
 			if leaf.Outcome == instruction.AwaitingTurn {
 				seen.Store(must.Get(instruction.DecodeBody([]byte(leaf.Body))).Kind, true)
 			}
 		}
-		if told.add(leaves, nil, block.Time); effects.Behind {
+		if told.add(leaves, block.Time); effects.Behind {
 			seen.Store("behind", true)
 		}
 		clock = effects.Clock
@@ -196,23 +178,6 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 		}
 	}
 	return told
-}
-
-// applyInParts executes a block as a head start does, and often after giving up a wrong one.
-func (d *day) applyInParts(l *ledger.Ledger, height int) ledger.Effects {
-	block, random := d.blocks[height].Block, rand.New(rand.NewPCG(d.seed+uint64(l.Limits.Budget), uint64(height)))
-	if wrong := d.blocks[min(height+2*random.IntN(2), len(d.blocks)-1)].Bodies; len(wrong) > 0 && random.IntN(4) == 0 {
-		l.Begin(ledger.Block{Time: block.Time + random.Int64N(3000), Bodies: wrong})
-		l.Undo()
-	}
-	size := min(1+random.IntN(8), len(block.Bodies))
-	rest := block.Bodies[size:]
-	block.Bodies = block.Bodies[:size]
-	l.Begin(block)
-	for part := range slices.Chunk(rest, max(size, 1)) {
-		l.Continue(part, block.Valid)
-	}
-	return l.End()
 }
 
 func (d *day) restart(l *ledger.Ledger, height uint64) *ledger.Ledger {

@@ -19,8 +19,6 @@ type Ledger struct {
 	Members map[uint64]Member
 	// Leaves are those of the block that led to this state.
 	Leaves []Leaf
-	// Funded are those among them that funded trades and sets got at their due times.
-	Funded []Leaf
 
 	roles      genesis.Roles
 	limits     Limits
@@ -105,7 +103,6 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.owners, n.bonds, n.made = maps.Clone(n.owners), maps.Clone(n.bonds), maps.Clone(n.made)
 	n.extraRoom, n.pastKeys, n.sharedCash = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), copyOf(n.sharedCash)
 	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
-	n.Funded = nil
 	n.copyPayouts()
 	n.lastCalls(parentTime)
 	n.followHeader(now)

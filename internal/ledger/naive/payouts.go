@@ -204,14 +204,13 @@ func (n *Ledger) endPayouts(ending instruction.Outcome, wanted func(*payout) boo
 	return found
 }
 
-func (n *Ledger) attendToPayouts(at occasion) {
+func (n *Ledger) attendToPayouts(idle bool) {
 	for _, p := range n.payouts {
-		isSkipped := at.skipsShortPayouts && p.step == instruction.AwaitingCash && n.now <= p.lapse
-		if p.step != instruction.Paying && !isSkipped {
+		if p.step != instruction.Paying {
 			n.fund(p)
 		}
 	}
-	paying := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.step != instruction.Paying || !at.paysHolders })
+	paying := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.step != instruction.Paying || !idle })
 	paid := make([]instruction.Movement, len(paying))
 	for i, p := range paying {
 		paid[i] = n.payHolders(p)

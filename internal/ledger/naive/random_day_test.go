@@ -35,7 +35,6 @@ type day struct {
 	file              *genesis.File
 	// Any trade may credit one of the savers, but only one instruction debits it.
 	accounts, savers []instruction.Account
-	quiet            []instruction.Account
 	holdings         []naive.Holding
 	opening          []byte
 	blocks           []block
@@ -88,12 +87,6 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 		if d.coupon.Record != 0 {
 			d.addRequestAboutAClaim()
 		}
-		for d.quiet != nil && d.IntN(5) > 1 {
-			d.addSet()
-		}
-		if d.quiet != nil && d.seed%4 > 1 && left%10 == 0 { // With the other three, that fills each bond's quota.
-			d.addLateCoupon(ledgertest.Bonds[left/20])
-		}
 		d.blocks = append(d.blocks, d.next, block{ledger.Block{Time: now}, left == 1})
 	}
 	return d
@@ -112,21 +105,16 @@ func (d *day) found(validators []genesis.Validator) {
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
 		d.savers = append(d.savers, instruction.Account{Member: member, ID: "saver"})
 	}
-	all := slices.Concat([]instruction.Account{treasury, issuersTreasury}, d.accounts, d.savers)
-	if d.seed >= firstDayWithSets {
-		d.quiet = quietAccounts()
-		all = append(slices.Concat(all, d.quiet), patron)
-	}
 	var accounts []ledger.Account
 	var holdings []ledger.Holding
-	for _, account := range all {
+	for _, account := range slices.Concat([]instruction.Account{treasury, issuersTreasury}, d.accounts, d.savers) {
 		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
 		for _, asset := range append([]string{currency}, ledgertest.Bonds...) {
 			holding := ledger.Holding{Account: account, Asset: asset, Quantity: pick[uint64](d, 1, 1, 20, 150)}
 			if d.seed%32 >= 24 { // Many trades are then only just funded, or only just not.
 				holding.Quantity = 200 + 4*holding.Quantity
 			}
-			if account == treasury || account == patron || account == issuersTreasury && asset == currency {
+			if account == treasury || account == issuersTreasury && asset == currency {
 				holding.Quantity = 100_000
 			}
 			holdings, d.holdings = append(holdings, holding), append(d.holdings, naive.Holding(holding))

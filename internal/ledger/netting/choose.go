@@ -79,7 +79,7 @@ type Choice struct {
 func Choose(candidates []Candidate, balances []int64, effort Effort) Choice {
 	s := newSolver(candidates, balances)
 	s.effort = effort
-	s.takeByValue(s.admitted, balances, effort.Value)
+	s.takeByValue(balances)
 	s.takeFurther()
 	putOff := slices.Clone(s.taken)
 	undecided, changed := s.protect()
@@ -130,16 +130,16 @@ func withinReach(trades []Trade, balances []int64) []int32 {
 	return slices.DeleteFunc(admitted, func(number int32) bool { return hopeless[number] })
 }
 
-func (s *solver) takeByValue(among []int32, balances []int64, steps int) {
-	trades := make([]Trade, len(among))
-	for i, number := range among {
+func (s *solver) takeByValue(balances []int64) {
+	trades := make([]Trade, len(s.admitted))
+	for i, number := range s.admitted {
 		trades[i] = s.candidates[number].Trade
 	}
-	byValue := searchByValue(trades, balances, steps)
+	byValue := searchByValue(trades, balances, s.effort.Value)
 	s.spent += byValue.spent
 	for i, taken := range byValue.taken {
 		if taken {
-			s.flip(among[i])
+			s.flip(s.admitted[i])
 		}
 	}
 }

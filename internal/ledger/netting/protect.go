@@ -167,30 +167,22 @@ func (s *solver) holdBack(undecided []int32) {
 			groups[turn] = append(groups[turn], number)
 		}
 	}
-	if len(undecided) == 0 {
-		return
-	}
-	before, reserves := slices.Clone(s.taken), make(reserves, len(s.net))
 	for _, group := range groups {
 		if len(group) > 0 {
-			s.holdBackFor(group, reserves)
+			s.holdBackFor(group)
 		}
 	}
-	s.takeBack(before, reserves)
 }
 
 // holdBackFor never runs out of steps, since it goes through the set only twice. It first finds the part that can settle without
 // a rival of any of some trades. If that part leaves enough for one of them, then that one's rivals are put off, and it
 // settles by a retry.
-func (s *solver) holdBackFor(numbers []int32, reserves reserves) {
+func (s *solver) holdBackFor(numbers []int32) {
 	sure := s.withoutRivalsOf(numbers, make([]bool, len(s.taken)))
 	covered := slices.DeleteFunc(numbers, func(number int32) bool { return !s.isCovered(number, sure) })
 	if len(covered) > 0 {
 		rest := s.withoutRivalsOf(covered, sure.taken)
 		s.taken, s.net, s.claimed = rest.taken, rest.net, rest.claimed
-	}
-	for _, number := range covered {
-		reserves.add(&s.asked[number], sure.net)
 	}
 }
 

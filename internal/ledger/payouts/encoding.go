@@ -8,7 +8,7 @@ import (
 )
 
 func Encode(e codec.Encoder, all *Register) {
-	e.Numbers(all.numbered, all.nextToTry, uint64(len(all.byKey)))
+	e.Numbers(all.numbered, uint64(len(all.byKey)))
 	for _, p := range all.where(func(*payout) bool { return true }) {
 		e.Write(wire.AppendBytes(e.AvailableBuffer(), p.Body))
 		e.Numbers(codec.PackFlags(p.swept, p.deferred), p.number, p.Newest.Height, uint64(p.Newest.Leaf), uint64(p.step), uint64(p.due), uint64(p.lapse))
@@ -24,7 +24,7 @@ func Encode(e codec.Encoder, all *Register) {
 // Decode reads the open payouts.
 func Decode(d *codec.Decoder, at *state.Version, books []*state.Book) *Register {
 	all := NewRegister()
-	all.numbered, all.nextToTry = d.Number(), d.Number()
+	all.numbered = d.Number()
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		p := decodePayout(d, at, books)
 		cash := at.Assets.Index(state.AssetCode(p.terms.Currency))

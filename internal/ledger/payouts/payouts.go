@@ -80,7 +80,6 @@ func (x *Run) ownPayouts() *Register {
 	all := x.payouts
 	if !x.owned {
 		all.byKey, all.byBond, all.counts, x.owned = maps.Clone(all.byKey), maps.Clone(all.byBond), maps.Clone(all.counts), true
-		all.outlook = outlook{all.outlook.times.Fork(), all.outlook.unpaid.Fork()}
 	}
 	return all
 }
@@ -93,16 +92,6 @@ func (x *Run) ownPayout(key instruction.RefKey) *payout {
 		p.height, p.saved = x.Height, p.saved.Fork()
 		x.ownPayouts().byKey[key] = p
 	}
-	return p
-}
-
-// reschedule changes a payout's step or times, and returns this block's own copy.
-func (x *Run) reschedule(p *payout, change func(*payout)) *payout {
-	p = x.ownPayout(p.Newest.Key)
-	x.payouts.outlook.file(p, false)
-	change(p)
-	x.payouts.outlook.file(p, true)
-	x.Charge(state.ChangeWork)
 	return p
 }
 
@@ -140,7 +129,7 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	x.setTimes(p)
 	all.add(p)
 	if p.deferred {
-		x.Note(state.Event{Kind: state.PayoutDeferred, Subject: p.name(), Value: x.Now})
+		x.Note(state.Event{Kind: state.PayoutDeferred, Subject: p.number<<state.AssetBits | uint64(bond), Value: x.Now})
 	}
 	x.advancePayout(p)
 	return state.Reported
@@ -178,7 +167,8 @@ func (x *Run) setTimes(p *payout) {
 func (x *Run) advancePayout(p *payout) {
 	x.Charge(state.TryWork)
 	if due := x.AfterHolidays(p.due); due != p.due {
-		if p = x.reschedule(p, func(p *payout) { p.due = due }); due > p.lapse {
+		p = x.ownPayout(p.Newest.Key)
+		if p.due, x.payouts.outlook = due, nil; due > p.lapse {
 			x.reportPayout(p, instruction.Lapsed, instruction.Progress{})
 			return
 		}
@@ -230,7 +220,7 @@ func (x *Run) cashOf(p *payout, account state.Party) state.Place {
 
 // reportPayout writes a payout's next leaf, and removes the payout if it has ended. p must be this block's own copy.
 func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress instruction.Progress) {
-	x.reschedule(p, func(p *payout) { p.step = outcome })
+	p.step, x.payouts.outlook = outcome, nil
 	x.EmitFor(&p.OpenInstruction, outcome, x.Said(progress))
 	if outcome.Ended() {
 		x.ownPayouts().remove(p)
@@ -238,42 +228,29 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 	}
 }
 
-// TryDue is the first work of a moment between two blocks. Any member can cause thousands of last calls in a block, so
-// those leave alone the payouts that may go on waiting for cash.
-func (x *Run) TryDue(isLastCall bool) {
-	givingUpBy := int64(math.MaxInt64)
-	if isLastCall {
-		givingUpBy = x.Now - 1
-	}
-	for _, name := range x.payouts.outlook.toTry(x.Now, givingUpBy) {
-		x.advancePayout(x.payouts.named(name))
-	}
-}
-
-// TryDueWithinBudget is TryDue for a block's own moment. It reports whether it has tried all, and otherwise goes on next time.
-func (x *Run) TryDueWithinBudget() bool {
-	names := x.payouts.outlook.toTry(x.Now, math.MaxInt64)
-	next, _ := slices.BinarySearch(names, x.payouts.nextToTry)
-	for _, name := range names[next:] {
-		if x.payouts.nextToTry = name; x.Budget.IsSpent() {
-			return false
-		}
-		x.advancePayout(x.payouts.named(name))
-	}
-	x.payouts.nextToTry = 0
-	return true
-}
-
-// TryDeferred tries the payout that an event names, unless it has ended.
-func (x *Run) TryDeferred(name uint64) {
-	p := x.payouts.named(name)
-	if p == nil {
-		return
-	}
-	if p = x.reschedule(p, func(p *payout) { p.deferred = false }); x.Terms.Of(p.bond).Repaid {
-		x.reportPayout(p, instruction.Repaid, instruction.Progress{})
-	} else {
+// TryDue is the first work of each of the clock's moments.
+func (x *Run) TryDue() {
+	before := x.payouts.look()
+	for _, p := range x.payouts.dueBy(x.Now) {
 		x.advancePayout(p)
+	}
+	if x.payouts.outlook != before {
+		x.Charge(len(x.payouts.byKey) * state.EventWork)
+	}
+}
+
+// TryDeferred tries the payout that an event names by its number and its bond, unless it has ended.
+func (x *Run) TryDeferred(subject uint64) {
+	for _, key := range x.payouts.byBond[uint32(subject&state.UnknownAsset)] {
+		if x.payouts.byKey[key].number == subject>>state.AssetBits {
+			p := x.ownPayout(key)
+			if p.deferred, x.payouts.outlook = false, nil; x.Terms.Of(p.bond).Repaid {
+				x.reportPayout(p, instruction.Repaid, instruction.Progress{})
+			} else {
+				x.advancePayout(p)
+			}
+			return
+		}
 	}
 }
 

@@ -16,9 +16,8 @@ type Register struct {
 	counts map[uint32]int // by the payer's member
 	// numbered is how many payouts there have ever been.
 	numbered uint64
-	// nextToTry is the name at which the budget has paused a moment, or 0.
-	nextToTry uint64
-	outlook   outlook
+	// outlook is nil if it is out of date. Only execution uses it.
+	outlook *outlook
 }
 
 func NewRegister() *Register {
@@ -28,11 +27,10 @@ func NewRegister() *Register {
 func (all *Register) add(p *payout) {
 	all.byKey[p.Newest.Key], all.byBond[p.bond] = p, append(slices.Clip(all.byBond[p.bond]), p.Newest.Key)
 	all.counts[p.payer.Member]++
-	all.outlook.file(p, true)
+	all.outlook = nil
 }
 
 func (all *Register) remove(p *payout) {
-	all.outlook.file(p, false)
 	delete(all.byKey, p.Newest.Key)
 	all.byBond[p.bond] = slices.DeleteFunc(slices.Clone(all.byBond[p.bond]), func(key instruction.RefKey) bool { return key == p.Newest.Key })
 	if len(all.byBond[p.bond]) == 0 {

@@ -11,9 +11,6 @@ func Start[T any](value *T) { lines(unsafe.Pointer(value), 1) }
 // Whole fetches all of a value.
 func Whole[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
-// Bytes fetches so many bytes from where a value starts, whether or not they are its own.
-func Bytes[T any](value *T, size uintptr) { lines(unsafe.Pointer(value), size) }
-
 // Slice fetches all of a short slice.
 func Slice[T any](values []T) {
 	if len(values) > 0 {
@@ -23,7 +20,7 @@ func Slice[T any](values []T) {
 
 // Beyond fetches some of a list's spare room, which appending will soon come to.
 func Beyond[T any](list []T) {
-	const near, far = 12, 14
+	const near, far = 12, 16
 	if cap(list) >= len(list)+far {
 		Slice(list[len(list)+near : len(list)+far])
 	}

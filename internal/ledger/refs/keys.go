@@ -98,7 +98,7 @@ func (l *keyList) add(key instruction.RefKey) {
 	if l.table == nil || l.table.room == 0 {
 		l.index()
 	}
-	hashtable.Publish(l.table.take(l.table.homeOf(&key), l.end))
+	atomic.StoreUint32(l.table.take(l.table.homeOf(&key), l.end))
 	l.addUnindexed(key)
 }
 
@@ -115,7 +115,7 @@ func (l *keyList) addUnindexed(key instruction.RefKey) {
 func (l *keyList) index() {
 	size := 3*l.len() + 48
 	l.table = &keyTable{slots: make([]uint32, size), base: l.first, numberMask: 1<<bits.Len(uint(size)) - 1, room: size * 2 / 3}
-	l.enterFrom(l.first)
+	l.enterFrom(l.first, false)
 }
 
 // indexFrom follows addUnindexed, for the keys from a number on.
@@ -123,11 +123,11 @@ func (l *keyList) indexFrom(first uint64) {
 	if l.table == nil || uint64(l.table.room) < l.end-first {
 		l.index()
 	} else {
-		l.enterFrom(first)
+		l.enterFrom(first, true)
 	}
 }
 
-func (l *keyList) enterFrom(first uint64) {
+func (l *keyList) enterFrom(first uint64, isShared bool) {
 	// Each key's slot is a cache miss. So the slots of a batch are loaded first, and the misses overlap.
 	var homes [128]home
 	for t := l.table; first < l.end; first += uint64(len(homes)) {
@@ -137,18 +137,16 @@ func (l *keyList) enterFrom(first uint64) {
 			prefetch.Start(&t.slots[batch[i].at])
 		}
 		for i, h := range batch {
-			hashtable.Publish(t.take(h, first+uint64(i)))
+			if slot, value := t.take(h, first+uint64(i)); isShared {
+				atomic.StoreUint32(slot, value)
+			} else {
+				*slot = value
+			}
 		}
 	}
 }
 
 func (l *keyList) dropOldest(count int) {
-	was := l.first / chunkSize
-	l.first += uint64(count)
-	is := l.first / chunkSize
-	// The array still points to the dropped chunks, for earlier copies. Left to append, it would keep as many dead as live.
-	every := uint64(1) << bits.Len(uint(len(l.full)/64))
-	if l.full = l.full[is-was:]; is/every != was/every {
-		l.full = append(make([]*[chunkSize]instruction.RefKey, 0, len(l.full)+int(every)), l.full...)
-	}
+	first := l.first + uint64(count)
+	l.full, l.first = l.full[first/chunkSize-l.first/chunkSize:], first
 }

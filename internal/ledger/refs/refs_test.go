@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"weak"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
@@ -211,23 +209,4 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestForgottenKeysAreFreed(t *testing.T) {
-	const kept = 200
-	var list keyList
-	var chunks []weak.Pointer[[chunkSize]instruction.RefKey]
-	for len(chunks) < 4*kept {
-		for range chunkSize {
-			list.addUnindexed(instruction.RefKey{})
-		}
-		if chunks = append(chunks, weak.Make(list.full[len(list.full)-1])); len(chunks) > kept {
-			list.dropOldest(chunkSize)
-		}
-		if gone := len(chunks) - kept - kept/16; gone >= 0 && gone%50 == 0 {
-			if runtime.GC(); chunks[gone].Value() != nil {
-				t.Fatalf("chunk %d of %d is still in memory, and only %d are kept", gone, len(chunks), list.len()/chunkSize)
-			}
-		}
-	}
 }

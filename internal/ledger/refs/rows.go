@@ -8,11 +8,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// In a checkpoint each group of keys is a row, under its sender's place and the number at which the group starts. It has a byte
-// that counts those of its keys that are forgotten, and then the others. No row is ever marked as removed: the Parts say from
-// which number on a sender's keys are remembered.
+// In a checkpoint each remembered key is a row, under its sender's place and its own number. No row is ever marked as
+// removed: the Parts say from which number on a sender's keys are remembered.
 
-const numberBits, groupSize, keySize = 46, 16, len(instruction.RefKey{})
+const numberBits = 46
 
 // inOrder returns the senders by their places.
 func (m *Memory) inOrder() []uint64 {
@@ -31,17 +30,10 @@ func (m *Memory) Changed(since *Memory) rowlog.Rows { return m.rows(0, since) }
 
 func (m *Memory) rows(first uint64, since *Memory) rowlog.Rows {
 	return func(yield func(uint64, []byte) bool) {
-		var room [1 + groupSize*keySize]byte
 		for place, id := range m.inOrder() {
 			keys, base := &m.senders[id].keys, uint64(place)<<numberBits
-			for next := max(keys.first, since.find(id).keys.end, max(first, base)-base); next < keys.end; {
-				start := next - next%groupSize
-				next = max(start, keys.first)
-				rest := room[1:]
-				for room[0] = byte(next - start); next < min(start+groupSize, keys.end); next, rest = next+1, rest[keySize:] {
-					*(*instruction.RefKey)(rest) = *keys.at(next)
-				}
-				if !yield(base|start, room[:len(room)-len(rest)]) {
+			for number := max(keys.first, since.find(id).keys.end, max(first, base)-base); number < keys.end; number++ {
+				if !yield(base|number, keys.at(number)[:]) {
 					return
 				}
 			}
@@ -85,15 +77,12 @@ func (l *Loader) Load(read func(rowlog.Put) error) (*Memory, error) {
 }
 
 // put passes over the keys that are forgotten, or that it has already.
-func (l *Loader) put(row uint64, value []byte) error {
-	if row>>numberBits >= uint64(len(l.lists)) || row%groupSize != 0 || len(value)%keySize != 1 || int(value[0])+len(value)/keySize > groupSize {
-		return fmt.Errorf("%w: bad refs", wire.ErrMalformed)
+func (l *Loader) put(row uint64, key []byte) error {
+	if row>>numberBits >= uint64(len(l.lists)) || len(key) != len(instruction.RefKey{}) {
+		return fmt.Errorf("%w: bad ref", wire.ErrMalformed)
 	}
-	list, number := l.lists[row>>numberBits], row%(1<<numberBits)+uint64(value[0])
-	for keys := value[1:]; len(keys) > 0; keys, number = keys[keySize:], number+1 {
-		if number == list.end {
-			list.addUnindexed(instruction.RefKey(keys))
-		}
+	if list := l.lists[row>>numberBits]; row%(1<<numberBits) == list.end {
+		list.addUnindexed(instruction.RefKey(key))
 	}
 	return nil
 }

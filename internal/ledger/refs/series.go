@@ -1,9 +1,9 @@
 package refs
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -26,11 +26,7 @@ func isRanked(name Name) bool {
 // The stem of "B2-004711-A" is "B2-".
 func stemOf(ref string) string {
 	var runs uint64 // Bit i says that a run of digits begins at byte i. Each pass below asks for one digit more.
-	i := len(ref) - 1
-	for ; i >= 7; i -= 8 {
-		runs = runs<<8 | digitsAmong(ref[i-7:i+1])
-	}
-	for ; i >= 0; i-- {
+	for i := len(ref) - 1; i >= 0; i-- {
 		runs = runs<<1 | (uint64(ref[i]-'0')-10)>>63 // A branch would be guessed wrongly all through a UUID.
 	}
 	if runs == 0 {
@@ -40,13 +36,6 @@ func stemOf(ref string) string {
 		runs &= runs >> 1
 	}
 	return ref[:bits.TrailingZeros64(runs)]
-}
-
-// digitsAmong has a bit for each of eight bytes that is a digit.
-func digitsAmong(eight string) uint64 {
-	const each, tops, gathering = 0x0101010101010101, 0x8080808080808080, 0x0102040810204080
-	values := binary.LittleEndian.Uint64([]byte(eight)) ^ '0'*each
-	return ^((values&^tops + (0x80-10)*each) | values) & tops >> 7 * gathering >> 56
 }
 
 // A series is the refs of one sender that have one length and one stem. Its high byte is the length, and its low byte
@@ -70,11 +59,9 @@ func (s *stems) ofLength(length int) []string {
 
 // seriesOf returns the series of a ranked ref. For a new stem that is the series which it would get.
 func (s *stems) seriesOf(ref string) series {
-	known, stem := s.ofLength(len(ref)), stemOf(ref)
-	for place, other := range known {
-		if len(other) == len(stem) && (stem == "" || other[0] == stem[0] && other == stem) { // Looking at one byte saves most calls.
-			return seriesAt(len(ref), place)
-		}
+	known := s.ofLength(len(ref))
+	if place := slices.Index(known, stemOf(ref)); place >= 0 {
+		return seriesAt(len(ref), place)
 	}
 	return seriesAt(len(ref), len(known))
 }
@@ -105,13 +92,7 @@ func (t *top) ref() []byte { return t.text[:t.series.length()] }
 type tops []top
 
 func (t tops) search(of series) (at int, found bool) {
-	for size := len(t); size > 1; size -= size / 2 { // This has no branch to guess wrongly.
-		at += size / 2 & ((int(t[at+size/2-1].series) - int(of)) >> 31)
-	}
-	if at < len(t) && t[at].series < of {
-		at++
-	}
-	return at, at < len(t) && t[at].series == of
+	return sort.Find(len(t), func(i int) int { return int(of) - int(t[i].series) })
 }
 
 // reaches reports whether a ref is at or below the top of its series.

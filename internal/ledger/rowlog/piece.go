@@ -100,7 +100,7 @@ func Pack(rows Rows) iter.Seq2[Span, []byte] {
 			} else if len(data) > PieceSize/32 && cap(data) < PieceSize {
 				data = append(make([]byte, 0, 1<<20), data...) // By itself it would grow in 14 more steps.
 			}
-			data = append(binary.AppendUvarint(wire.PushUvarint(data, key-keys.Last), uint64(len(value))), value...)
+			data = append(binary.AppendUvarint(binary.AppendUvarint(data, key-keys.Last), uint64(len(value))), value...)
 			if keys.Last = key; len(data) >= PieceSize {
 				if !yield(keys, data) {
 					return

@@ -49,10 +49,7 @@ func (u *Update) LocateBoth(p *Prepared) (from, to Place, refusal instruction.Ou
 	if p.Kind.IsPledging() {
 		return u.locatePledge(p)
 	}
-	seller, buyer := p.FromGuess.Member, p.ToGuess.Member
-	if !p.FromGuess.found || !p.ToGuess.found || u.Members.List[seller].Suspended || u.Members.List[buyer].Suspended {
-		seller, buyer, refusal = u.parties(p.From.Member, p.To.Member)
-	}
+	seller, buyer, refusal := u.parties(p.From.Member, p.To.Member)
 	if refusal == Unrefused {
 		from, refusal = u.find(seller, p.From.ID, &p.FromGuess)
 	}

@@ -31,8 +31,6 @@ const (
 	// settling as a trade, and has the two halves of its ref's key.
 	TimeReached
 	RefFailed
-	// Overtaken follows all that trades have moved ahead of the clock at one due time, the value.
-	Overtaken
 	eventKinds
 )
 

@@ -72,15 +72,10 @@ func (b *Book) set(p Position, quantity uint64) (before uint64) {
 		before = t[at].quantity()
 		b.remove(p.Account, at)
 	case quantity != 0:
-		b.open(p, quantity)
+		const spare = 1 // An account that has got one new position is likely to get another.
+		b.add(p.Account, 1, spare).put(cellOf(p.Asset, quantity))
 	}
 	return before
-}
-
-// open adds a position that the book doesn't have.
-func (b *Book) open(p Position, quantity uint64) {
-	const spare = 2 // An account that has got one new position is likely to get more.
-	b.add(p.Account, 1, spare).put(cellOf(p.Asset, quantity))
 }
 
 // add counts more positions for an account, and returns its table, which has room for them.

@@ -10,7 +10,6 @@ const (
 	NettingWork   = 16
 	EventWork     = 200
 	JudgeWork     = 500
-	SetWork       = 1500
 	SeekWork      = 600
 	AdmitWork     = 2500
 	LeafWork      = 1500
@@ -19,10 +18,9 @@ const (
 	TryWork       = 1000
 )
 
-// NightWork is added for a night's trade as it is admitted, and twice for each outcome. On a night all desks fetch receipts
-// at once, and leave execution only part of a core. Its trades may take longer, and transfers not. They are the dated ones in
-// spare room, and since a network may have none, all that are due as a day starts if those are over LeastNight.
-const NightWork, LeastNight = 9000, 1 << 17
+// SpareRoomWork is added for a dated trade in spare room, as it is admitted, and twice for each outcome. On a night all
+// desks fetch receipts at once, and leave execution only part of a core. Its trades may take longer, and transfers not.
+const SpareRoomWork = 9000
 
 // standardBudget is about a second, so that a closing block is done before the next height gives up on its proposers.
 const standardBudget, hurriedShare = 1_000_000_000, 16

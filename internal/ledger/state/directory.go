@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // Directory numbers one member's accounts in the order in which they were opened. A position names its account by that
@@ -163,6 +164,14 @@ func (d *Directory) Find(id string) (account uint64, open bool) {
 	}
 	slot, _ := d.slotOf(id)
 	return slot.account(), !slot.isEmpty()
+}
+
+// Prefetch asks for what Find will read.
+func (d *Directory) Prefetch(id string) {
+	if d.count > 0 {
+		at := d.home(nameOf(id).hash)
+		prefetch.Slice(d.slots[at:min(at+3, len(d.slots))])
+	}
 }
 
 // Add opens an account, unless it is open already, and returns its number. The identifier must be valid.

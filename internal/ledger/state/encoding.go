@@ -4,7 +4,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -143,24 +142,16 @@ func decodeBook(d *codec.Decoder, supplies []Supply, filler *bookFiller) *Book {
 	b := NewBook()
 	decodeAccounts(d, &b.Accounts)
 	var last Position
-	var room [3 * 64]uint64
-	for left, isFirst := d.Count(codec.Unlimited), true; left > 0; left -= len(room) / 3 {
-		words := room[:min(3*left, len(room))]
-		d.Words(words)
-		for i := 1; i < len(words) && words[i] < uint64(len(supplies)); i += 3 {
-			prefetch.Start(&supplies[words[i]])
+	for i := range d.Count(codec.Unlimited) {
+		account, asset, quantity := last.Account+d.Number(), d.Number(), d.Number()
+		next := Position{account, uint32(asset)}
+		known := account < uint64(b.Accounts.Size()) && asset < uint64(len(supplies))
+		if !known || quantity == 0 || quantity > MaxPosition || i > 0 && last.Compare(next) >= 0 {
+			d.Fail("bad position")
+			break
 		}
-		for ; len(words) >= 3; words, isFirst = words[3:], false {
-			account, asset, quantity := last.Account+words[0], words[1], words[2]
-			next := Position{account, uint32(asset)}
-			known := account < uint64(b.Accounts.Size()) && asset < uint64(len(supplies))
-			if !known || quantity == 0 || quantity > MaxPosition || !isFirst && last.Compare(next) >= 0 {
-				d.Fail("bad position")
-				return b
-			}
-			supplies[asset], last = supplies[asset].Plus(quantity), next
-			filler.add(b, Entry{next, quantity})
-		}
+		supplies[asset], last = supplies[asset].Plus(quantity), next
+		filler.add(b, Entry{next, quantity})
 	}
 	return b
 }

@@ -48,24 +48,9 @@ type Ref struct {
 // Emit adds a leaf of the instruction that has used a ref to the block.
 func (u *Update) Emit(leaf Leaf, key instruction.RefKey) {
 	if leaf.IsFirstOrLast() {
-		u.addPlace(&key)
+		u.Places = append(u.Places, Ref{key, u.Height, uint32(len(u.Leaves))})
 	}
-	u.addLeaf(leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress)
-}
-
-// addPlace and addLeaf write field by field. To copy a struct that has just been filled in, the processor would first wait
-// for all earlier writes, and some of those miss the cache.
-func (u *Update) addPlace(key *instruction.RefKey) {
-	u.Places = append(u.Places, Ref{})
-	place := &u.Places[len(u.Places)-1]
-	place.Key = *key
-	place.Height, place.Leaf = u.Height, uint32(len(u.Leaves))
-}
-
-func (u *Update) addLeaf(body []byte, source int32, outcome instruction.Outcome, progress *instruction.Progress) {
-	u.Leaves = append(u.Leaves, Leaf{})
-	leaf := &u.Leaves[len(u.Leaves)-1]
-	leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress = body, source, outcome, progress
+	u.Leaves = append(u.Leaves, leaf)
 }
 
 // Reported is what an instruction's handler returns when it has written the instruction's leaf itself.
@@ -97,10 +82,14 @@ func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, pro
 		source = u.Source
 	}
 	if source != Earlier || outcome.Ended() { // This is IsFirstOrLast, without a look at the body: it can't be proceeds.
-		u.addPlace(&open.Newest.Key)
+		u.Places = append(u.Places, Ref{})
+		place := &u.Places[len(u.Places)-1]
+		place.Key, place.Height, place.Leaf = open.Newest.Key, u.Height, uint32(len(u.Leaves))
 	}
 	open.Newest.Height, open.Newest.Leaf = u.Height, uint32(len(u.Leaves))
-	u.addLeaf(open.Body, source, outcome, progress)
+	u.Leaves = append(u.Leaves, Leaf{})
+	leaf := &u.Leaves[len(u.Leaves)-1]
+	leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress = open.Body, source, outcome, progress
 }
 
 // Said returns a progress as a leaf takes it, with the clock's time if the clock is at work.
@@ -108,7 +97,7 @@ func (u *Update) Said(progress instruction.Progress) *instruction.Progress {
 	if u.OnClock {
 		progress.Clock = u.Now
 	}
-	if progress.IsZero() {
+	if progress == (instruction.Progress{}) {
 		return nil
 	}
 	if len(u.said) == cap(u.said) {

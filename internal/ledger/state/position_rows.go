@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -26,7 +24,7 @@ func AppendQuantity(out []byte, quantity uint64) []byte {
 	if quantity == 0 {
 		return out
 	}
-	return wire.PushUvarint(out, quantity)
+	return binary.AppendUvarint(out, quantity)
 }
 
 // ReadQuantity is the reverse of AppendQuantity.
@@ -42,85 +40,49 @@ func ReadQuantity(value []byte) (uint64, error) {
 // ended as it began, so the rows also bring on a ledger that is at any of the blocks between.
 func WrittenPositions(logs []UndoLog) rowlog.Rows {
 	return func(yield func(uint64, []byte) bool) {
+		count := 0
+		for i := range logs {
+			count += len(logs[i].changes)
+		}
+		written := make([]figured, 0, count)
+		for i := range logs {
+			for _, c := range logs[i].changes {
+				written = append(written, figured{c.at, c.after})
+			}
+		}
+		written = sortedStably(written)
 		var room [binary.MaxVarintLen64]byte
-		var spare []figured
-		for _, written := range writtenByMember(logs) {
-			written = sortedStably(written, &spare)
-			for i, w := range written {
-				if (i+1 == len(written) || written[i+1].at != w.at) && !yield(uint64(w.at), AppendQuantity(room[:0], w.quantity)) {
-					return
-				}
+		for i, w := range written {
+			if (i+1 == count || written[i+1].at != w.at) && !yield(uint64(w.at), AppendQuantity(room[:0], w.quantity)) {
+				return
 			}
 		}
 	}
 }
 
-// writtenByMember deals the writes out, oldest first, so that each member's can be sorted within the processor's cache. Busy
-// positions are written thousands of times, and it leaves out most of the writes that a later one has replaced.
-func writtenByMember(logs []UndoLog) [][]figured {
-	const memberShift = AccountBits + AssetBits
-	members, count := 0, 0
-	for i := range logs {
-		members, count = max(members, len(logs[i].newest)), count+len(logs[i].changes)
-	}
-	ends := make([]int, members)
-	for i := range logs {
-		for _, c := range logs[i].changes {
-			ends[c.at>>memberShift]++
-		}
-	}
-	for member := 1; member < members; member++ {
-		ends[member] += ends[member-1]
-	}
-	starts, all := slices.Clone(ends), make([]figured, count)
-	// met has some of the figures that are written later, each plus one.
-	metBits := min(bits.Len(uint(count/8)), 15)
-	met := make([]Figure, 1<<metBits)
-	for i := range slices.Backward(logs) {
-		for _, c := range slices.Backward(logs[i].changes) {
-			start, slot, step := &starts[c.at>>memberShift], &met[hashtable.Scramble(uint64(c.at))>>(64-metBits)], 0
-			if *slot != c.at+1 { // This needs no jump, which the processor would often guess wrong.
-				step = 1
-			}
-			all[*start-1] = figured{c.at, c.after}
-			*start, *slot = *start-step, c.at+1
-		}
-	}
-	dealt := make([][]figured, members)
-	for member := range dealt {
-		dealt[member] = all[starts[member]:ends[member]]
-	}
-	return dealt
-}
-
-// sortedStably sorts by figure, in place or into the spare room, which it enlarges if it must. A radix sort takes a fifth of the
-// library's time.
-func sortedStably(all []figured, room *[]figured) []figured {
-	const digitBits, digits, assetMask = 10, 1 << 10, 1<<AssetBits - 1
-	if len(all) < digits/16 {
+// sortedStably sorts by figure. For a busy checkpoint's 400,000 a radix sort takes a fifth of the library's time.
+func sortedStably(all []figured) []figured {
+	const digitBits, digits = 11, 1 << 11
+	if len(all) < digits/8 {
 		slices.SortStableFunc(all, func(a, b figured) int { return cmp.Compare(a.at, b.at) })
 		return all
 	}
-	var differing Figure
+	var used Figure
 	for i := range all {
-		differing |= all[i].at ^ all[0].at
+		used |= all[i].at
 	}
-	// A rank is a figure without the asset's high bits, which are the same in all.
-	gap := uint(AssetBits-bits.Len64(uint64(differing&assetMask))) % 64
-	rank := func(at Figure) Figure { return at&^assetMask>>gap | at&(assetMask>>gap) }
-	*room = slices.Grow((*room)[:0], len(all))
-	spare := (*room)[:len(all)]
-	for shift := uint(0); shift < 64 && rank(differing)>>shift != 0; shift += digitBits {
+	spare := make([]figured, len(all))
+	for shift := 0; used>>shift != 0; shift += digitBits {
 		var next [digits]int32
 		for i := range all {
-			next[rank(all[i].at)>>shift%digits]++
+			next[all[i].at>>shift%digits]++
 		}
 		var sum int32
 		for digit, count := range &next {
 			next[digit], sum = sum, sum+count
 		}
 		for _, each := range all {
-			place := &next[rank(each.at)>>shift%digits]
+			place := &next[each.at>>shift%digits]
 			spare[*place] = each
 			*place++
 		}
@@ -142,7 +104,7 @@ func Overwritten(member uint32, within Span, logs []UndoLog) EarlierPositions {
 			}
 		}
 	}
-	return sortedStably(earlier, new([]figured))
+	return sortedStably(earlier)
 }
 
 // Overlay appends the entries as they were earlier, given the present ones.

@@ -39,13 +39,9 @@ func (u *Update) Balance(key PositionKey) uint64 {
 	return u.Usable(at, u.Read(&at))
 }
 
-// Write changes a position.
+// Write is the only way in which a block changes a position.
 func (u *Update) Write(at Place, quantity uint64) {
-	u.noteWritten(at, u.Books[at.Member].set(at.Position, quantity), quantity)
-}
-
-// noteWritten must follow every change that a block makes to a position.
-func (u *Update) noteWritten(at Place, before, quantity uint64) {
+	before := u.Books[at.Member].set(at.Position, quantity)
 	u.undo.record(at, before, quantity)
 	u.BondWatcher.PositionChanged(at, before, quantity)
 	if !u.noteChange(at.Figure(), int64(quantity-before)) && quantity > before {

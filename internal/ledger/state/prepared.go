@@ -18,8 +18,6 @@ type Prepared struct {
 	FromGuess, ToGuess guess
 	// OtherSide is a guess at the hash under which its other side waits, if it has one.
 	OtherSide uint64
-	// Name has its sender, its ref and OwnKey.
-	Name      refs.Name
 	refDigest hashqueue.Digest
 }
 
@@ -37,8 +35,8 @@ func Prepare(window []Prepared, bodies [][]byte, valid bool) {
 	}
 	q.Close()
 	for i := range window {
-		p := &window[i]
-		p.OwnKey = instruction.RefKey(p.refDigest[:])
-		p.Name.Sender, p.Name.Ref, p.Name.Key = p.Sender(), p.Ref, p.OwnKey
+		window[i].OwnKey = instruction.RefKey(window[i].refDigest[:])
 	}
 }
+
+func (p *Prepared) Name() refs.Name { return refs.Name{Sender: p.Sender(), Ref: p.Ref, Key: p.OwnKey} }

@@ -16,8 +16,6 @@ type leg struct {
 	from, to       Place
 	quantity       uint64
 	source, target uint64
-	// sourceCell and targetCell are where those are kept, if they stay there. They last until a position comes or goes.
-	sourceCell, targetCell *cell
 }
 
 func legOf(asset uint32, from, to Place) leg {
@@ -53,11 +51,8 @@ type Exchange struct {
 
 // cashLeg returns the leg of an exchange's cash, without its quantities.
 func (u *Update) cashLeg(e *Exchange) leg {
-	return legOf(u.Assets.Index(e.Cash), e.payer().Place(), e.payee().Place())
+	return legOf(u.Assets.Index(e.Cash), e.BuyersCash.For(e.Buyer.Party()).Place(), e.SellersCash.For(e.Seller.Party()).Place())
 }
-
-func (e *Exchange) payer() Party { return e.BuyersCash.For(e.Buyer.Party()) }
-func (e *Exchange) payee() Party { return e.SellersCash.For(e.Seller.Party()) }
 
 // Transfer carries out a plain transfer.
 func (u *Update) Transfer(p *Prepared, body []byte) instruction.Outcome {
@@ -79,8 +74,7 @@ func (u *Update) TransferBetween(p *Prepared, body []byte, seller, buyer Place) 
 	if u.SessionOf(0, p.Amount > 0).Due != 0 {
 		return instruction.MissedCutOff
 	}
-	var e Exchange
-	e.Kind, e.Seller, e.Buyer, e.Bond, e.Cash, e.Quantity, e.Amount = p.Kind, seller, buyer, p.Bond, p.Cash, p.Quantity, p.Amount
+	e := Exchange{Kind: p.Kind, Seller: seller, Buyer: buyer, Bond: p.Bond, Cash: p.Cash, Movement: instruction.Movement{Quantity: p.Quantity, Amount: p.Amount}}
 	if p.Kind == instruction.DVP && (u.CashAccounts.Len() > 0 || u.OnClock) {
 		e.SellersCash, e.BuyersCash = u.CashAccountOf(seller.Party()), u.CashAccountOf(buyer.Party())
 	}
@@ -97,7 +91,8 @@ func (u *Update) Settle(e *Exchange) instruction.Outcome {
 	var securities, cash leg
 	seller, buyer := e.Seller, e.Buyer
 	if e.Quantity > 0 {
-		u.plan(&securities, e.Bond, seller.Party(), buyer.Party(), e.Quantity)
+		securities = legOf(u.Assets.Index(e.Bond), seller, buyer)
+		u.plan(&securities, e.Quantity)
 	}
 	if e.Quantity > 0 && u.BondWatcher.IsFrozen(securities.from.Asset) {
 		return instruction.BeingRepaid
@@ -106,7 +101,8 @@ func (u *Update) Settle(e *Exchange) instruction.Outcome {
 		return instruction.ShortOfSecurities
 	}
 	if e.Amount > 0 {
-		u.plan(&cash, e.Cash, e.payer(), e.payee(), e.Amount)
+		cash = u.cashLeg(e)
+		u.plan(&cash, e.Amount)
 		if u.Usable(cash.from, cash.source) < e.Amount {
 			return instruction.ShortOfCash
 		}
@@ -118,25 +114,18 @@ func (u *Update) Settle(e *Exchange) instruction.Outcome {
 		return refusal
 	}
 	// Both legs count together: within one member, each may open a position.
-	if !u.HasRoom(seller.Member, securities.growth(seller.Member)+cash.growth(seller.Member)) ||
-		!u.HasRoom(buyer.Member, securities.growth(buyer.Member)+cash.growth(buyer.Member)) {
-		return instruction.LimitReached
+	for _, member := range [...]uint32{seller.Member, buyer.Member} {
+		if !u.HasRoom(member, securities.growth(member)+cash.growth(member)) {
+			return instruction.LimitReached
+		}
 	}
-	securities.moveInPlace()
-	cash.moveInPlace()
 	u.move(&securities)
 	u.move(&cash)
 	return instruction.Settled
 }
 
-func (u *Update) plan(l *leg, code uint64, from, to Party, quantity uint64) {
-	asset := u.Assets.Index(code)
-	l.from, l.to, l.quantity = Place{from.Member, Position{from.Account, asset}}, Place{to.Member, Position{to.Account, asset}}, quantity
-	l.sourceCell, l.source = u.Books[from.Member].table(from.Account).locate(asset)
-	l.targetCell, l.target = u.Books[to.Member].table(to.Account).locate(asset)
-	if l.source == quantity {
-		l.sourceCell = nil
-	}
+func (u *Update) plan(l *leg, quantity uint64) {
+	l.quantity, l.source, l.target = quantity, u.Read(&l.from), u.Read(&l.to)
 }
 
 // moves reports whether a leg is between two different positions. An account that delivers to itself must hold the
@@ -164,26 +153,9 @@ func (u *Update) HasRoom(member uint32, growth int) bool {
 	return growth <= 0 || u.Books[member].Size+growth <= u.Limits.Positions+u.Members.List[member].ExtraRoom
 }
 
-// moveInPlace changes the positions that neither come nor go. Then move must do the rest.
-func (l *leg) moveInPlace() {
-	if l.sourceCell != nil && l.moves() {
-		l.sourceCell.setQuantity(l.source - l.quantity)
-	}
-	if l.targetCell != nil && l.moves() {
-		l.targetCell.setQuantity(l.target + l.quantity)
-	}
-}
-
 func (u *Update) move(l *leg) {
-	if !l.moves() {
-		return
+	if l.moves() {
+		u.Write(l.from, l.source-l.quantity)
+		u.Write(l.to, l.target+l.quantity)
 	}
-	if l.sourceCell == nil {
-		u.Books[l.from.Member].set(l.from.Position, 0)
-	}
-	if l.targetCell == nil {
-		u.Books[l.to.Member].open(l.to.Position, l.quantity)
-	}
-	u.noteWritten(l.from, l.source, l.source-l.quantity)
-	u.noteWritten(l.to, l.target, l.target+l.quantity)
 }

@@ -23,8 +23,6 @@ func (c cell) isEmpty() bool    { return c.key == 0 }
 func (c cell) asset() uint32    { return c.key - 1 }
 func (c cell) quantity() uint64 { return uint64(c.high)<<32 | uint64(c.low) }
 
-func (c *cell) setQuantity(quantity uint64) { c.low, c.high = uint32(quantity), uint32(quantity>>32) }
-
 // sizeFor returns the size of a new table for so many positions.
 func sizeFor(count int) int {
 	if count <= listSize {
@@ -63,17 +61,11 @@ func (t table) find(asset uint32) (at int, found bool) {
 	return at, false
 }
 
-// locate returns an asset's cell, or nil, and its quantity.
-func (t table) locate(asset uint32) (*cell, uint64) {
-	if at, found := t.find(asset); found {
-		return &t[at], t[at].quantity()
-	}
-	return nil, 0
-}
-
 func (t table) get(asset uint32) uint64 {
-	_, quantity := t.locate(asset)
-	return quantity
+	if at, found := t.find(asset); found {
+		return t[at].quantity()
+	}
+	return 0
 }
 
 func (t table) put(c cell) {

@@ -75,6 +75,3 @@ func (u *UndoLog) RevertAccounts(member uint32, accounts *Directory) {
 func (u *UndoLog) HasWritten(member uint32) bool {
 	return int(member) < len(u.newest) && u.newest[member] != 0
 }
-
-// Unshare lets the log grow while a copy of it is being read for Overwritten.
-func (u *UndoLog) Unshare() { u.newest = slices.Clone(u.newest) }

@@ -25,9 +25,6 @@ type risks struct {
 	sweeps       int
 	// turns are the instructions that await their turn, if the member has signed them or a side that they match.
 	turns int
-	// undated are the trades that it has sent, and that may yet come to await a due time: those on hold, and repos that
-	// have not opened.
-	undated int
 }
 
 func (t *trade) isOwed() bool {
@@ -45,14 +42,7 @@ func (t *trade) owing(yield func(movement) bool) {
 			return
 		}
 	}
-	// With its interest owed from the start, a repo's opening lowers no position's surplus.
-	if closing := t.extra().repo.Amount; !t.closing && closing > t.whole.Amount {
-		cash := t.legs()[1]
-		yield(movement{cash.to, cash.from, min(closing-t.whole.Amount, maxNetted)})
-	}
 }
-
-func (t *trade) mayGetADate() bool { return t != nil && (t.held != 0 || t.isRepo() && !t.closing) }
 
 // mayClaimBoth reports whether netting may keep both legs for a part of the trade, beside the trade itself.
 func (t *trade) mayClaimBoth() bool { return t.wishes.parts != 0 && t.bond != 0 && t.cash != 0 }
@@ -72,12 +62,6 @@ func owesAlike(old, next *trade) bool {
 }
 
 func (d *debts) replace(old, next *trade) {
-	if old.mayGetADate() {
-		d.risksOf(old.sides[0].Sender).undated--
-	}
-	if next.mayGetADate() {
-		d.risksOf(next.sides[0].Sender).undated++
-	}
 	if owesAlike(old, next) {
 		return
 	}

@@ -57,7 +57,7 @@ func (x *Run) awaitedBy(group []*trade) []*trade {
 	for i := 0; i < len(all); i++ {
 		for _, l := range all[i].extra().links {
 			x.Charge(state.SeekWork)
-			if next, open := x.register.findEntered(l.key); next != nil && open != next.request && !isAmong(all, l.key) {
+			if next, open := x.register.findEntered(l.key); next != nil && open != next.request && !isAmong(group, l.key) && !slices.Contains(all, next) {
 				all = append(all, next)
 			}
 		}

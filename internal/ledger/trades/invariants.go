@@ -24,8 +24,7 @@ func (x *Run) CheckInvariants() {
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
 		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
-	for _, each := range x.register.byNumber.All() {
-		t := each.trade()
+	for _, t := range x.register.byNumber.All() {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
 		for leg := range t.owing {
 			kept, made := &q.debts, &rebuilt.debts
@@ -37,8 +36,7 @@ func (x *Run) CheckInvariants() {
 		return
 	}
 	invariant.Check(x.register.notices.Len() == 0, "the clock is done, but has notices to pass on")
-	for _, each := range x.register.byNumber.All() {
-		t := each.trade()
+	for _, t := range x.register.byNumber.All() {
 		invariant.Check(!x.isOverdue(t) && t.deferredTo == 0 && !x.register.filingOf(t).admitted, "the clock is done, but owes trade %d an outcome", t.number)
 	}
 	for key := range q.short.All() {

@@ -9,9 +9,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 )
 
 // A checkpoint has none of the indexes. They are made afresh for a new ledger, and brought on for one that skips ahead.
@@ -33,10 +33,10 @@ func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*
 			err = cmp.Or(decode(rows[:half]), <-done)
 		}
 		for _, row := range rows {
-			if row.record == (record{}) {
+			if row.trade == nil {
 				r.byNumber.Remove([1]uint64{row.number})
 			} else {
-				r.byNumber.Put([1]uint64{row.number}, row.record)
+				r.byNumber.Put([1]uint64{row.number}, row.trade)
 			}
 		}
 		rows, data = rows[:0], data[:0]
@@ -55,47 +55,34 @@ func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*
 type loadingRow struct {
 	number      uint64
 	start, size int
-	record      record
+	trade       *trade
 }
 
-func (d *registerDecoder) rows(rows []loadingRow, data []byte, numbered uint64) error {
-	var trades [16]trade
-	var digests [len(trades)][2]hashqueue.Digest
-	d.Decoder, d.hashes = new(codec.Decoder), hashqueue.New()
-	defer d.hashes.Close()
-	for some := range slices.Chunk(rows, len(trades)) {
-		for i, row := range some {
-			if row.size == 0 {
-				continue
-			}
-			if *d.Decoder = codec.DecoderOf(data[row.start:][:row.size]); row.number == 0 || row.number > min(numbered, 1<<numberBits-1) {
+func (d *registerDecoder) rows(rows []loadingRow, data []byte, numbered uint64) (err error) {
+	const ahead = 2
+	d.Decoder = new(codec.Decoder)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if later := rows[min(i+ahead, len(rows)-1)]; later.size > 0 {
+			d.prefetchAccounts(data[later.start:][:later.size])
+		}
+		if row := &rows[i]; row.size > 0 {
+			if *d.Decoder = codec.DecoderOf(data[row.start:][:row.size]); row.number == 0 || row.number > numbered {
 				d.Fail("an open trade has a number that was never given")
 			}
-			if d.trade(&trades[i], row.number, &digests[i]); d.Finish() != nil {
-				return d.Err
-			}
-		}
-		d.hashes.Flush()
-		for i := range some {
-			if some[i].size > 0 {
-				some[i].record = loadedRecord(&trades[i], &digests[i])
-			}
+			row.trade, err = d.trade(row.number), d.Finish()
 		}
 	}
-	return nil
+	return err
 }
 
-// loadedRecord finishes a trade that has been decoded. The record shares no memory with it.
-func loadedRecord(t *trade, digests *[2]hashqueue.Digest) record {
-	for i := range t.instructions() {
-		if t.sides[i].Newest.Key = instruction.RefKey(digests[i][:]); !t.isIdle() {
-			t.sides[i].Body = slices.Clone(t.sides[i].Body)
+// prefetchAccounts takes a row, whose first body follows the count of its sides and that body's length.
+func (d *registerDecoder) prefetchAccounts(row []byte) {
+	_, size := codec.Uvarint(row[1:])
+	for _, account := range instruction.AccountsOf(row[1+max(size, 0):]) {
+		if member, known := d.members.Index(account.Member); known {
+			d.books[member].Accounts.Prefetch(account.ID)
 		}
 	}
-	if !t.isIdle() {
-		t = new(*t)
-	}
-	return recordOf(t)
 }
 
 // Index makes the totals and indexes of a register that has been loaded whole, and returns its queues.
@@ -107,13 +94,11 @@ func (r *Register) Index(beside func(func())) *Queues {
 		beside(func() { queues <- QueuesOf(&frozen) })
 	}
 	var sizes []int
-	for some := range r.inBatches() {
-		for _, t := range some {
-			r.count(t, 1)
-			for _, member := range t.members {
-				sizes = append(sizes, make([]int, max(int(member)+1-len(sizes), 0))...)
-				sizes[member]++
-			}
+	for _, t := range r.byNumber.All() {
+		r.count(t, 1)
+		for _, member := range t.members {
+			sizes = append(sizes, make([]int, max(int(member)+1-len(sizes), 0))...)
+			sizes[member]++
 		}
 	}
 	for _, size := range sizes {
@@ -127,23 +112,20 @@ func (r *Register) Index(beside func(func())) *Queues {
 func QueuesOf(r *Register) *Queues {
 	q := &Queues{alarms: alarms{newest: r.numbered}}
 	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
-	q.debts.owed = hashtable.New(r.Len() * 3 / 2) // About half of all trades have two legs.
-	for some := range r.inBatches() {
-		for _, t := range some {
-			q.debts.assets.Prefetch(t.bond)
+	all := r.all()
+	q.debts.owed = hashtable.New(len(all) * 3 / 2) // About half of all trades have two legs.
+	for i, t := range all {
+		if i+2*stepsApart < len(all) {
+			prefetch.Whole(all[i+2*stepsApart])
+			q.debts.prefetch(all[i+stepsApart])
 		}
-		for _, t := range some {
-			q.debts.prefetch(t)
+		f := r.filingOf(t)
+		keys := f.keys()
+		if q.replaceInRest(filing{}, f, &queueKeys{}, &keys); keys.short != (shortKey{}) {
+			short = append(short, keys.short)
 		}
-		for _, t := range some {
-			f := r.filingOf(t)
-			keys := f.keys()
-			if q.replaceInRest(filing{}, f, &queueKeys{}, &keys); keys.short != (shortKey{}) {
-				short = append(short, keys.short)
-			}
-			if keys.otherLeg != (otherLegKey{}) {
-				otherLegs = append(otherLegs, keys.otherLeg)
-			}
+		if keys.otherLeg != (otherLegKey{}) {
+			otherLegs = append(otherLegs, keys.otherLeg)
 		}
 	}
 	if q.short, q.otherLegs = btree.SetOf(short), btree.SetOf(otherLegs); len(short) > 0 {
@@ -162,7 +144,7 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 	loaded := r.byNumber
 	q.recent = recentIndex{}
 	var numbers []uint64
-	for _, later := range [...]*btree.Tree[[1]uint64, record]{&tip.byNumber, &loaded} {
+	for _, later := range [...]*btree.Tree[[1]uint64, *trade]{&tip.byNumber, &loaded} {
 		for key := range btree.Changes(&base.byNumber, later) {
 			numbers = append(numbers, key[0])
 		}
@@ -173,7 +155,7 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 		r.ownShare(uint32(member)).open, r.shares[member].borrowed = s.open, s.borrowed
 	}
 	for _, number := range slices.Compact(numbers) {
-		old, next := tip.trade(number), loaded.Get([1]uint64{number}).trade()
+		old, next := tip.trade(number), loaded.Get([1]uint64{number})
 		r.replace(old, next)
 		q.replace(tip.filingOf(old), r.filingOf(next))
 	}

@@ -22,8 +22,7 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	if refusal != state.Unrefused {
 		return refusal
 	}
-	var t trade
-	t.fill(&p.Instruction, body, &state.Ref{Key: p.OwnKey}, from.Party(), to.Party(), &x.Calendar)
+	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, state.Party{Member: from.Member, Account: from.Account}, state.Party{Member: to.Member, Account: to.Account}, x.Calendar)
 	t.addTaker(&p.Instruction, x.Members)
 	if max(t.due, x.Now) > t.giveUp {
 		return instruction.Lapsed
@@ -49,7 +48,7 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	full := other == nil && waiting == nil && !x.findRoom(t)
 	switch {
 	case other != nil:
-		t.join(other)
+		*t = joined(t, other)
 		t.step, t.borrowed = 0, other.borrowed
 	case p.Kind.OneSided():
 		t.step = instruction.Unmatched
@@ -70,7 +69,7 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 		return instruction.TooManyOpen
 	}
 	t.followed = t.followed || t.isGrouped()
-	x.firstDay.set(t, max(t.due, x.Now), &x.Calendar)
+	t.setDay(x.Calendar.DateAt(max(t.due, x.Now)), x.Calendar)
 	outcome, moved := x.advance(t)
 	switch {
 	case waiting != nil && other != nil:
@@ -112,12 +111,12 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 	if !oneSided {
 		return nil
 	}
-	like := x.queues.unmatched.byTerms.Get(hashOfTerms(own.mandatory(side)))
-	if t := like.first; t != nil && t.isOtherSideOf(own, side) && x.isLive(t) {
+	first := own.matchKey(side)
+	like := x.queues.unmatched.like(first)
+	if t := like.first; t != nil && t.hasTerms(own.wanted(first, t.optional.given())) && x.isLive(t) {
 		best = x.ifTolerated(t, in)
 	}
 	for group := termSet(0); group <= allTerms && like.others > 0; group++ {
-		first := own.matchKey(side)
 		next, found := x.queues.unmatched.others.Seek(first.in(group, 0))
 		if !found || next.mandatory() != first.mandatory() {
 			break

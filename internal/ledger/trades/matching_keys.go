@@ -33,15 +33,14 @@ const (
 // optionalTerms has a digest of each term, or zero for one that is not given.
 type optionalTerms [optionalCount]uint64
 
-func (o *optionalTerms) set(m *instruction.Matching) {
-	digest := func(term string, index int) uint64 {
-		if term == "" {
-			return 0
+func optionalTermsOf(matching instruction.Matching) (digests optionalTerms) {
+	for i, term := range matching.Terms() {
+		if term != "" {
+			// Turning each differently keeps two equal terms from cancelling out in a combined digest.
+			digests[i] = max(bits.RotateLeft64(xxhash.Sum64String(term), 21*i)>>optionalCount, 1)
 		}
-		// Turning each differently keeps two equal terms from cancelling out in a combined digest.
-		return max(bits.RotateLeft64(xxhash.Sum64String(term), 21*index)>>optionalCount, 1)
 	}
-	o[0], o[1], o[2] = digest(m.CommonRef, 0), digest(m.FromClient, 1), digest(m.ToClient, 2)
+	return digests
 }
 
 func (o *optionalTerms) given() (terms termSet) {
@@ -68,22 +67,22 @@ type matchKey [8]uint64
 
 // matchKey returns the first possible key of one side of this trade.
 func (t *trade) matchKey(side instruction.Kind) matchKey {
-	seller, buyer, bond, quantity, due := t.mandatory(side)
-	return matchKey{seller, buyer, bond, quantity, due}
+	return mandatoryTerms{side, t.seller, t.buyer, t.bond, t.cash, t.whole.Quantity, t.traded, t.matchedTimes()}.key()
 }
 
-// mandatory packs the terms that two sides must share, with the kind of one of them. Unlike a key's, these words stay in
-// registers.
-func (t *trade) mandatory(side instruction.Kind) (seller, buyer, bond, quantity, due uint64) {
-	return sellersWord(t.seller, t.cash, side), buyersWord(t.buyer, t.traded), t.bond, t.whole.Quantity, uint64(t.matchedTimes())
+// mandatoryTerms are those that two sides must share, with the kind of one of them.
+type mandatoryTerms struct {
+	side                 instruction.Kind
+	seller, buyer        state.Party
+	bond, cash, quantity uint64
+	traded               uint32
+	due                  int64
 }
 
-// A party takes 40 bits, a currency 16 and a date 22.
-func sellersWord(seller state.Party, cash uint64, side instruction.Kind) uint64 {
-	return seller.Word()<<24 | cash<<8 | uint64(side)
+func (m mandatoryTerms) key() matchKey {
+	// A party takes 40 bits, a currency 16 and a date 22.
+	return matchKey{m.seller.Word()<<24 | m.cash<<8 | uint64(m.side), m.buyer.Word()<<24 | uint64(m.traded), m.bond, m.quantity, uint64(m.due)}
 }
-
-func buyersWord(buyer state.Party, traded uint32) uint64 { return buyer.Word()<<24 | uint64(traded) }
 
 // matchKeys yields all the keys of an unmatched trade.
 func (t *trade) matchKeys(yield func(matchKey) bool) {
@@ -100,18 +99,14 @@ func (t *trade) wanted(first matchKey, group termSet) matchKey {
 	return first.in(group, t.optional.digest(group)).with(t.whole.Amount, 0)
 }
 
-// isOtherSideOf reports whether one of an unmatched trade's keys has the terms that another wants of that side.
-func (t *trade) isOtherSideOf(own *trade, side instruction.Kind) bool {
-	seller, buyer, bond, quantity, due := t.mandatory(t.kind)
-	if a, b, c, d, e := own.mandatory(side); a != seller || b != buyer || c != bond || d != quantity || e != due {
-		return false
-	}
-	group := t.optional.given()
-	for subset, wanted := group, own.optional.digest(group); ; subset = (subset - 1) & group {
-		if isWanted := t.optional.digest(subset) == wanted; isWanted || subset == 0 {
-			return isWanted
+// hasTerms reports whether one of an unmatched trade's keys has the wanted terms.
+func (t *trade) hasTerms(wanted matchKey) bool {
+	for key := range t.matchKeys {
+		if key.terms() == wanted.terms() {
+			return true
 		}
 	}
+	return false
 }
 
 func (k matchKey) mandatory() [5]uint64 { return [5]uint64(k[:5]) }

@@ -117,15 +117,11 @@ func (x *Run) Step() bool {
 	switch r.phase {
 	case judging:
 		if !x.judgeNext() {
-			r.phase = settlingFunded
-			x.orderFunded()
+			r.phase, r.funded = settlingFunded, inRounds(r.funded)
 		}
 	case settlingFunded:
-		if len(r.funded) > 0 {
-			return x.settleNextFunded()
-		}
-		if x.endMoment(); !r.wasOvertakenAt(x.Now) {
-			r.ofSmall = nil
+		if !x.settleNextFunded() {
+			x.endMoment()
 		}
 	case lapsing:
 		if x.ringNextAlarm() {
@@ -213,7 +209,7 @@ func (x *Run) admitNext() bool {
 	case t.hasLinks():
 		x.consider(t, false)
 	default:
-		x.Charge(state.AdmitWork + x.register.surcharge(t))
+		x.Charge(state.AdmitWork + t.surcharge())
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})
 		x.register.stir(t.lacks(), t.priority)

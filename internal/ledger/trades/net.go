@@ -112,7 +112,7 @@ func (x *Run) bookTogether(settled iter.Seq[*trade], netted bool) {
 			requests, t.request = append(requests, *t.request), nil
 		}
 		outcome, progress := x.book(t, t.remaining())
-		progress.Netted, progress.Clock = netted, x.Now
+		progress.Netted = netted
 		x.report(old, t, outcome, progress)
 	}
 	for _, request := range requests {

@@ -41,8 +41,6 @@ type Queues struct {
 	recent   recentIndex
 	// untried has the numbers of the trades that are: see isUntried.
 	untried btree.Set[[1]uint64]
-	// spare is memory for a block's log.
-	spare []replacement
 }
 
 // pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
@@ -95,9 +93,6 @@ func (x *Run) replace(old, next *trade) {
 
 func (x *Run) refile(old, next filing) {
 	x.queues.replace(old, next)
-	if x.log.replacements == nil && cap(x.Leaves) > 0 { // A block without instructions leaves it to the next.
-		x.log.replacements, x.queues.spare = x.queues.spare, nil
-	}
 	x.log.replacements = append(withRoom(x.log.replacements), replacement{old, next})
 }
 
@@ -108,15 +103,6 @@ func withRoom[T any](list []T) []T {
 	}
 	prefetch.Beyond(list)
 	return list
-}
-
-// Recycle empties a log that is no longer needed, and keeps its memory for a later block, unless little of that was used.
-func (q *Queues) Recycle(undo *UndoLog) {
-	if used := undo.replacements; cap(used) > cap(q.spare) && 8*len(used) > cap(used) {
-		clear(used)
-		q.spare = used[:0]
-	}
-	*undo = UndoLog{}
 }
 
 // Revert undoes a block. The passed keys come back first, since some may be of trades that the block itself entered.
@@ -144,7 +130,7 @@ func (f filing) keys() (keys queueKeys) {
 	case f.trade == nil || f.deferredTo != 0:
 		return keys
 	case f.step != instruction.AwaitingDate:
-		keys.alarm = f.alarm()
+		keys.alarm = alarmKey{uint64(min(cmp.Or(f.wakes, max(f.lapse+1, 0)), cmp.Or(f.cutOff, math.MaxInt64))), f.number}
 	case !f.admitted:
 		return queueKeys{dated: f.datedKey()}
 	}
@@ -164,24 +150,7 @@ func (f filing) keys() (keys queueKeys) {
 	return keys
 }
 
-func (f filing) alarm() alarmKey {
-	if f.trade == nil {
-		return alarmKey{}
-	}
-	return alarmKey{uint64(min(cmp.Or(f.wakes, max(f.lapse+1, 0)), cmp.Or(f.cutOff, math.MaxInt64))), f.number}
-}
-
-// hasOnlyAnAlarm holds for no trade at all, and for a side that awaits its match. Most changes are between those two.
-func (f filing) hasOnlyAnAlarm() bool {
-	return f.trade == nil || f.deferredTo == 0 && f.step != instruction.AwaitingDate && !f.fresh && f.lacking == 0
-}
-
 func (q *Queues) replace(old, next filing) {
-	if old.hasOnlyAnAlarm() && next.hasOnlyAnAlarm() {
-		q.alarms.rekey(old.alarm(), next.alarm())
-		q.replaceUnkeyed(old.trade, next.trade, false, false)
-		return
-	}
 	was, is := old.keys(), next.keys()
 	rekey(&q.otherLegs, was.otherLeg, is.otherLeg)
 	if rekey(&q.short, was.short, is.short) {
@@ -199,19 +168,14 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	if vacate(&q.dated, was.dated, is.dated) {
 		q.dated.Put(is.dated, datedTrade{next.trade, next.lapse, next.sides[0].Sender})
 	}
-	q.replaceUnkeyed(old.trade, next.trade, was.short != shortKey{}, is.short != shortKey{})
-}
-
-// replaceUnkeyed is replace for what needs no queueKeys.
-func (q *Queues) replaceUnkeyed(old, next *trade, wasQueued, isQueued bool) {
-	q.debts.replace(old, next)
-	q.count(old, wasQueued, -1)
-	q.count(next, isQueued, 1)
-	if old != nil && old.step == instruction.Unmatched {
-		q.unmatched.remove(old)
+	q.debts.replace(old.trade, next.trade)
+	q.count(old.trade, was.short, -1)
+	q.count(next.trade, is.short, 1)
+	if old.trade != nil && old.step == instruction.Unmatched {
+		q.unmatched.remove(old.trade)
 	}
-	if next != nil && next.step == instruction.Unmatched {
-		q.unmatched.add(next)
+	if next.trade != nil && next.step == instruction.Unmatched {
+		q.unmatched.add(next.trade)
 	}
 }
 
@@ -233,7 +197,7 @@ func rekey[Key btree.Words](index *btree.Set[Key], old, next Key) bool {
 	return added
 }
 
-func (q *Queues) count(t *trade, isQueued bool, change int) {
+func (q *Queues) count(t *trade, queued shortKey, change int) {
 	if t != nil {
 		q.links.count(t, change)
 	}
@@ -246,7 +210,7 @@ func (q *Queues) count(t *trade, isQueued bool, change int) {
 	case t.isUntried():
 		q.untried.Remove([1]uint64{t.number})
 	}
-	if isQueued && t.priority > instruction.Normal {
+	if queued != (shortKey{}) && t.priority > instruction.Normal {
 		q.urgent += change
 	}
 	if t != nil && t.isUnagreed() {

@@ -2,7 +2,6 @@ package trades
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -23,32 +22,17 @@ type settlement struct {
 	since int64
 }
 
-const settlementsPerChunk = 1024
-
-// recent lists them. Successive versions share chunks, in which a block only ever writes beyond its parent's end.
+// recent lists them. Successive versions share an array, in which a block only ever writes beyond its parent's.
 type recent struct {
-	// chunks begins with that of the first.
-	chunks []*[settlementsPerChunk]settlement
-	// first and end count from when the ledger was opened or restored.
-	first, end int
-}
-
-func (r *recent) at(number int) *settlement {
-	return &r.chunks[number/settlementsPerChunk-r.first/settlementsPerChunk][number%settlementsPerChunk]
-}
-
-func (r *recent) add(s settlement) {
-	if r.end%settlementsPerChunk == 0 {
-		r.chunks = append(r.chunks, new([settlementsPerChunk]settlement))
-	}
-	*r.at(r.end) = s
-	r.end++
+	settlements []settlement
+	// forgotten counts those that have left the list since the ledger was opened or restored.
+	forgotten int
 }
 
 // A recentIndex has their times by word. Only a link brings it up to date, so a transfer pays nothing for it.
 type recentIndex struct {
 	since hashtable.Map[int64]
-	// next counts as recent.first does.
+	// next counts as recent.forgotten does.
 	next int
 }
 
@@ -65,41 +49,36 @@ func (x *Run) notePlain(p *state.Prepared, outcome instruction.Outcome) instruct
 }
 
 func (x *Run) noteSettlement(key instruction.RefKey, user uint64, since int64) {
-	if x.Now-since <= recentTime {
-		x.register.recent.add(settlement{wordOf(key) + user, since})
+	if r := &x.register.recent; x.Now-since <= recentTime {
+		r.settlements = append(withRoom(r.settlements), settlement{wordOf(key) + user, since})
 	}
 }
 
 // ForgetSettlements goes by the clock, which may yet carry out instructions as of its own time.
 func (x *Run) ForgetSettlements() {
 	r := &x.register.recent
-	first := r.first
-	for first < r.end && x.Clock-r.at(first).since > recentTime {
-		first++
+	for len(r.settlements) > 0 && x.Clock-r.settlements[0].since > recentTime {
+		r.settlements, r.forgotten = r.settlements[1:], r.forgotten+1
 	}
-	if passed := first/settlementsPerChunk - r.first/settlementsPerChunk; passed > 0 {
-		r.chunks = slices.Clone(r.chunks[passed:])
-	}
-	r.first = first
 }
 
 func (x *Run) hasJustSettled(key instruction.RefKey, user uint64) bool {
 	r, index := &x.register.recent, &x.queues.recent
-	if index.next < r.first || index.since.Len() > 2*(r.end-r.first) {
-		*index = recentIndex{next: r.first}
+	if index.next < r.forgotten || index.since.Len() > 2*len(r.settlements) {
+		*index = recentIndex{next: r.forgotten}
 	}
-	for ; index.next < r.end; index.next++ {
-		index.since.Set(r.at(index.next).word, r.at(index.next).since)
+	for _, s := range r.settlements[index.next-r.forgotten:] {
+		index.since.Set(s.word, s.since)
 	}
+	index.next = r.forgotten + len(r.settlements)
 	return x.Now-index.since.Get(wordOf(key)+user) <= recentTime
 }
 
 func (r *recent) encode(e codec.Encoder) {
-	e.Number(r.end - r.first)
+	e.Number(len(r.settlements))
 	var word [8]byte
 	var before int64
-	for number := r.first; number < r.end; number++ {
-		s := r.at(number)
+	for _, s := range r.settlements {
 		binary.BigEndian.PutUint64(word[:], s.word)
 		e.Write(word[:])
 		e.Numbers(uint64(s.since ^ before)) // Times that are near differ in their last bits.
@@ -112,6 +91,6 @@ func (r *recent) decode(d *codec.Decoder) {
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		s.word = binary.BigEndian.Uint64(d.Borrow(8))
 		s.since ^= int64(d.Number())
-		r.add(s)
+		r.settlements = append(r.settlements, s)
 	}
 }

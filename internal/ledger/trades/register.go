@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -16,8 +15,7 @@ import (
 // Each block that changes the register has its own version. Only byNumber points to trades, and the other indexes name
 // them by number. A seek then follows no pointers, and the garbage collector has one tree to scan.
 type Register struct {
-	byNumber btree.Tree[[1]uint64, record]
-	removals removals
+	byNumber btree.Tree[[1]uint64, *trade]
 	byRef    *refIndex
 	byMember [][]uint64 // by member index; it may be shorter than the members
 	// refs counts the open instructions, the Cancels included, and borrowed the trades in spare room.
@@ -41,12 +39,6 @@ type Register struct {
 	// before noCallBefore.
 	judged       datedKey
 	noCallBefore int64
-	// night is the last start of a day that was the due time of over state.LeastNight trades.
-	night int64
-	// ofSmall has the numbers of the small members' trades at the judged due time, while any may yet settle in a funded set.
-	ofSmall []uint64
-	// overtaken counts the trades that have settled ahead of the clock, by due time and sender.
-	overtaken btree.Tree[[2]uint64, int]
 	// lastCycle is the time of the last regular cycle. nextSweep is the earliest time for the next sweep, and swept is
 	// where that goes on.
 	lastCycle, nextSweep int64
@@ -68,12 +60,7 @@ type share struct {
 func NewRegister() *Register { return &Register{byRef: newRefIndex(0)} }
 
 // trade returns the open trade with a number, or nil if that trade has ended.
-func (r *Register) trade(number uint64) *trade {
-	if r.removals.has(number) {
-		return nil
-	}
-	return r.byNumber.Get([1]uint64{number}).trade()
-}
+func (r *Register) trade(number uint64) *trade { return r.byNumber.Get([1]uint64{number}) }
 
 // shareOf returns a copy of a member's share. To change it, use ownShare.
 func (r *Register) shareOf(member uint32) share {
@@ -95,15 +82,12 @@ func (r *Register) replace(old, next *trade) {
 	if old != nil {
 		r.count(old, -1)
 		if next == nil || next.number != old.number {
-			r.remove(old.number)
+			r.byNumber.Remove([1]uint64{old.number})
 		}
 	}
 	if next != nil {
-		if invariant.Enabled {
-			invariant.Check(!r.removals.has(next.number), "trade %d has come back", next.number)
-		}
 		r.count(next, 1)
-		r.byNumber.Put([1]uint64{next.number}, recordOf(next))
+		r.byNumber.Put([1]uint64{next.number}, next)
 	}
 	r.index(old, next)
 }
@@ -129,7 +113,7 @@ func (r *Register) count(t *trade, change int) {
 // Fork returns a version that may be changed. The original must never change again.
 func (r Register) Fork() *Register {
 	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
-	r.revokedKeys, r.notices, r.overtaken = r.revokedKeys.Fork(), r.notices.Fork(), r.overtaken.Fork()
+	r.revokedKeys, r.notices = r.revokedKeys.Fork(), r.notices.Fork()
 	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
 	return &r
 }

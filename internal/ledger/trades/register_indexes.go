@@ -95,40 +95,45 @@ func (r *Register) index(old, next *trade) {
 	case next == nil:
 	case old == nil || old.number != next.number:
 		for open := range next.withRequest {
-			hashtable.Publish(r.byRef.claim(open.Newest.Key, next.number))
+			atomic.StoreUint64(r.byRef.claim(open.Newest.Key, next.number))
 		}
 		r.indexMembers(next)
 	case next.request != nil || next.matched != old.matched:
 		for open := range next.withRequest {
 			if old.named(open.Newest.Key) == nil {
-				hashtable.Publish(r.byRef.claim(open.Newest.Key, next.number))
+				atomic.StoreUint64(r.byRef.claim(open.Newest.Key, next.number))
 			}
 		}
 	}
 }
 
-func (r *Register) indexAfresh() {
-	r.removeMarked()
-	for member, numbers := range r.byMember { // Each will probably grow as long again, unless the register has shrunk.
-		r.byMember[member] = make([]uint64, 0, min(len(numbers), len(numbers)*3*r.refs/len(r.byRef.slots))*9/8)
+func (r *Register) all() []*trade {
+	all := make([]*trade, 0, r.Len())
+	for _, t := range r.byNumber.All() {
+		all = append(all, t)
 	}
+	return all
+}
+
+func (r *Register) indexAfresh() {
+	r.byMember = make([][]uint64, len(r.byMember))
 	r.fillIndexes()
 }
 
 // fillIndexes needs byMember's lists to be empty.
 func (r *Register) fillIndexes() {
 	r.byRef = newRefIndex(r.refs)
-	for some := range r.inBatches() {
-		for _, t := range some {
-			r.byRef.prefetch(t.sides[0].Newest.Key)
+	all := r.all()
+	for i, t := range all {
+		if i+2*stepsApart < len(all) {
+			prefetch.Whole(all[i+2*stepsApart])
+			r.byRef.prefetch(all[i+stepsApart].sides[0].Newest.Key)
 		}
-		for _, t := range some {
-			for open := range t.withRequest {
-				slot, contents := r.byRef.claim(open.Newest.Key, t.number)
-				*slot = contents // Nobody else has this index yet.
-			}
-			r.indexMembers(t)
+		for open := range t.withRequest {
+			slot, contents := r.byRef.claim(open.Newest.Key, t.number)
+			*slot = contents // Nobody else has this index yet.
 		}
+		r.indexMembers(t)
 	}
 }
 
@@ -152,14 +157,15 @@ func (r *Register) tradesOf(member uint32, first uint64) iter.Seq[*trade] {
 		}
 		start, _ := slices.BinarySearch(r.byMember[member], first)
 		// The trades lie all over memory, so a few are found and fetched together.
-		var found [32]record
+		var found [32]*trade
 		for numbers := range slices.Chunk(r.byMember[member][start:], len(found)) {
 			for i, number := range numbers {
-				found[i] = r.byNumber.Get([1]uint64{number})
-				found[i].prefetch()
+				if found[i] = r.trade(number); found[i] != nil {
+					prefetch.Whole(found[i])
+				}
 			}
-			for _, each := range found[:len(numbers)] {
-				if t := each.trade(); t != nil && !r.removals.has(t.number) && !yield(t) {
+			for _, t := range found[:len(numbers)] {
+				if t != nil && !yield(t) {
 					return
 				}
 			}

@@ -22,10 +22,10 @@ func (x *Run) BeginRecord() { x.register.reviewing, x.register.recording = 1, tr
 // reviewNext goes on to the next trade that needs anything, and sees to it.
 func (x *Run) reviewNext() {
 	r, passed := x.register, 0
-	for key, each := range r.byNumber.From([1]uint64{r.reviewing}) {
+	for _, t := range r.byNumber.From([1]uint64{r.reviewing}) {
 		x.Charge(state.EventWork)
-		r.reviewing, passed = key[0]+1, passed+1
-		if x.review(each.trade()) || passed == reviewedAtOnce {
+		r.reviewing, passed = t.number+1, passed+1
+		if x.review(t) || passed == reviewedAtOnce {
 			return
 		}
 	}

@@ -137,7 +137,7 @@ func (x *Run) end(old *trade, outcome instruction.Outcome) {
 // report writes an outcome for each of a changed trade's instructions. If the trade is still open, a copy of it takes
 // the place of old, which is nil for a new trade. Copying only then keeps a trade that ends at once off the heap.
 func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
-	x.Charge(2 * x.register.surcharge(t))
+	x.Charge(2 * t.surcharge())
 	shared := x.Said(progress)
 	for i := range t.instructions() {
 		open := &t.sides[i]
@@ -170,9 +170,9 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 	}
 }
 
-func (r *Register) surcharge(t *trade) int {
-	if t.due != 0 && (t.borrowed || t.due == r.night) {
-		return state.NightWork
+func (t *trade) surcharge() int {
+	if t.borrowed && t.due != 0 {
+		return state.SpareRoomWork
 	}
 	return 0
 }

@@ -113,22 +113,13 @@ type movement struct {
 }
 
 // tradeOf returns the trade of a single instruction, whose accounts are known. It shares the body.
-func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to state.Party, calendar genesis.Calendar) (t trade) {
-	t.fill(in, body, &name, from, to, &calendar)
-	return t
-}
-
-// fill is tradeOf in the memory of a trade that is zero.
-func (t *trade) fill(in *instruction.Instruction, body []byte, name *state.Ref, from, to state.Party, calendar *genesis.Calendar) {
-	s := &in.Schedule
-	t.kind, t.traded, t.askedDue, t.giveUp = in.Kind, uint32(s.Traded), s.Due, cmp.Or(s.GiveUp, math.MaxInt64)
-	t.seller, t.buyer, t.members[0], t.members[1] = from, to, from.Member, to.Member
-	t.bond, t.cash, t.whole = state.AssetCode(in.ISIN), state.AssetCode(in.Currency), instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}
-	t.agreed, t.priority, t.wait, t.partial = instruction.FromSide, s.Priority, s.Wait, s.Partial && from != to
-	t.immediate = s.Due == 0 && s.GiveUp == 0 && !s.Wait
-	if t.optional.set(&s.Matching); s.Due != 0 {
-		t.due = state.OnBusinessDay(s.Due, *calendar)
-	}
+func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to state.Party, calendar genesis.Calendar) trade {
+	s := in.Schedule
+	t := trade{kind: in.Kind, traded: uint32(s.Traded), askedDue: s.Due, optional: optionalTermsOf(s.Matching),
+		seller: from, buyer: to, bond: state.AssetCode(in.ISIN), cash: state.AssetCode(in.Currency), members: [2]uint32{from.Member, to.Member},
+		whole: instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}, due: state.OnBusinessDay(s.Due, calendar), giveUp: cmp.Or(s.GiveUp, math.MaxInt64),
+		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to,
+		immediate: s.Due == 0 && s.GiveUp == 0 && !s.Wait}
 	sender := from.Member
 	switch {
 	case in.Kind.Receives():
@@ -152,9 +143,8 @@ func (t *trade) fill(in *instruction.Instruction, body []byte, name *state.Ref, 
 	if t.wishes.set(instruction.BothSides, instruction.Change{Priority: &s.Priority, Partial: &s.Partial}); s.Repo != (instruction.Repo{}) {
 		t.setRepo(s.Repo)
 	}
-	side := &t.sides[0]
-	side.Newest.Key = name.Key
-	side.Body, side.Newest.Height, side.Newest.Leaf, side.Sender, side.User = body, name.Height, name.Leaf, sender, uint32(in.SendingUser())
+	t.sides[0] = state.OpenInstruction{Body: body, Newest: name, Sender: sender, User: uint32(in.SendingUser())}
+	return t
 }
 
 // addTaker makes a pledge's taker the trade's other member. The sender always has the From side.
@@ -190,29 +180,23 @@ func (t *trade) named(key instruction.RefKey) *state.OpenInstruction {
 	return nil
 }
 
-// joined returns the matched trade that two sides make.
+// joined returns the matched trade that two sides make. The trade may wait, or settle in parts, only if both sides
+// allow that.
 func joined(a, b *trade) trade {
-	t := *a
-	t.join(b)
-	return t
-}
-
-// join is joined in the memory of one side. The trade may wait, or settle in parts, only if both sides allow that.
-func (t *trade) join(b *trade) {
-	if t.agreed == instruction.ToSide {
-		receiver := *t
-		*t = *b
-		b = &receiver
+	if a.agreed == instruction.ToSide {
+		a, b = b, a
 	}
-	t.immediate, t.borrowed = t.immediate && b.immediate, t.borrowed || b.borrowed
+	t := *a
+	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
 	t.sides[1], t.matched = b.sides[0], true
-	t.agreed, t.held, t.followed = instruction.BothSides, t.held|b.held, t.followed || b.followed
-	t.giveUp, t.wait = min(t.giveUp, b.giveUp), t.wait && b.wait
-	if t.extras != nil || b.extras != nil {
+	t.agreed, t.held, t.followed = instruction.BothSides, a.held|b.held, a.followed || b.followed
+	t.giveUp, t.wait = min(a.giveUp, b.giveUp), a.wait && b.wait
+	if a.extras != nil || b.extras != nil {
 		t.joinExtras(b.extra())
 	}
-	t.wishes.priorities[1], t.wishes.parts = b.wishes.priorities[1], t.wishes.parts&instruction.FromSide|b.wishes.parts&instruction.ToSide
+	t.wishes.priorities[1], t.wishes.parts = b.wishes.priorities[1], a.wishes.parts&instruction.FromSide|b.wishes.parts&instruction.ToSide
 	t.grantWishes()
+	return t
 }
 
 // setDay notes the date on which the trade was first due, and so when it lapses.
@@ -224,53 +208,14 @@ func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
 }
 
 func (t *trade) setLapse(calendar genesis.Calendar) {
-	day, days := instruction.Date(t.day), t.daysOpen()
-	// Most trades give up sooner than that, which saves counting the business days.
-	if t.lapse = t.giveUp; t.lapsesByAge() && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
-		t.lapse = min(t.giveUp, lastTimeAfter(day, days, &calendar))
-	}
-}
-
-func (t *trade) lapsesByAge() bool {
-	return t.kind != instruction.Sweep && t.kind != instruction.Claim && !t.closing
-}
-
-// daysOpen is for how many business days after its first the trade may stay open.
-func (t *trade) daysOpen() int {
+	day, days := instruction.Date(t.day), state.MatchedDays
 	if t.step == instruction.Unmatched {
-		return state.UnmatchedDays + t.extra().holidays
+		days = state.UnmatchedDays
 	}
-	return state.MatchedDays + t.extra().holidays
-}
-
-func lastTimeAfter(day instruction.Date, businessDays int, calendar *genesis.Calendar) int64 {
-	return calendar.Start(calendar.AddBusinessDays(day, businessDays)+1) - 1
-}
-
-// A firstDay is what the calendar says of trades that are first due at one time, as most of a block's are.
-type firstDay struct {
-	isKnown bool
-	time    int64
-	day     int32
-	// matched and unmatched are the latest lapses.
-	matched, unmatched int64
-}
-
-// set is setDay for a trade that is entering.
-func (f *firstDay) set(t *trade, time int64, calendar *genesis.Calendar) {
-	if !f.isKnown || f.time != time {
-		day := min(calendar.DateAt(time), math.MaxInt32)
-		if f.time = time; !f.isKnown || f.day != int32(day) {
-			*f = firstDay{true, time, int32(day), lastTimeAfter(day, state.MatchedDays, calendar), lastTimeAfter(day, state.UnmatchedDays, calendar)}
-		}
-	}
-	switch {
-	case t.extras != nil || !t.lapsesByAge():
-		t.setDay(instruction.Date(f.day), *calendar)
-	case t.step == instruction.Unmatched:
-		t.day, t.lapse = f.day, min(t.giveUp, f.unmatched)
-	default:
-		t.day, t.lapse = f.day, min(t.giveUp, f.matched)
+	days, t.lapse = days+t.extra().holidays, t.giveUp
+	// Most trades give up sooner than that, which saves counting the business days.
+	if t.kind != instruction.Sweep && t.kind != instruction.Claim && !t.closing && t.giveUp >= calendar.Start(day+instruction.Date(days)) {
+		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
 	}
 }
 

@@ -29,8 +29,7 @@ type Run struct {
 	// signed is memory for reading who has signed an open instruction.
 	signed instruction.Instruction
 	// some is memory for the trades of one step.
-	some     []*trade
-	firstDay firstDay
+	some []*trade
 }
 
 // A UndoLog is what it takes to undo one block's changes to the queues.

@@ -21,18 +21,16 @@ type alike struct {
 	others int
 }
 
-// hashOfTerms has two chains, which the processor works out side by side.
-func hashOfTerms(seller, buyer, bond, quantity, due uint64) uint64 {
+// hash has two chains, which the processor works out side by side.
+func (k *matchKey) hash() uint64 {
 	scramble := hashtable.Scramble
-	return scramble(scramble(scramble(seller)^buyer)^bond) + scramble(scramble(quantity)^due)
+	return scramble(scramble(scramble(k[0])^k[1])^k[2]) + scramble(scramble(k[3])^k[4])
 }
-
-func (k *matchKey) hash() uint64 { return hashOfTerms(k[0], k[1], k[2], k[3], k[4]) }
 
 func (u *unmatched) like(key matchKey) alike { return u.byTerms.Get(key.hash()) }
 
 func (u *unmatched) add(t *trade) {
-	hash := hashOfTerms(t.mandatory(t.kind))
+	hash := new(t.matchKey(t.kind)).hash()
 	if like := u.byTerms.Get(hash); like.first == nil {
 		u.byTerms.Set(hash, alike{t, like.others})
 		return
@@ -43,7 +41,7 @@ func (u *unmatched) add(t *trade) {
 }
 
 func (u *unmatched) remove(t *trade) {
-	hash := hashOfTerms(t.mandatory(t.kind))
+	hash := new(t.matchKey(t.kind)).hash()
 	like := u.byTerms.Get(hash)
 	if like.first == t {
 		u.byTerms.Set(hash, alike{nil, like.others})

@@ -85,7 +85,7 @@ func (s *Server) isFlooding(ctx context.Context, arrivals []*arrival) (flooding 
 
 func (s *Server) hasRoom(ctx context.Context, asked *v1.RoomRequest) (has bool) {
 	connectionOf(ctx).account.charge(repeatPrice)
-	return s.inTurn(ctx, usingPool, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Load)) }) == nil && has
+	return s.inTurn(ctx, usingPool, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Bytes)) }) == nil && has
 }
 
 func (s *Server) submit(ctx context.Context, envelopes []*instruction.Envelope, replicated func()) (err error) {

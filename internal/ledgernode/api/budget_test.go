@@ -28,12 +28,11 @@ import (
 type office struct {
 	listener pipeListener
 	refused  atomic.Int64
-	status   Status
 }
 
 func newOffice(t *testing.T, connections int) *office {
 	o := &office{listener: make(pipeListener)}
-	node := New(Backend{Ledger: new(replica.Replica), Status: func() Status { return o.status }, Evidence: func() []chain.Evidence { return nil }})
+	node := New(Backend{Ledger: new(replica.Replica), Status: func() Status { return Status{} }, Evidence: func() []chain.Evidence { return nil }})
 	server := newHTTPServer(t.Context(), node.handler(nil))
 	go server.Serve(limit(o.listener, newLimiter(connections), nil))
 	t.Cleanup(func() {
@@ -145,24 +144,6 @@ func TestAStrangersIdleConnectionsShutOutNoNewcomerAtItsAddress(t *testing.T) {
 		time.Sleep(2 * slowCaller)
 		if _, err := o.caller(false).ListEvidence(t.Context(), new(v1.ListEvidenceRequest)); err != nil {
 			t.Errorf("the newcomer got %v", err)
-		}
-	})
-}
-
-// The budget is a quarter of a core, whatever the node has. A price is about four times the processor time.
-func TestStrangersGetAtMostAQuarterOfANodeThatHasASixthOfACore(t *testing.T) {
-	if openbug.Fails(t, 46, "of the node's time") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		const length, cores = 5 * time.Second, 1.0 / 6
-		o := newOffice(t, maxConnections)
-		o.status.Reason = "short of cores: on average 0.17 of its threads have one, and 2.00 are waiting for one"
-		ctx, stop := context.WithTimeout(t.Context(), length)
-		defer stop()
-		o.flood(ctx, false)()
-		if share := float64(o.refused.Load()) * (refusalPrice / 4).Seconds() / (cores * length.Seconds()); share > 0.25 {
-			t.Errorf("refusals took %.0f%% of the node's time", 100*share)
 		}
 	})
 }

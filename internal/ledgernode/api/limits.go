@@ -20,8 +20,6 @@ const (
 	stuckTime = 5 * time.Second
 	// busyInterval is how often a Settle stream says that the node is still at work on a request.
 	busyInterval = 100 * time.Millisecond
-	// pulseRate bounds those signs in a second, for all streams together. pulseBurst lets 50 streams wait for most of a second.
-	pulseRate, pulseBurst = 50, 400
 	// idleTimeout is how long a connection that has no call stays open. It is longer than the usual HTTP clients keep
 	// an idle connection, so the client closes first, and never writes to a connection that we have closed.
 	idleTimeout = 2 * time.Minute

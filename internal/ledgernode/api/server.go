@@ -19,7 +19,6 @@ import (
 	"connectrpc.com/grpcreflect"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -144,7 +143,6 @@ type Server struct {
 	// tailing is for the pages of the newest blocks, which are in memory.
 	tailing *memberQueue
 	queues  [tasks]*queue
-	pulses  *rate.Limiter
 }
 
 // New returns a server that is not yet listening.
@@ -157,8 +155,8 @@ func New(backend Backend) *Server {
 		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newByteLimiter(),
 		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(), recalling: newMemberQueue(), tailing: newMemberQueue(),
-		queues: newQueues(), pulses: rate.NewLimiter(pulseRate, pulseBurst),
-		feeds: feeds{all: newFeedShare(feedRate), admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
+		queues: newQueues(),
+		feeds:  feeds{all: newFeedShare(feedRate), admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -98,7 +97,7 @@ func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.Settle
 
 func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
 	call, account := callOf(desk.ctx), &connectionOf(desk.ctx).account
-	pulse := &pulse{session: desk, allowed: s.pulses}
+	pulse := &pulse{session: desk}
 	defer pulse.stop()
 	call.begun = pulse.start
 	for desk.ctx.Err() == nil {
@@ -121,12 +120,10 @@ func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest
 	return nil
 }
 
-// A pulse tells a session's caller that the node is alive, for as long as one request takes. All sessions share a rate of
-// beats, or a node that is slow for want of cores would spend them on saying so.
+// A pulse tells a session's caller that the node is alive, for as long as one request takes.
 type pulse struct {
 	*session
-	allowed *rate.Limiter
-	timer   *time.Timer
+	timer *time.Timer
 	// queued says that a beat has yet to be sent. It is not repeated, since the caller may not be reading.
 	running, queued atomic.Bool
 }
@@ -142,7 +139,7 @@ func (p *pulse) beat() {
 	if !p.running.Load() {
 		return
 	}
-	if p.allowed.Allow() && !p.queued.Swap(true) {
+	if !p.queued.Swap(true) {
 		p.notify(notice{do: func() error {
 			p.queued.Store(false)
 			return p.send(&v1.SettleResponse{Event: &v1.SettleResponse_Busy{Busy: true}})

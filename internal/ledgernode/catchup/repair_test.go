@@ -522,7 +522,7 @@ func TestCatchingUpLeavesTheStoredBlocksAboveItsGoalInDoubt(t *testing.T) {
 
 // The only archive has lost its disk, and no peer has the old blocks.
 func TestAnArchiveFillsItsGapFromABackupButBelievesNothingFalseInIt(t *testing.T) {
-	const forged, unsealed = 9, 30
+	const forged = 9
 	c := newCluster(t, 4, archive)
 	keeper, returning := c.nodes[0], c.nodes[3]
 	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
@@ -534,9 +534,6 @@ func TestAnArchiveFillsItsGapFromABackupButBelievesNothingFalseInIt(t *testing.T
 		block := store.WholeBlock{Final: must.Get(keeper.Store.Block(height)), Batches: c.batches[height-1], Outcomes: must.Get(keeper.Store.Outcomes(height))}
 		if height == forged {
 			block.Final.Finality = c.finals[height].Finality
-		} else if height == unsealed { // Its outcomes fit this proof, and only the votes show it to be false.
-			block.Final.Finality = new(*block.Final.Finality)
-			block.Final.Finality.Seal = c.network.Certify(block.Final.Seal().Statement, 0)
 		}
 		must.Succeed(t, backup.Append(block))
 	}
@@ -546,7 +543,7 @@ func TestAnArchiveFillsItsGapFromABackupButBelievesNothingFalseInIt(t *testing.T
 	returning.Backup = backup
 	must.Succeed(t, c.catchUp(returning))
 	c.run(2 * time.Minute)
-	if gaps, want := returning.Store.Gaps(), []store.Gap{{First: forged, Last: forged}, {First: unsealed, Last: unsealed}}; !slices.Equal(gaps, want) || !slices.Equal(returning.Store.Unsigned(), want) {
+	if gaps, want := returning.Store.Gaps(), []store.Gap{{First: forged, Last: forged}}; !slices.Equal(gaps, want) || !slices.Equal(returning.Store.Unsigned(), want) {
 		t.Fatalf("it lacks the blocks %v, and the signatures of %v", gaps, returning.Store.Unsigned())
 	}
 	keeper.conduct = nil

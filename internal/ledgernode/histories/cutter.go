@@ -5,13 +5,11 @@
 package histories
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
@@ -70,15 +68,15 @@ type Cutter struct {
 	cuts  []Cut
 	arena []byte
 	dealt int
+	// parties is memory for reading an outcome's instruction.
+	parties instruction.Instruction
 }
 
 type hand struct {
-	// places has each place's distance from the one before, which usually takes a byte.
-	places    []byte
-	lastPlace int
-	hashes    []merkle.Hash
-	keys      []history.Key
-	bytes     int
+	places []int
+	hashes []merkle.Hash
+	keys   []history.Key
+	bytes  int
 }
 
 // NewCutter returns a Cutter for these heads, and any that it makes from them.
@@ -112,12 +110,12 @@ func (c *Cutter) Deal(leaf *Leaf) {
 		c.heads, c.cuts = slices.Clone(c.heads), make([]Cut, 0, entries)
 		c.arena = make([]byte, 0, usualBytesPerOutcome*c.block.Count+usualBytesPerEntry*entries)
 	}
-	if instruction.KindOf(leaf.Body) == instruction.Admit && leaf.Outcome == instruction.Settled {
-		var in instruction.Instruction
-		_ = in.ParseValidBody(leaf.Body) // It has been executed.
+	in := &c.parties
+	in.ParseParties(leaf.Body)
+	if in.Kind == instruction.Admit && leaf.Outcome == instruction.Settled {
 		c.admit(in.Subject)
 	}
-	c.deal(leaf, c.dealt)
+	c.deal(in, leaf, c.dealt)
 	c.dealt++
 }
 
@@ -133,9 +131,6 @@ func (c *Cutter) End() (history.Heads, []Cut) {
 	return heads, cuts
 }
 
-// Abandon takes the place of End for a block that is given up.
-func (c *Cutter) Abandon() { *c = Cutter{indexes: c.indexes, hands: make([]hand, len(c.hands))} }
-
 // admit starts a member's history. Outcomes that named it before it was a member are in nobody's but their sender's.
 func (c *Cutter) admit(member uint64) {
 	c.indexes.Set(member, len(c.heads)+1)
@@ -145,22 +140,19 @@ func (c *Cutter) admit(member uint64) {
 }
 
 // deal gives an outcome to each member that it concerns, once.
-func (c *Cutter) deal(leaf *Leaf, place int) {
+func (c *Cutter) deal(in *instruction.Instruction, leaf *Leaf, place int) {
 	var room [4]uint64
-	for i, party := range instruction.AppendParties(room[:0], leaf.Body) {
+	for _, party := range in.AppendParties(room[:0]) {
 		member := c.indexes.Get(party) - 1
 		if member < 0 || member >= len(c.heads) || c.heads[member].Member != party {
 			continue
 		}
 		h := &c.hands[member]
-		h.places = binary.AppendUvarint(h.places, uint64(place-h.lastPlace))
-		h.hashes = append(h.hashes, leaf.Hash)
-		prefetch.Beyond(h.hashes)
-		h.lastPlace, h.bytes = place, h.bytes+len(leaf.Body)
-		if leaf.UsesRef && i == 0 {
+		h.places, h.hashes, h.bytes = append(h.places, place), append(h.hashes, leaf.Hash), h.bytes+len(leaf.Body)
+		if leaf.UsesRef && party == in.Sender() {
 			h.keys = append(h.keys, leaf.Key)
 		}
-		if len(h.hashes) == history.MaxEntryOutcomes || h.bytes >= fullEntryBytes {
+		if len(h.places) == history.MaxEntryOutcomes || h.bytes >= fullEntryBytes {
 			c.cut(member)
 		}
 	}
@@ -168,7 +160,7 @@ func (c *Cutter) deal(leaf *Leaf, place int) {
 
 func (c *Cutter) cut(member int) {
 	h, head := &c.hands[member], c.heads[member]
-	to := history.Mark{Outcomes: head.Outcomes + uint64(len(h.hashes)), Height: c.block.Height, Time: c.block.Time}
+	to := history.Mark{Outcomes: head.Outcomes + uint64(len(h.places)), Height: c.block.Height, Time: c.block.Time}
 	entry := history.Entry{From: head.Mark, To: to, Clock: c.block.Clock, Leaves: history.HashLeaves(h.hashes), Keys: history.HashKeys(h.keys)}
 	start := len(c.arena)
 	c.heads[member] = head.With(&entry, func(made history.Subtree, hash merkle.Hash) {
@@ -176,7 +168,7 @@ func (c *Cutter) cut(member int) {
 			c.arena = append(c.arena, hash[:]...)
 		}
 	})
-	c.arena = append(history.AppendKeys(c.arena, h.keys), h.places...)
+	c.arena = appendPlaces(history.AppendKeys(c.arena, h.keys), h.places)
 	c.cuts = append(c.cuts, Cut{member, entry, c.arena[start:]})
 	*h = hand{places: h.places[:0], hashes: h.hashes[:0], keys: h.keys[:0]}
 }

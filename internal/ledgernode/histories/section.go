@@ -47,6 +47,15 @@ func appendRow(rows []byte, entry *history.Entry, start, end int) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(entry.Append(rows), uint32(start)), uint32(end))
 }
 
+// appendPlaces appends each place's distance from the one before, which usually takes a byte.
+func appendPlaces(out []byte, places []int) []byte {
+	previous := 0
+	for _, place := range places {
+		out, previous = binary.AppendUvarint(out, uint64(place-previous)), place
+	}
+	return out
+}
+
 // end returns the index of the entry after the section's last.
 func (s *section) end() uint64 { return s.before.Size() + s.count }
 

@@ -211,18 +211,12 @@ func (b *Batch) IsValid() bool {
 }
 
 // BodiesOf returns the instructions of some batches, in order and without their signatures.
-func BodiesOf(batches ...*Batch) [][]byte { return bodiesInto(nil, batches) }
-
-// CountOf returns how many instructions some batches have.
-func CountOf(batches []*Batch) (count int) {
+func BodiesOf(batches ...*Batch) [][]byte {
+	count := 0
 	for _, b := range batches {
 		count += b.Count
 	}
-	return count
-}
-
-func bodiesInto(room [][]byte, batches []*Batch) [][]byte {
-	bodies := slices.Grow(room[:0], CountOf(batches))
+	bodies := make([][]byte, 0, count)
 	for _, b := range batches {
 		for i := range b.Envelopes {
 			bodies = append(bodies, b.Envelopes[i].Bodies...)
@@ -232,9 +226,9 @@ func bodiesInto(room [][]byte, batches []*Batch) [][]byte {
 }
 
 // BodiesAt is BodiesOf for a block with a time, which is in Unix milliseconds. It leaves empty, so that they get no
-// outcome, the bodies of an envelope whose dispatch is dated more than the tolerance later. It uses the memory of room.
-func BodiesAt(room [][]byte, at int64, tolerance time.Duration, batches ...*Batch) [][]byte {
-	bodies, first := bodiesInto(room, batches), 0
+// outcome, the bodies of an envelope whose dispatch is dated more than the tolerance later.
+func BodiesAt(at int64, tolerance time.Duration, batches ...*Batch) [][]byte {
+	bodies, first := BodiesOf(batches...), 0
 	for _, b := range batches {
 		for _, e := range b.Envelopes {
 			if e.Sending().SentAt-at > tolerance.Milliseconds() {

@@ -89,10 +89,6 @@ func (p *Pool) inspect(block *chain.Block) (chain.Availability, error) {
 
 // Fetch gets those of a block's batches that are missing, until its height is final. from has shown the block.
 func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
-	if RoundAfter(block.Height) == p.lanes.round+1 {
-		p.throughput.noteProposal(now, block.Height)
-		p.forecasts.lookAt = time.Time{} // Whatever it added now would not be in this block.
-	}
 	if p.now = now; block.Height > p.Config.Final && p.Holds(block) == chain.Missing {
 		p.fetcher.add(block, from)
 		p.checker.start()
@@ -126,7 +122,6 @@ func (p *Pool) follow(branch []*chain.Block) {
 			if !chain.IsClosing(block.Height) {
 				c.wasFull = p.Full(block)
 			}
-			p.throughput.noteRatified(p.now, block.Height, p.shelf.knownLoad(block), p.limits.interval)
 			p.timetable.noteRatified(block.Height, c.wasFull, c.tipAt)
 			c.tip, c.tipAt = block.Height, p.now
 		}
@@ -211,6 +206,9 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 			p.carriedOut(h, block)
 		}
 	}
+	if !chain.IsClosing(block.Height) {
+		p.throughput.add(p.shelf.knownLoad(block), block.Time, p.limits.interval)
+	}
 	if !isKnown {
 		c.forgetUpTo(block.Height, block.Time, p.limits)
 	}
@@ -239,17 +237,15 @@ func (p *Pool) isDoneWith(h *heldBatch, skipped bool) bool {
 
 // turns numbers the batches that votes wait for, from 1: those of ratified blocks, and then each candidate's, from the
 // lowest iteration. Working on all candidates at once would finish none in time.
-func (p *Pool) turns() map[*heldBatch]int {
+func (p *Pool) turns() map[chain.Hash]int {
 	blocks := slices.Concat(p.chain.ratified, p.fetcher.blocksAbove(p.chain.tip))
 	slices.SortStableFunc(blocks, func(a, b *chain.Block) int {
 		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Iteration, b.Iteration))
 	})
-	turns := make(map[*heldBatch]int, len(p.checker.waiting))
+	turns := map[chain.Hash]int{}
 	for index, block := range slices.Backward(blocks) {
 		for _, digest := range block.Batches {
-			if h := p.shelf.byDigest[digest]; h != nil && !h.isChecked() {
-				turns[h] = index + 1
-			}
+			turns[digest] = index + 1
 		}
 	}
 	return turns

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 const (
@@ -34,7 +35,7 @@ type checker struct {
 	*surroundings
 	// turns numbers the batches that votes wait for, from 1. done gets the results, and the final height from before the
 	// check.
-	turns func() map[*heldBatch]int
+	turns func() map[chain.Hash]int
 	done  func(results []*check, finalBefore uint64)
 	// timeToSpare is for how long no block is expected to need any batch.
 	timeToSpare func() time.Duration
@@ -70,15 +71,6 @@ func (c *checker) add(h *heldBatch, depth int) {
 	c.waiting, c.waitingLoad = append(c.waiting, &check{heldBatch: h, depth: depth}), c.waitingLoad+h.Load
 }
 
-// hasten moves some batches ahead of the other bulk ones.
-func (c *checker) hasten(slots map[Slot]int) {
-	for _, waiting := range c.waiting {
-		if _, isListed := slots[waiting.slot]; isListed {
-			waiting.depth = min(waiting.depth, 1)
-		}
-	}
-}
-
 func (c *checker) uncheckedLoad() int { return c.waitingLoad + c.verifyingLoad }
 
 // drop forgets the batches that doomed picks, among those whose checks have not begun.
@@ -106,13 +98,13 @@ func (c *checker) start() {
 	if c.waitingLoad > verificationSize && c.verifications < maxVerifications {
 		turns := c.turns()
 		for _, waiting := range c.waiting {
-			waiting.turn = cmp.Or(turns[waiting.heldBatch], math.MaxInt)
+			waiting.turn = cmp.Or(turns[waiting.Digest], math.MaxInt)
 		}
 		slices.SortStableFunc(c.waiting, func(a, b *check) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.depth, b.depth)) })
 	}
 	// A small check can grow while another is under way.
 	for len(c.waiting) > 0 && (c.verifications == 0 || c.verifications < maxVerifications && c.waitingLoad >= verificationSize) {
-		count, load, enough := 0, 0, min(float64(c.mostTogether()), max(verificationTime.Seconds()/c.speed.secondsPerByte(), 1))
+		count, load, enough := 0, 0, min(verificationSize, max(verificationTime.Seconds()/c.speed.secondsPerByte(), 1))
 		for ; count < len(c.waiting) && float64(load) < enough; count++ {
 			load += c.waiting[count].Load
 		}
@@ -121,10 +113,6 @@ func (c *checker) start() {
 		c.verify(checks, load)
 	}
 }
-
-// mostTogether lets a check grow once others keep the processors busy. Each signer's key costs a check as much as a signature
-// does, and the usual size has only two or three signatures for each key.
-func (c *checker) mostTogether() int { return verificationSize * max(c.verifications, 1) }
 
 func (c *checker) verify(checks []*check, load int) {
 	signatures, finalBefore, verifier := 0, c.Final, c.Verifier

@@ -11,7 +11,7 @@ import (
 
 // A push can be lost, and a forwarder can lie. So relays list the slots that they hold, and whoever lacks one pulls it.
 //
-//   - Each push from a batcher lists what should have spread of late. That costs no packet, and mends nearly every gap,
+//   - Each push from a batcher lists all that should have spread by then. That costs no packet, and mends nearly every gap,
 //     but a liar can list what it won't send.
 //   - A batcher whose batch has missed its block announces its own slots to every relay. Nobody can come between the two,
 //     so every honest relay has the batch in time to insist on it for the next block.
@@ -42,12 +42,8 @@ func (p *Pool) waitingSince(since time.Time) (batches []*heldBatch) {
 	return batches
 }
 
-// settled returns the slots that every relay should have got within the last two intervals. Older ones have missed a block,
-// and their batchers announce them. If pushes listed those too, each would be longer than the last for as long as a stall went on.
-func (p *Pool) settled() []Slot {
-	since := p.now.Add(-settleTime - p.lag())
-	return slotsOf(slices.DeleteFunc(p.waitingSince(since), func(h *heldBatch) bool { return since.Sub(h.checkedAt) > 2*p.limits.interval }))
-}
+// settled returns the slots that every relay should have by now.
+func (p *Pool) settled() []Slot { return slotsOf(p.waitingSince(p.now.Add(-settleTime - p.lag()))) }
 
 // receiveListing acknowledges batches by digest, since a relay that has restarted may have made two for one slot.
 func (p *Pool) receiveListing(from stake.Index, m message) {
@@ -162,7 +158,7 @@ func (p *Pool) announce() {
 		for _, h := range own {
 			h.own.missedAt, h.toldAt = timer.Later(h.own.missedAt, p.now.Add(p.limits.interval)), timer.FirstDeadline(h.toldAt, p.now)
 			if h.own.announceAt = h.own.missedAt; !h.own.isReplicated {
-				h.own.announceAt, m.digests = p.now.Add(settleTime+2*p.lag()), append(m.digests, h.Digest)
+				h.own.announceAt, m.digests = p.now.Add(settleTime), append(m.digests, h.Digest)
 			}
 		}
 		p.tell(p.others, m)

@@ -31,7 +31,6 @@ const (
 	kindAnswer                          // as requested
 	kindStop                            // push nothing to me for a while
 	kindSmallRequest                    // send me as many of these as are few bytes together
-	kindForecast                        // the next block will begin with these
 	kindCount
 )
 
@@ -44,8 +43,6 @@ type message struct {
 	slots   []Slot // in rising order
 	digests []chain.Hash
 	batches [][]byte
-	// forecast is there only in its own kind.
-	forecast forecast
 }
 
 func (m message) encode() []byte {
@@ -62,9 +59,6 @@ func (m message) encode() []byte {
 	out = binary.AppendUvarint(chain.AppendHashes(out, m.digests), uint64(len(m.batches)))
 	for _, batch := range m.batches {
 		out = wire.AppendBytes(out, batch)
-	}
-	if m.kind == kindForecast {
-		out = m.forecast.append(out)
 	}
 	return out
 }
@@ -86,9 +80,6 @@ func decodeMessage(payload []byte) (message, error) {
 	m.digests = chain.ReadHashes(r, maxDigests)
 	for range r.Count(maxPushed) {
 		m.batches = append(m.batches, r.Bytes(MaxSize))
-	}
-	if m.kind == kindForecast {
-		m.forecast = readForecast(r)
 	}
 	return m, r.Finish()
 }

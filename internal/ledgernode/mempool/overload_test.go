@@ -151,18 +151,3 @@ func TestASlowedBatcherRefusesAFloodAndStillTakesAnotherMembersTransfer(t *testi
 		t.Errorf("%d bytes are queued, and the other member was refused: %v", n.pool.submissions.queued.total, other.refused)
 	}
 }
-
-func TestADeepLaneDoesNotLoseToFreshBatchesBlockAfterBlock(t *testing.T) {
-	w := newStalledWorld(t, 10, smallBlocks)
-	pool := w.relays[0].pool
-	pool.lanes.round = 2
-	batch := func(round uint64, relay stake.Index, isBulk bool, index int) *heldBatch {
-		return &heldBatch{Batch: &Batch{Load: 100}, slot: NewSlot(round, relay, isBulk, index)}
-	}
-	express, fresh := batch(2, 1, false, 0), batch(2, 1, true, 0)
-	old, older, deepest := batch(1, 2, true, 0), batch(0, 3, true, 0), batch(1, 3, true, 0)
-	got := pool.overdueFirst([]*heldBatch{express, fresh, old, older, deepest}, 200)
-	if !slices.Equal(got, []*heldBatch{express, older, old, fresh, deepest}) {
-		t.Error("the oldest did not go first, or took more than their part")
-	}
-}

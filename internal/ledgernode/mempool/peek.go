@@ -46,8 +46,3 @@ func SlotsPerLane(network *chain.Network) int { return newLimits(network).slots 
 func RequestOf(digests ...chain.Hash) []byte {
 	return message{kind: kindRequest, digests: digests}.encode()
 }
-
-// ForecastOf returns the message that says how the block that ends a round will begin.
-func ForecastOf(round, time uint64, order []Slot) []byte {
-	return message{kind: kindForecast, forecast: forecast{round, time, order}}.encode()
-}

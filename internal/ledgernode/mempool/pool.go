@@ -178,7 +178,6 @@ type Pool struct {
 	waste     wasteMeter
 	pulls     map[Slot]pull
 	canvass   canvass
-	forecasts forecasts
 	requests  requests
 	fetcher   fetcher
 	server    server
@@ -202,7 +201,6 @@ func New(config Config, now time.Time) *Pool {
 	p.forwarder = forwarder{surroundings: s, waste: &p.waste, shelf: &p.shelf, timetable: &p.timetable, limiter: rate.NewLimiter(forwardingRate, forwardingBurst)}
 	p.spreader = spreader{surroundings: s, routes: &p.routes, forwarder: &p.forwarder, waste: &p.waste}
 	p.fetcher = fetcher{surroundings: s, blocks: p, shelf: &p.shelf, requests: &p.requests, repeats: newRepeats()}
-	p.forecasts = forecasts{surroundings: s, lanes: &p.lanes}
 	p.server = newServer(s, &p.shelf, &p.lanes)
 	for _, member := range config.Network.Genesis.Members {
 		p.weights[member.ID] = member.Weight
@@ -275,8 +273,6 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 		p.server.serve(from, m)
 	case kindAnswer:
 		p.receiveAnswer(from, m)
-	case kindForecast:
-		p.receiveForecast(from, m.forecast)
 	case kindStop:
 		p.waste.stop(from)
 	}
@@ -315,9 +311,6 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(p.checksAwaitedUntil, now) && !p.AwaitsChecks(now) {
 		p.Changed(now)
 	}
-	if timer.HasPassed(p.forecasts.lookAt, now) {
-		p.lookAhead()
-	}
 	p.reviewCanvass()
 	p.spreader.tick()
 	p.server.outflow.flow()
@@ -326,7 +319,7 @@ func (p *Pool) Tick(now time.Time) {
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutAt, p.forecasts.lookAt, p.forwarder.flushAt, p.nextAnnouncement, p.checker.resumeAt, p.server.outflow.resumeAt)
+	deadline := timer.FirstDeadline(p.cutAt, p.forwarder.flushAt, p.nextAnnouncement, p.checker.resumeAt, p.server.outflow.resumeAt)
 	if p.AwaitsOffers() {
 		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
 	}

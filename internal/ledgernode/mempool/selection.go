@@ -3,7 +3,6 @@ package mempool
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
@@ -11,9 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// Select picks the batches for a new block, whose ancestors that are not final yet are the branch. It takes all that waits,
-// and begins with what has been forecast. In a backlog it takes the express lanes whole, and then bulk ones in turn, up to
-// half of the window.
+// Select picks the batches for a new block, whose ancestors that are not final yet are the branch. It takes all that waits.
+// In a backlog it takes the express lanes whole, and then as much of each bulk lane as of any other, up to half of the window.
 func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Hash) {
 	p.now = now
 	p.follow(branch)
@@ -21,20 +19,15 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 	if len(branch) > 0 {
 		limits = p.limitsIn(branch[len(branch)-1].Next)
 	}
-	places := p.forecasts.inForce().places()
-	p.forecasts.lookAt = time.Time{}
 	chosen, load, bulk := map[*heldBatch]bool{}, 0, 0
-	ranked, forecast := p.byPrecedence(waiting, limits, places)
-	room := max(p.window()/2, forecast+p.window()/8) // To drop any of a forecast would waste all of it.
-	for _, h := range ranked {
-		if load+h.Load > limits.block || h.slot.isBulk() && bulk >= room {
+	for _, h := range p.inTurn(waiting, limits.blockBatches) {
+		if load+h.Load > limits.block || h.slot.isBulk() && bulk >= p.window()/2 {
 			break
 		}
 		if chosen[h], load = true, load+h.Load; h.slot.isBulk() {
 			bulk += h.Load
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *heldBatch) int { return cmp.Compare(places[a.slot], places[b.slot]) })
 	for _, h := range waiting {
 		if chosen[h] {
 			digests = append(digests, h.Digest)
@@ -43,17 +36,11 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 	return digests
 }
 
-// byPrecedence returns batches in the order in which they get room in a block, and the bulk load that is forecast.
-func (p *Pool) byPrecedence(waiting []*heldBatch, l limits, forecast map[Slot]int) ([]*heldBatch, int) {
-	return p.forecastFirst(p.overdueFirst(p.inTurn(waiting, l.blockBatches), min(p.window()/2, l.block)/2), forecast)
-}
-
 // AwaitsChecks reports whether the caller should put off Select, because over a twentieth of what waits has yet to be
-// checked, and would miss the block, or
-// some of the forecast has. A proposal may be a quarter of a timeout late for that.
+// checked, and would miss the block. A proposal may be a quarter of a timeout late for that.
 func (p *Pool) AwaitsChecks(now time.Time) bool {
 	p.checksAwaitedUntil = p.timetable.opening.Add(p.limits.timeout / 4)
-	if !now.Before(p.checksAwaitedUntil) || now.Before(p.timetable.opening.Add(-aimMargin)) || 20*p.checker.uncheckedLoad() <= p.lanes.load && !p.forecasts.awaitsChecks() {
+	if !now.Before(p.checksAwaitedUntil) || now.Before(p.timetable.opening.Add(-aimMargin)) || 20*p.checker.uncheckedLoad() <= p.lanes.load {
 		p.checksAwaitedUntil = time.Time{}
 	}
 	return !p.checksAwaitedUntil.IsZero()
@@ -91,21 +78,6 @@ func (p *Pool) inTurn(waiting []*heldBatch, places int) []*heldBatch {
 	}
 	slices.SortStableFunc(sorted, func(a, b *heldBatch) int { return cmp.Compare(depths[a].load, depths[b].load) })
 	return sorted
-}
-
-// overdueFirst moves bulk batches of earlier rounds to just behind the express ones, the oldest first, until they have so
-// much load. By turns alone, the lanes of a busy member's few relays would lose to fresh batches block after block. By age
-// alone, a flood's backlog would delay everyone.
-func (p *Pool) overdueFirst(inTurn []*heldBatch, load int) []*heldBatch {
-	overdue := slices.DeleteFunc(slices.Clone(inTurn), func(h *heldBatch) bool { return !h.slot.isBulk() || h.slot.round() >= p.lanes.round })
-	slices.SortStableFunc(overdue, func(a, b *heldBatch) int { return cmp.Compare(a.slot.round(), b.slot.round()) })
-	isMoved := map[*heldBatch]bool{}
-	for i := 0; i < len(overdue) && load > 0; i++ {
-		isMoved[overdue[i]], load = true, load-overdue[i].Load
-	}
-	rest := slices.DeleteFunc(inTurn, func(h *heldBatch) bool { return isMoved[h] })
-	express := sort.Search(len(rest), func(i int) bool { return rest[i].slot.isBulk() })
-	return slices.Insert(rest, express, overdue[:len(isMoved)]...)
 }
 
 // Full reports whether a block that is held may have had no room for one more batch.

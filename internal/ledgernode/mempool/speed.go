@@ -3,8 +3,6 @@ package mempool
 import (
 	"math"
 	"time"
-
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 const (
@@ -49,34 +47,22 @@ func (p *Pool) Executed(batches []*Batch, took time.Duration) {
 	}
 }
 
-// A throughput is how much load the chain has lately got through in a second: from each proposal until its closing block was
-// ratified, which takes the results of enough ledger nodes.
+// A throughput is how much load the chain has lately got through in a second, by the times of its final blocks.
 type throughput struct {
 	// load and seconds halve with each block of transfers.
 	load, seconds float64
-	// height is that of the newest such block, and proposedAt when this relay first saw one for it. lastLoad is the ratified one's.
-	height     uint64
-	proposedAt time.Time
-	lastLoad   int
+	// lastLoad and lastTime are the newest one's. It counts only once the next shows how long it took.
+	lastLoad int
+	lastTime uint64
 }
 
-func (t *throughput) noteProposal(now time.Time, height uint64) {
-	if height > t.height && !chain.IsClosing(height) {
-		t.height, t.proposedAt, t.lastLoad = height, now, 0
+// add takes no block to have been quicker than half an interval, since a faulty proposer may date the next one early.
+func (t *throughput) add(load int, blockTime uint64, interval time.Duration) {
+	if t.lastTime != 0 {
+		took := max(time.Duration(blockTime-t.lastTime)*time.Millisecond, interval/2)
+		t.load, t.seconds = t.load/2+float64(t.lastLoad), t.seconds/2+took.Seconds()
 	}
-}
-
-func (t *throughput) noteRatified(now time.Time, height uint64, load int, interval time.Duration) {
-	if t.noteProposal(now, height); height == t.height {
-		t.lastLoad = load
-	} else if height == t.height+1 {
-		t.add(t.lastLoad, now.Sub(t.proposedAt)+longestRoundTrip, interval)
-	}
-}
-
-// add takes no pair to have been much quicker than an interval, since most of its work may have come before its proposal.
-func (t *throughput) add(load int, took, interval time.Duration) {
-	t.load, t.seconds = t.load/2+float64(load), t.seconds/2+max(took, interval*2/3).Seconds()
+	t.lastLoad, t.lastTime = load, blockTime
 }
 
 func (t *throughput) perSecond() float64 {

@@ -262,26 +262,3 @@ func TestASlowProposerWaitsForItsChecksButNotForLong(t *testing.T) {
 		}
 	}
 }
-
-// At this rate the lanes would take minutes to fill.
-func TestALightLoadMakesNoMoreTrafficAsAStallGoesOn(t *testing.T) {
-	w := newStalledWorld(t, 12)
-	w.load(10, 100*second, w.relays...)
-	var sent [5]int
-	for part := range sent {
-		w.run(20 * second)
-		for _, n := range w.relays {
-			sent[part], n.sentBytes = sent[part]+n.sentBytes, 0
-		}
-	}
-	if sent[2] > sent[1]*115/100 || sent[4] > sent[1]/2 {
-		t.Errorf("in each 20 s, the relays sent %d bytes", sent)
-	}
-}
-
-func TestTheFirstTransferOfALongStallIsTakenForTheFirstBlock(t *testing.T) {
-	w := newStalledWorld(t, 5)
-	w.run(2 * longStall)
-	sent := w.submit(w.relays[0])
-	w.until(second, "it is replicated", func() bool { return !sent.replicated.IsZero() })
-}

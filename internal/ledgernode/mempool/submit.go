@@ -18,9 +18,6 @@ const (
 	firstBulk = MaxSize
 	// deskRelays is how many relays a busy desk uses. Each reckons that the others have queued as much as itself.
 	deskRelays = 16
-	// longStall is for how long a backlog may grow in the lanes while no block comes. The first block after that has
-	// enough to do, and all who return must fetch what waits.
-	longStall = time.Minute
 )
 
 // ErrOverloaded means that the relay can't take more instructions for now.
@@ -96,9 +93,6 @@ func (p *Pool) Room(member uint64, load int) bool {
 // isStuck reports whether the relay is in no state to get a batch into the next block. It is cut off if nobody has
 // acknowledged anything since a cut, and its links are full if its last two cuts have yet to be replicated.
 func (p *Pool) isStuck() bool {
-	if p.lanes.load > 0 && p.now.Sub(p.chain.tipAt) > longStall+p.limits.interval {
-		return true
-	}
 	var firstLate time.Time
 	for _, h := range p.ownWaiting() {
 		if h.own.isReplicated || p.now.Sub(h.checkedAt) <= unacknowledgedTime+p.lag() || h.checkedAt.Before(p.replicatedCutAt) {

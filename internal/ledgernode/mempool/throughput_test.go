@@ -7,20 +7,17 @@ import (
 
 func TestASlowRelaysWindowFollowsTheChain(t *testing.T) {
 	const load = 20 << 20
-	pool, height := newStalledWorld(t, 4).relays[0].pool, uint64(1)
+	pool, at := newStalledWorld(t, 4).relays[0].pool, uint64(1)
 	pool.executing.add(1<<20, 2*second)
 	own := pool.window()
 	windowAfter := func(pair time.Duration, blocks int) int {
 		for range blocks {
-			pool.throughput.noteProposal(epoch.Add(longestRoundTrip), height)
-			pool.throughput.noteRatified(epoch.Add(pair/2), height, load, 2*second)
-			pool.throughput.noteRatified(epoch.Add(pair), height+1, 0, 2*second)
-			height += 2
+			at += uint64(pair.Milliseconds())
+			pool.throughput.add(load, at, 2*second)
 		}
 		return pool.window()
 	}
-	pool.throughput.noteRatified(epoch.Add(longestRoundTrip), height, load, 2*second)
-	if got := pool.window(); got != own {
+	if got := windowAfter(2*second, 1); got != own {
 		t.Errorf("a block whose time is not known has made it %d", got)
 	}
 	if got := windowAfter(2*second, 4); got != load*5/2 {

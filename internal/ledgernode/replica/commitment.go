@@ -48,8 +48,8 @@ type checkpointName struct {
 
 // extend advances the running hash by one block. The previous running hash is not hashed in directly,
 // because the seed is made from it.
-func (c *commitment) extend(seed saltSeed, batches []chain.Hash, outcomes, positions chain.Hash) {
-	c.running = sha256.Sum256(chain.AppendHashes(slices.Concat([]byte("tidewater/running"), seed[:], outcomes[:], positions[:]), batches))
+func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash) {
+	c.running = sha256.Sum256(slices.Concat([]byte("tidewater/running"), seed[:], outcomes[:], positions[:]))
 }
 
 // cover mixes more bytes into the running hash. It does nothing if there are none.

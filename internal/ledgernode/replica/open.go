@@ -272,7 +272,7 @@ func (r *Replica) adopt(start *base) error {
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
 	r.places = newRecentRefs(start.final.Height)
-	r.cutter, r.unfinished = histories.NewCutter(start.commitment.past.heads), nil
+	r.cutter = histories.NewCutter(start.commitment.past.heads)
 	r.shelves.entries.Resume(start.final.Height, start.commitment.past.heads)
 	r.publish(start.final, e)
 	r.scheduleBooks(start.books)

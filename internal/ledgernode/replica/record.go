@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -21,28 +22,18 @@ import (
 
 const withProgress = 0
 
-// appendRecord appends a block's record, without the summary that goes in front. It takes what appendGroup has made of
+// encodeRecord returns a block's record, without the summary that goes in front. It takes what appendGroup has made of
 // the block's groups. A block's results cover these bytes, so to change them takes a new protocol version.
-func appendRecord(out []byte, o *Outcomes, batches []*mempool.Batch, groups []byte) []byte {
+func encodeRecord(o *Outcomes, batches []*mempool.Batch, groups [][]byte) []byte {
+	var start []byte
 	for _, b := range batches {
-		out = binary.AppendUvarint(out, uint64(b.Count))
+		start = binary.AppendUvarint(start, uint64(b.Count))
 	}
-	out = binary.AppendUvarint(out, uint64(o.count))
+	start = binary.AppendUvarint(start, uint64(o.count))
 	if o.count > 0 {
-		out = append(out, o.seed[:]...)
+		start = append(start, o.seed[:]...)
 	}
-	return append(out, groups...)
-}
-
-// summaryRoom is more than any summary takes. A summary covers its record, so it can be put in front only later.
-const summaryRoom = 1 << 10
-
-// withSummary takes a record that comes after summaryRoom bytes, and puts its summary at the end of those.
-func withSummary(record []byte, summary Summary) []byte {
-	encoded := summary.Append(nil)
-	record = record[summaryRoom-len(encoded):]
-	copy(record, encoded)
-	return record
+	return bytes.Join(append([][]byte{start}, groups...), nil)
 }
 
 // appendGroup appends a group as a record has it.
@@ -53,8 +44,7 @@ func appendGroup(out []byte, g *group) []byte {
 
 func appendLeaves(out []byte, leaves []ledger.Leaf) []byte {
 	previous := int32(-1)
-	for i := range leaves {
-		leaf := &leaves[i]
+	for _, leaf := range leaves {
 		if leaf.Progress != nil {
 			var buffer [instruction.MaxProgressSize]byte
 			out = wire.AppendBytes(append(out, withProgress), leaf.Progress.Append(buffer[:0]))

@@ -99,7 +99,7 @@ func (v *validator) forgeries(l link) map[string][]byte {
 		for i := range o.groups {
 			groups = append(groups, appendGroup(nil, &o.groups[i]))
 		}
-		return appendRecord(summary.Append(nil), o, l.batches, bytes.Join(groups, nil))
+		return append(summary.Append(nil), encodeRecord(o, l.batches, groups)...)
 	}
 	return map[string][]byte{
 		"the whole tree posing as one group":       recordOf(collapsed),

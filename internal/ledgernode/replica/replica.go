@@ -71,12 +71,6 @@ type Replica struct {
 	places   *recentRefs
 	cutter   *histories.Cutter
 	executed map[chain.Hash]*execution
-	// bodies and recorded are memory that one block hands on to the next.
-	bodies   [][]byte
-	recorded []byte
-	// unfinished is nil between blocks, unless the next has a head start. usualCount is how many instructions to expect of it.
-	unfinished *unfinished
-	usualCount int
 	// applied is the newest final block, then the fork that the ledger is on.
 	applied []*execution
 	// held are the final checkpoints whose snapshots have yet to be released, oldest first.
@@ -116,7 +110,7 @@ type execution struct {
 	succession *ledger.Succession
 
 	outcomes   *Outcomes
-	record     []byte // after summaryRoom bytes
+	record     []byte // without its summary
 	cuts       []histories.Cut
 	commitment commitment
 }
@@ -179,18 +173,12 @@ func (r *Replica) reach(e *execution) error {
 	if err := r.reach(r.executed[e.block.Parent]); err != nil {
 		return err
 	}
-	if r.hasBegun(e) {
-		r.unfinished.tree.beside = r.beside
-		r.continueWith(e.batches)
-		return r.end(e)
-	}
 	r.undoTo(depth)
 	return r.apply(e)
 }
 
 // undoTo undoes the newest blocks until applied has the given length, which counts the final block.
 func (r *Replica) undoTo(length int) {
-	r.undoUnfinished()
 	for len(r.applied) > length {
 		top := r.applied[len(r.applied)-1]
 		if taken := top.commitment.takenAt(top.block.Height); taken != nil {
@@ -204,33 +192,34 @@ func (r *Replica) undoTo(length int) {
 }
 
 func (r *Replica) apply(e *execution) error {
-	how := beginning{beside: r.beside}
+	bodies := mempool.BodiesAt(int64(e.block.Time), r.ledger.ClockTolerance(), e.batches...)
+	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodies, Starts: e.block.Starts(), Retires: e.block.Retires()}
+	if r.mistakes != nil {
+		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
+	}
+	block.Hurried = !chain.IsClosing(e.block.Height) || r.network.IsEmergency(e.block.Iteration)
+	e.commitment = r.applied[len(r.applied)-1].commitment
+	seed := e.commitment.saltSeed(e.block.Batches)
+	r.cutter.Begin(e.commitment.past.heads, histories.Block{Height: e.block.Height, Time: e.block.Time, Clock: e.commitment.roots.clock, Count: len(block.Bodies)})
+	tree := newTreeBuilder(seed, r.cutter, r.beside)
 	if e.replayed {
-		how = beginning{isUnopened: true} // A replay stays on its own thread, which has a lower priority.
+		tree.beside = nil // A replay stays on its own thread, which has a lower priority.
 	}
-	r.begin(e.block, e.batches, how)
-	return r.end(e)
-}
-
-// end finishes a block whose batches have all been executed.
-func (r *Replica) end(e *execution) error {
-	tree, effects := r.unfinished.tree, r.ledger.End()
-	r.unfinished, e.commitment = nil, r.applied[len(r.applied)-1].commitment
-	if !chain.IsClosing(e.block.Height) {
-		r.usualCount = max(mempool.CountOf(e.batches), r.usualCount*7/8)
-	}
+	block.Emitted = tree.follow
+	// Nearly all of a live block's batches have been opened, and none of a replayed one's.
+	block.Valid = !e.replayed && !slices.ContainsFunc(e.batches, func(b *mempool.Batch) bool { return !b.IsValid() })
+	effects := r.ledger.Apply(block)
 	e.outcomes = tree.finish(effects.Emission)
 	heads, cuts := r.cutter.End()
 	version := effects.Succession.Epoch.Version
 	if err := r.versions.Check(version); err != nil {
 		return err
 	}
-	e.succession, e.cuts, r.recorded = effects.Succession, cuts, tree.recorded
-	e.record = appendRecord(make([]byte, summaryRoom), e.outcomes, e.batches, tree.recorded)
-	e.commitment.record = recordDigest(hashParts(e.record[summaryRoom:]))
+	e.succession, e.cuts, e.record = effects.Succession, cuts, encodeRecord(e.outcomes, e.batches, tree.recorded)
+	e.commitment.record = recordDigest(hashParts(e.record))
 	e.outcomes.refs, e.commitment.usedRefs = effects.Refs, effects.UsedRefs
 	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
-	e.commitment.extend(e.outcomes.seed, e.block.Batches, e.results.Outcomes, effects.Positions)
+	e.commitment.extend(seed, e.results.Outcomes, effects.Positions)
 	if covers := r.versions[version].AlsoCovers; covers != nil {
 		e.commitment.cover(covers(&e.block.Header))
 	}
@@ -359,7 +348,7 @@ func (r *Replica) save(finals []chain.FinalBlock) error {
 	blocks := make([]store.WholeBlock, len(finals))
 	for i, final := range finals {
 		e := r.applied[1+i]
-		blocks[i] = store.WholeBlock{Final: final, Batches: dataOf(e.batches), Outcomes: withSummary(e.record, e.commitment.Summary)}
+		blocks[i] = store.WholeBlock{Final: final, Batches: dataOf(e.batches), Outcomes: append(e.commitment.Summary.Append(nil), e.record...)}
 	}
 	return r.store.Append(blocks...)
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -13,20 +12,16 @@ import (
 //
 // All relays must choose the same salts, and desks shouldn't have to do anything for them. So the secret comes from
 // what every desk sends anyway and no receipt shows: its signature. A batch's digest covers its signatures, the block's
-// seed covers its first batch's digest and the running hash, and the next running hash covers the seed and all the digests. So
-// leaves can be hashed before the rest of their block is known. Only a relay or an observer sees the digests, the seed or the
-// running hash. To work out a seed, a stranger would need every signature since genesis, the batchers' among them.
+// seed covers its batches' digests and the running hash, and the next running hash covers the seed. Only a relay or an
+// observer sees the digests, the seed or the running hash. To work out a seed, a stranger would need every signature
+// since genesis.
 
 // A saltSeed is the secret from which the salts of one block's leaves are made.
 type saltSeed chain.Hash
 
 // saltSeed returns the seed of a child of the block that c is for.
-func (c *commitment) saltSeed(batches []*mempool.Batch) saltSeed {
-	secret := append([]byte("tidewater/salt"), c.running[:]...)
-	if len(batches) > 0 {
-		secret = append(secret, batches[0].Digest[:]...)
-	}
-	return sha256.Sum256(secret)
+func (c *commitment) saltSeed(batches []chain.Hash) saltSeed {
+	return sha256.Sum256(chain.AppendHashes(append([]byte("tidewater/salt"), c.running[:]...), batches))
 }
 
 func (s *saltSeed) salts() *instruction.Salts { return instruction.NewSalts([16]byte(s[:])) }

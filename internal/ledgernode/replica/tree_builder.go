@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -19,8 +20,9 @@ type treeBuilder struct {
 	cutter   *histories.Cutter
 	// dealtRefs counts the block's refs whose leaves have been dealt.
 	dealtRefs int
-	// recorded are the groups so far, as the record has them.
-	recorded []byte
+	// recorded are the groups so far, in runs, as the record has them. encoded is memory for the next run.
+	recorded [][]byte
+	encoded  []byte
 
 	beside func(work func())
 	// grown has the block's leaves so far. It is nil until the block has proved to be large.
@@ -63,10 +65,11 @@ func (b *treeBuilder) extend(soFar ledger.Emission) {
 	o, refs := b.outcomes, soFar.Refs[b.dealtRefs:]
 	for first := len(o.groups) * groupSize; first < len(soFar.Leaves); first += runSize {
 		at, end := len(o.groups), min(first+runSize, len(soFar.Leaves))
-		o.groups = o.appendGroups(o.groups, at, soFar.Leaves[first:end])
+		o.groups, b.encoded = o.appendGroups(o.groups, at, soFar.Leaves[first:end]), b.encoded[:0]
 		for ; at < len(o.groups); at++ {
-			b.recorded = appendGroup(b.recorded, &o.groups[at])
+			b.encoded = appendGroup(b.encoded, &o.groups[at])
 		}
+		b.recorded = append(b.recorded, bytes.Clone(b.encoded))
 		var leaf histories.Leaf
 		for index := first; index < end; index++ {
 			refs = o.leafForCutter(&leaf, index, refs)

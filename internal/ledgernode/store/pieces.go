@@ -132,30 +132,13 @@ func (p *pieceShelf) put(hash chain.Hash, piece pieceFile) error {
 		if _, err = file.Write(piece.data); err == nil {
 			_, err = file.Write(piece.trailer(hash))
 		}
-		if p.countUnsynced() > trickledPieces {
-			file.StartSync()
-		}
+		file.StartSync()
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
 	}
 	p.set(hash, unsynced)
 	return nil
-}
-
-// trickledPieces is how many pieces are left for sync to trickle out, so that votes' syncs don't queue behind them. Only the
-// fetching of a large ledger has more, and that must write while it fetches.
-const trickledPieces = 64
-
-func (p *pieceShelf) countUnsynced() (count int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, state := range p.states {
-		if state == unsynced {
-			count++
-		}
-	}
-	return count
 }
 
 // read returns a piece from any of its files that is sound, in room. spoilt are the files that are not.
@@ -195,7 +178,7 @@ func (p *pieceShelf) sync(hashes []chain.Hash) error {
 				state = absent
 			} else if err != nil {
 				return err
-			} else if err := errors.Join(file.Trickle(), file.Sync(), file.Close()); err != nil {
+			} else if err := errors.Join(file.Sync(), file.Close()); err != nil {
 				return err
 			}
 		}

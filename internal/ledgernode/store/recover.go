@@ -174,7 +174,6 @@ func (s *Store) resume(t *tail) (err error) {
 	old := s.tail
 	s.tail = t
 	if old != nil {
-		t.buffer = old.buffer
 		return old.file.Close()
 	}
 	return nil

@@ -67,7 +67,7 @@ type Options struct {
 	KeepCheckpoints int
 	// MirrorPieces keeps each piece of a checkpoint twice. It is for a node that can't fetch one that is damaged.
 	MirrorPieces bool
-	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB, and more on a busy network.
+	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB.
 	SegmentSize int64
 	// RefTableEntries, if not 0, is how many refs the index gathers in memory before it writes them to a sorted file.
 	// Tests make it small.

@@ -13,9 +13,6 @@ import (
 
 const (
 	defaultSegmentSize = 16 << 20
-	// listsPerSegment lengthens a segment by so many times the list of held batches with which it begins. A busy network's
-	// list is long, and slow to make.
-	listsPerSegment = 32
 	// writeBackSize is how many bytes are appended before we ask the system to start writing them to disk, so that a
 	// later sync has little left to do.
 	writeBackSize = 256 << 10
@@ -159,9 +156,7 @@ func (s *Store) beginSegment(segment uint64, h segmentHeader, blocks []int64, he
 	if err := s.resume(t); err != nil {
 		return err
 	}
-	if s.tail.limit += int64(len(contents)); s.options.SegmentSize == 0 {
-		s.tail.limit += listsPerSegment * int64(len(contents))
-	}
+	s.tail.limit += int64(len(contents))
 	return nil
 }
 

@@ -123,12 +123,6 @@ type Charter struct {
 	Weights map[uint64]uint32
 }
 
-// CountValidators returns how many validators the charter's file lists, on which the default parameters depend.
-func (c Charter) CountValidators() (int, error) {
-	validators, err := readValidators(c.Validators)
-	return len(validators), err
-}
-
 // Held sums up the opening positions.
 type Held struct {
 	Holdings int

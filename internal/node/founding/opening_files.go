@@ -42,7 +42,7 @@ func readAccounts(path string, progress io.Writer) ([]ledger.Account, error) {
 func readHoldings(path string, progress io.Writer) ([]ledger.Holding, error) {
 	columns := []string{"member", "account", "asset", "quantity", csvfile.NoOthers}
 	return readDistinct(path, columns, "asset", progress, func(h ledger.Holding) ledger.Holding { h.Quantity = 0; return h }, func(row *csvfile.Row) ledger.Holding {
-		account, asset := readAccount(row), strings.ToUpper(strings.Clone(row.Trimmed("asset")))
+		account, asset := readAccount(row), strings.ToUpper(row.Word("asset"))
 		row.Refuse(instruction.CheckAsset(asset))
 		return ledger.Holding{Account: account, Asset: asset, Quantity: row.Uint("quantity")}
 	})
@@ -98,7 +98,7 @@ func findRepeat[Value any, Name comparable](values []Value, nameOf func(Value) N
 }
 
 func readAccount(row *csvfile.Row) instruction.Account {
-	account := instruction.Account{Member: row.Uint("member"), ID: strings.Clone(row.Trimmed("account"))}
+	account := instruction.Account{Member: row.Uint("member"), ID: row.Word("account")}
 	if instruction.CheckAccountID(account.ID) != nil {
 		row.Fail("account", "is not 1 to 35 printable ASCII characters")
 	}

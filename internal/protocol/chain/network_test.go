@@ -256,7 +256,11 @@ func TestTheStandInsForManyAnchorsDoubleUntilItIsTheAnchorsTurn(t *testing.T) {
 
 func TestTheSlackIsWhatCheckCanSpareBesideAnOutage(t *testing.T) {
 	for validators, want := range map[int][2]float64{2000: {0.07, 0.084}, 500: {0.033, 0.04}} {
-		network := chaintest.New(t, must.Get(stake.Generate("solana", validators, 1)), func(file *genesis.File) { file.Parameters = genesis.ParametersFor(validators) })
+		network := chaintest.New(t, must.Get(stake.Generate("solana", validators, 1)), func(file *genesis.File) {
+			if validators == 2000 { // with the reserve that the documents advise
+				file.Parameters.RelayStakePercent, file.Parameters.PreferredRelays = 80, 256
+			}
+		})
 		table, slack := network.Table, network.LedgerSlack()
 		if share := float64(slack) / float64(table.Total()); share < want[0] || share > want[1] {
 			t.Errorf("%d validators have a slack of %.3f", validators, share)

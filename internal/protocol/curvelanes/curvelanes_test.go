@@ -52,12 +52,9 @@ func TestArithmeticIsThatOfBigNumbersAtTheEndsOfEveryLimb(t *testing.T) {
 		var product, sum, difference element
 		multiply(&product, &a, &b)
 		sumAndDifference(&sum, &difference, &a, &b)
-		fourth := []element{a, b}
-		square(fourth, 2)
 		for lane := range lanes {
 			x, y := valueOf(a.lane(lane)), valueOf(b.lane(lane))
-			for got, want := range map[*element]*big.Int{&a: x, &product: new(big.Int).Mul(x, y), &sum: new(big.Int).Add(x, y), &difference: new(big.Int).Sub(x, y),
-				&fourth[0]: new(big.Int).Exp(x, big.NewInt(4), nil), &fourth[1]: new(big.Int).Exp(y, big.NewInt(4), nil)} {
+			for got, want := range map[*element]*big.Int{&a: x, &product: new(big.Int).Mul(x, y), &sum: new(big.Int).Add(x, y), &difference: new(big.Int).Sub(x, y)} {
 				if valueOf(got.reduced(lane)).Cmp(want.Mod(want, prime)) != 0 || slices.Max(new(got.lane(lane))[:]) >= limbBound {
 					t.Fatalf("%x and %x give %x, and not %x", a.lane(lane), b.lane(lane), got.lane(lane), want)
 				}
@@ -97,8 +94,8 @@ func TestBytesDecodeAsInTheLibrary(t *testing.T) {
 		random.Read(all[len(all)-1][:])
 	}
 	for i, encoded := range all {
-		among := append(slices.Repeat([][32]byte{encode(curve.ED25519_BASEPOINT_POINT)}, i%mostDecoded), encoded)
-		points, valid := decode(new([len(together{})]point), among)
+		among := append(slices.Repeat([][32]byte{encode(curve.ED25519_BASEPOINT_POINT)}, i%40), encoded)
+		points, valid := decode(among)
 		want, err := libraryDecode(encoded)
 		if valid != (err == nil) {
 			t.Fatalf("%x is valid: %v, but the library says %v", encoded, valid, err)
@@ -140,12 +137,12 @@ func TestASumIsTheLibrarys(t *testing.T) {
 			want.Add(want, new(curve.EdwardsPoint).Mul(p, s))
 		}
 		var encodings [][32]byte
-		var factors []uint64
+		var factors [][16]byte
 		for range round % 70 {
 			encoded, p := draw()
-			factor := drawFactor(8)
+			factor := drawFactor(16)
 			factor[0] |= 1
-			encodings, factors = append(encodings, encoded), append(factors, binary.LittleEndian.Uint64(factor[:]))
+			encodings, factors = append(encodings, encoded), append(factors, [16]byte(factor[:]))
 			include(p, factor)
 		}
 		for range round % 9 {
@@ -208,7 +205,7 @@ func FuzzASumIsTheLibrarys(f *testing.F) {
 		copy(factor[:], writtenFactor)
 		factor[31] &= 0x7f
 		short := [32]byte{}
-		copy(short[:8], factor[:])
+		copy(short[:16], factor[:])
 		short[0] |= 1
 		base, own := encode(curve.ED25519_BASEPOINT_POINT), uint64(0)
 		encodings := slices.Repeat([][32]byte{base}, 1+int(count))
@@ -216,7 +213,7 @@ func FuzzASumIsTheLibrarys(f *testing.F) {
 			encodings[i], own = encoded, own+1
 		}
 		sum, fixed := NewSum(), NewFixed(encoded)
-		added := sum.AddEncoded(encodings, slices.Repeat([]uint64{binary.LittleEndian.Uint64(short[:])}, len(encodings)))
+		added := sum.AddEncoded(encodings, slices.Repeat([][16]byte{[16]byte(short[:])}, len(encodings)))
 		p, err := libraryDecode(encoded)
 		if valid := err == nil; added != valid || (fixed != nil) != valid {
 			t.Fatalf("%x is added: %v, and fixed: %v, but the library says %v", encoded, added, fixed != nil, err)
@@ -240,9 +237,9 @@ func FuzzASumIsTheLibrarys(f *testing.F) {
 
 func BenchmarkSum(b *testing.B) {
 	random, base := source(b), encode(curve.ED25519_BASEPOINT_POINT)
-	sum, fixed, factors := NewSum(), NewFixed(base), make([]uint64, 64)
+	sum, fixed, factors := NewSum(), NewFixed(base), make([][16]byte, 64)
 	for i := range factors {
-		factors[i] = random.Uint64()
+		random.Read(factors[i][:])
 	}
 	points := slices.Repeat([][32]byte{base}, len(factors))
 	for name, work := range map[string]func(){

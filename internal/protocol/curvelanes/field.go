@@ -55,12 +55,22 @@ func (e *element) reduced(lane int) (out limbs) {
 func (e *element) double(a *element) { sumAndDifference(e, new(element), a, a) }
 func (e *element) negate(a *element) { sumAndDifference(new(element), e, &element{}, a) }
 
+func (e *element) negateLane(lane int) {
+	var negated element
+	negated.negate(e)
+	e.setLane(lane, &negated, lane)
+}
+
 // together are elements that take the same steps in turn. One alone would keep the multiplier waiting for its last result.
 type together [4]element
 
 // step squares each of the first few so many times, and then multiplies it by another.
 func (all *together) step(count, squarings int, by *together) {
-	square(all[:count], squarings)
+	for range squarings {
+		for i := range count {
+			multiply(&all[i], &all[i], &all[i])
+		}
+	}
 	for i := range count {
 		multiply(&all[i], &all[i], &by[i])
 	}

@@ -9,14 +9,10 @@ DATA constants<>+0(SB)/8, $const_limbMask
 DATA constants<>+8(SB)/8, $const_fold
 DATA constants<>+16(SB)/8, $(2*(const_limbMask+1-const_fold))
 DATA constants<>+24(SB)/8, $(2*const_limbMask)
-DATA constants<>+32(SB)/8, $0x0b030a0209010800
-DATA constants<>+40(SB)/8, $0x0f070e060d050c04
-GLOBL constants<>(SB), RODATA|NOPTR, $48
+GLOBL constants<>(SB), RODATA|NOPTR, $32
 
 #define MASK constants<>+0(SB)
 #define NINETEEN constants<>+8(SB)
-#define LOWER_HALVES constants<>+32(SB)
-#define UPPER_HALVES constants<>+40(SB)
 
 // These are the limbs of 2p. Adding them keeps a difference from being negative.
 #define TWICE_P_LOWEST constants<>+16(SB)
@@ -39,10 +35,14 @@ GLOBL constants<>(SB), RODATA|NOPTR, $48
 	HALF Z26, Z31, c0; HALF Z27, Z31, c1; HALF Z28, Z31, c2; HALF Z29, Z31, c3; HALF Z30, Z31, c4
 
 // FOLD adds 19 times a high column to a low one. The column is too large for the multiplier.
-#define FOLD(high, low) VPMULLQ.BCST NINETEEN, high, high; VPADDQ high, low, low
+#define FOLD(high, low) \
+	VPSLLQ $4, high, Z31; \
+	VPADDQ high, low, low; \
+	VPADDQ high, high, high; \
+	VPADDQ Z31, low, low; \
+	VPADDQ high, low, low
 
 #define ZERO(x) VPXORQ x, x, x
-#define ZERO_COLUMNS ZERO(Z16); ZERO(Z17); ZERO(Z18); ZERO(Z19); ZERO(Z20); ZERO(Z21); ZERO(Z22); ZERO(Z23); ZERO(Z24); ZERO(Z25)
 #define TWICE(x) VPADDQ x, x, x
 
 // The product's ten columns are Z16 to Z25. The multiplier cuts a product at 52 bits, and a limb has 51, so the high
@@ -58,7 +58,7 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	VMOVDQU64 128(BX), Z28
 	VMOVDQU64 192(BX), Z29
 	VMOVDQU64 256(BX), Z30
-	ZERO_COLUMNS
+	ZERO(Z16); ZERO(Z17); ZERO(Z18); ZERO(Z19); ZERO(Z20); ZERO(Z21); ZERO(Z22); ZERO(Z23); ZERO(Z24); ZERO(Z25)
 	ROW(VPMADD52HUQ, 0, Z17, Z18, Z19, Z20, Z21)
 	ROW(VPMADD52HUQ, 1, Z18, Z19, Z20, Z21, Z22)
 	ROW(VPMADD52HUQ, 2, Z19, Z20, Z21, Z22, Z23)
@@ -72,45 +72,6 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	ROW(VPMADD52LUQ, 4, Z20, Z21, Z22, Z23, Z24)
 	FOLD(Z25, Z20); FOLD(Z21, Z16); FOLD(Z22, Z17); FOLD(Z23, Z18); FOLD(Z24, Z19)
 	STORE(Z16, Z17, Z18, Z19, Z20, DI)
-	RET
-
-// CROSS adds one half of the products of two different limbs to seven columns, and DIAGONAL those of a limb with itself.
-#define CROSS(HALF, c1, c2, c3, c4, c5, c6, c7) \
-	HALF Z26, Z27, c1; HALF Z26, Z28, c2; HALF Z26, Z29, c3; HALF Z26, Z30, c4; HALF Z27, Z30, c5; \
-	HALF Z28, Z30, c6; HALF Z29, Z30, c7; HALF Z27, Z28, c3; HALF Z27, Z29, c4; HALF Z28, Z29, c5
-#define DIAGONAL(HALF, c0, c2, c4, c6, c8) \
-	HALF Z26, Z26, c0; HALF Z27, Z27, c2; HALF Z28, Z28, c4; HALF Z29, Z29, c6; HALF Z30, Z30, c8
-
-// The columns come to the same as in multiply, from 30 products and not 50.
-//
-// func square(some []element, times int)
-TEXT ·square(SB), NOSPLIT, $0-32
-	MOVQ times+24(FP), DX
-
-again:
-	MOVQ some_base+0(FP), DI
-	MOVQ some_len+8(FP), CX
-
-next:
-	VMOVDQU64 0(DI), Z26
-	VMOVDQU64 64(DI), Z27
-	VMOVDQU64 128(DI), Z28
-	VMOVDQU64 192(DI), Z29
-	VMOVDQU64 256(DI), Z30
-	ZERO_COLUMNS
-	CROSS(VPMADD52HUQ, Z18, Z19, Z20, Z21, Z22, Z23, Z24)
-	TWICE(Z18); TWICE(Z19); TWICE(Z20); TWICE(Z21); TWICE(Z22); TWICE(Z23); TWICE(Z24)
-	CROSS(VPMADD52LUQ, Z17, Z18, Z19, Z20, Z21, Z22, Z23)
-	DIAGONAL(VPMADD52HUQ, Z17, Z19, Z21, Z23, Z25)
-	TWICE(Z17); TWICE(Z18); TWICE(Z19); TWICE(Z20); TWICE(Z21); TWICE(Z22); TWICE(Z23); TWICE(Z24); TWICE(Z25)
-	DIAGONAL(VPMADD52LUQ, Z16, Z18, Z20, Z22, Z24)
-	FOLD(Z25, Z20); FOLD(Z21, Z16); FOLD(Z22, Z17); FOLD(Z23, Z18); FOLD(Z24, Z19)
-	STORE(Z16, Z17, Z18, Z19, Z20, DI)
-	ADDQ $320, DI
-	DECQ CX
-	JNZ next
-	DECQ DX
-	JNZ again
 	RET
 
 #define BOTH(limb, twiceP, sum, difference) \
@@ -135,53 +96,14 @@ TEXT ·sumAndDifference(SB), NOSPLIT, $0-32
 	STORE(Z21, Z22, Z23, Z24, Z25, DI)
 	RET
 
-// CHOOSE gives each lane one of the sixteen in two rows of the table.
-#define CHOOSE(limb, ifNegative, ifPositive) \
-	VMOVDQU64 (ifNegative+64*limb)(AX), Z31; \
-	VPERMT2Q (ifPositive+64*limb)(AX), Z30, Z31; \
-	VMOVDQU64 Z31, (ifPositive+64*limb)(DI)
+#define PICK(limb) VMOVDQU64 (64*limb)(AX), Z31; VPERMT2Q (64*limb)(BX), Z30, Z31; VMOVDQU64 Z31, (64*limb)(DI)
 
-#define CHOOSE_LIMB(limb, twiceP) \
-	CHOOSE(limb, addend_difference, addend_sum); \
-	CHOOSE(limb, addend_sum, addend_difference); \
-	CHOOSE(limb, addend_z, addend_z); \
-	VPERMQ (addend_t+64*limb)(AX), Z30, Z31; \
-	VPSUBQ Z31, twiceP, K1, Z31; \
-	VMOVDQU64 Z31, (addend_t+64*limb)(DI)
-
-// func choose(chosen *addend, from *table, choices uint64)
-TEXT ·choose(SB), NOSPLIT, $0-24
+// func pick(chosen, first, second *element, choices *[lanes]uint64)
+TEXT ·pick(SB), NOSPLIT, $0-32
 	MOVQ chosen+0(FP), DI
-	MOVQ from+8(FP), AX
-	LEAQ choices+16(FP), CX
-	VPMOVZXBQ (CX), Z30
-	VPSRLQ $3, Z30, Z31
-	VPTESTNMQ Z31, Z31, K1
-	VPBROADCASTQ TWICE_P_LOWEST, Z28
-	VPBROADCASTQ TWICE_P_OTHER, Z29
-	CHOOSE_LIMB(0, Z28); CHOOSE_LIMB(1, Z29); CHOOSE_LIMB(2, Z29); CHOOSE_LIMB(3, Z29); CHOOSE_LIMB(4, Z29)
-	RET
-
-// ZIP interleaves two rows. Three passes of it transpose Z16 to Z23.
-#define ZIP(x, y) VMOVDQA64 x, Z31; VPERMT2Q y, Z28, x; VPERMT2Q y, Z29, Z31; VMOVDQA64 Z31, y
-#define READ(index, row) VMOVDQU64 (index*addend__size)(DI), row
-#define WRITE(index, row) VMOVDQU64 row, (index*addend__size)(DI)
-#define EACH_ROW(DO) DO(0, Z16); DO(1, Z17); DO(2, Z18); DO(3, Z19); DO(4, Z20); DO(5, Z21); DO(6, Z22); DO(7, Z23)
-
-// func transpose(all *[lanes]addend)
-TEXT ·transpose(SB), NOSPLIT, $0-8
-	MOVQ all+0(FP), DI
-	MOVQ $(addend__size/64), CX
-	VPMOVZXBQ LOWER_HALVES, Z28
-	VPMOVZXBQ UPPER_HALVES, Z29
-
-next:
-	EACH_ROW(READ)
-	ZIP(Z16, Z20); ZIP(Z17, Z21); ZIP(Z18, Z22); ZIP(Z19, Z23)
-	ZIP(Z16, Z18); ZIP(Z17, Z19); ZIP(Z20, Z22); ZIP(Z21, Z23)
-	ZIP(Z16, Z17); ZIP(Z18, Z19); ZIP(Z20, Z21); ZIP(Z22, Z23)
-	EACH_ROW(WRITE)
-	ADDQ $64, DI
-	DECQ CX
-	JNZ next
+	MOVQ first+8(FP), AX
+	MOVQ second+16(FP), BX
+	MOVQ choices+24(FP), CX
+	VMOVDQU64 (CX), Z30
+	PICK(0); PICK(1); PICK(2); PICK(3); PICK(4)
 	RET

@@ -7,8 +7,6 @@ var Available = false
 
 const unavailable = "curvelanes: this build has no lanes"
 
-func multiply(product, a, b *element)                    { panic(unavailable) }
-func sumAndDifference(sum, difference, a, b *element)    { panic(unavailable) }
-func square(some []element, times int)                   { panic(unavailable) }
-func choose(chosen *addend, from *table, choices uint64) { panic(unavailable) }
-func transpose(all *[lanes]addend)                       { panic(unavailable) }
+func multiply(product, a, b *element)                             { panic(unavailable) }
+func sumAndDifference(sum, difference, a, b *element)             { panic(unavailable) }
+func pick(chosen, first, second *element, choices *[lanes]uint64) { panic(unavailable) }

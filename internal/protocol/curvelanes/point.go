@@ -1,5 +1,7 @@
 package curvelanes
 
+import "slices"
+
 // The curve is -x² + y² = 1 + dx²y². The formulas are those of RFC 8032, section 5.1, and hold for any two points.
 
 var (
@@ -15,10 +17,11 @@ type point struct{ x, y, z, t element }
 // An addend is a point that is ready to be added: y + x, y - x, 2z and 2dt.
 type addend struct{ sum, difference, z, t element }
 
-func (a *addend) set(p *point) {
+func (p *point) addend() (a addend) {
 	sumAndDifference(&a.sum, &a.difference, &p.y, &p.x)
 	a.z.double(&p.z)
 	multiply(&a.t, &p.t, &twiceD)
+	return a
 }
 
 func (p *point) add(other *addend) {
@@ -59,49 +62,41 @@ func (p *point) shiftAndAdd(bits int, other *point) {
 	for range bits {
 		p.double()
 	}
-	var ready addend
-	ready.set(other)
-	p.add(&ready)
+	p.add(new(other.addend()))
 }
 
 // moveDown gives each lane the point that is so many lanes above it, round the end.
 func (p *point) moveDown(by int) {
-	before := *p
-	for lane := range lanes {
-		p.setLane(lane, &before, (lane+by)%lanes)
+	var choices [lanes]uint64
+	for lane := range choices {
+		choices[lane] = uint64(lane + by)
+	}
+	for _, e := range [...]*element{&p.x, &p.y, &p.z, &p.t} {
+		pick(e, e, e, &choices)
 	}
 }
-
-func (p *point) setLane(lane int, from *point, itsLane int) {
-	p.x.setLane(lane, &from.x, itsLane)
-	p.y.setLane(lane, &from.y, itsLane)
-	p.z.setLane(lane, &from.z, itsLane)
-	p.t.setLane(lane, &from.t, itsLane)
-}
-
-// mostDecoded is how many points decode takes at once.
-const mostDecoded = len(together{}) * lanes
 
 // decode returns the points eight at a time, and whether all are on the curve. Like ZIP-215 it takes a y that is not
 // reduced, and an x of zero with either sign. Lanes that are left over have a y of zero, which is on the curve.
-func decode(room *[len(together{})]point, encoded [][32]byte) (points []point, valid bool) {
-	points = room[:(len(encoded)+lanes-1)/lanes]
-	points[len(points)-1].y = element{}
-	for i := range encoded {
-		points[i/lanes].y.setBytes(i%lanes, &encoded[i])
+func decode(encoded [][32]byte) (points []point, valid bool) {
+	points = make([]point, 0, (len(encoded)+lanes-1)/lanes)
+	for some := range slices.Chunk(encoded, len(together{})*lanes) {
+		first := len(points)
+		points = points[:first+(len(some)+lanes-1)/lanes]
+		for i := range some {
+			points[first+i/lanes].y.setBytes(i%lanes, &some[i])
+		}
+		if !findX(points[first:]) {
+			return nil, false
+		}
 	}
-	if !findX(points) {
-		return nil, false
+	for i := range encoded {
+		if x := &points[i/lanes].x; x.reduced(i % lanes)[0]&1 != uint64(encoded[i][31]>>7) {
+			x.negateLane(i % lanes)
+		}
 	}
 	for i := range points {
-		var minusX element
 		p := &points[i]
-		minusX.negate(&p.x)
-		for lane := range min(lanes, len(encoded)-i*lanes) {
-			if p.x.reduced(lane)[0]&1 != uint64(encoded[i*lanes+lane][31]>>7) {
-				p.x.setLane(lane, &minusX, lane)
-			}
-		}
 		p.z = one
 		multiply(&p.t, &p.x, &p.y)
 	}

@@ -3,61 +3,64 @@
 //
 // It handles only public values, and does not run in constant time. journal/hot-path.md has the figures.
 //
-// A factor is written with 16 odd digits from -15 to 15, in base 16, so a point needs a table of just eight multiples.
+// A factor is written with 32 odd digits from -15 to 15, in base 16, so a point needs a table of just eight multiples.
 // Those fit in one vector, from which one instruction picks the multiples for eight digits. A sum keeps a running total
 // for each digit's place, and only its end has any doubling.
 package curvelanes
 
-import (
-	"encoding/binary"
-	"math/big"
-	"math/bits"
-)
+import "math/big"
 
 const (
-	digitBits, digits = 4, 16
+	digitBits, digits = 4, 32
 	// vectors is how many vectors hold one total for each digit's place.
 	vectors = digits / lanes
 )
 
 // A table has a point's multiples 1, 3, ... 15 in its lanes.
-type table = addend
+type table struct {
+	addend
+	minusT element
+}
 
-// fillTables makes the table of each lane's point.
-func fillTables(tables *[lanes]table, p point) {
-	var step addend
+// tablesOf returns the table of each lane's point.
+func tablesOf(p point) (tables [lanes]table) {
 	twice := p
 	twice.double()
-	step.set(&twice)
-	for multiple := range tables {
+	step := twice.addend()
+	for multiple := range lanes {
 		if multiple > 0 {
 			p.add(&step)
 		}
-		tables[multiple].set(&p)
+		all := table{addend: p.addend()}
+		all.minusT.negate(&all.t)
+		for lane := range tables {
+			own := &tables[lane]
+			own.sum.setLane(multiple, &all.sum, lane)
+			own.difference.setLane(multiple, &all.difference, lane)
+			own.z.setLane(multiple, &all.z, lane)
+			own.t.setLane(multiple, &all.t, lane)
+			own.minusT.setLane(multiple, &all.minusT, lane)
+		}
 	}
-	transpose(tables)
+	return tables
 }
 
-// A Fixed is a point that is used again and again. It has a table for each word of a factor: of itself, of 2^64 times
-// itself, and so on.
-type Fixed [4]table
+// A Fixed is a point that is used again and again, with the tables of itself and of 2^128 times itself.
+type Fixed struct{ low, high table }
 
 // NewFixed returns nil unless the bytes encode a point, under the rules of ZIP-215.
 func NewFixed(encoded [32]byte) *Fixed {
-	points, valid := decode(new([len(together{})]point), [][32]byte{encoded})
+	points, valid := decode([][32]byte{encoded})
 	if !valid {
 		return nil
 	}
-	var tables [lanes]table
-	p, powers := points[0], points[0]
-	for word := 1; word < len(Fixed{}); word++ {
-		for range digits * digitBits {
-			p.double()
-		}
-		powers.setLane(word, &p, 0)
+	p := points[0]
+	fixed := &Fixed{low: tablesOf(p)[0]}
+	for range digits * digitBits {
+		p.double()
 	}
-	fillTables(&tables, powers)
-	return new(Fixed(tables[:]))
+	fixed.high = tablesOf(p)[0]
+	return fixed
 }
 
 // A Sum is a sum of multiples of points, up to a point of small order. Factors are little-endian.
@@ -74,25 +77,18 @@ func NewSum() (s Sum) {
 	return s
 }
 
-// AddEncoded adds each point times its factor, which must be odd. It reports false, and spoils the sum, unless all the
+// AddEncoded adds each point times its factor, which must be odd. It reports false, and adds nothing, unless all the
 // points are valid under the rules of ZIP-215.
-func (s *Sum) AddEncoded(encoded [][32]byte, factors []uint64) bool {
-	var room [len(together{})]point
-	var tables [lanes]table
-	for first := 0; first < len(encoded); first += mostDecoded {
-		end := min(first+mostDecoded, len(encoded))
-		points, valid := decode(&room, encoded[first:end])
-		if !valid {
-			return false
-		}
-		for i, factor := range factors[first:end] {
-			if i%lanes == 0 {
-				fillTables(&tables, points[i/lanes])
-			}
-			s.add(&tables[i%lanes], recode(factor, 1))
+func (s *Sum) AddEncoded(encoded [][32]byte, factors [][16]byte) bool {
+	points, valid := decode(encoded)
+	for i := 0; valid && i < len(points); i++ {
+		tables := tablesOf(points[i])
+		for lane, factor := range factors[i*lanes : min((i+1)*lanes, len(factors))] {
+			recode(factor[:])
+			s.add(&tables[lane], &factor)
 		}
 	}
-	return true
+	return valid
 }
 
 // Order is that of the base point.
@@ -102,28 +98,39 @@ var order = littleEndian(Order)
 
 // AddFixed adds a point times a factor that is below 2^255.
 func (s *Sum) AddFixed(p *Fixed, factor [32]byte) {
-	var words [len(p) + 1]uint64
-	// An even factor has the order added. That is odd, and any point times the order is of small order.
-	isEven, carry := uint64(1-factor[0]%2), uint64(0)
-	for i := range p {
-		words[i], carry = bits.Add64(binary.LittleEndian.Uint64(factor[8*i:]), isEven*binary.LittleEndian.Uint64(order[8*i:]), carry)
+	if factor[0]%2 == 0 { // The order is odd, and any point times the order is of small order.
+		carry := 0
+		for i := range factor {
+			carry += int(factor[i]) + int(order[i])
+			factor[i], carry = byte(carry), carry>>8
+		}
 	}
-	words[len(p)] = 1
-	for i := range p {
-		s.add(&p[i], recode(words[i], words[i+1]))
+	recode(factor[:])
+	s.add(&p.low, (*[16]byte)(factor[:16]))
+	s.add(&p.high, (*[16]byte)(factor[16:]))
+}
+
+// recode turns an odd number f of n bits into (f + 2^n - 1) / 2. Each four bits b of that stand for f's digit 2b - 15.
+func recode(factor []byte) {
+	above := byte(1)
+	for i := len(factor) - 1; i >= 0; i-- {
+		factor[i], above = factor[i]>>1|above<<7, factor[i]&1
 	}
 }
 
-// recode turns an odd number f of n bits into (f + 2^n - 1) / 2, a word at a time. It takes the word above too, which for
-// the highest is 1. Each four bits b of the result stand for f's digit 2b - 15.
-func recode(word, above uint64) uint64 { return word>>1 | above<<63 }
-
-func (s *Sum) add(t *table, recoded uint64) {
-	const eachByte = 0x0101010101010101
+func (s *Sum) add(t *table, recoded *[16]byte) {
 	var chosen addend
+	var choices [lanes]uint64
 	for v := range s.totals {
-		b := recoded >> (v * digitBits) & (15 * eachByte)
-		choose(&chosen, t, b^(^b>>3&eachByte)*7) // The negative digits count down to -1, which is lane 0's negative.
+		for lane := range choices {
+			// The negative digits count down to -1, which is in lane 0 of the negated table.
+			b := recoded[(vectors*lane+v)/2] >> (v % 2 * digitBits) & 15
+			choices[lane] = uint64(b ^ (1-b>>3)*7)
+		}
+		pick(&chosen.sum, &t.difference, &t.sum, &choices)
+		pick(&chosen.difference, &t.sum, &t.difference, &choices)
+		pick(&chosen.z, &t.z, &t.z, &choices)
+		pick(&chosen.t, &t.minusT, &t.t, &choices)
 		s.totals[v].add(&chosen)
 	}
 }

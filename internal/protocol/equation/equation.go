@@ -1,8 +1,7 @@
 // Package equation checks many Ed25519 signatures at once, under ZIP-215.
 //
 // A signature (R, s) by the key A is right if R + kA − sB has small order, where k is its challenge. An equation adds
-// those up, each times a random odd z of 64 bits, as package bls does. Wrong ones then cancel out with odds of 2^-63.
-// Each check draws its own in secret, so no computing improves those odds: every try takes a check by the victim.
+// those up, each times a random z of 128 bits, so that wrong ones can't cancel out.
 //
 // The library's own batch multiplies a key once for each of its signatures, which is two-thirds of the multiplying. But
 // there are only so many signers. Here each key has one term, whose factor is the sum of its signatures' zk.
@@ -13,7 +12,6 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 	"math/big"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,17 +26,17 @@ import (
 type Equation struct {
 	// nonces has each signature's R, and weights its z.
 	nonces  [][32]byte
-	weights []uint64
+	weights [][16]byte
 	// keys has each key once, at the index that places gives. factors goes with it. They and base, which is the sum of
 	// all zs, are reduced only at the end.
 	keys    []*Key
-	factors []factor
+	factors []big.Int
 	places  map[*Key]int
-	base    factor
+	base    big.Int
 
 	random *rand.ChaCha8
 	// These only keep their memory.
-	whole, quotient, remainder big.Int
+	weight, term, product big.Int
 }
 
 var equations = sync.Pool{New: func() any {
@@ -54,7 +52,7 @@ func New() *Equation { return equations.Get().(*Equation) }
 func (e *Equation) Release() {
 	clear(e.places)
 	e.nonces, e.weights, e.keys, e.factors = e.nonces[:0], e.weights[:0], e.keys[:0], e.factors[:0]
-	e.base = factor{}
+	e.base.SetUint64(0)
 	equations.Put(e)
 }
 
@@ -63,57 +61,43 @@ func (e *Equation) Add(key *Key, challenge *Challenge, signature []byte) bool {
 	if !scalar.ScMinimalVartime(signature[32:]) {
 		return false
 	}
-	weight := e.random.Uint64() | 1
+	var weight [16]byte
+	e.random.Read(weight[:])
+	weight[0] |= 1
 
 	place, known := e.places[key]
 	if !known {
 		place, e.places[key] = len(e.keys), len(e.keys)
-		e.keys, e.factors = append(e.keys, key), append(e.factors, factor{})
+		e.keys, e.factors = append(e.keys, key), slices.Grow(e.factors, 1)[:place+1]
+		e.factors[place].SetUint64(0)
 	}
-	e.factors[place].add(challenge[:], weight)
-	e.base.add(signature[32:], weight)
+	setLittleEndian(&e.weight, weight[:])
+	e.addWeighted(&e.factors[place], challenge[:])
+	e.addWeighted(&e.base, signature[32:])
 	e.nonces, e.weights = append(e.nonces, [32]byte(signature)), append(e.weights, weight)
 	return true
 }
 
-// A factor is a sum of weighted numbers, from its lowest word. It has room for 2^64 challenges.
-type factor [sha512.Size/8 + 2]uint64
-
-func (f *factor) add(littleEndian []byte, weight uint64) {
-	var above, carry uint64
-	for i := range f {
-		var high, low, over uint64
-		if 8*i < len(littleEndian) {
-			high, low = bits.Mul64(binary.LittleEndian.Uint64(littleEndian[8*i:]), weight)
-		}
-		low, over = bits.Add64(low, above, 0)
-		f[i], carry = bits.Add64(f[i], low, carry)
-		above = high + over
-	}
+func (e *Equation) addWeighted(sum *big.Int, term []byte) {
+	sum.Add(sum, e.product.Mul(setLittleEndian(&e.term, term), &e.weight))
 }
 
-func (f *factor) into(n *big.Int) *big.Int {
-	bigEndian := make([]byte, 0, 8*len(f))
-	for _, word := range slices.Backward(f[:]) {
-		bigEndian = binary.BigEndian.AppendUint64(bigEndian, word)
+func setLittleEndian(n *big.Int, bytes []byte) *big.Int {
+	reversed := make([]byte, 0, sha512.Size)
+	for end := len(bytes); end > 0; end -= 8 {
+		reversed = binary.BigEndian.AppendUint64(reversed, binary.LittleEndian.Uint64(bytes[end-8:]))
 	}
-	return n.SetBytes(bigEndian)
+	return n.SetBytes(reversed)
 }
 
-// reduced returns a number modulo the base point's order, in little-endian bytes.
-func (e *Equation) reduced(n *big.Int) (out [scalar.ScalarSize]byte) {
-	e.quotient.DivMod(n, curvelanes.Order, &e.remainder)
-	slices.Reverse(e.remainder.FillBytes(out[:]))
+// reduced returns a factor modulo the base point's order, in little-endian bytes.
+func (e *Equation) reduced(factor *big.Int) (out [scalar.ScalarSize]byte) {
+	e.product.DivMod(factor, curvelanes.Order, &e.term)
+	slices.Reverse(e.term.FillBytes(out[:]))
 	return out
 }
 
-func (e *Equation) keyFactor(place int) [scalar.ScalarSize]byte {
-	return e.reduced(e.factors[place].into(&e.whole))
-}
-
-func (e *Equation) baseFactor() [scalar.ScalarSize]byte {
-	return e.reduced(e.whole.Neg(e.base.into(&e.whole)))
-}
+func (e *Equation) baseFactor() [scalar.ScalarSize]byte { return e.reduced(e.weight.Neg(&e.base)) }
 
 // A Key is a public key with the tables that speed up checks: those of the lanes, or else the library's. Making one
 // takes as long as checking twenty signatures, so keep it.
@@ -160,7 +144,7 @@ func (e *Equation) Holds() bool {
 		return false
 	}
 	for i, key := range e.keys {
-		sum.AddFixed(key.fixed, e.keyFactor(i))
+		sum.AddFixed(key.fixed, e.reduced(&e.factors[i]))
 	}
 	sum.AddFixed(fixedBasePoint(), e.baseFactor())
 	return sum.IsSmallOrder()
@@ -173,7 +157,7 @@ func (e *Equation) holdsByLibrary() bool {
 		if _, err := nonces[i].SetCompressedY((*curve.CompressedEdwardsY)(&e.nonces[i])); err != nil {
 			return false
 		}
-		weights[i].SetUint64(e.weights[i])
+		_, _ = weights[i].SetBits(append(e.weights[i][:], make([]byte, 16)...)) // Can't fail: the size is right.
 	}
 	scalarOf := func(reduced [scalar.ScalarSize]byte) *scalar.Scalar {
 		s, _ := scalar.NewFromBits(reduced[:]) // Can't fail: the size is right.
@@ -181,7 +165,7 @@ func (e *Equation) holdsByLibrary() bool {
 	}
 	keys, factors := []*curve.ExpandedEdwardsPoint{expandedBasePoint()}, []*scalar.Scalar{scalarOf(e.baseFactor())}
 	for i, key := range e.keys {
-		keys, factors = append(keys, key.expanded), append(factors, scalarOf(e.keyFactor(i)))
+		keys, factors = append(keys, key.expanded), append(factors, scalarOf(e.reduced(&e.factors[i])))
 	}
 	var sum curve.EdwardsPoint
 	return sum.ExpandedMultiscalarMulVartime(factors, keys, pointersTo(weights), pointersTo(nonces)).IsSmallOrder()

@@ -40,8 +40,6 @@ type rack struct {
 	sizes    [lanes]int
 	digests  [lanes]*Digest
 	count    int
-	// unwanted takes the digests of empty lanes.
-	unwanted Digest
 }
 
 var queues = sync.Pool{New: func() any { return new(Queue) }}
@@ -99,10 +97,11 @@ func (r *rack) hash(blocks int) {
 			*digest = sha256.Sum256(r.messages[lane][:r.sizes[lane]])
 		}
 	} else {
-		for lane := r.count; lane < lanes; lane++ {
-			r.digests[lane] = &r.unwanted
+		var digests [lanes][blockSize]byte
+		hashLanes(&digests, &r.messages, blocks)
+		for lane, digest := range r.digests[:r.count] {
+			*digest = Digest(digests[lane][:])
 		}
-		hashLanes(&r.digests, &r.messages, blocks)
 	}
 	r.count, r.digests = 0, [lanes]*Digest{}
 }

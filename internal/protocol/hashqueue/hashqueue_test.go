@@ -35,25 +35,6 @@ func TestDigestsAreThoseOfTheStandardLibrary(t *testing.T) {
 	}
 }
 
-func TestPrefixedBlocksMayBeOverwrittenByTheirDigests(t *testing.T) {
-	defer func(had bool) { hasLanes = had }(hasLanes)
-	source := rand.NewChaCha8([32]byte{})
-	for _, hasLanes = range []bool{hasLanes, false} {
-		for count := range 70 {
-			data, q := make([]byte, count*blockSize), Prefixed{Prefix: byte(37 * count)}
-			source.Read(data)
-			want := bytes.Clone(data)
-			for i := range count {
-				*(*Digest)(want[i*sha256.Size:]) = sha256.Sum256(append([]byte{q.Prefix}, want[i*blockSize:][:blockSize]...))
-				q.Add((*Digest)(data[i*sha256.Size:]), (*Block)(data[i*blockSize:]))
-			}
-			if q.Flush(); !bytes.Equal(data, want) {
-				t.Fatalf("lanes %v: %d blocks have the wrong digests", hasLanes, count)
-			}
-		}
-	}
-}
-
 func BenchmarkQueue(b *testing.B) {
 	var digest Digest
 	for _, size := range []int{20, 65, 140} {

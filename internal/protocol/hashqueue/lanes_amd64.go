@@ -6,15 +6,10 @@ import "golang.org/x/sys/cpu"
 
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
-// hashLanes hashes so many blocks of each padded message.
+// hashLanes hashes so many blocks of each padded message. Each digest is at the start of its row.
 //
 //go:noescape
-func hashLanes(digests *[lanes]*Digest, messages *[lanes][mostBlocks * blockSize]byte, blocks int)
-
-// hashPrefixedLanes hashes each block after one byte. It reads all the blocks before it writes a digest.
-//
-//go:noescape
-func hashPrefixedLanes(digests *[lanes]*Digest, blocks *[lanes]*Block, prefix uint32)
+func hashLanes(digests *[lanes][blockSize]byte, messages *[lanes][mostBlocks * blockSize]byte, blocks int)
 
 // tables are what hashLanes reads. The first two are from FIPS 180-4, sections 4.2.2 and 5.3.3.
 type tables struct {

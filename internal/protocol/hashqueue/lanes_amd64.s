@@ -77,13 +77,9 @@
 	ZIP(Z24, Z25); ZIP(Z26, Z27); ZIP(Z28, Z29); ZIP(Z30, Z31)
 
 #define LOAD(lane, row) VMOVDQU32 (lane*const_mostBlocks*const_blockSize)(SI), row; VPSHUFB Z15, row, row
-#define STORE(index, x) \
-	VPSHUFB Z15, x, Z8; \
-	MOVQ (16*index)(R8), DX; \
-	VMOVDQU Y8, (DX); \
-	MOVQ (16*index+8)(R8), DX; \
-	VEXTRACTI64X4 $1, Z8, (DX)
+#define STORE(lane, row) VPSHUFB Z15, row, row; VMOVDQU32 row, (lane*const_blockSize)(DI)
 
+// The state between blocks is kept where the digests will go.
 #define START(index, x) VPBROADCASTD (tables_initial+4*index)(AX), x
 #define SAVE(index, x) VMOVDQU32 x, (64*index)(DI)
 #define ADD(index, x) VPADDD (64*index)(DI), x, x
@@ -93,18 +89,21 @@
 	DO(0, Z16); DO(1, Z17); DO(2, Z18); DO(3, Z19); DO(4, Z20); DO(5, Z21); DO(6, Z22); DO(7, Z23); \
 	DO(8, Z24); DO(9, Z25); DO(10, Z26); DO(11, Z27); DO(12, Z28); DO(13, Z29); DO(14, Z30); DO(15, Z31)
 
-#define BEGIN \
-	LEAQ 63(SP), DI; \
-	ANDQ $-64, DI; \
-	LEAQ ·constants(SB), AX; \
-	VMOVDQU32 tables_low(AX), Z13; \
-	VMOVDQU32 tables_high(AX), Z14; \
-	VBROADCASTI32X4 tables_swap(AX), Z15; \
+// func hashLanes(digests *[lanes][blockSize]byte, messages *[lanes][mostBlocks * blockSize]byte, blocks int)
+TEXT ·hashLanes(SB), NOSPLIT, $0-24
+	MOVQ digests+0(FP), DI
+	MOVQ messages+8(FP), SI
+	MOVQ blocks+16(FP), CX
+	LEAQ ·constants(SB), AX
+	VMOVDQU32 tables_low(AX), Z13
+	VMOVDQU32 tables_high(AX), Z14
+	VBROADCASTI32X4 tables_swap(AX), Z15
 	EACH_VARIABLE(START)
 
-// compress takes the block in Z16 to Z31. DI points to room for the state.
-TEXT compress<>(SB), NOSPLIT|NOFRAME, $0
+block:
 	EACH_VARIABLE(SAVE)
+	EACH_ROW(LOAD)
+	TRANSPOSE
 	LEAQ tables_rounds(AX), BX
 	MOVQ $4, DX
 
@@ -133,59 +132,13 @@ sixteen:
 
 next:
 	EACH_VARIABLE(ADD)
-	RET
-
-// deliver writes each lane's digest where the list at R8 says. Three passes leave two digests in each variable.
-TEXT deliver<>(SB), NOSPLIT|NOFRAME, $0
-	ZIP(Z0, Z4); ZIP(Z1, Z5); ZIP(Z2, Z6); ZIP(Z3, Z7)
-	ZIP(Z0, Z2); ZIP(Z1, Z3); ZIP(Z4, Z6); ZIP(Z5, Z7)
-	ZIP(Z0, Z1); ZIP(Z2, Z3); ZIP(Z4, Z5); ZIP(Z6, Z7)
-	EACH_VARIABLE(STORE)
-	VZEROUPPER
-	RET
-
-// func hashLanes(digests *[lanes]*Digest, messages *[lanes][mostBlocks * blockSize]byte, blocks int)
-TEXT ·hashLanes(SB), 0, $576-24
-	MOVQ digests+0(FP), R8
-	MOVQ messages+8(FP), SI
-	MOVQ blocks+16(FP), CX
-	BEGIN
-
-block:
-	EACH_ROW(LOAD)
-	TRANSPOSE
-	CALL compress<>(SB)
 	ADDQ $const_blockSize, SI
 	DECQ CX
 	JNZ block
-	CALL deliver<>(SB)
-	RET
 
-#define LOAD_POINTED(lane, row) MOVQ (8*lane)(SI), DX; VMOVDQU32 (DX), row; VPSHUFB Z15, row, row
-#define CLEAR(lane, row) VPXORD row, row, row
-
-// DELAY moves a word one byte later, and gives it the last byte of the word before.
-#define DELAY(before, word) VPSLLD $24, before, Z8; VPSRLD $8, word, word; VPORD Z8, word, word
-
-// func hashPrefixedLanes(digests *[lanes]*Digest, blocks *[lanes]*Block, prefix uint32)
-TEXT ·hashPrefixedLanes(SB), 0, $576-20
-	MOVQ digests+0(FP), R8
-	MOVQ blocks+8(FP), SI
-	BEGIN
-	EACH_ROW(LOAD_POINTED)
+	VMOVDQA32 Z0, Z16; VMOVDQA32 Z1, Z17; VMOVDQA32 Z2, Z18; VMOVDQA32 Z3, Z19
+	VMOVDQA32 Z4, Z20; VMOVDQA32 Z5, Z21; VMOVDQA32 Z6, Z22; VMOVDQA32 Z7, Z23
 	TRANSPOSE
-	MOVL $0x80000000, DX
-	VPBROADCASTD DX, Z11
-	MOVL prefix+16(FP), DX
-	VPBROADCASTD DX, Z12
-	DELAY(Z31, Z11); DELAY(Z30, Z31); DELAY(Z29, Z30); DELAY(Z28, Z29); DELAY(Z27, Z28); DELAY(Z26, Z27)
-	DELAY(Z25, Z26); DELAY(Z24, Z25); DELAY(Z23, Z24); DELAY(Z22, Z23); DELAY(Z21, Z22); DELAY(Z20, Z21)
-	DELAY(Z19, Z20); DELAY(Z18, Z19); DELAY(Z17, Z18); DELAY(Z16, Z17); DELAY(Z12, Z16)
-	CALL compress<>(SB)
-	EACH_ROW(CLEAR)
-	VMOVDQA32 Z11, Z16
-	MOVL $(8*(1+const_blockSize)), DX
-	VPBROADCASTD DX, Z31
-	CALL compress<>(SB)
-	CALL deliver<>(SB)
+	EACH_ROW(STORE)
+	VZEROUPPER
 	RET

@@ -4,10 +4,6 @@ package hashqueue
 
 var hasLanes = false
 
-func hashLanes(*[lanes]*Digest, *[lanes][mostBlocks * blockSize]byte, int) {
-	panic("hashqueue: this build has no lanes")
-}
-
-func hashPrefixedLanes(*[lanes]*Digest, *[lanes]*Block, uint32) {
+func hashLanes(*[lanes][blockSize]byte, *[lanes][mostBlocks * blockSize]byte, int) {
 	panic("hashqueue: this build has no lanes")
 }

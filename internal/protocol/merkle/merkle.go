@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/hashqueue"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -57,19 +56,17 @@ func queueNode(q *hashqueue.Queue, parent, left, right *Hash) {
 	room[0], *(*Hash)(room[1:]), *(*Hash)(room[1+sha256.Size:]) = nodePrefix, *left, *right
 }
 
-// queuePairs has the parents of a level's pairs written by the queue's next flush. They may take the level's own memory.
-func queuePairs(q *hashqueue.Prefixed, parents, level []Hash) {
+// queueParents returns the level above, in the memory of parents, which may be the level's own. It is whole once the
+// queue has been flushed.
+func queueParents(q *hashqueue.Queue, parents, level []Hash) []Hash {
+	parents = parents[:(len(level)+1)/2]
 	for i := range len(level) / 2 {
-		q.Add((*hashqueue.Digest)(&parents[i]), (*hashqueue.Block)(unsafe.Pointer(&level[2*i])))
+		queueNode(q, &parents[i], &level[2*i], &level[2*i+1])
 	}
-}
-
-// levelAbove follows that flush, and moves up an odd one out.
-func levelAbove(parents, level []Hash) []Hash {
 	if len(level)%2 == 1 {
-		parents[len(level)/2] = level[len(level)-1]
+		parents[len(parents)-1] = level[len(level)-1]
 	}
-	return parents[:(len(level)+1)/2]
+	return parents
 }
 
 // Root returns the root over hashed leaves without keeping the tree. The root
@@ -89,15 +86,13 @@ func Root(leaves []Hash) Hash {
 // Reduce replaces the hashed leaves of each of some trees by its root, in the same memory. Small trees take far less
 // time together than one by one.
 func Reduce(trees [][]Hash) {
-	q := hashqueue.Prefixed{Prefix: nodePrefix}
-	for slices.ContainsFunc(trees, func(level []Hash) bool { return len(level) > 1 }) {
-		for _, level := range trees {
-			queuePairs(&q, level, level)
-		}
-		q.Flush()
+	q := hashqueue.New()
+	defer q.Close()
+	for more := true; more; q.Flush() {
+		more = false
 		for i, level := range trees {
 			if len(level) > 1 {
-				trees[i] = levelAbove(level, level)
+				trees[i], more = queueParents(q, level, level), true
 			}
 		}
 	}
@@ -130,12 +125,12 @@ func NewSubtrees(leaves []Hash, height int) []Tree {
 
 // levelsOver returns the leaves, and so many levels above them.
 func levelsOver(leaves []Hash, height int) [][]Hash {
-	levels, room, q := append(make([][]Hash, 0, 1+height), leaves), make([]Hash, len(leaves)+height), hashqueue.Prefixed{Prefix: nodePrefix}
+	levels, room, q := append(make([][]Hash, 0, 1+height), leaves), make([]Hash, len(leaves)+height), hashqueue.New()
+	defer q.Close()
 	for below := range height {
-		queuePairs(&q, room, levels[below])
-		q.Flush()
-		level := levelAbove(room, levels[below])
+		level := queueParents(q, room, levels[below])
 		levels, room = append(levels, level), room[len(level):]
+		q.Flush()
 	}
 	return levels
 }

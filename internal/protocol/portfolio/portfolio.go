@@ -17,12 +17,6 @@ import (
 // AssetCode reads a valid ISIN or currency as a number in base 36.
 func AssetCode(name string) uint64 {
 	var code uint64
-	for ; len(name) >= 4; name = name[4:] { // This is the loop below, for four characters at once.
-		four := uint64(name[3]) | uint64(name[2])<<8 | uint64(name[1])<<16 | uint64(name[0])<<24
-		four -= '0'*0x01010101 + 7*(four>>6&0x01010101)
-		four = four>>8&0xff00ff*36 + four&0xff00ff
-		code = code*(36*36*36*36) + four>>16*(36*36) + four&0xffff
-	}
 	for i := range len(name) {
 		code = code*36 + uint64(name[i]-'0'-7*(name[i]>>6)) // 'A' is 7 past the digits
 	}
@@ -34,7 +28,7 @@ func AssetName(code uint64) string { return strings.ToUpper(strconv.FormatUint(c
 
 // AppendPosition appends the next position of a list. The account is empty if it is that of the position before.
 func AppendPosition[Text string | []byte](list []byte, account Text, asset, quantity uint64) []byte {
-	return wire.PushUvarint(binary.BigEndian.AppendUint64(wire.AppendBytes(list, account), asset), quantity)
+	return binary.AppendUvarint(binary.BigEndian.AppendUint64(wire.AppendBytes(list, account), asset), quantity)
 }
 
 // A Leaf says what one member held after one block.

@@ -1,6 +1,7 @@
 package stake
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"math"
@@ -69,18 +70,17 @@ func solanaWeight(fraction float64) float64 {
 
 // Read reads stakes, one integer a line. It skips blank lines and # comments.
 func Read(file io.Reader) (stakes []uint64, err error) {
-	text, err := io.ReadAll(file)
-	plain := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(string(text), "\ufeff"))
-	for index, line := range strings.Split(plain, "\n") {
-		line = strings.TrimSpace(line)
+	lines := bufio.NewScanner(file)
+	for number := 1; lines.Scan(); number++ {
+		line := strings.TrimSpace(lines.Text())
 		if line == "" || line[0] == '#' {
 			continue
 		}
 		amount, err := strconv.ParseUint(line, 10, 63)
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %q is not a stake", index+1, line)
+			return nil, fmt.Errorf("line %d: %q is not a stake", number, line)
 		}
 		stakes = append(stakes, amount)
 	}
-	return stakes, err
+	return stakes, lines.Err()
 }

@@ -119,7 +119,7 @@ func (r *Reader) Uvarint() uint64 {
 		r.at++
 		return uint64(rest[0])
 	}
-	value, size := uvarint(r.data, r.at)
+	value, size := uvarint(rest)
 	if size <= 0 || rest[size-1] == 0 {
 		r.Fail("bad varint")
 		return 0
@@ -128,18 +128,15 @@ func (r *Reader) Uvarint() uint64 {
 	return value
 }
 
-// uvarint is binary.Uvarint from an index on, without a loop for up to eight bytes. An instruction has several times of six bytes, and
+// uvarint is binary.Uvarint, without a loop for up to eight bytes. An instruction has several times of six bytes, and
 // amounts whose lengths no branch predictor can guess.
-func uvarint(data []byte, at int) (value uint64, size int) {
+func uvarint(data []byte) (value uint64, size int) {
 	const continuing = 0x8080808080808080
-	var ends uint64
-	if start := min(at, len(data)-8); start >= 0 { // Near the end, earlier bytes are loaded too, and shifted out.
-		word, skipped := binary.LittleEndian.Uint64(data[start:]), 8*uint(at-start)
-		value, ends = word>>skipped, ^word&continuing>>skipped
+	if len(data) < 8 || binary.LittleEndian.Uint64(data)&continuing == continuing {
+		return binary.Uvarint(data)
 	}
-	if ends == 0 {
-		return binary.Uvarint(data[at:])
-	}
+	value = binary.LittleEndian.Uint64(data)
+	ends := ^value & continuing
 	value &= (ends ^ (ends - 1)) &^ continuing
 	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
 	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
@@ -182,19 +179,4 @@ func AppendUvarints(out []byte, numbers ...uint64) []byte {
 		out = binary.AppendUvarint(out, number)
 	}
 	return out
-}
-
-// PushUvarint is binary.AppendUvarint without a loop, for millions of numbers whose lengths can't be guessed. It may overwrite
-// eight bytes of out's spare capacity, however short the number.
-func PushUvarint(out []byte, number uint64) []byte {
-	end := len(out)
-	if number >= 1<<56 || cap(out)-end < 8 {
-		return binary.AppendUvarint(out, number)
-	}
-	word := number&0x0fffffff | number>>28<<32
-	word = word&0x00003fff00003fff | word&0x0fffc0000fffc000<<2
-	word = word&0x007f007f007f007f | word&0x3f803f803f803f80<<1
-	continued := uint(bits.Len64(word|1)-1) &^ 7 % 64 // the bits of all bytes but the last
-	binary.LittleEndian.PutUint64(out[end:end+8], word|0x8080808080808080&(1<<continued-1))
-	return out[:end+int(continued/8)+1]
 }

@@ -117,15 +117,3 @@ func TestAVarintIsReadAlikeWhateverFollows(t *testing.T) {
 		}
 	}
 }
-
-func TestPushUvarintWritesWhatTheLibraryDoes(t *testing.T) {
-	for shift := range 65 {
-		for _, number := range []uint64{1<<shift - 1, 1 << shift, 0x9e3779b97f4a7c15 >> shift} {
-			for spare := range 12 {
-				if got, want := PushUvarint(make([]byte, 1, 1+spare), number), binary.AppendUvarint([]byte{0}, number); string(got) != string(want) {
-					t.Fatalf("%d is %x, and not %x", number, got, want)
-				}
-			}
-		}
-	}
-}

@@ -45,8 +45,6 @@ type File interface {
 	Truncate(size int64) error
 	// StartSync starts writing back without waiting, so that Sync has less to do.
 	StartSync()
-	// Trickle writes back a little at a time, and waits for each part, so that other files' syncs queue behind no more than that.
-	Trickle() error
 	Sync() error
 }
 
@@ -74,11 +72,7 @@ type Replacement struct {
 // BeginReplacement starts to write a file that will replace the one at path. Unless it fails, it must be followed by
 // Finish or Abandon.
 func BeginReplacement(fs FS, path string) (*Replacement, error) {
-	replacement, err := beginReplacement(fs, path, replaceBufferSize)
-	if err == nil {
-		replacement.Reset(eagerWriter{replacement.file})
-	}
-	return replacement, err
+	return beginReplacement(fs, path, replaceBufferSize)
 }
 
 func beginReplacement(fs FS, path string, bufferSize int) (*Replacement, error) {
@@ -86,15 +80,12 @@ func beginReplacement(fs FS, path string, bufferSize int) (*Replacement, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Replacement{bufio.NewWriterSize(file, bufferSize), fs, path, file}, nil
+	return &Replacement{bufio.NewWriterSize(eagerWriter{file}, bufferSize), fs, path, file}, nil
 }
 
 // Finish durably puts the new file in the old one's place.
 func (r *Replacement) Finish() error {
 	err := r.Flush()
-	if err == nil {
-		err = r.file.Trickle()
-	}
 	if err == nil {
 		err = r.file.Sync()
 	}
@@ -116,7 +107,6 @@ func (r *Replacement) Abandon() error {
 }
 
 // Replace writes a whole file through a Replacement, in one call. A crash leaves the old file or the new one.
-// The disk gets nothing until write has returned, so a busy one doesn't hold write up, nor whoever waits for its locks.
 func Replace(fs FS, path string, write func(io.Writer) error) error {
 	return replace(fs, path, replaceBufferSize, write)
 }

@@ -259,8 +259,6 @@ func (f *memoryFile) Truncate(size int64) error {
 
 func (f *memoryFile) StartSync() {}
 
-func (f *memoryFile) Trickle() error { return nil }
-
 func (f *memoryFile) Sync() error {
 	return f.change(func() { f.synced = f.data })
 }

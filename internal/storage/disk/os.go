@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
@@ -23,19 +22,13 @@ func (OS) Remove(path string) error         { return os.Remove(path) }
 func (OS) Rename(from, to string) error     { return os.Rename(from, to) }
 
 func (OS) List(directory string) ([]string, error) {
-	opened, err := os.Open(directory)
-	if err != nil {
-		return nil, err
-	}
-	defer opened.Close()
-	entries, err := opened.ReadDir(-1)
+	entries, err := os.ReadDir(directory)
 	var names []string
 	for _, entry := range entries {
 		if !entry.IsDir() {
 			names = append(names, entry.Name())
 		}
 	}
-	slices.Sort(names) // os.ReadDir takes twice as long to sort its entries.
 	return names, err
 }
 

@@ -4,5 +4,3 @@ package disk
 
 // StartSync does nothing: only Linux can start a write-back without waiting for it.
 func (f *osFile) StartSync() {}
-
-func (f *osFile) Trickle() error { return nil }

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // A ledger node can take longer to open than its validator waits before it takes the chain for stalled.
@@ -56,32 +55,5 @@ func TestAVoteInARetiredTableWithAKeyThatIsStillItsOwnShowsARecordToBeOld(t *tes
 	c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{FirstRecord()}}, &timer.Clock{Now: c.clock.Now})
 	if _, err := c.admission.AddOwnVote(forgotten); err != nil || c.admission.standing(c.height.number) != WithoutRecord {
 		t.Errorf("its standing is %v: %v", c.admission.standing(c.height.number), err)
-	}
-}
-
-// The nonce makes this run safe whatever the record says. But the next run, in a stall, would rely on the record again.
-func TestARecordThatIsContradictedAfterTheNonceIsNotReliedOnAtTheNextStart(t *testing.T) {
-	for contradicted, want := range map[bool]Standing{false: Voting, true: WithoutRecord} {
-		c, records := newTestCore(t, aRelay), []Record{FirstRecord()}
-		start := func() {
-			c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: records}, &timer.Clock{Now: c.clock.Now})
-		}
-		start()
-		block, nonces := c.chain.Child(c.chain.Origin.Block, chain.Results{}), []chain.Nonce{c.admission.nonce}
-		block.Nonces = []chain.Hash{chain.NoncesHash(nonces)}
-		block.Contents = chain.ContentsHash(nil, block.Nonces...)
-		must.Get(c.admission.AddNonceProof(&chain.NonceProof{Nonces: nonces, Block: block, Certificate: c.chain.Certify(block.Statement(chain.Ratify))}))
-		if contradicted {
-			must.Get(c.admission.AddOwnVote(c.chain.Vote(block.Statement(chain.Ratify), aRelay)))
-		}
-		records = append(records, c.admission.out.Save...)
-
-		start()
-		c.admission.Connect()
-		c.wait(time.Minute)
-		c.admission.decide(c.height.number, c.height.enteredAt)
-		if got := c.admission.standing(block.Height); got != want || c.admission.standing(block.Height+2) != Voting {
-			t.Errorf("contradicted: %t; its standing is %v, and %v two heights later", contradicted, got, c.admission.standing(block.Height+2))
-		}
 	}
 }

@@ -32,8 +32,6 @@ func newTestCore(t *testing.T, self stake.Index) *testCore {
 
 func (c *testCore) Preselected() bool { return c.self == aLeaf }
 
-func (c *testCore) ProposesLast() bool { return false }
-
 func (c *testCore) wait(duration time.Duration) { c.clock.Now = c.clock.Now.Add(duration) }
 
 // block returns a child of the origin.

@@ -102,8 +102,7 @@ func (d *dating) startOfDay(at time.Time) int64 {
 }
 
 // blockTime returns the time for a new block. That is usually one interval after its parent's, however
-// late the block is. The next height then opens on time, and no transfer is delayed twice. If ledger nodes have begun
-// to execute the block, it is the time that was forecast to them.
+// late the block is. The next height then opens on time, and no transfer is delayed twice.
 //
 // There are four exceptions. After a stall the time jumps to one interval before the clock. A full block
 // is dated an interval back, so that the next opens at once and a backlog drains. No block is dated yesterday.
@@ -113,13 +112,10 @@ func (d *dating) blockTime(iteration uint32, selection *link.Selection) uint64 {
 	now := d.clocks.Time().Earliest
 	latest := now.UnixMilli()
 	overdue := latest - d.waits.Interval().Milliseconds()
-	wanted := int64(d.nextOnGrid())
-	if selection.ForecastTime != 0 {
-		wanted = int64(min(selection.ForecastTime, d.nextOnGrid()))
-	} else if selection.Full {
+	if selection.Full {
 		latest = overdue
 	}
-	dated := max(int64(d.forest.TipBlock().Time), min(wanted, latest), d.startOfDay(now))
+	dated := max(int64(d.forest.TipBlock().Time), min(int64(d.nextOnGrid()), latest), d.startOfDay(now))
 	reach := max(int64(d.nextOnGrid()), now.UnixMilli())
 	switch {
 	case !d.yieldsToSlowClocks(iteration):
@@ -127,8 +123,7 @@ func (d *dating) blockTime(iteration uint32, selection *link.Selection) uint64 {
 	case iteration%2 == 1 && slices.ContainsFunc(d.height.candidates, isTicketBelow(iteration)):
 		reach = int64(d.nextOnGrid())
 	}
-	needed := max(selection.NeededTime, min(selection.ForecastTime, uint64(now.UnixMilli())))
-	return uint64(max(dated, min(int64(needed), reach)))
+	return uint64(max(dated, min(int64(selection.NeededTime), reach)))
 }
 
 // nextOnGrid is the tip's time plus one block interval. It is the latest time that validators accept however slow

@@ -9,19 +9,14 @@ import (
 
 func TestTheTimeOfANewBlock(t *testing.T) {
 	for name, test := range map[string]struct {
-		afterParent            time.Duration
-		stalled                bool
-		full                   bool
-		needed, forecast, want uint64
+		afterParent  time.Duration
+		stalled      bool
+		full         bool
+		needed, want uint64
 	}{
 		"on time":                           {afterParent: 2000 * ms, want: 2000},
 		"late":                              {afterParent: 3000 * ms, want: 2000},
 		"full":                              {afterParent: 2500 * ms, full: true, want: 500},
-		"full, as forecast":                 {afterParent: 2500 * ms, full: true, forecast: 1200, want: 1200},
-		"late, as forecast":                 {afterParent: 4000 * ms, forecast: 3100, want: 3100},
-		"forecast beyond the clock":         {afterParent: 3000 * ms, forecast: 9000, want: 3000},
-		"forecast too early":                {afterParent: 3000 * ms, forecast: 1, needed: 1700, want: 1700},
-		"forecast before a stall":           {afterParent: time.Minute, stalled: true, forecast: 2000, want: 58_000},
 		"with a later instruction":          {afterParent: 3000 * ms, needed: 2700, want: 2700},
 		"with one that is beyond the clock": {afterParent: 3000 * ms, needed: 9000, want: 3000},
 		"after a stall":                     {afterParent: time.Minute, stalled: true, want: 58_000},
@@ -30,11 +25,7 @@ func TestTheTimeOfANewBlock(t *testing.T) {
 		c.wait(test.afterParent)
 		c.height.enteredAt, c.height.afterStall = c.clock.Now, test.stalled
 		parent := c.chain.Origin.Time
-		selection := &link.Selection{Full: test.full, NeededTime: parent + test.needed}
-		if test.forecast != 0 {
-			selection.ForecastTime = parent + test.forecast
-		}
-		if got := c.dating.blockTime(0, selection); got != parent+test.want {
+		if got := c.dating.blockTime(0, &link.Selection{Full: test.full, NeededTime: parent + test.needed}); got != parent+test.want {
 			t.Errorf("%s: it is %d ms after its parent's", name, got-parent)
 		}
 	}

@@ -93,9 +93,6 @@ func (c *Core) moveToTip() {
 	if left.pacemaker.contested {
 		c.waits.ObserveHeight(c.network.IsEmergency(tip.Iteration), c.clock.Now.Sub(left.pacemaker.opening))
 	}
-	if winner := left.candidates.find(tip.Block); winner != nil && winner.Ticket == nil && winner.proposal.Signer != c.self {
-		c.waits.ObserveLead(winner.arrivedAt.Sub(left.pacemaker.opening))
-	}
 	c.dating.leaveHeight(tip)
 	*c.height = c.newHeight(tip.Height + 1)
 	if tip.Height == left.number && c.admission.Connected() {
@@ -112,9 +109,6 @@ func (h *height) inherit(left *height, stalled bool) {
 	h.jumpRefused = left.jumpRefused && h.afterStall
 	if left.pacemaker.contested {
 		h.lastSlot = left.pacemaker.opening
-	} else if !chain.IsClosing(left.number) && !h.network.IsEmergency(forest.PlaceOf(h.forest.Tip()).Iteration) {
-		// A candidate has won before this validator's slow clock opened the height. By the slot before, the next would open at once.
-		h.lastSlot = h.enteredAt.Add(-h.waits.Timeout() - h.waits.Slip())
 	}
 }
 

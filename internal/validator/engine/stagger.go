@@ -31,7 +31,7 @@ const (
 	// Each second for which the cores stand idle takes idleWorth seconds off a wait. So the crowd comes in about as fast
 	// as there are cores for it, and the longest wait is 7.5 s on a machine that is 85% busy.
 	idleWorth = 20
-	// StaggerPoll is about how often NoteIdle should be called while the status is Staggered.
+	// StaggerPoll is how often NoteIdle should be called while the status is Staggered.
 	StaggerPoll = 100 * time.Millisecond
 )
 

@@ -27,7 +27,7 @@ type checkIns struct {
 func (c *checkIns) skipsProposer(height uint64, iteration uint32) bool {
 	proposer, attempt := c.network().Proposer(height, iteration), c.core.Attempt()
 	if proposer == c.self {
-		return !c.isReadyFor(height)
+		return !c.core.MayPropose() || c.core.Executed()+2 < height
 	}
 	if attempt.Opening.Sub(attempt.EnteredAt) <= 2*c.waits.CheckInLead() {
 		height--
@@ -41,17 +41,13 @@ func (c *checkIns) checkIn() {
 	if attempt.Validated && !chain.IsClosing(reached) {
 		reached++
 	}
-	if c.heights[c.self] >= reached || !c.isProposer(reached|1) || !c.isReadyFor(reached|1) {
+	if c.heights[c.self] >= reached || !c.isProposer(reached|1) || !c.core.MayPropose() || c.core.Executed()+2 < reached|1 {
 		return
 	}
 	if chain.IsClosing(reached) || c.clock.Due(attempt.Opening.Add(-c.waits.CheckInLead())) {
 		c.heights[c.self] = reached
 		c.broadcast(&CheckIn{reached})
 	}
-}
-
-func (c *checkIns) isReadyFor(height uint64) bool {
-	return c.core.MayPropose() && c.core.Executed()+2 >= height && !c.isOverworked()
 }
 
 func (c *checkIns) isProposer(height uint64) bool {

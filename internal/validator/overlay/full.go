@@ -24,9 +24,6 @@ import (
 // others collect and take appeals in its place, even for its own blocks, and it gets only every second repeat. A faulty relay gains nothing by
 // saying so, since it could as well be silent.
 //
-// An outage makes every block wait for the very largest relays, which are outsized. On too small a machine, such a relay
-// is full from the start, and serves only the leaves that insist. While it waits for its cores, it also proposes last.
-//
 // The bound on a round of votes holds for machines that keep up with their messages, and such machines never turn a
 // leaf away.
 
@@ -34,22 +31,13 @@ import (
 // take a ninth of a slow core.
 const recallsPerCore = 32
 
-// isFull reports whether this relay serves half as many leaves as its cores allow, or is outsized. The rest of that time goes to turning
+// isFull reports whether this relay serves half as many leaves as its cores allow. The rest of that time goes to turning
 // leaves away, and to the desks, which draw the same relays. It is never true on a machine that
 // could serve the usual leaves of the table's busiest relay. Faulty leaves can take every place, so if large machines
 // had a limit too, faulty leaves could push the honest leaves to faulty relays.
 func (r *room) isFull() bool {
-	return r.lacksCores() && (len(r.subscribers.list) >= uplinks.LeavesPerCore*r.config.Cores/2 || r.core.Latest().IsOutsized(r.self))
-}
-
-func (s *station) lacksCores() bool {
-	return s.config.Cores > 0 && uplinks.LeavesPerCore*s.config.Cores < s.core.Latest().MostLeaves()
-}
-
-// isOverworked reports whether this relay leaves proposing to others too. That costs each of its turns the way through
-// emergency mode, so it does that only while it really waits for its cores.
-func (s *station) isOverworked() bool {
-	return s.waits.IsSlowed() && s.core.Latest().IsOutsized(s.self) && s.lacksCores()
+	room := uplinks.LeavesPerCore * r.config.Cores
+	return room > 0 && len(r.subscribers.list) >= room/2 && room < r.core.Latest().MostLeaves()
 }
 
 func (r *room) hasRoomFor(leaf stake.Index) bool {

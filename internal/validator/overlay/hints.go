@@ -11,8 +11,6 @@ func (h hints) SkipProposer(height uint64, iteration uint32) bool {
 	return h.relay.checkIns.skipsProposer(height, iteration)
 }
 
-func (h hints) ProposesLast() bool { return h.isOverworked() }
-
 func (h hints) Nonces() []chain.Hash {
 	return h.relay.nonces.For(h.core.Attempt().Height, h.network().Relays())
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -439,23 +438,5 @@ func TestMadeUpVotesThatComeFirstHideNoEvidence(t *testing.T) {
 	}
 	if _, err := second.Evidence[0].Verify(network.Network); err != nil {
 		t.Error(err)
-	}
-}
-
-// Its vote is only in the first of two blocks that its ledger node reports together.
-func TestAnOwnVoteAmongManyFinalBlocksShowsARecordToBeOld(t *testing.T) {
-	for _, together := range []int{1, 2} {
-		c := newCluster(t)
-		first := c.Child(c.Origin.Block, chain.Results{})
-		second := c.Child(first, chain.Results{})
-		signed, unsigned := c.Finalize(first, second), c.Finalize(second, c.Child(second, chain.Results{}))
-		unsigned.Finality.Seal = c.Certify(unsigned.Seal().Statement, slices.Collect(c.group("abcef").All())...)
-		relay := c.validators[relayD].router
-		for reports := range slices.Chunk([]link.Report{link.Progress{Final: signed}, link.Progress{Final: unsigned}}, together) {
-			relay.Hear(c.now, reports...)
-		}
-		if got := relay.Status().Standing; got != consensus.WithoutRecord {
-			t.Errorf("with %d at a time, its standing is %v", together, got)
-		}
 	}
 }

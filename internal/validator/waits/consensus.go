@@ -1,9 +1,6 @@
 package waits
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Interval (2 s) is the time from one block of transfers to the next.
 func (t *Table) Interval() time.Duration { return t.parameters.BlockInterval.Duration() }
@@ -31,19 +28,6 @@ func (t *Table) Proposer() time.Duration { return t.timeout / 2 }
 // turn, but the whole spread adds to the longest wait.
 func (t *Table) Ticket(rank float64) time.Duration {
 	return time.Duration(rank * float64(t.timeout/2))
-}
-
-// Lead is how much longer the winner of a ticket waits because its clock is fast, by too little for a poll to show.
-// Such a relay opens every height early, and would propose before the others had begun. Its candidate would be the first at
-// hand whenever they need one, and would lack the last second's transfers.
-//
-// It knows that from first proposers who win although they seem over a timeout late. Faulty ones who are that late lose to
-// tickets, and one honest proposer ends the wait. First proposers never wait so, or the whole network could drift.
-func (t *Table) Lead() time.Duration {
-	if lead := slices.Min(t.leads[:]); lead > t.timeout {
-		return min(lead+t.Proposer(), t.Interval())
-	}
-	return 0
 }
 
 // LowestTicket is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.

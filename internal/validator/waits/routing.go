@@ -39,9 +39,6 @@ func (t *Table) Quiet() time.Duration { return min(t.Answer(), t.Interval()/6) }
 // SharesCores reports whether this validator waits for a core about as long as it works.
 func (t *Table) SharesCores() bool { return t.slowdown >= 2 }
 
-// IsSlowed reports whether it waits three times as long. A proposal then takes it most of Proposer.
-func (t *Table) IsSlowed() bool { return t.slowdown >= 4 }
-
 // Collectors (400 ms) is how long the collectors have, before votes go to the anchors too.
 func (t *Table) Collectors() time.Duration { return t.collectors }
 

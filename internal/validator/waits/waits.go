@@ -34,8 +34,6 @@ type Table struct {
 	rounds    [5]time.Duration
 	observed  int
 	doublings int
-	// leads are the last few times from its opening of a height until the first proposer's candidate came, if that won.
-	leads [3]time.Duration
 
 	timeout, emergency, crowded, patience, collectors time.Duration
 }
@@ -104,10 +102,4 @@ func (t *Table) ObserveHeight(emergency bool, took time.Duration) {
 	} else if took < t.emergency {
 		t.doublings = max(t.doublings-1, 0)
 	}
-}
-
-// ObserveLead takes the time from this validator's opening of a height until the sequential candidate that won arrived.
-func (t *Table) ObserveLead(lead time.Duration) {
-	copy(t.leads[1:], t.leads[:])
-	t.leads[0] = lead
 }

@@ -95,14 +95,3 @@ func TestABeatNeverMakesLeavesVotesLateAtTheAnchors(t *testing.T) {
 		}
 	}
 }
-
-func TestTicketsWaitOnlyAfterThreeWinnersInARowSeemedOverATimeoutLate(t *testing.T) {
-	table := defaults()
-	for place, step := range []struct{ lead, wait time.Duration }{
-		{600, 0}, {600, 0}, {600, 0}, {1200, 0}, {1000, 0}, {9000, 1300}, {9000, 1300}, {9000, 2000}, {50, 0},
-	} {
-		if table.ObserveLead(step.lead * time.Millisecond); table.Lead() != step.wait*time.Millisecond {
-			t.Errorf("after lead %d, tickets wait %v", place, table.Lead())
-		}
-	}
-}

@@ -893,9 +893,9 @@ func (x *SettleRequest) GetRoom() *RoomRequest {
 
 type RoomRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender of the next submission, and about its load (docs/specification/network.md).
+	// The sender of the next submission, and about its size.
 	Member        uint64 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Load          uint32 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	Bytes         uint32 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,9 +937,9 @@ func (x *RoomRequest) GetMember() uint64 {
 	return 0
 }
 
-func (x *RoomRequest) GetLoad() uint32 {
+func (x *RoomRequest) GetBytes() uint32 {
 	if x != nil {
-		return x.Load
+		return x.Bytes
 	}
 	return 0
 }
@@ -1330,7 +1330,7 @@ type SettleResponse_Tail struct {
 
 type SettleResponse_Busy struct {
 	// Sent ten times a second while a request takes longer than that to arrive and be acknowledged, so that a
-	// caller can tell a busy node from a dead one. A node that many streams have long waited for sends fewer.
+	// caller can tell a busy node from a dead one.
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3,oneof"`
 }
 
@@ -4102,10 +4102,10 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12tails_after_height\x18\x06 \x01(\x04H\x00R\x10tailsAfterHeight\x88\x01\x01\x12-\n" +
 	"\x04tail\x18\a \x01(\v2\x19.tidewater.v1.TailRequestR\x04tail\x12-\n" +
 	"\x04room\x18\b \x01(\v2\x19.tidewater.v1.RoomRequestR\x04roomB\x15\n" +
-	"\x13_tails_after_height\"9\n" +
+	"\x13_tails_after_height\";\n" +
 	"\vRoomRequest\x12\x16\n" +
-	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\rR\x04load\"y\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"y\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1f\n" +

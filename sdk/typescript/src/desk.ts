@@ -34,7 +34,7 @@ export class Desk implements Referee {
   private readonly shown = new WeakMap<Order, Map<string, { speaker: Speaker; answer: Receipt }>>();
 
   constructor(private readonly nodes: Nodes) {
-    this.outbox = new Outbox(nodes.line.length, (orders, pair, turn) => this.send(orders, pair, turn));
+    this.outbox = new Outbox(nodes.line.length, (orders, pair) => this.send(orders, pair));
     this.polling = new Polling(nodes, ({ order }, receipt, speaker) => this.judge(order, receipt, speaker));
   }
 
@@ -67,12 +67,12 @@ export class Desk implements Referee {
     check(checked <= proven.checked, `checked claims that the ref was unused up to height ${checked}, and your history shows that only up to ${proven.checked}`);
   }
 
-  private async send(orders: Order[], pair: number, turn?: Promise<void>): Promise<void> {
+  private async send(orders: Order[], pair: number): Promise<void> {
     this.nodes.followTable();
     const [signed, unsigned] = [true, false].map((whole) => orders.filter((order) => !order.ended && (order.unsigned.length === 0) === whole));
     for (const order of unsigned) if (!order.fixed) this.raiseChecked(order);
     const copies = unsigned.length > 0 ? await signOrders(this.nodes.verifier.genesis.chainId, unsigned) : [];
-    await new Submission(this.nodes, this, [...signed.map(copyAlone), ...copies], pair).run(turn);
+    await new Submission(this.nodes, this, [...signed.map(copyAlone), ...copies], pair).run();
   }
 
   /** raiseChecked gives an order the highest `checked` that the desk can vouch for. */

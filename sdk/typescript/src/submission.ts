@@ -41,8 +41,8 @@ export class Submission {
   private readonly calls: Calls<Sent>;
   /** The nodes whose last call brought an answer. */
   private readonly answering = new Set<string>();
-  private checkFresh: (height?: string) => void;
-  private startedAt = performance.now();
+  private readonly checkFresh: (height?: string) => void;
+  private readonly startedAt = performance.now();
   private waits = 0;
   private finish!: () => void;
 
@@ -57,24 +57,13 @@ export class Submission {
   }
 
   /** run returns once each order has ended, has had a step, or is to be signed again. */
-  async run(turn?: Promise<void>): Promise<void> {
-    if (turn) await this.sendAhead(turn);
+  async run(): Promise<void> {
     const finished = new Promise<void>((resolve) => (this.finish = resolve));
     const ticker = setInterval(() => this.tick(), tickMs);
     this.tick();
     await finished;
     clearInterval(ticker);
     this.calls.abort();
-  }
-
-  /** sendAhead lets the orders settle before their turn. The answer is ignored, since the tour then sends them again. */
-  private async sendAhead(turn: Promise<void>): Promise<void> {
-    const { line } = this.nodes;
-    const ahead = new Calls(this.nodes, { receipt() {} });
-    if (this.pending.length > 0) void ahead.make(line[(firstCopies * this.pair) % line.length], [this.pending], 0);
-    await turn;
-    ahead.abort();
-    [this.startedAt, this.checkFresh] = [performance.now(), this.nodes.freshness()];
   }
 
   private tick(): void {

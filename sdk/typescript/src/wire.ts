@@ -40,9 +40,6 @@ function bytesOf(text: string): Uint8Array {
   return bytes;
 }
 
-/** A loop copies so many bytes sooner than a call of set does. */
-const shortPiece = 16;
-
 const isText = (part: Part): part is string => typeof part === "string";
 
 export function join(parts: Part[]): Uint8Array {
@@ -52,8 +49,7 @@ export function join(parts: Part[]): Uint8Array {
   const joined = new Uint8Array(size);
   let offset = 0;
   for (const piece of pieces) {
-    if (piece.length > shortPiece) joined.set(piece, offset);
-    else for (let i = 0; i < piece.length; i++) joined[offset + i] = piece[i];
+    joined.set(piece, offset);
     offset += piece.length;
   }
   return joined;
@@ -79,23 +75,14 @@ const fixed = (bits: number) => (value: bigint | number): Uint8Array => {
   return bytes;
 };
 
-const anyByte = fixed(8);
-
-export function u8(value: bigint | number): Uint8Array {
-  if (typeof value !== "number" || (value & 0xff) !== value) return anyByte(value);
-  const bytes = new Uint8Array(1);
-  bytes[0] = value;
-  return bytes;
-}
-
+export const u8 = fixed(8);
 export const u32 = fixed(32);
 export const u64 = fixed(64);
 
 const groups = new Uint8Array(9);
 
 export function varint(value: bigint | number): Uint8Array {
-  const small = typeof value === "bigint" ? Number(value) : value;
-  if ((small & 0x7f) === small) return u8(small); // as most lengths and members are
+  if (typeof value === "number" && (value & 0x7f) === value) return Uint8Array.of(value); // as most lengths are
   let [rest, size] = [unsigned(value, 64), 0];
   for (; rest >= 0x80n; rest >>= 7n) groups[size++] = Number(rest & 0x7fn) | 0x80;
   const bytes = new Uint8Array(size + 1);

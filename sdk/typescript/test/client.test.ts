@@ -348,17 +348,3 @@ test("gets a burst's receipts though their proofs are so long that few fit in on
   for (const ending of await Promise.all(burst)) assert.deepEqual(ending.file, ours.file);
   assert.ok(sizes.filter((size) => size > 16).length <= 2, `it sent ${sizes}`);
 });
-
-test("sends ahead what a node would not let it wait for", { timeout: 120_000 }, async () => {
-  const [stop, waits] = [new AbortController(), [] as number[]];
-  const post = (_url: string, body: string, signal: AbortSignal): Promise<string> => {
-    const { instructions, waitMs } = JSON.parse(body);
-    if (instructions) waits.push(waitMs);
-    if (waits.filter((each) => each === 0).length === 2) stop.abort();
-    return instructions ? behaviours.silent(signal) : behaviours.dead(signal);
-  };
-  const client = new Client({ genesis, nodes: [{ node: "https://node", validator: genesis.relays[0] }], post });
-  const terms = { kind: "PAY", from: { member: 1n, account: "1" }, to: { member: 2n, account: "1" }, cash: { currency: "USD", amount: 1n } } as const;
-  await Promise.allSettled(Array.from({ length: 10 * 1024 }, (_, i) => client.transfer({ ...terms, ref: `P${i}` }, signer, { signal: stop.signal })));
-  assert.ok(waits.indexOf(0) >= 8, "the first 8,192 are awaited at once");
-});

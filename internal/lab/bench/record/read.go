@@ -1,9 +1,6 @@
 package record
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,11 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/sync/errgroup"
 )
 
 // Record is one or more machines' records of a run, one after the other.
@@ -135,45 +130,17 @@ func decodeStream[Entry any](compressed io.Reader, entries *[]Entry) error {
 	if err != nil {
 		return err
 	}
-	// Decoding JSON is nearly all the work, so every core takes chunks of whole lines.
-	var decoding errgroup.Group
-	decoding.SetLimit(runtime.GOMAXPROCS(0))
+	// The entries are gathered in chunks and copied once. Appending would copy millions of them five times over.
+	const chunkSize = 1024
 	chunks := [][]Entry{*entries}
-	for lines := bufio.NewReader(text); err == nil; {
-		var some []byte
-		some, err = nextLines(lines)
-		chunk := make([]Entry, bytes.Count(some, []byte("\n")))
-		chunks = append(chunks, chunk)
-		decoding.Go(func() error { return decodeLines(some, chunk) })
-	}
-	err = cmp.Or(decoding.Wait(), err)
-	*entries = slices.Concat(chunks...)
-	return err
-}
-
-// nextLines reads a quarter of a megabyte, and the rest of that line. It ends a last line if that is whole.
-func nextLines(text *bufio.Reader) ([]byte, error) {
-	const size, spare = 256 << 10, 1 << 10
-	some := make([]byte, size, size+spare)
-	count, err := io.ReadFull(text, some)
-	if some = some[:count]; err == nil {
-		var rest []byte
-		rest, err = text.ReadBytes('\n')
-		some = append(some, rest...)
-	}
-	if json.Valid(some[bytes.LastIndexByte(some, '\n')+1:]) {
-		some = append(some, '\n')
-	}
-	return some, err
-}
-
-func decodeLines[Entry any](text []byte, entries []Entry) error {
-	for index := range entries {
-		var line []byte
-		line, text, _ = bytes.Cut(text, []byte("\n"))
-		if err := json.Unmarshal(line, &entries[index]); err != nil {
-			return err
+	for lines := json.NewDecoder(text); ; {
+		chunk := make([]Entry, chunkSize)
+		for count := range chunk {
+			if err := lines.Decode(&chunk[count]); err != nil {
+				*entries = slices.Concat(append(chunks, chunk[:count])...)
+				return err
+			}
 		}
+		chunks = append(chunks, chunk)
 	}
-	return nil
 }

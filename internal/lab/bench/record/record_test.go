@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func write(t *testing.T, out string, run Run, rows int) {
@@ -37,25 +35,6 @@ func TestARecordCutShortIsStillRead(t *testing.T) {
 	}
 	if read, err := Read(out); err != nil || len(read.Answers) != 100 || read.Answers[99].Order != 99 {
 		t.Errorf("read %+v, %v", read, err)
-	}
-}
-
-func TestALongRecordIsReadInOrderAsFarAsItGoes(t *testing.T) {
-	const rows = 30_000
-	out := t.TempDir()
-	write(t, out, Run{}, rows)
-	path := filepath.Join(out, Folder, "host0-0", answersFile)
-	for _, least := range []int{rows, rows / 3} {
-		answers := must.Get(Read(out)).Answers
-		if len(answers) < least {
-			t.Errorf("read %d answers, and not %d or more", len(answers), least)
-		}
-		for row, answer := range answers {
-			if answer.Row != row || answer.Order != uint32(row) {
-				t.Fatalf("answer %d is %+v", row, answer)
-			}
-		}
-		must.Do(os.Truncate(path, must.Get(os.Stat(path)).Size()/2))
 	}
 }
 

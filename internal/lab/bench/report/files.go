@@ -11,7 +11,6 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
@@ -36,7 +35,6 @@ func (r *Report) Write(out string) error {
 }
 
 func (r *Report) writeResults(out *csvfile.Writer) {
-	spelt := map[genesis.Hash]string{}
 	for row, answer := range r.answers {
 		out.Int(int64(row)).Int(int64(r.workload.Transfers[row].At))
 		if answer.Outcome == record.Unknown {
@@ -46,20 +44,17 @@ func (r *Report) writeResults(out *csvfile.Writer) {
 		}
 		out.Text(string(answer.Outcome))
 		if answer.Proven() {
-			out.Uint(answer.Height).Text(r.blockHashOf(answer, spelt)).End()
+			out.Uint(answer.Height).Text(r.blockHashOf(answer)).End()
 		} else {
 			out.Text("").Text("").End()
 		}
 	}
 }
 
-// blockHashOf falls back on what validators reported, for a receipt by history. spelt keeps the hashes so far.
-func (r *Report) blockHashOf(answer *record.Answer, spelt map[genesis.Hash]string) string {
+// blockHashOf falls back on what validators reported, for a receipt by history.
+func (r *Report) blockHashOf(answer *record.Answer) string {
 	if answer.IsExact() {
-		if spelt[answer.BlockHash] == "" {
-			spelt[answer.BlockHash] = answer.BlockHash.String()
-		}
-		return spelt[answer.BlockHash]
+		return answer.BlockHash.String()
 	}
 	index, reported := slices.BinarySearchFunc(r.finals, answer.Height, func(final record.Observation, height uint64) int { return cmp.Compare(final.Height, height) })
 	if !reported {

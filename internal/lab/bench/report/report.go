@@ -5,7 +5,6 @@ package report
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
@@ -85,8 +84,6 @@ type Report struct {
 	// settled has the answers that say so, in the chain's order. It leaves out retries, which repeat an earlier answer,
 	// and receipts by history, which can't be told from retries.
 	settled []*record.Answer
-	// ordinary has the rows without a schedule, by when they were due.
-	ordinary []ordinaryRow
 	// played is the faults as they happened.
 	played []played
 	terms  []term
@@ -113,11 +110,13 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	r.followTables()
 	r.gatherPlayed()
 	r.describeMachines()
-	var parts sync.WaitGroup // Each fills fields of the summary that no other reads.
-	for _, part := range []func(){r.countAnswers, r.measureCosts, r.measureSpans, r.measurePace, r.summarizeChain, r.summarizeFaults, r.timeSteps} {
-		parts.Go(part)
-	}
-	parts.Wait()
+	r.countAnswers()
+	r.measureCosts()
+	r.measureSpans()
+	r.measurePace()
+	r.summarizeChain()
+	r.summarizeFaults()
+	r.timeSteps()
 	return r, nil
 }
 
@@ -133,7 +132,6 @@ func (r *Report) sort() {
 		r.entered[step.Row] = min(r.entered[step.Row], Wait(step.Answered))
 	}
 	r.chooseAnswers()
-	r.listOrdinaryRows()
 	seen := map[uint64]bool{}
 	for _, observation := range r.record.Observations {
 		r.end = max(r.end, observation.At)
@@ -160,8 +158,8 @@ func (r *Report) chooseAnswers() {
 		}
 	}
 	r.settled = slices.DeleteFunc(slices.Clone(r.answers), func(a *record.Answer) bool { return a.Outcome != record.Settled || !a.IsExact() })
-	record.SortByBlock(r.settled, func(a *record.Answer) uint64 { return a.Height }, func(a, b *record.Answer) int {
-		return cmp.Or(cmp.Compare(a.Order, b.Order), a.Row-b.Row)
+	slices.SortFunc(r.settled, func(a, b *record.Answer) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Order, b.Order), a.Row-b.Row)
 	})
 	r.settled = slices.CompactFunc(r.settled, func(a, b *record.Answer) bool { return a.Place == b.Place })
 }

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -67,27 +66,13 @@ func (r *Report) wait(row int) Wait {
 	return Wait(r.answers[row].Answered - r.workload.Transfers[row].At)
 }
 
-type ordinaryRow struct {
-	due  workload.Millis
-	wait Wait
-}
-
-func (r *Report) listOrdinaryRows() {
-	r.ordinary = make([]ordinaryRow, 0, len(r.answers))
-	for row := range r.workload.Transfers {
-		if transfer := &r.workload.Transfers[row]; !transfer.Scheduled() {
-			r.ordinary = append(r.ordinary, ordinaryRow{transfer.At, r.wait(row)})
-		}
-	}
-	slices.SortFunc(r.ordinary, func(a, b ordinaryRow) int { return cmp.Compare(a.due, b.due) })
-}
-
 // waitsBetween sums up the ordinary rows that were due from one time to another.
 func (r *Report) waitsBetween(from, until workload.Millis) Waits {
 	var waits []Wait
-	next, _ := slices.BinarySearchFunc(r.ordinary, from, func(row ordinaryRow, at workload.Millis) int { return cmp.Compare(row.due, at) })
-	for ; next < len(r.ordinary) && r.ordinary[next].due <= until; next++ {
-		waits = append(waits, r.ordinary[next].wait)
+	for row := range r.workload.Transfers {
+		if at := r.workload.Transfers[row].At; at >= from && at <= until && !r.workload.Transfers[row].Scheduled() {
+			waits = append(waits, r.wait(row))
+		}
 	}
 	return Summarize(waits)
 }

@@ -21,18 +21,17 @@ const mostSaved = 20 * time.Millisecond
 // A Priority is a program's standing with the kernel.
 type Priority int
 
-// The priorities, from the highest. From Usual on, each is one step nicer than the last.
+// The priorities, from the highest.
 const (
-	// Urgent is a niceness of -10.
-	Urgent Priority = iota
-	Usual
+	Usual Priority = iota
 	// Nice2 is that of a ledger node, and Nice8 that of its background jobs.
-	Nice2, Nice8 = Usual + 2, Usual + 8
-	priorities   = Usual + 15
+	Nice2
+	Nice8
+	priorities
 )
 
 // weights are Linux's.
-var weights = [priorities]float64{9548, 1024, 820, 655, 526, 423, 335, 272, 215, 172, 137, 110, 87, 70, 56, 45}
+var weights = [priorities]float64{1024, 655, 172}
 
 // A Clock is simulated time.
 type Clock interface {
@@ -49,7 +48,7 @@ type Computer struct {
 	running []*Thread
 	// counts has how many running threads there are of each priority.
 	counts [priorities]int
-	// progress is how much work a thread of each priority would have done by updatedAt, had it run whenever one did.
+	// progress is how much work a thread of each priority would have done by updatedAt, had it always been running.
 	progress  [priorities]float64
 	updatedAt time.Duration
 	busy      time.Duration
@@ -75,7 +74,7 @@ func (c *Computer) Busy() time.Duration {
 // Slowness returns the slowness that NewComputer was given.
 func (c *Computer) Slowness() float64 { return c.slowness }
 
-// stretches returns, for each priority in use, how long a nanosecond of a thread's work takes just now. No thread
+// stretches returns, for each priority, how long a nanosecond of a running thread's work takes just now. No thread
 // can use more than a core, and what it leaves goes to the lower priorities.
 func (c *Computer) stretches() (stretches [priorities]float64) {
 	cores, weight := float64(c.cores), 0.0
@@ -83,9 +82,6 @@ func (c *Computer) stretches() (stretches [priorities]float64) {
 		weight += weights[priority] * float64(count)
 	}
 	for priority, count := range c.counts {
-		if count == 0 {
-			continue
-		}
 		stretches[priority] = c.slowness
 		if crowding := weight / weights[priority] / cores; crowding > 1 {
 			stretches[priority] *= crowding
@@ -102,9 +98,7 @@ func (c *Computer) update() {
 	c.updatedAt += passed
 	c.busy += passed * time.Duration(min(len(c.running), c.cores))
 	for priority, stretch := range c.stretches() {
-		if stretch > 0 {
-			c.progress[priority] += float64(passed) / stretch
-		}
+		c.progress[priority] += float64(passed) / stretch
 	}
 }
 
@@ -212,12 +206,7 @@ func (p *Program) drawOnLimit(work time.Duration) {
 func (p *Program) Usage() (ran, waited time.Duration) { return p.ran, p.waited }
 
 // Start returns a program that runs at most so many threads at once.
-func (c *Computer) Start(slots int) *Program { return c.StartAt(Usual, slots) }
-
-// StartAt is Start with another priority.
-func (c *Computer) StartAt(priority Priority, slots int) *Program {
-	return &Program{computer: c, priority: priority, slots: slots, free: slots}
-}
+func (c *Computer) Start(slots int) *Program { return &Program{computer: c, slots: slots, free: slots} }
 
 // IsWorking reports whether any of its threads has work.
 func (p *Program) IsWorking() bool { return p.free < p.slots }

@@ -1,7 +1,6 @@
 package uplinks
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -99,14 +98,11 @@ func (s *Set) callPlanned() {
 	}
 }
 
-// TurnedAway replaces an uplink that has said that it is full. It reports whether the leaf had called that relay. The
-// busiest relays answer so late that they have been replaced already, and would otherwise be drawn again and again.
+// TurnedAway replaces an uplink that has said that it is full. It reports whether the relay was an uplink.
 func (s *Set) TurnedAway(by stake.Index) bool {
-	if !slices.Contains(s.taken, by) {
+	if !s.Has(by) {
 		return false
 	}
-	s.taken = without(s.taken, is(by))
-	s.planned = slices.DeleteFunc(s.planned, func(call plannedCall) bool { return call.relay == by })
 	s.list, s.full, s.mayRecall = without(s.list, is(by)), append(s.full, by), append(without(s.mayRecall, is(by)), by)
 	s.plan()
 	return true
@@ -122,10 +118,10 @@ func (s *Set) Recalled(by stake.Index) bool {
 	return true
 }
 
-// insistIfAlone goes back to the smallest relay that was full, if no uplink is responsive.
+// insistIfAlone goes back to one relay that was full, if no uplink is responsive.
 func (s *Set) insistIfAlone() {
 	if len(s.full) > 0 && !slices.ContainsFunc(s.list, func(uplink stake.Index) bool { return s.state(uplink) == health.Responsive }) {
-		s.insist(slices.MinFunc(s.full, func(a, b stake.Index) int { return cmp.Compare(s.latest.Table.Of(a), s.latest.Table.Of(b)) }))
+		s.insist(s.full[0])
 	}
 }
 

@@ -25,9 +25,6 @@ const (
 	// rotateEvery is the number of blocks of transfers after which a leaf gives up its oldest uplink.
 	// That sheds the spares, and spreads leaves over relays that have come back.
 	rotateEvery = 16
-	// forgetFullEvery is the number after which it may draw a relay that was full again. If it did at every rotation,
-	// the largest relay of a steep table would turn 27 leaves away each second, which costs as much as serving 64.
-	forgetFullEvery = 16 * rotateEvery
 	// roveEvery is the number of repeats after which a leaf takes a spare uplink. It is not sooner, because each
 	// spare adds a quarter to what the leaf costs the relays, and a vote is far more often late because relays are
 	// busy than because all four uplinks have dropped it.
@@ -68,11 +65,9 @@ type Set struct {
 	retiring []stake.Index
 	// shed holds the uplink that the leaf gave up at the last seal, if any: see rotateEvery.
 	shed []stake.Index
-	// full are the relays that have turned the leaf away, in that order. It draws none of them again for a long
-	// while, unless it is short of uplinks. mayRecall has them too, until they have called it back.
+	// full are the relays that have turned the leaf away, in that order. It draws none of them again until it next
+	// gives up its oldest uplink. mayRecall has them too, until they have called it back.
 	full, mayRecall []stake.Index
-	// taken are the relays that it has ever had for uplinks, and that have not turned it away since.
-	taken []stake.Index
 	// reviewAt is when to replace the uplinks that have failed to answer, or zero if no answer is expected.
 	reviewAt time.Time
 	// pair is half the sealed height, and height the open one, as Tend last saw them.
@@ -128,11 +123,8 @@ func (s *Set) Tend(height, sealed uint64, stalled bool) {
 func (s *Set) followSeal() {
 	s.Expect(s.Waits.Quiet()+s.Waits.Answer(), without(s.list, func(uplink stake.Index) bool { return s.Clock.Now.Sub(s.Health.HeardAt(uplink)) < s.Waits.Bundle() })...)
 	s.shed = nil
-	if turn := s.pair + uint64(s.Self); turn%rotateEvery == 0 && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
-		if turn%forgetFullEvery == 0 || s.lacksSome() {
-			s.full = nil
-		}
-		s.shed, s.list = s.list[:1], s.list[1:]
+	if (s.pair+uint64(s.Self))%rotateEvery == 0 && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
+		s.shed, s.list, s.full = s.list[:1], s.list[1:], nil
 	}
 }
 
@@ -222,7 +214,6 @@ func (s *Set) add(avoided []stake.Index) bool {
 
 func (s *Set) take(relay stake.Index, insists bool) {
 	s.list, s.retiring = append(slices.Clip(s.list), relay), without(s.retiring, is(relay))
-	s.taken = append(without(s.taken, is(relay)), relay)
 	s.greet(relay, insists)
 }
 

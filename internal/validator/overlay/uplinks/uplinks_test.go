@@ -110,32 +110,3 @@ func TestALeafThatNobodyAnswersInsistsAtOneFullRelay(t *testing.T) {
 		t.Errorf("it insisted at %v, and has %v", l.insisted, l.List())
 	}
 }
-
-func TestALeafLeavesAFullRelayAloneThoughItsAnswerCameLate(t *testing.T) {
-	l := newTestLeaf(t, smallLeaf)
-	full := l.List()[0]
-	l.Expect(time.Second, full)
-	if l.pass(); l.Has(full) || !l.TurnedAway(full) {
-		t.Fatalf("it has %v, and ignores relay %d", l.List(), full)
-	}
-	calledAt := uint64(0)
-	for pair := uint64(1); calledAt == 0 && pair < 100*forgetFullEvery; pair++ {
-		if l.Tend(2*pair+1, 2*pair, false); pair%rotateEvery == 0 {
-			l.AddSpare()
-		}
-		if l.Has(full) {
-			calledAt = pair
-		}
-	}
-	if calledAt < forgetFullEvery-smallLeaf {
-		t.Errorf("it calls that relay again after %d blocks", calledAt)
-	}
-}
-
-func TestARelayThatALeafNeverCalledCannotTurnItAwayAndSoCallItBack(t *testing.T) {
-	l := newTestLeaf(t, smallLeaf)
-	stranger := without(l.relays, l.Has)[0]
-	if l.TurnedAway(stranger) || l.Recalled(stranger) {
-		t.Errorf("it heeds relay %d, and has %v", stranger, l.List())
-	}
-}

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// A relay refuses what it has no room for. If a desk with a backlog found that out by sending, it would offer each of its
+// relays a large envelope twice a second, and they would read as much that they refuse as they take. So once a relay has
+// refused a busy member's submission, the client asks first, in a few bytes. While the relay stays nearly full it gets one
+// submission at a time, each with the same question for the next.
+
+// pressure is what a relay has said of its room for busy members.
+type pressure struct {
+	full   bool
+	fullAt time.Time
+}
+
+func (p *pressure) note(full bool, now time.Time) {
+	if p.full = full; full {
+		p.fullAt = now
+	}
+}
+
+func (p *pressure) isRecent(now time.Time) bool { return now.Sub(p.fullAt) < pressureMemory }
+
+// isBulk reports whether a submission is a busy member's, and would take room at a relay.
+func (s *submission) isBulk() bool { return !s.express && !s.isReplicated }
+
+func (l *link) takesBulk(now time.Time) bool {
+	return !l.pressure.isRecent(now) || !l.pressure.full && !l.owesRoom()
+}
+
+func (l *link) owesRoom() bool {
+	return slices.ContainsFunc(l.unacknowledged, func(r request) bool { return r.asksRoom })
+}
+
+func (s *submission) roomRequest() *v1.RoomRequest {
+	room := &v1.RoomRequest{Member: s.sender}
+	for _, e := range s.envelopes {
+		room.Bytes += uint32(len(e.encoded))
+	}
+	return room
+}
+
+// askForRoom asks the relays that were full about the oldest submission that has no copy.
+func (c *Client) askForRoom(now time.Time) {
+	at := slices.IndexFunc(c.queue, func(s *submission) bool { return s.isBulk() && hasNoGoodCopy(s, now) })
+	for i := 0; i < len(c.links) && at >= 0; i++ {
+		l := c.links[i]
+		if l.pressure.full && now.Sub(l.pressure.fullAt) > roomInterval+c.backOff/2+min(max(c.lateness, 0)/4, roomInterval*2) && !l.owesRoom() && len(l.unacknowledged) < maxUnacknowledged {
+			l.enqueue(nil, outgoing{SettleRequest: &v1.SettleRequest{Room: c.queue[at].roomRequest()}}, now)
+		}
+	}
+}
