@@ -65,6 +65,9 @@ func (v *Verifier) VerifyBooks(finality, proof []byte) (*BooksProof, error) {
 	if !read.LeadsTo(head.state) {
 		return nil, errors.New("books: the chain has no such books")
 	}
+	if head.precedes(read.Leaf.Height, read.Leaf.Time) {
+		return nil, errors.New("books: they are dated after the block that proves them")
+	}
 	return &BooksProof{read.Leaf.Size, head, read.Leaf, proof}, nil
 }
 

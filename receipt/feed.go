@@ -168,6 +168,12 @@ func (b *Block) openPage(encoded []byte) (*provenPage, error) {
 	if !page.LeadsTo(b.state) {
 		return nil, errors.New("page: it is not of the history that the chain has for this member")
 	}
+	isLater := func(e history.PageEntry) bool {
+		return b.precedes(max(e.From.Height, e.To.Height), max(e.From.Time, e.To.Time, e.Clock))
+	}
+	if b.precedes(page.Mark.Height, max(page.Mark.Time, page.State.Clock)) || slices.ContainsFunc(page.Entries, isLater) {
+		return nil, errors.New("page: it is dated after the block that proves it")
+	}
 	return &provenPage{page, b, sync.OnceValue(page.Narrowing)}, nil
 }
 

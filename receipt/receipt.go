@@ -46,6 +46,10 @@ type Block struct {
 	calendar        *genesis.Calendar
 }
 
+// precedes reports whether a height or a time is later than the block's, so that the block can't prove it. What a block
+// holds is only the word of those who signed it, and just its own height and time are checked against their table's term.
+func (b *Block) precedes(height, time uint64) bool { return b.Height < height || b.Time < time }
+
 // A Receipt is the verified, final outcome of an instruction.
 type Receipt struct {
 	*Block
@@ -101,6 +105,9 @@ func (b *Block) receiptOf(leaf []byte) (_ *Receipt, err error) {
 	r := &Receipt{Block: b}
 	if r.Outcome, r.Progress, err = r.Instruction.ParseLeaf(bytes.Clone(leaf)); err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
+	}
+	if b.precedes(r.Height, r.AsOf()) {
+		return nil, errors.New("inclusion: the outcome is dated after its block")
 	}
 	return r, nil
 }

@@ -95,9 +95,7 @@ func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, e
 	if stateWith(path.Climb(leaf.Hash())) != witness.state {
 		return nil, errors.New("positions: they are not exactly those that the chain has for this member")
 	}
-	// The leaf's height and time are only the word of those who signed the block. VerifyBlock has checked the block's
-	// own height and time against the period in which their stake table was in force. So the leaf's must be no later.
-	if leaf.Height > witness.Height || leaf.Time > witness.Time {
+	if witness.precedes(leaf.Height, leaf.Time) {
 		return nil, errors.New("proof: the positions are dated after the block that proves them")
 	}
 	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, bytes.Clone(proof), witness.isFormat1}, nil

@@ -270,3 +270,19 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestTrueProofsProveNoPeriodThatMixesDatesAndHeights(t *testing.T) {
+	p := lateClose(t)
+	whole := must.Get(Draw(t.Context(), p.client, p.signer(1), 1, 0))
+	for name, period := range map[string]Period{
+		"a day from a later height":     {From: p.began, Until: p.began.Add(day), FirstHeight: whole.ToHeight + 1},
+		"a day up to a height to come":  {From: p.began, Until: p.began.Add(day), LastHeight: 999_999_999},
+		"a day up to a later height":    {From: p.began, Until: p.began.Add(day), LastHeight: whole.ToHeight},
+		"a day up to an earlier height": {From: p.began.Add(2 * day), LastHeight: 1},
+		"a part of a millisecond":       {From: p.began.Add(time.Microsecond), Until: p.began.Add(day)},
+	} {
+		if _, err := whole.proof.draw(p.client.Verifier(), 1, period); err == nil {
+			t.Errorf("%s is proven", name)
+		}
+	}
+}

@@ -100,8 +100,8 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 }
 
 func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period) (*AccountStatement, error) {
-	if b := period.bounds(); b.until < b.from || b.last+1 < b.first {
-		return nil, errors.New("period: it ends before it starts")
+	if err := period.check(); err != nil {
+		return nil, fmt.Errorf("period: %w", err)
 	}
 	books, err := p.openBooks(verifier, member)
 	if err != nil {
@@ -120,6 +120,9 @@ func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period) (
 	}
 	if !t.isDone() {
 		return nil, errors.New("pages: they end before the period does")
+	}
+	if period.isProvisional() && (t.last != t.complete.Height || t.last < books.Height || t.complete.Clock >= t.until) {
+		return nil, errors.New("period: dates have a last height only if the pages end at it, before the dates do")
 	}
 	return t.finish()
 }

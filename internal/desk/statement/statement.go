@@ -5,6 +5,7 @@ package statement
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -46,6 +47,26 @@ type Period struct {
 	// FirstHeight and LastHeight bound its block, and are both included.
 	FirstHeight uint64 `json:"first_height,omitzero"`
 	LastHeight  uint64 `json:"last_height,omitzero"`
+}
+
+// check refuses a period that is never drawn. With dates and a first height, an outcome could be both before the period
+// and after it, and would count towards the opening positions.
+func (p Period) check() error {
+	switch b := p.bounds(); {
+	case b.until < b.from || b.last+1 < b.first:
+		return errors.New("it ends before it starts")
+	case p.FirstHeight != 0 && !(p.From.IsZero() && p.Until.IsZero()):
+		return errors.New("it has both dates and a first height")
+	case !p.From.Equal(p.From.Truncate(time.Millisecond)) || !p.Until.Equal(p.Until.Truncate(time.Millisecond)):
+		return errors.New("its times are not whole milliseconds")
+	}
+	return nil
+}
+
+// isProvisional reports whether a period of dates is cut short at a height.
+func (p Period) isProvisional() bool {
+	b := p.bounds()
+	return p.LastHeight != 0 && (b.from != 0 || b.until != unbounded)
 }
 
 // bounds are a Period as plain numbers.

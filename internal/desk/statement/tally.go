@@ -164,7 +164,7 @@ func (t *tally) endHere() {
 func (t *tally) finish() (_ *AccountStatement, err error) {
 	s := t.statement
 	s.FromHeight, s.ToHeight = cmp.Or(s.Period.FirstHeight, t.heightBefore+1), cmp.Or(s.Period.LastHeight, s.ToHeight)
-	s.WaitingHeight, s.Provisional = s.ToHeight, s.Period.LastHeight != 0 && (t.from != 0 || t.until != unbounded)
+	s.WaitingHeight, s.Provisional = s.ToHeight, s.Period.isProvisional()
 	for _, open := range slices.SortedFunc(maps.Values(t.open), func(a, b openSince) int { return cmp.Compare(a.order, b.order) }) {
 		waiting := unsettled(open.OpenInstruction, s.Member, t.calendar)
 		if waiting.Height = s.ToHeight; open.Instruction.Schedule.GiveUp != 0 {

@@ -6,22 +6,17 @@ import (
 	"reflect"
 )
 
-// Same reports whether two JSON texts have the same contents, whatever their layout and order of names. It also counts
-// their tokens, to catch a repeated name, which could show one value to a person and another to a verifier. The second
-// text must be sound.
+// Same reports whether two JSON texts have the same contents, whatever their layout and order of names. Numbers must be
+// spelt alike, and no name may be repeated, which could show one value to a person and another to a verifier. The second
+// text must be sound, with names as for Unmarshal.
 func Same(claimed, sound []byte) bool {
 	if bytes.Equal(bytes.TrimSpace(claimed), sound) {
 		return true
 	}
-	var first, second any
-	return json.Unmarshal(claimed, &first) == nil && json.Unmarshal(sound, &second) == nil &&
-		reflect.DeepEqual(first, second) && countTokens(claimed) == countTokens(sound)
-}
-
-func countTokens(data []byte) (count int) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	for _, err := decoder.Token(); err == nil; _, err = decoder.Token() {
-		count++
+	if !json.Valid(claimed) || CheckText(claimed) != nil {
+		return false
 	}
-	return count
+	given, err := parse(claimed)
+	wanted, _ := parse(sound)
+	return err == nil && reflect.DeepEqual(given, wanted)
 }

@@ -41,11 +41,12 @@ export function verifyAuthorisation(verifier: Verifier, authorisation: Uint8Arra
   return verified;
 }
 
-function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
+function verifyCompact(verifier: Verifier, compact: Uint8Array, isApproval = false): Authorisation {
   const parts = Reader.whole(verifier.afterLabel(compact, "authorisation"), "the authorisation", (reader) => ({
     receipt: reader.sized(), signatures: reader.sized(), keyReceipts: reader.list(maxSigners, () => reader.sized()),
     approvals: reader.atEnd() ? undefined : reader.list(maxApprovals, () => reader.sized()),
   }));
+  check(!isApproval || !parts.approvals, "an approval needs none of its own");
   const receipt = verifier.verifyCompact(parts.receipt);
   const { signatures: signers } = receipt.instruction;
   check(signers.length > 0, "nobody signs a holder's proceeds, so they have no authorisation");
@@ -71,7 +72,7 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
 
 function verifyApprovals(verifier: Verifier, { instruction: { terms } }: Receipt, compact: Uint8Array[]): Authorisation[] {
   check(compact.length > 0 && terms.kind !== "APPROVE", "approvals are announced, but none follows or none is needed");
-  const approvals = compact.map((each) => verifyCompact(verifier, each));
+  const approvals = compact.map((each) => verifyCompact(verifier, each, true));
   const approves = ({ file }: Authorisation) => file.outcome === "settled" && file.terms_hash === toHex(hash(encodeTerms(terms)));
   check(approvals.every(approves) && new Set(approvals.map(({ file }) => `${file.sender} ${file.ref}`)).size === approvals.length, "an approval is of other terms, or is repeated");
   return approvals;

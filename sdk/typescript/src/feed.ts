@@ -37,7 +37,7 @@ const hasPassed = ({ number = 0n, height = 0n, timeMs = 0n }: Cursor, mark: Mark
 /** openFeed verifies that a page is true, leaves nothing out from the cursor on, and has the detail. The caller must check its member. */
 export function openFeed(verifier: Verifier, finality: Uint8Array, encoded: Uint8Array, from: Cursor, detail: Detail): FeedPage {
   const head = verifier.verifyBlock(finality);
-  const page = openPage(encoded, head.state);
+  const page = openPage(encoded, head);
   const [{ member, start, entries, atHead }, { number: first = 0n }] = [page, from];
   check(hasPassed(from, start) && !(entries.length > 0 && hasPassed(from, entries[0].to)), "the page does not start at the cursor");
   const last = entries.at(-1);

@@ -1,6 +1,8 @@
 import { Invalid, check } from "./wire.js";
 
-const tokens = /"(?:[^"\\]|\\.)*"(\s*:)?|-?\d[\d.eE+-]*|[{}]/g;
+const tokens = /"(?:[^"\\]|\\.)*"(\s*:)?|-?\d[\d.eE+-]*|[{}[\]]/g;
+/** No file of ours comes near this depth, and reviving a far deeper one would overflow the stack. */
+const maxDepth = 64;
 
 /**
  * parseObject is JSON.parse without its silent losses: it refuses a name that appears twice
@@ -15,8 +17,8 @@ export function parseObject(text: string, name: string): Record<string, any> {
   const open: Set<string>[] = [];
   // Each value becomes a string that starts with a letter for its type.
   const tagged = text.replace(tokens, (token, colon?: string) => {
-    if (token === "{") open.push(new Set());
-    else if (token === "}") open.pop();
+    if (token === "{" || token === "[") check(open.push(new Set()) <= maxDepth, `${name} is nested too deeply`);
+    else if (token === "}" || token === "]") open.pop();
     else if (colon) claim(open.at(-1)!, JSON.parse(token.slice(0, -colon.length)), name);
     else if (token.startsWith('"')) return `"s${token.slice(1)}`;
     else if (/^(0|-?[1-9]\d*)$/.test(token)) return `"n${token}"`;

@@ -1,5 +1,6 @@
 // A page of a member's history, and what ties it to a block's state hash: docs/specification/receipts.md.
 
+import type { FinalBlock } from "./finality.js";
 import { climb, hashLeaf, hashNode, readPath } from "./merkle.js";
 import { Reader, check, equal, hash, hashSize, join, saltSize, sized, u64, u8 } from "./wire.js";
 
@@ -98,8 +99,8 @@ function readEntry(reader: Reader): Entry {
   return entry;
 }
 
-/** openPage throws unless a page is under a state hash. */
-export function openPage(encoded: Uint8Array, stateHash: Uint8Array): Page {
+/** openPage throws unless a page is under a block's state hash, and has no later height or time: a retired table could sign for those. */
+export function openPage(encoded: Uint8Array, block: FinalBlock): Page {
   return Reader.whole(encoded, "the page", (reader) => {
     const read = reader.record();
     const [state, salt, member, mark, size, path] = [readState(reader), reader.take(saltSize), reader.u64(), readMark(reader), reader.u64(), readPath(reader)];
@@ -111,7 +112,10 @@ export function openPage(encoded: Uint8Array, stateHash: Uint8Array): Page {
     const [within, after] = [entries.map(({ summary }) => ({ size: 1n, hash: hashLeaf(summary) })), readSubtrees(reader, end, size)];
     const root = merge(0n, [...before, ...within, ...after]).reduce<Uint8Array>((soFar, peak) => hash(u8(2), soFar, peak.hash), new Uint8Array(hashSize));
     const head = hashLeaf(salt, ...[member, mark.outcomes, mark.height, mark.timeMs, size].map(u64), root);
-    check(equal(climb(head, path), state.heads) && equal(state.hash, stateHash), "the page is not of the history that the chain has for this member");
+    check(equal(climb(head, path), state.heads) && equal(state.hash, block.state), "the page is not of the history that the chain has for this member");
+    const marks = [mark, ...entries.flatMap(({ from, to }) => [from, to])];
+    const isLater = marks.some(({ height, timeMs }) => height > block.height || timeMs > block.timeMs) || [state, ...entries].some(({ clockMs }) => clockMs > block.timeMs);
+    check(!isLater, "the page is dated after the block that proves it");
 
     const narrow = (entry: number, item: number) => {
       const [{ summary, items }, index] = [entries[entry], first + BigInt(entry)];

@@ -122,7 +122,7 @@ export class Verifier {
 
   private open(block: FinalBlock, finality: Uint8Array, inclusion: Uint8Array): Receipt {
     if (inclusion[0] === byHistory) {
-      const page = openPage(inclusion.subarray(1), block.state);
+      const page = openPage(inclusion.subarray(1), block);
       const shown = page.entries.flatMap(({ items }) => items.flatMap(({ leaf }, i) => (leaf.length > 0 ? [i] : [])));
       check(page.entries.length === 1 && page.entries[0].detail === "outcomes" && shown.length === 1, "the receipt's page must show exactly one outcome");
       return receiptByHistory(this.genesis, block, finality, page, 0, shown[0]);
@@ -190,6 +190,7 @@ function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], f
   ));
   validate(instruction);
   check(!progress || !saysMoreThanTime(progress) || mayHaveProgress(instruction.terms), "this instruction can have no progress");
+  check((progress?.asOfMs ?? 0n) <= block.timeMs, "the outcome is dated after its block");
   checkStamp(stamp, block.timeMs);
   let file: Record<string, string> | undefined;
   return Object.assign({
