@@ -429,3 +429,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |
 | [limit-started-with-a-wrong-date](limit-started-with-a-wrong-date.md) | Limit: a validator whose date goes wrong while the quorum needs it |
 | [limit-the-chains-time](limit-the-chains-time.md) | Limit: the chain's time can lag behind the clock |
+
+Also mended:
+
+- [Bug 293](bugs/bug-293-old-key-changed-the-bucket.md)
+- [Bug 294](bugs/bug-294-predecessor-kept-the-lock.md)
+- [Bug 469](bugs/bug-469-edited-statement-verifies.md)
+- [Bug 470](bugs/bug-470-retired-table-postdates.md)
+- [Bug 520](bugs/bug-520-straggler-had-caught-up.md)
