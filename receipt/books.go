@@ -65,7 +65,8 @@ func (v *Verifier) VerifyBooks(finality, proof []byte) (*BooksProof, error) {
 	if !read.LeadsTo(head.state) {
 		return nil, errors.New("books: the chain has no such books")
 	}
-	if head.precedes(read.Leaf.Height, read.Leaf.Time) {
+	// The opening books count as before any time, so theirs says nothing.
+	if read.Leaf.Height > 0 && head.precedes(read.Leaf.Height, read.Leaf.Time) {
 		return nil, errors.New("books: they are dated after the block that proves them")
 	}
 	return &BooksProof{read.Leaf.Size, head, read.Leaf, proof}, nil

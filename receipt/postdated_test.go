@@ -50,7 +50,7 @@ func (s *changingChain) postdatedReceipts() {
 func TestBooksAreNoLaterThanTheBlockThatProvesThem(t *testing.T) {
 	s := &changingChain{forge: newForge(t, "cases")}
 	verifier, time := must.Get(NewVerifier(s.Genesis)), s.Header(0, 7).Time
-	for leaf, isTrue := range map[history.BooksLeaf]bool{{Height: 7, Time: time}: true, {Height: 8, Time: time}: false, {Height: 7, Time: time + 1}: false} {
+	for leaf, isTrue := range map[history.BooksLeaf]bool{{Time: time + 1}: true, {Height: 7, Time: time}: true, {Height: 8, Time: time}: false, {Height: 7, Time: time + 1}: false} {
 		proof := history.BooksProof{State: history.State{Days: leaf.Hash()}, Leaf: leaf}
 		if _, err := verifier.VerifyBooks(s.prove(0, 7, chain.Results{State: proof.State.Hash()}), proof.Append(nil)); (err == nil) != isTrue {
 			t.Errorf("books of height %d and time %d: %v", leaf.Height, leaf.Time, err)
