@@ -535,7 +535,7 @@ var mutants = []mutant{
 	{"an admission replaces a founder's key", receipt + "/authorisation.go",
 		`case inGenesis:`, `case false:`, []string{receipt}},
 	{"a retired table can date a statement as it likes", receipt + "/statement.go",
-		` || leaf.Time > witness.Time`, ``, []string{receipt}},
+		` || b.Time < time`, ``, []string{receipt}},
 
 	// The client.
 	{"the client takes another instruction's receipt", "client/receipts.go",
