@@ -100,6 +100,7 @@ type File struct {
 	Opening Hash `json:"opening"`
 	// Predecessor is nil unless the chain continues another.
 	Predecessor *Predecessor `json:"predecessor,omitempty"`
+	Version     Version      `json:"protocol_version,omitzero"`
 
 	// format1 is nil unless the file was read from that format.
 	format1 *Format1Parameters
@@ -120,9 +121,10 @@ func Load(path string) (*File, error) {
 
 // Parse decodes and validates a genesis file.
 func Parse(data []byte) (*File, error) {
-	file := new(File)
+	file := &File{Version: OldestVersion}
 	if err := strictjson.Unmarshal(data, file); err != nil {
 		if old := parseFormat1(data); old != nil {
+			old.Version = OldestVersion
 			return old, old.Validate()
 		}
 		return nil, fmt.Errorf("not a genesis file: %w", err)
@@ -284,5 +286,5 @@ func (f *File) ChainID() Hash {
 	if f.Roles.RecoveryDelay > 0 {
 		out = binary.BigEndian.AppendUint32(out, uint32(f.Roles.RecoveryDelay))
 	}
-	return sha256.Sum256(f.Predecessor.append(out))
+	return sha256.Sum256(f.Version.append(f.Predecessor.append(out)))
 }

@@ -95,6 +95,8 @@ type Update struct {
 	*Version
 	*Store
 	Limits *Limits
+	// OldRules says that the block is under protocol version 2, whose results must stay as they were released, faults and all.
+	OldRules bool
 	// BondWatcher and CreditWatcher must be set before anything is changed.
 	BondWatcher   bondWatcher
 	CreditWatcher creditWatcher

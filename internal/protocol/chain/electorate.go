@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// FirstVersion is the protocol version with which every chain starts.
-const FirstVersion = 2
+// FirstVersion is the protocol version in which a new chain starts.
+const FirstVersion = genesis.NewestVersion
 
 // An Electorate names those who vote on a block: the table of one epoch, or, while the table changes, two epochs'
 // tables jointly. The number never falls from a block to its child.

@@ -51,7 +51,7 @@ func NewNetwork(file *genesis.File, keys Keys) (*Network, error) {
 	network := &Network{ID: file.ChainID(), Genesis: file}
 	height, time := file.Origin()
 	network.Origin.Block = &Block{Header: Header{Height: height, Parent: network.ID, Time: time, Contents: ContentsHash(nil)}}
-	first := &Membership{ID: network.ID, Version: FirstVersion, Parameters: file.Parameters, Table: table, VoteKeys: voteKeysOf(file)}
+	first := &Membership{ID: network.ID, Version: file.Version.Number(), Parameters: file.Parameters, Table: table, VoteKeys: voteKeysOf(file)}
 	return network.seat(Alone(0), first, first, table, keys), nil
 }
 

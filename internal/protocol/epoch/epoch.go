@@ -111,7 +111,7 @@ type Operator struct {
 // First returns epoch 0 of a valid genesis file.
 func First(file *genesis.File) *Epoch {
 	id := file.ChainID()
-	first := &Epoch{Chain: id, ID: id, Version: chain.FirstVersion, Parameters: file.Parameters, Threshold: file.Roles.OperatorThreshold}
+	first := &Epoch{Chain: id, ID: id, Version: file.Version.Number(), Parameters: file.Parameters, Threshold: file.Roles.OperatorThreshold}
 	first.Validators = make([]Validator, len(file.Validators))
 	for i, v := range file.Validators {
 		first.Validators[i] = Validator{Identity: &Identity{Name: v.Name, VoteKey: v.VoteKey, NetworkKey: v.NetworkKey}, Stake: v.Stake}

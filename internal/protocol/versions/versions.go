@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -20,7 +21,7 @@ type Rules struct {
 type Set map[uint32]Rules
 
 // Released returns the protocol versions that this source code supports.
-func Released() Set { return Set{chain.FirstVersion: {}} }
+func Released() Set { return Set{genesis.OldestVersion: {}, genesis.NewestVersion: {}} }
 
 // Supports reports whether a version is in the set.
 func (v Set) Supports(version uint32) bool {
