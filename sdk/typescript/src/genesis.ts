@@ -33,7 +33,7 @@ const fileShape = (format: Format): Shape => objectOf({
     tolerances: optional(listOf(objectOf({ currency: text, threshold: optional(decimal), small: optional(decimal), large: optional(decimal) }))),
     max_open: optional(whole), max_accounts: optional(whole), max_positions: optional(whole),
   })),
-  predecessor: optional(predecessorShape),
+  predecessor: optional(predecessorShape), protocol_version: optional(whole),
 });
 
 /** parseGenesis takes the file's text, since JSON.parse would round its member ids. */
@@ -88,7 +88,7 @@ function encodeSettlement({ day_ms, closed_at_weekends, holidays, tolerances, ma
   return rules.some((byte) => byte !== 0) ? join(["tidewater/settlement", rules]) : new Uint8Array();
 }
 
-function chainId({ name, bic, time_ms, parameters, members, roles, settlement, opening, predecessor }: Record<string, any>, validators: Validator[]): Uint8Array {
+function chainId({ name, bic, time_ms, parameters, members, roles, settlement, opening, predecessor, protocol_version }: Record<string, any>, validators: Validator[]): Uint8Array {
   const ids = (role: bigint[] | null) => list(role ?? [], (id) => [u64(id)]);
   return hash(
     "tidewater/genesis", sized(name), sized(bic ?? ""), u64(time_ms),
@@ -100,5 +100,6 @@ function chainId({ name, bic, time_ms, parameters, members, roles, settlement, o
     join(((members ?? []) as Record<string, any>[]).flatMap((each) => (each.weight > 0n ? [u64(each.id), u32(each.weight)] : []))),
     ...(roles.key_recovery_delay_ms > 0n ? [u32(roles.key_recovery_delay_ms)] : []),
     predecessor ? encodePredecessor(predecessor) : "",
+    protocol_version === undefined ? "" : join(["tidewater/version", u32(protocol_version)]),
   );
 }

@@ -45,8 +45,9 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
   const [desk, buyer, other] = [1, 2, 3].map((member) => signerFromFile(devnet.read(`members/${member}.key`)));
   const bearer = (member: bigint, node: string) => ({ Authorization: `Bearer ${devnet.run("token", "--key", `members/${member}.key`, "--node", node).trim()}` });
   await client.submit(await devnet.sign(trade("T-1", 1n), 1, 2));
+  const unlessStarting = (error: NodeJS.ErrnoException) => (error.code === "ECONNREFUSED" ? "{}" : Promise.reject(error)); // A quorum needs only some ledger nodes.
   for (const validator of table.relays) { // A relay answers private calls only once it has seen the chain move.
-    while (!JSON.parse(await post(`${devnet.nodes()[validator]}/${service}/GetNetwork`, "{}", t.signal)).final) await setTimeout(50);
+    while (!JSON.parse(await post(`${devnet.nodes()[validator]}/${service}/GetNetwork`, "{}", t.signal).catch(unlessStarting)).final) await setTimeout(50);
   }
 
   await t.test("a leaf or another relay that answers at a relay's address gets no token for that relay", async () => {
