@@ -182,7 +182,7 @@ func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
 	n.amend(&epoch.Upgrade{Version: next.Version(), Parameters: n.cluster.Genesis.Parameters})
 	awaitReady := func(stake uint64) {
 		last.await(fmt.Sprint("told that ", stake, " is ready"), func(status *v1.GetNetworkResponse) bool {
-			return status.Proposal.GetStakeReady() == stake && status.Proposal.GetStakeNeeded() == 97 && status.Version == 2
+			return status.Proposal.GetStakeReady() == stake && status.Proposal.GetStakeNeeded() == 97 && status.Version == genesis.NewestVersion
 		})
 	}
 	second.restartWith(next.Versions())
@@ -194,7 +194,9 @@ func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
 
 	second.restartWith(next.Versions())
 	second.awaitEpoch(2)
-	last.await("stopped", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "protocol version 3") })
+	last.await("stopped", func(status *v1.GetNetworkResponse) bool {
+		return strings.Contains(status.Reason, fmt.Sprint("protocol version ", next.Version()))
+	})
 	last.cancel()
 	last.expectUnsupported()
 	second.restartWith(nil)

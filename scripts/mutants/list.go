@@ -534,7 +534,7 @@ var mutants = []mutant{
 		`MemberKey(signer.Member, signer.KeyVersion)`, `MemberKey(signer.Member, 0)`, []string{receipt}},
 	{"an admission replaces a founder's key", receipt + "/authorisation.go",
 		`case inGenesis:`, `case false:`, []string{receipt}},
-	{"a retired table can date a statement as it likes", receipt + "/statement.go",
+	{"a retired table can date a statement as it likes", receipt + "/receipt.go",
 		` || b.Time < time`, ``, []string{receipt}},
 
 	// The client.
