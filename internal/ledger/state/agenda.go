@@ -91,7 +91,8 @@ type lead struct {
 	net int64
 	// unspent is what is left of their credits, if each debit spends the latest credits before it. The position without
 	// that much is the least that it holds at any point from the clock's time to the present. So the clock may take
-	// that, without using what came later or leaving a later instruction overdrawn.
+	// that, without using what came later or leaving a later instruction overdrawn. Only a position has credits, and it
+	// bounds their sum.
 	unspent uint64
 	// latest is the number of the last event whose credit may have something left. Events count from 1.
 	latest int
@@ -125,7 +126,7 @@ func (l *leads) push(e Event) {
 		return
 	}
 	ahead := l.byFigure[Figure(e.Subject)]
-	if ahead.net += e.Value; e.Value > 0 {
+	if ahead.net += e.Value; e.IsCredit() {
 		l.credits[len(l.credits)-1] = credit{uint64(e.Value), ahead.latest}
 		ahead.unspent, ahead.latest = ahead.unspent+uint64(e.Value), l.reached+len(l.credits)
 	} else {

@@ -27,8 +27,11 @@ type netWindow struct {
 	room int
 }
 
-func (x *Run) newWindow(size int) *netWindow {
+func (x *Run) newWindow(size, fresh int) *netWindow {
 	expected := min(x.queues.short.Len(), size)
+	if x.register.cycle != RegularCycle { // A block may have thousands of last calls, and each pays only for its own trades.
+		expected = min(expected, 2*fresh)
+	}
 	return &netWindow{x: x, size: size, trades: make([]*trade, 0, expected), offered: hashtable.New(expected)}
 }
 

@@ -83,7 +83,7 @@ func (x *Run) nextFresh() (fresh []*trade) {
 func (x *Run) netWindow() {
 	p := &x.register.pass
 	fresh := x.nextFresh()
-	w := x.newWindow(max(x.Limits.Window, len(fresh)*4/3))
+	w := x.newWindow(max(x.Limits.Window, len(fresh)*4/3), len(fresh))
 	for _, t := range x.warmed(&fresh, x.prefetchLacked) {
 		w.offer(t)
 	}
