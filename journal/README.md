@@ -43,6 +43,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [cometbft](cometbft.md) | Making the comparison fair |
 | [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block (partly superseded) |
 | [funded-trades](funded-trades.md) | Funded trades overtake a backlog, the night costs half, and a larger last window |
+| [debts-outlast-obstacles](debts-outlast-obstacles.md) | How a closing leg or a claim waits for a suspension, a freeze or a quota to pass |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
@@ -416,6 +417,21 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [290](bugs/bug-290-slow-disk-taken-for-a-hang.md) | a ledger node on the bench's slow disk was taken for hung | **open** |
 | [291](bugs/bug-291-relays-lack-one-receipt.md) | two simulated relays never gave one receipt | **open** |
 | [292](bugs/bug-292-closing-leg-in-a-statement.md) | a statement gave a closing leg the opening leg's direction and date | mended |
+| [401](bugs/bug-401-search-dropped-a-live-side.md) | in a backlog, a restarted node matched what its peers did not | mended |
+| [402](bugs/bug-402-debts-wrapped.md) | one member's debts crashed every ledger node | mended |
+| [403](bugs/bug-403-cancelled-links-piled-up.md) | links and cancellations stopped the network | mended |
+| [404](bugs/bug-404-last-calls-took-memory.md) | last calls held up every transfer | mended |
+| [405](bugs/bug-405-unpaid-coupons-in-last-calls.md) | unpaid coupons put the clock behind | mended |
+| [406](bugs/bug-406-repo-ended-by-a-freeze.md) | a repo vanished while its bond was being repaid | mended |
+| [407](bugs/bug-407-debts-ended-by-a-suspension.md) | a passing suspension ended debts | mended |
+| [408](bugs/bug-408-debts-ended-by-a-quota.md) | a borrower could end its own closing leg | mended |
+| [409](bugs/bug-409-debt-ended-by-a-link.md) | a failed link ended a custodian's repo | mended |
+| [410](bugs/bug-410-fifth-claim-lost.md) | a held repo lost its fifth coupon | mended |
+| [411](bugs/bug-411-undated-coupon-raised-no-claims.md) | a coupon without a record date raised no claims | mended |
+| [412](bugs/bug-412-cancel-passed-for-a-linked-trade.md) | a request to cancel let a linked trade settle alone | mended |
+| [414](bugs/bug-414-rest-past-the-cut-off.md) | covered trades rested past their cut-off | mended |
+| [416](bugs/bug-416-late-terms-locked-a-bond.md) | an issuer alone could lock up a bond | mended |
+| [417](bugs/bug-417-claims-filled-a-share.md) | coupons used up another member's share | mended |
 
 | What no design can mend | |
 |---|---|

@@ -55,7 +55,7 @@ func (at *layer) describeClock() Clock {
 func (x *execution) beginBlock() {
 	if x.runClockTo(state.BlockBegins); x.Overtaking {
 		begins := x.Retract()
-		x.trading.Overtake(trades.Hazards{Record: x.payouts.NextRecord(x.Clock), Repayment: x.payouts.NextRepayment(), CutOff: x.Hours().NextCutOff(x.Clock - 1)})
+		x.trading.Overtake(trades.Hazards{Record: x.paying.NextClaims(), Repayment: x.payouts.NextRepayment(), CutOff: x.Hours().NextCutOff(x.Clock - 1)})
 		x.Note(begins)
 	}
 }
@@ -152,6 +152,11 @@ func (r *registry) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
 	return r.payouts.CouponsOf(bond)
 }
 
+// UnreachedCouponsOf implements trades.Rest.
+func (r *registry) UnreachedCouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
+	return r.payouts.UnreachedCouponsOf(bond)
+}
+
 // IsPayoutDue implements trades.Rest.
 func (r *registry) IsPayoutDue(from state.PositionKey, time int64, onClock bool) bool {
 	return r.payouts.IsDue(from, time, onClock)
@@ -159,6 +164,6 @@ func (r *registry) IsPayoutDue(from state.PositionKey, time int64, onClock bool)
 
 func (x *execution) beginMoment(time int64, cycle trades.CycleKind) {
 	x.SetClock(time)
-	x.paying.TryDue()
+	x.paying.TryDue(cycle == trades.LastCall)
 	x.trading.BeginMoment(cycle)
 }

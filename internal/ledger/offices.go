@@ -68,7 +68,9 @@ func (x *execution) assign(asset string, subject uint64) instruction.Outcome {
 	own := x.OwnAssets()
 	own.Owners = slices.Clone(own.Owners)
 	own.Owners[index] = subject
-	x.UnfixTerms(index)
+	if role == instruction.Issuer {
+		x.UnfixTerms(index)
+	}
 	x.paying.EndOutOfOffice()
 	return instruction.Settled
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -56,6 +57,13 @@ func (s *script) run(t *testing.T, command *datadriven.TestData) string {
 		}
 		s.blocks = append(s.blocks, block)
 		return s.play.describe(s.play.apply(block))
+	case "upgrade":
+		now := s.play.now
+		var lines []string
+		for _, block := range []Block{{Time: now, Bodies: [][]byte{ledgertest.Upgrade(s.play.file, now)}}, {Time: now, Starts: 1}, {Time: now, Retires: true}} {
+			s.blocks, lines = append(s.blocks, block), append(lines, s.play.apply(block)...)
+		}
+		return s.play.describe(lines)
 	case "positions":
 		return s.play.describePositions(command)
 	case "catch-up":
@@ -73,6 +81,9 @@ func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 					must.Do(cutOff.UnmarshalText([]byte(arg.Vals[0])))
 				}
 			}
+			if command.HasArg("old-rules") {
+				file.Version = genesis.OldestVersion
+			}
 			if command.HasArg("forgetful") {
 				file.Parameters.RefsKept = 64
 			}
@@ -80,7 +91,7 @@ func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 		l := &d.Limits
 		l.Budget = math.MaxInt
 		for name, limit := range map[string]*int{"budget": &l.Budget, "window": &l.Window, "work": &l.Work, "misses": &l.Misses, "places": &l.Places,
-			"owed": &l.Owed, "open": &l.Open, "spare": &l.SpareOpen, "borrowed": &l.Borrowed} {
+			"owed": &l.Owed, "positions": &l.Positions, "open": &l.Open, "spare": &l.SpareOpen, "borrowed": &l.Borrowed} {
 			command.MaybeScanArgs(t, name, limit)
 		}
 		return d

@@ -8,6 +8,8 @@ import (
 
 func TestWhatTheRegisterDoesNotAllowIsRejectedAndARepaymentCancelsWhatIsOpen(t *testing.T) {
 	o := inMemory(t)
+	o.offer(instruction.Instruction{Kind: instruction.Assign, Ref: "A", By: 0, Subject: 1, Governance: instruction.Governance{Asset: bond}}, 3)
+	o.settle()
 	o.offer(instruction.Instruction{Kind: instruction.Register, Ref: "B", By: 1, Governance: instruction.Governance{Asset: bond},
 		BondTerms: &instruction.BondTerms{Currency: "USD", Minimum: 100, Multiple: 50}})
 	o.settle()

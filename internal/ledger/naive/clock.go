@@ -30,7 +30,7 @@ func (c cycles) clone() cycles {
 }
 
 // An occasion says what a moment does.
-type occasion struct{ isCycle, isRegular, isCutOff, paysHolders bool }
+type occasion struct{ isCycle, isRegular, isLastCall, isCutOff, paysHolders bool }
 
 // lastCalls begins a block.
 func (n *Ledger) lastCalls(parentTime int64) {
@@ -40,7 +40,7 @@ func (n *Ledger) lastCalls(parentTime int64) {
 		if change <= min(cutOff, blockTime) {
 			n.lastCallsBefore(change-1, change-1)
 			if n.isLastCall() {
-				n.moment(occasion{isCycle: true})
+				n.moment(occasion{isCycle: true, isLastCall: true})
 			}
 			n.inForce = n.cutOffs[n.file.Calendar().DateAt(change)]
 			n.lastCallsBefore(change, change-1)
@@ -90,7 +90,7 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 		if n.now == end {
 			return
 		}
-		n.moment(occasion{isCycle: true})
+		n.moment(occasion{isCycle: true, isLastCall: true})
 	}
 }
 
@@ -108,7 +108,7 @@ func (n *Ledger) endBlock(isEmpty bool) {
 func (n *Ledger) moment(at occasion) {
 	before := len(n.Leaves)
 	if !at.isCutOff {
-		n.attendToPayouts(at.paysHolders)
+		n.attendToPayouts(at.paysHolders, at.isLastCall)
 	}
 	n.endTradesInRepaidBonds()
 	n.soundAlarms()
@@ -153,7 +153,7 @@ func (n *Ledger) soundAlarms() {
 			n.sweepCash(t)
 		case n.cutOffOf(t) <= n.now:
 			n.fail(t)
-		case t.hasLinks() || t.step == instruction.AwaitingLink:
+		case t.hasLinks() || t.step == instruction.AwaitingLink || t.step == instruction.Failing:
 			n.consider(t, false)
 		default:
 			t.wakes, t.queued = 0, true
@@ -202,7 +202,7 @@ func (n *Ledger) answerFirst() bool {
 	t.fresh = false
 	if t.step == instruction.AwaitingDate && !n.catchUp(t) {
 		outcome, moved := n.try(t, t.allowsParts())
-		n.report(t, t.answer(outcome), moved)
+		n.report(t, n.answer(t, outcome), moved)
 	}
 	return true
 }
@@ -233,7 +233,7 @@ func (n *Ledger) retry(t *trade) {
 	}
 	outcome, moved := n.try(t, t.allowsParts())
 	if !isShortage(outcome) {
-		n.report(t, outcome, moved)
+		n.report(t, n.answer(t, outcome), moved)
 	} else {
 		n.tellWhatItLacks(t)
 	}
@@ -258,6 +258,9 @@ func (n *Ledger) miss(t *trade) {
 		n.missed[member]++
 	default:
 		rest := int64(2000) << (2 * min(t.rests, longestRest))
+		if !n.oldRules {
+			rest = min(rest, (n.cutOffOf(t)-1-n.now)/2)
+		}
 		t.queued, t.rests, t.wakes = false, t.rests+1, n.now+max(1, min(rest, (n.lapse(t)-n.now)/2))
 	}
 }

@@ -48,3 +48,11 @@ func partiesOf(in *instruction.Instruction) (from, to uint64) {
 	}
 	return in.From.Member, in.To.Member
 }
+
+func (n *Ledger) isDebt(t *trade) bool { return (t.progress.Closing || t.isClaim()) && !n.oldRules }
+
+// obstruct has a debt wait for its next try. No ledger here has so many that they wait longer.
+func (n *Ledger) obstruct(t *trade, step instruction.Outcome) {
+	t.park()
+	t.step, t.wakes = step, n.now+2000
+}

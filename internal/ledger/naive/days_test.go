@@ -11,8 +11,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -43,13 +45,7 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 		for _, seed := range seeds() {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				d := newDay(seed, validators)
-				want := d.playNaively(t, &seen)
-				for _, budget := range budgets {
-					if err := d.play(t, budget, &seen).compare(want); err != nil {
-						t.Fatalf("at a budget of %d, %v", budget, err)
-					}
-				}
+				newDay(seed, validators).playAtEveryBudget(t, &seen)
 			})
 		}
 	})
@@ -62,6 +58,30 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 		instruction.Modify, instruction.Hold, instruction.Release, instruction.Cancel, instruction.DVP, instruction.Receive, instruction.Pay} { // These have awaited their turn.
 		if _, found := seen.Load(expected); !found && *days >= quickDays {
 			t.Errorf("no day had %q", expected)
+		}
+	}
+}
+
+func TestTheSameHoldsOnADayThatIsUpgradedHalfway(t *testing.T) {
+	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
+	for day := range *days / 4 {
+		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
+			t.Parallel()
+			d := newDay(*firstDay+day, validators)
+			d.file.Version = genesis.OldestVersion
+			d.blocks[14].Bodies = append(d.blocks[14].Bodies, ledgertest.Upgrade(d.file, d.blocks[14].Time))
+			d.blocks[16].Starts, d.blocks[18].Retires = 1, true
+			d.blocks[18].calm = true // What a backlog has left undone comes under the new rules.
+			d.playAtEveryBudget(t, new(sync.Map))
+		})
+	}
+}
+
+func (d *day) playAtEveryBudget(t *testing.T, seen *sync.Map) {
+	want := d.playNaively(t, seen)
+	for _, budget := range budgets {
+		if err := d.play(t, budget, seen).compare(want); err != nil {
+			t.Fatalf("at a budget of %d, %v", budget, err)
 		}
 	}
 }
@@ -104,7 +124,7 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 	unlimited, told := d.open(math.MaxInt), stories{}
 	n := naive.New(d.file, d.holdings, naive.Limits(unlimited.Limits))
 	for height, block := range d.blocks {
-		n = n.After(block.Time, block.Bodies)
+		n = n.Before(block.Starts, block.Retires).After(block.Time, block.Bodies)
 		if err := n.Compare(leavesOf(unlimited.Apply(block.Block))); err != nil {
 			t.Fatalf("at height %d, in windows of %d, %v", height+1, d.window, err)
 		}
@@ -122,6 +142,9 @@ func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
 				seen.Store("proceeds", true)
 			}
 		}
+	}
+	if version := n.Amendments.Epoch.Version; version != genesis.NewestVersion {
+		t.Fatalf("the day has ended in protocol version %d", version)
 	}
 	return told
 }

@@ -100,7 +100,7 @@ func (n *Ledger) changeOffices(in instruction.Instruction) instruction.Outcome {
 		return instruction.NotPermitted
 	default:
 		n.owners[in.Asset] = in.Subject
-		n.changeBond(in.Asset, func(b *bond) { b.isFixed = false })
+		n.changeBond(in.Asset, func(b *bond) { b.isFixed, b.isAssigned = false, !n.oldRules })
 	}
 	n.checkOffices()
 	return instruction.Settled

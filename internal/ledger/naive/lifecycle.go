@@ -194,7 +194,7 @@ func (n *Ledger) fits(fresh *trade, spare bool, mostOpen, mostUnagreed int) bool
 	sender, open, unagreed := fresh.terms().Sender(), 0, 0
 	for _, t := range n.where(func(t *trade) bool { return t.inSpareRoom == spare }) {
 		for _, in := range t.sides {
-			if in.Sender() == sender {
+			if in.Sender() == sender && (spare || !t.isClaim()) {
 				open++
 			}
 		}
@@ -272,7 +272,7 @@ func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instructi
 	default:
 		outcome, moved := n.try(t, mayPart && t.allowsParts())
 		t.queued, t.fresh, t.wakes = true, true, 0
-		return t.answer(outcome), moved
+		return n.answer(t, outcome), moved
 	}
 	return t.step, instruction.Movement{}
 }
@@ -281,8 +281,12 @@ func isShortage(outcome instruction.Outcome) bool {
 	return outcome == instruction.ShortOfSecurities || outcome == instruction.ShortOfCash
 }
 
-// answer turns a try's shortage into a step, if the trade waits.
-func (t *trade) answer(tried instruction.Outcome) instruction.Outcome {
+// answer turns a try's shortage into a step, if the trade waits, and likewise any refusal of a debt.
+func (n *Ledger) answer(t *trade, tried instruction.Outcome) instruction.Outcome {
+	if n.isDebt(t) && tried.Refused() && !isShortage(tried) {
+		n.obstruct(t, instruction.Failing)
+		return t.step
+	}
 	if isShortage(tried) && t.waits() {
 		t.step = t.lacking
 		return t.step

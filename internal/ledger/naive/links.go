@@ -66,6 +66,9 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, refusal instructi
 		if t != nil && slices.ContainsFunc(t.sides, func(side instruction.Instruction) bool { return nameOf(side) == link && !mayBind(in, side) }) {
 			return l, instruction.NotPermitted
 		}
+		if t != nil && link == with && len(t.with)+len(t.after) >= 16 && !n.oldRules {
+			return l, instruction.LinksContradict
+		}
 	}
 	if with.ref != "" {
 		l.with = []tie{{name: with}}
@@ -188,9 +191,11 @@ func (n *Ledger) isReady(t *trade) bool {
 
 func (n *Ledger) consider(t *trade, isRetry bool) {
 	if !t.hasLinks() {
+		before := t.step
 		t.wakes = 0
-		outcome, moved := n.advance(t, true)
-		n.report(t, outcome, moved)
+		if outcome, moved := n.advance(t, true); outcome != before {
+			n.report(t, outcome, moved)
+		}
 		return
 	}
 	group := n.groupOf(t)
@@ -262,7 +267,11 @@ func (n *Ledger) parkAllBut(c *carrier, trades []*trade) {
 func (n *Ledger) settleGroup(group []*trade) {
 	var started []position
 	for _, t := range group {
-		if refusal := n.refuseInGroup(t, group, &started); refusal != 0 {
+		if refusal := n.refuseInGroup(t, group, &started); refusal != 0 && n.isDebt(t) {
+			n.parkAllBut(nil, group)
+			n.obstruct(t, instruction.AwaitingLink)
+			return
+		} else if refusal != 0 {
 			n.step(t, refusal)
 			return
 		}
@@ -314,7 +323,8 @@ func (n *Ledger) tellLinkedTrades() {
 		switch t := cmp.Or(append(with, after...)...); {
 		case t == nil:
 			n.tidings = n.tidings[1:]
-		case len(with) > 0 && t.agreed() == instruction.BothSides && t.step != instruction.Unmatched && !t.isOneMembers() && !slices.Contains(t.with, tie{name: news.about}):
+		case len(with) > 0 && n.isDebt(t),
+			len(with) > 0 && t.agreed() == instruction.BothSides && t.step != instruction.Unmatched && !t.isOneMembers() && !slices.Contains(t.with, tie{name: news.about}):
 			t.loseLinksBack(news.about)
 			n.step(t, instruction.OnHold)
 		case !news.settled:
@@ -330,8 +340,10 @@ func (n *Ledger) tellLinkedTrades() {
 
 func (t *trade) loseLinksBack(failed name) {
 	for _, link := range t.with {
-		if link.name == failed {
+		if link.name == failed && link.isBack {
 			t.progress.Held |= t.sidesOf(link.forMember)
+		} else if link.name == failed {
+			t.progress.Held = instruction.BothSides
 		}
 	}
 	t.with = slices.DeleteFunc(slices.Clone(t.with), func(link tie) bool { return link.name == failed })

@@ -18,7 +18,7 @@ func (n *Ledger) raiseClaims(recorded []*payout) {
 	before := len(n.Leaves)
 	for _, t := range slices.Clone(n.trades) {
 		for _, p := range recorded {
-			if p.Kind == instruction.Coupon && p.ISIN == t.transfer().ISIN && n.bearsClaim(t) {
+			if p.Kind == instruction.Coupon && p.ISIN == t.transfer().ISIN && n.bearsClaim(t) && !n.overdue(t) && (!n.oldRules || len(n.claimsOf(t)) < 4) {
 				n.raiseClaim(t, p)
 			}
 		}
@@ -27,10 +27,26 @@ func (n *Ledger) raiseClaims(recorded []*payout) {
 }
 
 func (n *Ledger) bearsClaim(t *trade) bool {
-	isFailing := !t.isOpening() && t.day <= n.file.Calendar().DateAt(n.now-1)
-	open := n.where(func(other *trade) bool { return other.isClaim() && targetOf(*other.terms()) == nameOf(*t.terms()) })
-	return t.agreed() == instruction.BothSides && t.terms().From != t.terms().To && !n.overdue(t) && (isFailing || t.progress.Closing) &&
-		!t.all(func(s instruction.Schedule) bool { return s.NoClaims }) && len(open) < 4
+	isFailing := !t.isOpening() && t.day < n.file.Calendar().DateAt(n.now)
+	return t.agreed() == instruction.BothSides && t.terms().From != t.terms().To && (isFailing || t.progress.Closing) &&
+		!t.all(func(s instruction.Schedule) bool { return s.NoClaims })
+}
+
+func (n *Ledger) claimsOf(t *trade) []*trade {
+	return n.where(func(other *trade) bool { return other.isClaim() && targetOf(*other.terms()) == nameOf(*t.terms()) })
+}
+
+// owingAtOnce returns the trades that owe a coupon without a record time, the overdue ones included.
+func (n *Ledger) owingAtOnce(p *payout) (owing []*trade, areTooMany bool) {
+	owing = n.where(func(t *trade) bool {
+		return !n.oldRules && p.Kind == instruction.Coupon && p.Record == 0 && p.ISIN == t.transfer().ISIN && n.bearsClaim(t)
+	})
+	for _, t := range owing {
+		if n.missed[p.Sender()]++; n.missed[p.Sender()] > n.limits.Misses+n.limits.Work || len(n.claimsOf(t)) >= 4 {
+			return nil, true
+		}
+	}
+	return owing, false
 }
 
 func (n *Ledger) raiseClaim(of *trade, coupon *payout) {

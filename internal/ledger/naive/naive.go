@@ -36,6 +36,8 @@ type Ledger struct {
 	payouts    []*payout // oldest first
 	notices    map[uint64]notice
 	Amendments PendingAmendments
+	// oldRules says that the block is under protocol version 2.
+	oldRules bool
 }
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
@@ -103,6 +105,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.owners, n.bonds, n.made = maps.Clone(n.owners), maps.Clone(n.bonds), maps.Clone(n.made)
 	n.extraRoom, n.pastKeys, n.sharedCash = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), copyOf(n.sharedCash)
 	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
+	n.oldRules = n.Amendments.Epoch.Version == genesis.OldestVersion
 	n.copyPayouts()
 	n.lastCalls(parentTime)
 	n.followHeader(now)

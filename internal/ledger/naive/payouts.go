@@ -142,9 +142,18 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 		return instruction.TooManyOpen
 	}
 	p.lapse = min(cmp.Or(in.Schedule.GiveUp, math.MaxInt64), calendar.Start(calendar.AddBusinessDays(calendar.DateAt(max(p.due, n.now)), 60)+1)-1)
+	owing, areTooMany := n.owingAtOnce(p)
+	if areTooMany {
+		return instruction.RecordWithinDay
+	}
 	n.payouts = append(n.payouts, p)
 	n.recordIfTime(p)
 	n.fund(p)
+	for _, t := range owing {
+		if !p.step.Ended() && !n.overdue(t) {
+			n.raiseClaim(t, p)
+		}
+	}
 	return reported
 }
 
@@ -204,9 +213,9 @@ func (n *Ledger) endPayouts(ending instruction.Outcome, wanted func(*payout) boo
 	return found
 }
 
-func (n *Ledger) attendToPayouts(idle bool) {
+func (n *Ledger) attendToPayouts(idle, isLastCall bool) {
 	for _, p := range n.payouts {
-		if p.step != instruction.Paying {
+		if p.step == instruction.AwaitingDate || p.step == instruction.AwaitingCash && (!isLastCall || n.oldRules) {
 			n.fund(p)
 		}
 	}

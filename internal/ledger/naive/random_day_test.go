@@ -265,6 +265,9 @@ func (d *day) addRegistration() {
 	multiple := pick[uint64](d, 1, 1, 2, 5)
 	terms := &instruction.BondTerms{Currency: pick(d, currency, currency, "XXX"), Minimum: multiple * pick[uint64](d, 1, 2, 4), Multiple: multiple}
 	if asset := pick(d, d.lastingBond(), d.lastingBond(), lateBond); d.next.calm || asset != lateBond {
+		if multiple > 1 {
+			d.add(instruction.Instruction{Kind: instruction.Assign, By: 0, Subject: issuer, Governance: instruction.Governance{Asset: asset}}, 3)
+		}
 		d.add(instruction.Instruction{Kind: instruction.Register, By: issuer, Governance: instruction.Governance{Asset: asset}, BondTerms: terms})
 	}
 }

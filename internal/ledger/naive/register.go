@@ -11,9 +11,9 @@ import (
 // A bond is what the register says of one, beyond its owner.
 type bond struct {
 	instruction.BondTerms
-	// isFixed says that it has had a REGISTER since it was last assigned.
-	isFixed, isRepaid bool
-	repayment         *payout
+	// isFixed says that it has had a REGISTER since it was last assigned, and isAssigned the reverse.
+	isFixed, isAssigned, isRepaid bool
+	repayment                     *payout
 }
 
 func (n *Ledger) isRegistered(asset string) bool {
@@ -53,7 +53,7 @@ func (n *Ledger) register(in instruction.Instruction) instruction.Outcome {
 		return instruction.UnknownCurrency
 	case b.isRepaid:
 		return instruction.Repaid
-	case !isBond && exists, b.isFixed && n.supplyOf(in.Asset).Sign() > 0:
+	case !isBond && exists, isBond && (b.isFixed || !b.isAssigned && in.BondTerms.Minimum > 1 && !n.oldRules) && n.supplyOf(in.Asset).Sign() > 0:
 		return instruction.AlreadyRegistered
 	case !exists && !n.mayMakeAsset(in.By):
 		return instruction.LimitReached

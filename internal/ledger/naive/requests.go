@@ -112,6 +112,9 @@ func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcom
 	t.request, t.progress.Cancelling = &in, t.sidesOf(in.By)
 	n.addLeaf(in, instruction.CancellationRequested)
 	n.step(t, instruction.CancellationRequested)
+	if !n.oldRules {
+		n.giveNotice(in, false)
+	}
 	return reported
 }
 
@@ -162,7 +165,7 @@ func (n *Ledger) catchUp(t *trade) bool {
 	switch {
 	case n.overdue(t):
 		n.step(t, instruction.Lapsed)
-	case t.revoked != 0 && t.isOneMembers():
+	case t.revoked != 0 && t.isOneMembers() && !n.isDebt(t):
 		n.step(t, instruction.Cancelled)
 	case t.revoked != 0:
 		if t.revoked&t.progress.Cancelling != 0 {

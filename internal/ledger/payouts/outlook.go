@@ -15,8 +15,11 @@ type outlook struct {
 	lastCall, repayment int64
 	// records are the coupons' record times, in order.
 	records []int64
-	// unpaid are the payouts that have yet to take their cash, by due time.
-	unpaid []*payout
+	// unpaid are the payouts that have yet to take their cash, by due time. untried are those of them that await
+	// their dates, and are not deferred.
+	unpaid, untried []*payout
+	// hasUnreachedCoupon says that a coupon without a record time is deferred.
+	hasUnreachedCoupon bool
 	// due has the first due time of the payouts that have yet to take their cash from a position. reached is the same
 	// without those that are deferred.
 	due, reached map[state.PositionKey]int64
@@ -32,6 +35,7 @@ func (all *Register) look() *outlook {
 	}
 	slices.Sort(o.records)
 	slices.SortFunc(o.unpaid, func(a, b *payout) int { return cmp.Compare(a.due, b.due) })
+	o.untried = slices.DeleteFunc(slices.Clone(o.unpaid), func(p *payout) bool { return p.step != instruction.AwaitingDate || p.deferred })
 	all.outlook = o
 	return o
 }
@@ -42,6 +46,7 @@ func (o *outlook) add(p *payout) {
 	}
 	if p.terms.Kind == instruction.Coupon {
 		o.records = append(o.records, p.terms.Record)
+		o.hasUnreachedCoupon = o.hasUnreachedCoupon || p.deferred && p.isUndatedCoupon()
 	} else {
 		o.repayment = min(o.repayment, p.due)
 	}
@@ -60,9 +65,9 @@ func (o *outlook) add(p *payout) {
 	}
 }
 
-// dueBy returns the payouts that are due by some time and have yet to take their cash, oldest first.
-func (all *Register) dueBy(time int64) (due []*payout) {
-	for _, p := range all.look().unpaid {
+// dueBy returns those in one of the outlook's lists that are due by some time, oldest first.
+func (all *Register) dueBy(waiting []*payout, time int64) (due []*payout) {
+	for _, p := range waiting {
 		if p.due > time {
 			break
 		}

@@ -131,8 +131,30 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	if p.deferred {
 		x.Note(state.Event{Kind: state.PayoutDeferred, Subject: p.number<<state.AssetBits | uint64(bond), Value: x.Now})
 	}
-	x.advancePayout(p)
+	x.tryFirst(p)
 	return state.Reported
+}
+
+// tryFirst is advancePayout at a payout's own place in the chain, where a coupon without a record time raises its claims.
+func (x *Run) tryFirst(p *payout) {
+	if p.deferred || !p.isUndatedCoupon() || x.OldRules {
+		x.advancePayout(p)
+		return
+	}
+	raiseClaims := x.CreditWatcher.PlanClaims(&p.terms)
+	if raiseClaims == nil {
+		x.reportPayout(p, instruction.RecordWithinDay, instruction.Progress{})
+	} else if x.advancePayout(p); !p.step.Ended() {
+		raiseClaims()
+	}
+}
+
+// NextClaims returns the first time as of which the clock may raise a coupon's claims, or math.MaxInt64.
+func (x *Run) NextClaims() int64 {
+	if !x.OldRules && x.payouts.look().hasUnreachedCoupon {
+		return x.Clock
+	}
+	return x.payouts.NextRecord(x.Clock)
 }
 
 // permitPayout returns the paying account, if all who signed still have their roles and none is suspended.
@@ -228,10 +250,15 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 	}
 }
 
-// TryDue is the first work of each of the clock's moments.
-func (x *Run) TryDue() {
+// TryDue is the first work of each of the clock's moments. Any member can cause thousands of last calls in a block, so
+// those leave alone the payouts that await cash.
+func (x *Run) TryDue(isLastCall bool) {
 	before := x.payouts.look()
-	for _, p := range x.payouts.dueBy(x.Now) {
+	waiting := before.unpaid
+	if isLastCall && !x.OldRules {
+		waiting = before.untried
+	}
+	for _, p := range x.payouts.dueBy(waiting, x.Now) {
 		x.advancePayout(p)
 	}
 	if x.payouts.outlook != before {
@@ -247,7 +274,7 @@ func (x *Run) TryDeferred(subject uint64) {
 			if p.deferred, x.payouts.outlook = false, nil; x.Terms.Of(p.bond).Repaid {
 				x.reportPayout(p, instruction.Repaid, instruction.Progress{})
 			} else {
-				x.advancePayout(p)
+				x.tryFirst(p)
 			}
 			return
 		}

@@ -63,6 +63,21 @@ func (all *Register) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
 	}
 }
 
+// UnreachedCouponsOf yields those of them that have no record time, and that the clock has yet to reach.
+func (all *Register) UnreachedCouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
+	return func(yield func(*instruction.Instruction) bool) {
+		for _, key := range all.byBond[bond] {
+			if p := all.byKey[key]; p.deferred && p.isUndatedCoupon() && !yield(&p.terms) {
+				return
+			}
+		}
+	}
+}
+
+func (p *payout) isUndatedCoupon() bool {
+	return p.terms.Kind == instruction.Coupon && p.terms.Record == 0
+}
+
 // OpenUnder returns the instruction of the payout that has a ref, or nil.
 func (all *Register) OpenUnder(key instruction.RefKey) *state.OpenInstruction {
 	if p := all.byKey[key]; p != nil {

@@ -88,6 +88,8 @@ type creditWatcher interface {
 	Credited(at Place)
 	// NoteEnding is told of each ending that the open trades don't write themselves.
 	NoteEnding(key instruction.RefKey, settled bool)
+	// PlanClaims returns what raises the market claims of a coupon without a record time, or nil if they are too many.
+	PlanClaims(coupon *instruction.Instruction) (raise func())
 }
 
 // An Update is one block's way to change the state, and collects that block's outcomes.

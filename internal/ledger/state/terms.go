@@ -16,6 +16,8 @@ type Terms struct {
 	Currency uint16 // its code, or 0 if no terms have been registered
 	// Fixed says that the terms were registered since the bond was last assigned.
 	Fixed, Repaid bool
+	// Assigned says that the bond was assigned since its terms were last registered.
+	Assigned bool
 }
 
 // A Lot says which quantities of a bond may be traded. The zero value allows all.
@@ -78,7 +80,7 @@ func (t *TermsTable) rows(first uint64, since *TermsTable) rowlog.Rows {
 			}
 			for asset := max(first, page*termsPerPage); asset < (page+1)*termsPerPage; asset++ {
 				if row := t.Of(uint32(asset)); *row != *since.Of(uint32(asset)) {
-					out = wire.AppendUvarints(out[:0], row.Minimum, row.Multiple, uint64(row.Maturity), uint64(row.Currency), codec.PackFlags(row.Fixed, row.Repaid))
+					out = wire.AppendUvarints(out[:0], row.Minimum, row.Multiple, uint64(row.Maturity), uint64(row.Currency), codec.PackFlags(row.Fixed, row.Repaid, row.Assigned))
 					if !yield(asset, out) {
 						return
 					}
@@ -94,7 +96,7 @@ func (t *TermsTable) Load(read func(rowlog.Put) error, earlier *TermsTable) erro
 	return read(func(asset uint64, value []byte) error {
 		d := codec.DecoderOf(value)
 		row := Terms{Lot: DecodeLot(&d), Maturity: uint32(d.Number()), Currency: uint16(d.Number())}
-		if d.Flags(&row.Fixed, &row.Repaid); asset >= UnknownAsset {
+		if d.Flags(&row.Fixed, &row.Repaid, &row.Assigned); asset >= UnknownAsset {
 			d.Fail("the terms of no asset")
 			return d.Err
 		}
@@ -188,7 +190,7 @@ func (u *Update) Register(p *Prepared) instruction.Outcome {
 		return instruction.UnknownCurrency
 	case terms.Repaid:
 		return instruction.Repaid
-	case given == nil && asset != UnknownAsset, terms.Fixed && u.SupplyOf(asset) != Supply{}:
+	case given == nil && asset != UnknownAsset, given != nil && u.SupplyOf(asset) != Supply{} && !u.mayChangeIssued(terms, given):
 		return instruction.AlreadyRegistered
 	}
 	if asset == UnknownAsset {
@@ -203,10 +205,16 @@ func (u *Update) Register(p *Prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
+// mayChangeIssued reports whether a bond that somebody holds may get some terms. A minimum could lock its holders in, so
+// that takes the operators' consent even if the bond has had no terms.
+func (u *Update) mayChangeIssued(terms *Terms, given *instruction.BondTerms) bool {
+	return !terms.Fixed && (terms.Assigned || given.Minimum <= 1 || u.OldRules)
+}
+
 // UnfixTerms lets a bond's issuer register its terms again.
 func (u *Update) UnfixTerms(bond uint32) {
-	if terms := *u.Terms.Of(bond); terms.Fixed {
-		terms.Fixed = false
+	if terms := *u.Terms.Of(bond); terms.Fixed || !u.OldRules {
+		terms.Fixed, terms.Assigned = false, !u.OldRules
 		u.Terms.Set(bond, terms)
 	}
 }

@@ -14,7 +14,7 @@ type extras struct {
 	repo  instruction.Repo
 	// repoTimes is a repo's matchedTimes.
 	repoTimes int64
-	// claims are the market claims that it has raised. Some may have ended.
+	// claims are the latest market claims that it has raised. Some may have ended. See exemptFromUnreached too.
 	claims []instruction.RefKey
 	// claimed is how much of its quantity, at par, all its claims have come to. It stops at one more than there is.
 	claimed  uint64
@@ -70,7 +70,8 @@ func (t *trade) keepTo(lot state.Lot) {
 // encodeExtras writes what doesn't follow from the trade's first instruction.
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
-	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, x.claimed > 0))
+	hasClaims := x.claimed > 0 || len(x.claims) > 0
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches))
@@ -88,7 +89,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		e.Write(l.key[:])
 		e.Numbers(codec.PackFlags(l.after), uint64(l.back))
 	}
-	if x.claimed > 0 {
+	if hasClaims {
 		e.Numbers(x.claimed, uint64(len(x.claims)))
 	}
 	for _, key := range x.claims {

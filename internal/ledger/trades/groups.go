@@ -19,7 +19,7 @@ func (x *Run) groupOf(t *trade) (group []*trade, whole bool) {
 	group, whole = []*trade{t}, true
 	for i := 0; i < len(group) && len(group) <= instruction.MaxGroup; i++ {
 		for _, l := range group[i].extra().links {
-			if l.after || isAmong(group, l.key) {
+			if l.after || x.isAmong(group, l.key) {
 				continue
 			}
 			x.Charge(state.SeekWork)
@@ -34,8 +34,12 @@ func (x *Run) groupOf(t *trade) (group []*trade, whole bool) {
 	return group, whole
 }
 
-func isAmong(group []*trade, key instruction.RefKey) bool {
-	return slices.ContainsFunc(group, func(t *trade) bool { return t.named(key) != nil })
+// isAmong reports whether a ref is that of a trade in a group. The ref of a Cancel that waits for one of them is not.
+func (x *Run) isAmong(group []*trade, key instruction.RefKey) bool {
+	return slices.ContainsFunc(group, func(t *trade) bool {
+		open := t.named(key)
+		return open != nil && (open != t.request || x.OldRules)
+	})
 }
 
 // contradictsItself reports whether a new trade's group would be too large, or would wait for one of its own trades,
@@ -43,7 +47,7 @@ func isAmong(group []*trade, key instruction.RefKey) bool {
 func (x *Run) contradictsItself(t *trade) bool {
 	group, _ := x.groupOf(t)
 	waitsWithin := func(t *trade) bool {
-		return slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after && isAmong(group, l.key) })
+		return slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after && x.isAmong(group, l.key) })
 	}
 	return len(group) > instruction.MaxGroup || slices.ContainsFunc(group, waitsWithin) || slices.ContainsFunc(x.awaitedBy(group), waitsWithin)
 }
@@ -57,7 +61,7 @@ func (x *Run) awaitedBy(group []*trade) []*trade {
 	for i := 0; i < len(all); i++ {
 		for _, l := range all[i].extra().links {
 			x.Charge(state.SeekWork)
-			if next, open := x.register.findEntered(l.key); next != nil && open != next.request && !isAmong(group, l.key) && !slices.Contains(all, next) {
+			if next, open := x.register.findEntered(l.key); next != nil && open != next.request && !x.isAmong(group, l.key) && !slices.Contains(all, next) {
 				all = append(all, next)
 			}
 		}
@@ -153,7 +157,7 @@ func (x *Run) settleGroup(group []*trade, plan *state.Plan) {
 			refusal = plan.Judge(i)
 		}
 		if refusal != state.Unrefused {
-			x.end(t, refusal)
+			x.refuseInGroup(t, group, refusal)
 			return
 		}
 	}

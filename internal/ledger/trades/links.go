@@ -1,6 +1,7 @@
 package trades
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -24,6 +25,10 @@ type link struct {
 	// other instruction has named this trade.
 	back instruction.Sides
 }
+
+// mostLinks is more than a trade of a whole group has. But a link to a trade that has ended stays until the clock passes the
+// notice on, so a member could pile up thousands within a block, by linking to one trade and cancelling.
+const mostLinks = 2 * instruction.MaxGroup
 
 func (t *trade) hasLinks() bool { return len(t.extra().links) > 0 }
 
@@ -73,6 +78,19 @@ type linkIndex struct {
 	keys btree.Set[linkKey]
 	// counts has their number by the first word of the ref's key. Every transfer asks it.
 	counts hashtable.Map[int]
+}
+
+// replace takes two versions of a trade. Either may be nil.
+func (index *linkIndex) replace(old, next *trade) {
+	if old != nil && next != nil && old.number == next.number && slices.Equal(old.extra().links, next.extra().links) {
+		return
+	}
+	if old != nil {
+		index.count(old, -1)
+	}
+	if next != nil {
+		index.count(next, 1)
+	}
 }
 
 // count adds a trade's links if change is 1, and takes them out if it is -1.
@@ -141,6 +159,8 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 			return instruction.LinkNotOpen
 		case target != nil && uint64(open.User) != p.SendingUser() && !p.Schedule.ToColleague:
 			return instruction.NotPermitted
+		case target != nil && !l.after && len(target.extra().links) >= mostLinks && !x.OldRules:
+			return instruction.LinksContradict
 		case target == nil || !l.after || !target.closing:
 			t.addLink(l)
 		}
@@ -150,7 +170,7 @@ func (x *Run) takeLinks(t *trade, p *state.Prepared, waiting *trade) instruction
 			return instruction.NotPermitted
 		}
 		for key := range x.queues.links.from(link{key: p.OwnKey}) {
-			if key[2] >= afterBit || len(t.extra().links) > 2*instruction.MaxGroup {
+			if key[2] >= afterBit || len(t.extra().links) > mostLinks {
 				break
 			}
 			t.linkBackTo(x.register.trade(key.number()), t.sides[0].Sender)
@@ -227,12 +247,13 @@ func (x *Run) passNotice() bool {
 
 // followFailure ends a trade whose link has failed. But a link that its own terms don't give only puts it on hold, if
 // another member has agreed to it. Otherwise a member could get out of any trade, by linking to it and cancelling the link.
+// A debt is always put on hold, but for a claim whose coupon has not been paid, which is no debt after all.
 func (x *Run) followFailure(old *trade, failed link) {
 	t, mayEnd := new(*old), !old.isAgreedByTwo()
 	for _, l := range t.dropLinks(failed) {
-		t.held, mayEnd = t.held|l.back, mayEnd || l.back == 0
+		t.held, mayEnd = t.held|cmp.Or(l.back, instruction.BothSides), mayEnd || l.back == 0
 	}
-	if mayEnd {
+	if mayEnd && (failed.after || !x.outlastsObstacles(old)) {
 		x.end(old, instruction.LinkFailed)
 		return
 	}

@@ -152,7 +152,8 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 	slices.Sort(numbers)
 	r.byNumber, r.byRef, r.byMember, r.refs, r.borrowed = tip.byNumber.Fork(), tip.byRef, slices.Clone(tip.byMember), tip.refs, tip.borrowed
 	for member, s := range tip.shares {
-		r.ownShare(uint32(member)).open, r.shares[member].borrowed = s.open, s.borrowed
+		own := r.ownShare(uint32(member))
+		own.open, own.borrowed, own.claims = s.open, s.borrowed, s.claims
 	}
 	for _, number := range slices.Compact(numbers) {
 		old, next := tip.trade(number), loaded.Get([1]uint64{number})

@@ -12,7 +12,8 @@ import (
 // A market claim passes a coupon on from a seller that has failed over the record date to its buyer. It is an ordinary
 // payment that both sides have agreed to, linked to come after the coupon. The review at the record time raises it.
 
-// maxClaims bounds one trade's open claims. Otherwise an issuer could multiply the open trades by paying tiny coupons.
+// maxClaims is how many open claims a trade remembers. With so many, its bond's coupons need a record date, which comes only
+// once a day. Otherwise an issuer could multiply the open trades in every block, by paying tiny coupons.
 const maxClaims = 4
 
 // atPar returns the face amount that a claim comes to, rounded up.
@@ -50,17 +51,30 @@ func (x *Run) couponsOwed(t *trade, first int64) (owed []*instruction.Instructio
 // raiseClaims notes the claims in the trade, which must be a copy that is not in the register.
 func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) {
 	own := t.ownExtras()
-	own.claims = slices.DeleteFunc(slices.Clone(own.claims), func(key instruction.RefKey) bool { return x.register.OpenUnder(key) == nil })
+	own.claims = x.openClaimsOf(t)
 	var terms instruction.Instruction
 	_ = terms.ParseBody(t.sides[0].Body) // It has parsed before.
 	slices.SortStableFunc(coupons, func(a, b *instruction.Instruction) int { return cmp.Compare(a.Record, b.Record) })
 	for _, coupon := range coupons {
 		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
-		if key := claim.RefKey(); isOwed && len(own.claims) < maxClaims && !slices.Contains(own.claims, key) {
+		if key := claim.RefKey(); isOwed && (len(own.claims) < maxClaims || !x.OldRules) && !x.hasRaised(t, key) {
+			own.claims = own.claims[max(len(own.claims)+1-maxClaims, 0):]
 			own.claims, own.claimed = append(own.claims, key), min(own.claimed+atPar(&claim), t.whole.Quantity+1)
 			x.raise(&claim, t, t.closing, link{key: coupon.RefKey(), after: true})
 		}
 	}
+}
+
+func (x *Run) hasRaised(t *trade, claim instruction.RefKey) bool {
+	return slices.Contains(t.extra().claims, claim) || !x.OldRules && x.register.OpenUnder(claim) != nil
+}
+
+// openClaimsOf returns those that a trade remembers.
+func (x *Run) openClaimsOf(t *trade) []instruction.RefKey {
+	return slices.DeleteFunc(slices.Clone(t.extra().claims), func(key instruction.RefKey) bool {
+		claim, _ := x.register.find(key)
+		return claim == nil || claim.kind != instruction.Claim
+	})
 }
 
 // raise enters a claim. It goes from the trade's seller to its buyer, unless it is a repo's closing amount. isReversed says
@@ -92,7 +106,7 @@ func (x *Run) couponsUnreviewed(t *trade) []*instruction.Instruction {
 	if x.register.recording {
 		first = x.Clock
 	}
-	return x.couponsOwed(t, first)
+	return append(x.couponsOwed(t, first), x.couponsUnreached(t)...)
 }
 
 // claimAhead raises the claims of a trade that a request has just ended, since it had no room to await its turn.

@@ -92,6 +92,9 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 func (x *Run) findRoom(t *trade) bool {
 	limits, own := x.Limits, x.register.shareOf(t.sides[0].Sender)
 	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair()) < most }
+	if !x.OldRules { // It never asked for those, and can't cancel them alone.
+		own.open -= own.claims
+	}
 	lent := 0
 	switch {
 	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due):
@@ -112,6 +115,9 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 		return nil
 	}
 	first := own.matchKey(side)
+	if x.OnClock && !x.OldRules {
+		x.restorePassed(first)
+	}
 	like := x.queues.unmatched.like(first)
 	if t := like.first; t != nil && t.hasTerms(own.wanted(first, t.optional.given())) && x.isLive(t) {
 		best = x.ifTolerated(t, in)
@@ -200,7 +206,7 @@ func (x *Run) firstLiveBelow(wanted matchKey) *trade {
 
 // firstLiveAmong returns the first live trade that keys yields, if it has the wanted terms. After a stall, any number of
 // trades that only wait for their endings may come before it. Those can never match again, so the keys that it passes
-// are taken out of the queue, and no later search pays for them.
+// are taken out of the queue, and no later search pays for them. But see restorePassed.
 func (x *Run) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey) (live *trade) {
 	before := len(x.log.passed)
 	for key := range keys {
@@ -214,7 +220,19 @@ func (x *Run) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey
 		x.log.passed = append(x.log.passed, key)
 	}
 	for _, key := range x.log.passed[before:] {
-		x.queues.unmatched.change(key, x.queues.unmatched.others.Remove)
+		if x.queues.unmatched.change(key, x.queues.unmatched.others.Remove); x.Overtaking {
+			x.queues.unmatched.passed.Add(key)
+		}
 	}
 	return live
+}
+
+// restorePassed puts back the keys with some mandatory terms that searches have passed ahead of the clock. A side that is
+// overdue by the block's time may yet match an instruction that awaits its turn.
+func (x *Run) restorePassed(first matchKey) {
+	u := &x.queues.unmatched
+	for key, found := u.passed.Seek(first); found && key.mandatory() == first.mandatory(); key, found = u.passed.Seek(first) {
+		u.passed.Remove(key)
+		u.change(key, u.others.Add)
+	}
 }

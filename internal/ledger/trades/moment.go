@@ -183,7 +183,7 @@ func (x *Run) ringNextAlarm() bool {
 		x.sweep(old)
 	case old.cutOff != 0 && old.cutOff <= x.Now:
 		x.fail(old)
-	case old.hasLinks() || old.step == instruction.AwaitingLink:
+	case old.hasLinks() || old.step == instruction.AwaitingLink || old.step == instruction.Failing:
 		x.consider(old, false)
 	default:
 		t := new(*old)

@@ -41,6 +41,10 @@ type Queues struct {
 	recent   recentIndex
 	// untried has the numbers of the trades that are: see isUntried.
 	untried btree.Set[[1]uint64]
+	// owing has the trades that may owe their bonds' coupons.
+	owing btree.Set[owingKey]
+	// restingDebts counts the closing legs and claims that have a time to wake.
+	restingDebts int
 }
 
 // pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
@@ -169,6 +173,8 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 		q.dated.Put(is.dated, datedTrade{next.trade, next.lapse, next.sides[0].Sender})
 	}
 	q.debts.replace(old.trade, next.trade)
+	rekey(&q.owing, old.owingKey(), next.owingKey())
+	q.links.replace(old.trade, next.trade)
 	q.count(old.trade, was.short, -1)
 	q.count(next.trade, is.short, 1)
 	if old.trade != nil && old.step == instruction.Unmatched {
@@ -198,8 +204,8 @@ func rekey[Key btree.Words](index *btree.Set[Key], old, next Key) bool {
 }
 
 func (q *Queues) count(t *trade, queued shortKey, change int) {
-	if t != nil {
-		q.links.count(t, change)
+	if t != nil && t.wakes != 0 && t.isDebt() {
+		q.restingDebts += change
 	}
 	switch {
 	case t == nil:

@@ -49,6 +49,8 @@ type Register struct {
 type share struct {
 	// open counts the member's open instructions for trades within its share, and borrowed those in spare room.
 	open, borrowed int
+	// claims counts the market claims among open.
+	claims int
 	// misses and places count those that the member has used since the last regular cycle began.
 	misses, places int
 	// revocations counts the keys that the member has revoked. If revoking is not zero, it is a trade's number, and the
@@ -107,6 +109,8 @@ func (r *Register) count(t *trade, change int) {
 	}
 	if t.borrowed {
 		r.borrowed += change
+	} else if t.kind == instruction.Claim {
+		r.ownShare(t.sides[0].Sender).claims += change
 	}
 }
 

@@ -50,6 +50,9 @@ func (x *Run) open(t *trade) {
 	t.awaitDate()
 	t.setDay(x.Calendar.DateAt(t.due), x.Calendar)
 	x.roll(t) // It never lapses.
+	if x.Overtaking {
+		x.exemptFromUnreached(t)
+	}
 }
 
 // closeInCash follows the ending of a closing leg whose bond has been repaid. Its two claims settle together.

@@ -77,6 +77,9 @@ func (x *Run) cancel(p *state.Prepared, body []byte) instruction.Outcome {
 	t.cancelling, t.request = sides, new(state.NewOpenInstruction(&p.Instruction, body, sender))
 	x.EmitFor(t.request, instruction.CancellationRequested, nil)
 	x.report(old, t, instruction.CancellationRequested, t.progress())
+	if !x.OldRules { // No trade will come under this ref.
+		x.NoteEnding(p.OwnKey, false)
+	}
 	return state.Reported
 }
 
@@ -96,11 +99,11 @@ func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
 }
 
 // disown applies revocations to one trade. If only one member had agreed to the trade, the trade is
-// cancelled. If two had, the trade is put on hold, since cancelling would let a member out of any trade that it
+// cancelled, unless it is a debt. If two had, the trade is put on hold, since cancelling would let a member out of any trade that it
 // had come to regret. Any Cancel from the revoking side is withdrawn: the thief may have sent it, and the other side
 // could still agree to it.
 func (x *Run) disown(old *trade, revoked instruction.Sides) {
-	if !old.isAgreedByTwo() {
+	if !old.isAgreedByTwo() && !x.outlastsObstacles(old) {
 		x.end(old, instruction.Cancelled)
 		return
 	}

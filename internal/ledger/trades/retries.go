@@ -132,7 +132,7 @@ func (x *Run) retry(old *trade) {
 	}
 	t := *old
 	outcome, progress := x.try(&t, x.deliverable(&t), true)
-	if !outcome.Ended() && outcome != instruction.RepoOpened {
+	if !outcome.Ended() && outcome != instruction.RepoOpened && outcome != instruction.Failing {
 		x.countMiss(&t)
 	}
 	if outcome == t.lacking && old.step == instruction.AwaitingDate {
@@ -157,7 +157,11 @@ func (x *Run) countMiss(t *trade) {
 	}
 	share := x.register.ownShare(t.lacks().Member)
 	if share.misses++; share.misses > x.Limits.Misses {
-		t.wakes = x.Now + max(min(firstRest<<(2*t.rests), (t.lapse-x.Now)/2), 1)
+		last := t.lapse
+		if t.cutOff != 0 && !x.OldRules {
+			last = min(last, t.cutOff-1)
+		}
+		t.wakes = x.Now + max(min(firstRest<<(2*t.rests), (last-x.Now)/2), 1)
 		t.rests = min(t.rests+1, mostRests)
 	}
 }

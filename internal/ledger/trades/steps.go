@@ -62,7 +62,7 @@ func (x *Run) try(t *trade, part instruction.Movement, wait bool) (instruction.O
 	}
 	x.Charge(state.TryWork)
 	if x.isSuspended(t) {
-		return instruction.MemberSuspended, t.progress()
+		return x.refuse(t, instruction.MemberSuspended)
 	}
 	switch outcome := x.Settle(new(t.exchange(part))); {
 	case outcome == instruction.Settled:
@@ -72,7 +72,7 @@ func (x *Run) try(t *trade, part instruction.Movement, wait bool) (instruction.O
 	case outcome == instruction.ShortOfCash && wait:
 		t.lack(instruction.AwaitingCash, part.Amount)
 	default:
-		return outcome, t.progress()
+		return x.refuse(t, outcome)
 	}
 	return t.step, t.progress()
 }

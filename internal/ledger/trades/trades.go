@@ -15,6 +15,8 @@ type Rest interface {
 	IsTaken(sender uint64, ref string) bool
 	// CouponsOf yields a bond's open coupons, oldest first.
 	CouponsOf(bond uint32) iter.Seq[*instruction.Instruction]
+	// UnreachedCouponsOf yields those of them that have no record time, and that the clock has yet to reach.
+	UnreachedCouponsOf(bond uint32) iter.Seq[*instruction.Instruction]
 	// IsPayoutDue reports whether a payout is due by some time, and has yet to take its cash from a position.
 	IsPayoutDue(from state.PositionKey, time int64, onClock bool) bool
 }
