@@ -20,8 +20,8 @@ type Predecessor struct {
 	ChainID Hash `json:"chain_id"`
 	// Epoch is the ID of its last table, which commits to the changes of all its handovers.
 	Epoch Hash `json:"epoch"`
-	// Block is the hash of its last block, and Time that block's time. Height is the block's height, or that of its
-	// closing block. This chain's first block comes next.
+	// Block is the hash of its last block, and Time that block's time. Height is that of a closing block, and at least
+	// any that was final there. The heights between are empty, and this chain's first block comes next.
 	Block  Hash   `json:"block"`
 	Height uint64 `json:"height"`
 	Time   uint64 `json:"time_ms"`

@@ -76,6 +76,9 @@ func (m *migrationFlags) run(ctx context.Context, out io.Writer, dir string) err
 	fmt.Fprintf(out, "Migrated %s to format 2, from the bundle %s. Start it as before.\n  homes converted  %d\n", dir, report.Bundle, report.Homes)
 	printContinuation(out, report.Genesis)
 	fmt.Fprintf(out, "Verify old receipts with: tidewater verify --genesis %s\n", report.OldGenesis[0])
+	for _, data := range report.LostRecords {
+		fmt.Fprintf(out, "The signing record in %s was missing or a copy, so it counts as lost: see \"A lost disk\" in docs/recovery.md.\n", data)
+	}
 	for _, permit := range report.Permits {
 		fmt.Fprintf(out, "The permit %s is for the old chain. Have its member sign another with `tidewater permit`.\n", permit)
 	}

@@ -141,6 +141,10 @@ func (s *site) makeBundle(ctx context.Context, old *stored.Chain, dir string, op
 	} else if !toTheEnd {
 		c.last, err = old.LastEvent(options.RefsSince)
 	}
+	c.origin = originAfter(c.last)
+	if held, total := s.stake(old.Tables.Latest()); !toTheEnd || held < total {
+		c.origin = originBeyond(c.last, max(old.Height, c.last))
+	}
 	if err == nil {
 		err = inOrder(ctx,
 			func() error { return os.RemoveAll(c.into.dir) },

@@ -41,10 +41,14 @@ func (d dataDirectory) checkNothingAfter(old *genesis.Predecessor) error {
 	if !d.isOld() || d.hasBegun() {
 		return nil
 	}
-	last, err := stored.LastEventIn(string(d), old.Height)
-	if err == nil && last > old.Height {
-		return fmt.Errorf("%s shows that something happened at height %d, and the bundle ends at height %d. Nothing has been changed here. "+
-			"Convert no further home. Run the old build again, without desks, until the archives have passed that height, and make a new bundle", d, last, old.Height)
+	const advice = "Nothing has been changed here. Convert no further home, and follow \"If a home refuses the bundle\" in docs/compatibility.md"
+	switch later, err := stored.LaterIn(string(d), old); {
+	case err != nil:
+		return err
+	case later.Event > 0:
+		return fmt.Errorf("%s shows that something happened at height %d, which is after the bundle's last block. %s", d, later.Event, advice)
+	case later.Final > old.Height:
+		return fmt.Errorf("%s has height %d as final, and the new chain would use the heights after %d again. %s", d, later.Final, old.Height, advice)
 	}
-	return err
+	return nil
 }

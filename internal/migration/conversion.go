@@ -30,9 +30,9 @@ type conversion struct {
 	old *stored.Chain
 	// opening is the path of the old opening positions, or empty.
 	genesisPath, opening string
-	// last is the height at which the old chain ends.
-	last uint64
-	into *bundle
+	// last is the height at which the old chain ends. The new one goes on after origin, and the heights between are empty.
+	last, origin uint64
+	into         *bundle
 
 	// state is nil until a checkpoint gives it, if the first blocks are given up.
 	state *stored.State
@@ -55,10 +55,10 @@ func (c *conversion) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	file := continuation(c.old.Genesis, c.state, &c.reached, c.Options)
+	file := continuation(c.old.Genesis, c.state, &c.reached, c.origin, c.Options)
 	file.Members = c.founders()
 	if err := durable.Replace(c.into.path(openingFile), func(out io.Writer) error {
-		return replica.WriteInheritedOpening(out, file, past, importLedger(file, c.state, &c.reached, c.refs, c.repaid))
+		return replica.WriteInheritedOpening(out, file, past, importLedger(file, c.state, &c.reached, c.origin, c.refs, c.repaid))
 	}); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (c *conversion) founders() []genesis.Member {
 // writeArchive returns the heads of the members' histories.
 func (c *conversion) writeArchive(ctx context.Context) (past []byte, err error) {
 	dir := c.into.path(archiveDirectory)
-	archive, err := store.Open(disk.OS{}, dir, store.Options{Archive: true, Origin: originAfter(c.last)})
+	archive, err := store.Open(disk.OS{}, dir, store.Options{Archive: true, Origin: c.origin})
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (c *conversion) writeArchive(ctx context.Context) (past []byte, err error) 
 			}
 		}
 	}
-	return c.past.Finish(originAfter(c.last), c.reached.Time)
+	return c.past.Finish(c.origin, c.reached.Time)
 }
 
 func (c *conversion) take(block *stored.Block) error {
@@ -188,7 +188,7 @@ func (c *conversion) takeBooksIfDue(next *stored.Block) error {
 		return nil
 	}
 	c.sinceBooks = 0
-	return c.past.Books(importLedger(c.old.Genesis, c.state, &c.reached, c.refs, nil).AppendBooks)
+	return c.past.Books(importLedger(c.old.Genesis, c.state, &c.reached, originAfter(c.reached.Height), c.refs, nil).AppendBooks)
 }
 
 // positionsPerOutcome is about how many positions take the room of one outcome.

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/signing"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -25,11 +26,12 @@ type refill struct {
 
 // convert shuts the old build out of every directory before it moves the files of any. So until it has moved a file the
 // bundle can be made again, and from then on the old chain can't have grown here. The genesis file is replaced last.
-func (s *site) convert(ctx context.Context, b *bundle) (*Report, error) {
+// isOwn says that the bundle was made from this site, which therefore holds a quorum.
+func (s *site) convert(ctx context.Context, b *bundle, isOwn bool) (*Report, error) {
 	report := &Report{Genesis: b.genesis, Bundle: b.dir}
 	var refills []refill
 	for _, h := range s.homes {
-		own := refillsOf(h, b)
+		own := refillsOf(h, b, isOwn)
 		refills, report.Homes = append(refills, own...), report.Homes+min(len(own), 1)
 		if h.IsObserver() && !s.isDevnet {
 			report.Permits = append(report.Permits, h.Paths.Permit)
@@ -50,7 +52,19 @@ func (s *site) convert(ctx context.Context, b *bundle) (*Report, error) {
 		func() error {
 			return sideBySide(refills, func(r refill) error { return r.directory.fill(ctx, r.write) })
 		},
-		func() error { return s.replaceGenesisFiles(ctx, b) })
+		func() error {
+			report.LostRecords = s.lostRecords()
+			return s.replaceGenesisFiles(ctx, b)
+		})
+}
+
+func (s *site) lostRecords() (directories []string) {
+	for _, h := range s.homes {
+		if len(h.keys) > 0 && !h.data.has(engine.SigningDirectory) {
+			directories = append(directories, string(h.data))
+		}
+	}
+	return directories
 }
 
 func (s *site) markDevnet(b *bundle) error {
@@ -60,14 +74,12 @@ func (s *site) markDevnet(b *bundle) error {
 	return devnet.MarkFounded(s.dir, b.network.ID)
 }
 
-func refillsOf(h *home, b *bundle) (refills []refill) {
+func refillsOf(h *home, b *bundle, isOwn bool) (refills []refill) {
 	ledger, isArchive := h.ledger, b.givesArchive(h)
 	if h.IsObserver() {
 		ledger = h.data
 	} else if h.data.isOld() {
-		// A fresh signing record says that the validator has never voted on the new chain. Only its old data shows that:
-		// an old genesis file beside an empty disk may have come from a backup.
-		refills = append(refills, refill{h.data, h.beginSigningRecord})
+		refills = append(refills, refill{h.data, func(into string) error { return h.beginSigningRecord(into, isOwn) }})
 	}
 	switch {
 	case isArchive && (ledger.isOld() || ledger.isUnused()): // This is also how an archive that has lost its disk gets the old history back.
@@ -78,9 +90,18 @@ func refillsOf(h *home, b *bundle) (refills []refill) {
 	return refills
 }
 
-// beginSigningRecord first moves the old record's note away, beside which the new record would look like a stale copy.
-func (h *home) beginSigningRecord(into string) error {
-	if err := keep(filepath.Clean(h.Paths.Data) + ".signing-note"); err != nil {
+// beginSigningRecord writes a record which says that the validator has never voted on the new chain. Only the very record
+// that it last used on the old chain shows that. Any other data may be a backup of a home that was converted and has voted
+// since, so it gets no record. Copies will do in a site that is a network by itself, such as a devnet.
+func (h *home) beginSigningRecord(into string, mayBeCopy bool) error {
+	old, note := filepath.Join(h.data.path(KeptDirectory), engine.SigningDirectory), filepath.Clean(h.Paths.Data)+".signing-note"
+	if err := keep(note); err != nil { // Beside it, the new record would look like a stale copy.
+		return err
+	}
+	if !exists(note) { // Otherwise it is the new chain's.
+		note = keptPath(note)
+	}
+	if original, err := signing.IsOriginal(disk.OS{}, old, note); err != nil || !original && !(mayBeCopy && exists(old)) {
 		return err
 	}
 	return engine.Found(disk.OS{}, into)

@@ -11,12 +11,12 @@ import (
 )
 
 // continuation returns the genesis that continues a chain after a block, but for the hashes of its state and history.
-func continuation(old *genesis.File, state *stored.State, last *chain.Header, options Options) *genesis.File {
+func continuation(old *genesis.File, state *stored.State, last *chain.Header, origin uint64, options Options) *genesis.File {
 	table := state.Table
 	file := &genesis.File{
 		Name: old.Name, BIC: old.BIC, Time: old.Time, Parameters: options.parameters(table.Parameters), Members: old.Members, Roles: old.Roles, Settlement: old.Settlement,
 		Predecessor: &genesis.Predecessor{
-			ChainID: old.ChainID(), Epoch: table.ID, Block: last.Hash(), Height: originAfter(last.Height), Time: last.Time, RefsSince: options.RefsSince,
+			ChainID: old.ChainID(), Epoch: table.ID, Block: last.Hash(), Height: origin, Time: last.Time, RefsSince: options.RefsSince,
 			Founders: uint32(len(old.Validators)), OperatorThreshold: table.Threshold,
 		},
 	}
@@ -44,6 +44,13 @@ func continuation(old *genesis.File, state *stored.State, last *chain.Header, op
 // originAfter returns the height of the closing block that goes with a block. If the old chain stopped between the two,
 // that closing block was never final, and counts as having done nothing.
 func originAfter(height uint64) uint64 { return height + height%2 }
+
+// originBeyond returns a height to go on from that is above any which a node has reported, given the last event and how
+// far one archive had got. Other nodes may have run a little longer. It rises in long strides, so that archives agree on it.
+func originBeyond(lastEvent, reached uint64) uint64 {
+	const stride, slack = 1024, 256
+	return originAfter(lastEvent) + ((reached-lastEvent+slack)/stride+1)*stride
+}
 
 // loadRatio is about how many times as much an instruction that is signed alone counts for in format 2.
 const loadRatio = 4

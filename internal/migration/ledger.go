@@ -14,8 +14,8 @@ import (
 )
 
 // importLedger hands format 1's state after a block to today's ledger.
-func importLedger(file *genesis.File, state *stored.State, at *chain.Header, used *refs.Memory, repaid map[string]bool) *ledger.Snapshot {
-	importer := ledger.NewImporter(file, originAfter(at.Height), int64(at.Time), state.Roles, used)
+func importLedger(file *genesis.File, state *stored.State, at *chain.Header, origin uint64, used *refs.Memory, repaid map[string]bool) *ledger.Snapshot {
+	importer := ledger.NewImporter(file, origin, int64(at.Time), state.Roles, used)
 	positions := make([][]ledger.ImportedPosition, len(state.Members))
 	for index, asset := range state.Assets {
 		if importer.AddAsset(asset.Name, asset.Owner); repaid[asset.Name] {

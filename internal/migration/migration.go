@@ -44,6 +44,8 @@ type Report struct {
 	OldGenesis []string
 	// Permits are the files of observers' permits, which their members must sign again for the new chain.
 	Permits []string
+	// LostRecords are the data directories of validators that count as having lost their signing records.
+	LostRecords []string
 }
 
 // ErrNothingToDo means that a directory was never in format 1, or has been migrated.
@@ -91,7 +93,7 @@ func Run(ctx context.Context, dir, from string, options Options) (*Report, error
 	if err := s.check(b, whole); err != nil {
 		return nil, err
 	}
-	return s.convert(ctx, b)
+	return s.convert(ctx, b, from == "")
 }
 
 // findBundle also reports whether the bundle was made from the homes of all validators.

@@ -158,6 +158,13 @@ func onItsOwn(devnet, name string) (dir string) {
 	for _, file := range []string{genesisFile, openingFile} {
 		must.Do(copyFile(filepath.Join(devnet, file), filepath.Join(dir, file)))
 	}
+	if exists(dir + "/data/signing") { // Unpacking made a copy of the record, which a home that has stayed in place doesn't have.
+		log, _, err := signing.Open(disk.OS{}, dir+"/data/signing", dir+"/data.signing-note")
+		must.Do(err)
+		log.Append(signing.Record{Pinned: true})
+		must.Do(log.Sync())
+		log.Close()
+	}
 	return dir
 }
 

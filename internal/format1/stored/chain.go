@@ -102,12 +102,14 @@ func (c *Chain) Block(height uint64) (found *RawBlock, err error) {
 func (c *Chain) LastEvent(floor uint64) (uint64, error) {
 	for height := c.Height; height > floor; height-- {
 		block, err := c.Block(height)
-		if err != nil || HadOutcomes(block.Finality.Results()) || block.Electorate.IsJoint() {
+		if err != nil || block.isEvent() {
 			return height, err
 		}
 	}
 	return floor, nil
 }
+
+func (b *RawBlock) isEvent() bool { return HadOutcomes(b.Finality.Results()) || b.Electorate.IsJoint() }
 
 // NewestCheckpoint returns nil if there is no sound one. It checks the checkpoint against the last block, if that commits to it.
 func (c *Chain) NewestCheckpoint() (newest *Checkpoint, err error) {

@@ -133,7 +133,22 @@ func (l *Log) openFiles() (err error) {
 	return err
 }
 
-func (l *Log) load() error {
+// IsOriginal reports whether Open would find a log intact, and with a pinned record, which one that was ever found to be
+// a copy has lost. It changes nothing.
+func IsOriginal(files disk.FS, directory, notePath string) (bool, error) {
+	witnesses, err := findWitnesses(files, directory, notePath)
+	l := &Log{fs: files, directory: directory, witnesses: witnesses}
+	defer l.Close()
+	if err == nil {
+		err = l.read()
+	}
+	if errors.Is(err, record.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && slices.ContainsFunc(l.records, func(r Record) bool { return r.Pinned }), err
+}
+
+func (l *Log) read() error {
 	if err := l.openFiles(); err != nil {
 		return err
 	}
@@ -152,6 +167,13 @@ func (l *Log) load() error {
 	}
 	if l.copied = l.copied || l.witnesses.contradict(l.held, l.written); l.copied {
 		l.records = slices.DeleteFunc(l.records, func(r Record) bool { return r.Pinned })
+	}
+	return nil
+}
+
+func (l *Log) load() error {
+	if err := l.read(); err != nil {
+		return err
 	}
 	if l.copied || len(l.witnesses.counters) != 1 {
 		// The log must have lost its pinned records before the witnesses against it go.

@@ -1,0 +1,54 @@
+package migration
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// The height that the new chain goes on from says nothing of which blocks the bundle has.
+func TestAnOutcomeAfterTheBundlesLastBlockIsNoticedBelowTheNewChainsFirstHeight(t *testing.T) {
+	home := onItsOwn(recordedDevnet(t), "validators/1")
+	blocks := must.Get(stored.OpenDirectory(home + "/ledger"))
+	for last, isShort := range map[uint64]bool{301: true, 455: true, 456: true, 457: false} {
+		block := must.Get(blocks.Block(last))
+		end := &genesis.Predecessor{Block: block.Hash(), Time: block.Time, Height: 1000}
+		for _, directory := range []string{"/data", "/ledger"} {
+			if err := dataDirectory(home + directory).checkNothingAfter(end); isShort != (err != nil) {
+				t.Errorf("of a bundle that ends with block %d, %s says %v", last, directory, err)
+			}
+		}
+	}
+}
+
+func TestTheNewChainUsesNoHeightThatWasFinal(t *testing.T) {
+	home, bundle := onItsOwn(recordedDevnet(t), "validators/0"), t.TempDir()
+	file := must.Get(MakeBundle(t.Context(), home, bundle, Options{})).Genesis
+	if file.Predecessor.Height < 457+256 || originBeyond(11, 5000) < 5000+256 {
+		t.Errorf("height %d leaves no room for nodes that ran longer than the archive", file.Predecessor.Height)
+	}
+	file.Predecessor.Height = 456
+	if dataDirectory(home+"/ledger").checkNothingAfter(file.Predecessor) == nil {
+		t.Error("a node lets its final height fall")
+	}
+}
+
+func TestABackupFromBeforeTheMigrationGetsNoFreshSigningRecord(t *testing.T) {
+	for _, withRecord := range []bool{false, true} {
+		home, bundle := onItsOwn(recordedDevnet(t), "validators/0"), t.TempDir()
+		must.Get(MakeBundle(t.Context(), home, bundle, Options{}))
+		data := filepath.Join(home, "data")
+		must.Do(errors.Join(os.Rename(data, data+".lost"), os.Remove(data+".signing-note"), os.CopyFS(data, os.DirFS(data+".lost"))))
+		if !withRecord {
+			must.Do(os.RemoveAll(data + "/signing"))
+		}
+		if must.Get(Run(t.Context(), home, bundle, Options{})); exists(data + "/signing") {
+			t.Errorf("a backup, with its record: %v, counts as never having voted", withRecord)
+		}
+	}
+}
