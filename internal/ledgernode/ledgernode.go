@@ -221,7 +221,7 @@ func (n *Node) openLedger() (err error) {
 // openBackup opens the older data directory that an operator may have put inside an archive's, to fill its gaps. The
 // node can do without that, so it only logs a failure.
 func (n *Node) openBackup(options store.Options) {
-	c, directory := &n.config, filepath.Join(n.config.Data, "backup")
+	c, directory := &n.config, filepath.Join(n.config.Data, store.BackupDirectory)
 	if !options.Archive || !store.Exists(c.Files, directory) {
 		return
 	}

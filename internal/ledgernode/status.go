@@ -39,6 +39,7 @@ type Status struct {
 
 	// These are for Reason.
 	gap, unsigned, lacking           store.Gap
+	doubtsBucket                     bool
 	seated, lacksInherited, standsBy bool
 	unreached                        unreached
 }
@@ -110,7 +111,7 @@ func (n *Node) assess() Status {
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
-	status.lacksInherited = n.replica.LacksInherited()
+	status.lacksInherited, status.doubtsBucket = n.replica.LacksInherited(), n.replica.DoubtsBucket()
 	switch {
 	case n.halted():
 		status.Condition = condition.Halted
@@ -135,7 +136,7 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
-	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited())
+	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited() || n.replica.DoubtsBucket())
 }
 
 // lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or
@@ -170,6 +171,8 @@ func (s Status) repairs() string {
 	}
 	if s.gap != (store.Gap{}) {
 		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
+	} else if s.doubtsBucket {
+		return "the archive has yet to check or mend its bucket"
 	} else if s.unsigned == (store.Gap{}) {
 		return "the archive is indexing the refs of its blocks"
 	}

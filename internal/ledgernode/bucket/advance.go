@@ -198,6 +198,8 @@ func (k *Keeper) adopt(now extent) (adopted bool, _ error) {
 			return false, err
 		}
 		now.counts[0], now.ending, k.packing, k.notes.Lacking = count, end, nil, end.height
+		k.notes.Unread = count
+		k.noteUnchecked()
 		k.extend(now)
 		k.config.Log.Info("the bucket has heights that the disk lacks", "up_to", end.height, "volumes", count)
 		return true, k.config.Replica.Offload(end.height, end.height)

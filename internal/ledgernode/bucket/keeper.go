@@ -46,6 +46,9 @@ type Keeper struct {
 	// mendTurn and scrubAt are for mend and scrub.
 	mendTurn int
 	scrubAt  time.Time
+	// surveyed is set once all that the store's listing lacks has been noted. It is looked at again at surveyAt.
+	surveyed bool
+	surveyAt time.Time
 
 	mutex  sync.Mutex
 	status Status
@@ -69,6 +72,7 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 	k := &Keeper{reader: b.newReader(), config: config, lacks: map[replica.File]bool{}}
 	k.duties = []*duty{
 		{name: "reading its settings", step: k.connect, pause: time.Minute},
+		{name: "listing its volumes", step: k.survey, pause: time.Second},
 		{name: "adding blocks", step: k.advance, pause: time.Second},
 		{name: "keeping books", step: k.keepFiles, pause: 2 * time.Second},
 		{name: "dropping blocks", step: k.offload, pause: 2 * time.Second},
@@ -76,6 +80,7 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 		{name: "adding a checkpoint", step: k.giveCheckpoint, pause: time.Second},
 		{name: "mending", step: k.mend, pause: 2 * time.Second},
 		{name: "scrubbing", step: k.scrub, pause: time.Second},
+		{name: "reading what it has taken over", step: k.readUnread, pause: time.Second},
 	}
 	k.scrubAt = time.Now().Add(scrubPause)
 	if err := k.loadNotes(); err != nil {
@@ -103,10 +108,11 @@ func (k *Keeper) Run() {
 }
 
 // Settle is for use in place of Run. It works without a pause until nothing is left that it can do, and returns what fails.
+// It leaves out the last duty, which reads the whole bucket, and which no answer waits for.
 func (k *Keeper) Settle() (failures error) {
 	for worked := true; worked; {
 		worked, failures = false, nil
-		for _, d := range k.duties {
+		for _, d := range k.duties[:len(k.duties)-1] {
 			worked = k.do(d) || worked
 			failures = errors.Join(failures, d.failure)
 		}
@@ -159,7 +165,7 @@ func (k *Keeper) connect() (worked bool, err error) {
 		err = k.listFiles()
 	}
 	if err != nil {
-		k.limits = Limits{}
+		k.limits, k.surveyed = Limits{}, false
 		k.expectGaps(false)
 	}
 	return false, err
@@ -181,7 +187,7 @@ func (k *Keeper) offload() (worked bool, err error) {
 		return false, err
 	}
 	safe := min(k.reread, k.extent.Load().height)
-	if err := k.config.Replica.Offload(safe, k.notes.Lacking); err != nil || k.config.Store.Offloaded() == before || k.damage.count() > 0 {
+	if err := k.config.Replica.Offload(safe, k.notes.Lacking); err != nil || k.config.Store.Offloaded() == before || !k.IsWhole() {
 		return worked, err
 	}
 	return worked, k.config.Store.DropRepaired()
@@ -279,6 +285,7 @@ func (k *Keeper) Status() Status {
 }
 
 func (k *Keeper) publish() {
+	k.noteUnchecked()
 	now := k.extent.Load()
 	status := Status{Height: now.height, Volumes: now.counts[0], Scrubbed: k.notes.Scrubbed}
 	for _, d := range k.duties {

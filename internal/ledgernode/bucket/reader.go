@@ -51,6 +51,8 @@ type reader struct {
 	extent atomic.Pointer[extent]
 	damage damage
 	books  booksList
+	// unchecked is set while there may be damage that has not been looked for.
+	unchecked atomic.Bool
 	lookUps
 	// The bucket is about to be asked for a gap that starts in this span of heights.
 	coming atomic.Pointer[store.Gap]

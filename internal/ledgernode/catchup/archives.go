@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -14,12 +16,27 @@ import (
 // fetched it is gone for good. So an archive makes itself known whenever it asks a peer what it holds, and asks them all
 // now and then. A relay puts off pruning what an archive still needs.
 //
+// Claims are only in memory, and an archive that has restarted too needs time to find what it lacks. So a relay that starts
+// with blocks presumes that every archive needs them all. A claim runs out only while its archive is there to renew it.
+//
 // A peer's word is enough for that. Store.Spare bounds what a liar can make us keep.
 type archives struct {
 	*Service
 	claims map[stake.Index]claim
 	// reviewAt and announceAt are when those are next due.
 	reviewAt, announceAt time.Time
+}
+
+func newArchives(s *Service) archives {
+	a := archives{Service: s, claims: map[stake.Index]claim{}}
+	if oldest := s.Store.Oldest(); oldest <= s.Store.Height() {
+		// The table doesn't name volunteers, so this node's own index stands for them.
+		for _, archive := range append(slices.Clip(custody.Keepers(s.Network.Table)), s.Self) {
+			a.claims[archive] = claim{from: oldest}
+		}
+		s.Store.Spare(oldest)
+	}
+	return a
 }
 
 // A claim is an archive's word that it needs our blocks from a height on.
@@ -58,6 +75,11 @@ func (a *archives) hear(now time.Time, from stake.Index, request message) {
 }
 
 func (a *archives) spare(now time.Time) {
+	for archive, c := range a.claims {
+		if isAway := archive != a.Self && a.MayRead(archive) && a.Health.State(archive, now) == health.Broken; isAway || c.at.IsZero() {
+			a.claims[archive] = claim{c.from, now}
+		}
+	}
 	maps.DeleteFunc(a.claims, func(_ stake.Index, c claim) bool { return now.Sub(c.at) > claimLifetime })
 	var lowest uint64
 	for _, c := range a.claims {

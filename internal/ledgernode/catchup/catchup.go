@@ -134,7 +134,7 @@ func New(config Config) *Service {
 	s.fetcher.inquiry = s.inquiry
 	s.server = newServer(&s.Config)
 	s.mender = mender{Service: s}
-	s.archives = archives{Service: s, claims: map[stake.Index]claim{}}
+	s.archives = newArchives(s)
 	s.challenger = challenger{Service: s, audit: custody.NewAudit()}
 	s.collector = collector{Service: s}
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1, budget: newBudget(gapRate, scrubInterval)}

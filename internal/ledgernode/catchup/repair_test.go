@@ -725,3 +725,23 @@ func TestAForgedHeaderGetsNoHonestPeerBanned(t *testing.T) {
 		t.Error("it has banned the honest peer")
 	}
 }
+
+func TestARelayThatRestartsPrunesNothingUntilArchivesHaveHadTimeToSpeak(t *testing.T) {
+	c := newCluster(t, 4, store.Options{KeepHeights: 80, SegmentSize: 2 << 10})
+	grow := func(count int) {
+		for range count {
+			c.extend(nil)
+		}
+		c.follow(len(c.finals), c.nodes...)
+	}
+	relay := c.nodes[2]
+	grow(70)
+	relay.restart()
+	if grow(100); relay.Store.Oldest() > 1 {
+		t.Fatalf("it has pruned up to %d at once", relay.Store.Oldest())
+	}
+	c.run(claimLifetime + time.Minute)
+	if grow(8); relay.Store.Oldest() < 64 {
+		t.Fatalf("its history still begins at %d", relay.Store.Oldest())
+	}
+}

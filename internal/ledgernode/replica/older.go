@@ -26,6 +26,8 @@ type Older interface {
 	Final(height uint64) (chain.FinalBlock, error)
 	// IsComing reports whether the bucket is about to be asked for a gap. It never waits.
 	IsComing(store.Gap) bool
+	// IsWhole reports whether the bucket has been seen to have all that it is relied on for. It never waits.
+	IsWhole() bool
 	// Places returns where a ref's outcomes may be, newest first. It returns none if it would take too long.
 	Places(member uint64, key ledger.RefKey) []Place
 	// MayHaveBooks never waits. OpenBooks fails with store.ErrNotFound if the bucket has no sound file of that day.
@@ -58,6 +60,12 @@ func (r *Replica) IsInBucket(height uint64) bool {
 func (r *Replica) IsComingFromBucket(gap store.Gap) bool {
 	older := r.older.Load()
 	return older != nil && older.IsComing(gap)
+}
+
+// DoubtsBucket reports whether the node has a bucket that is damaged, or that it has yet to check. It never waits.
+func (r *Replica) DoubtsBucket() bool {
+	older := r.older.Load()
+	return older != nil && !older.IsWhole()
 }
 
 // Oldest returns the lowest height whose block the node should be able to give.

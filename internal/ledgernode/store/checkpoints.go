@@ -183,7 +183,11 @@ func (s *Store) discardOld() error {
 		if spared := s.spared.Load(); spared != 0 && spared < from {
 			from -= min(from-spared, max(keep, leastSpareHeights))
 		}
-		return s.prune(from)
+		oldest := s.Oldest()
+		if err := s.prune(from); err != nil || s.Oldest() == oldest {
+			return err
+		}
+		return s.DropRepaired()
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func (s *Store) raiseOldest(safe, lacking uint64) (old, next boundary, _ error) 
 }
 
 // MarkLost makes a gap of heights that the bucket has lost, so that they are fetched from peers. They can be read once
-// they have come, until DropRepaired is called. A restart forgets both.
+// they have come, until DropRepaired is called. A restart forgets the gap.
 func (s *Store) MarkLost(heights Gap) { s.gaps.add(heights) }
 
 // ForgetGaps says that some heights need no repair, since the bucket has them.
@@ -125,7 +125,7 @@ func (s *Store) ForgetGaps(heights Gap) {
 	s.unsigned.remove(heights)
 }
 
-// DropRepaired removes the repaired copies of the blocks that have been left to the bucket.
+// DropRepaired removes the repaired copies of the blocks that have been pruned, or left to the bucket.
 func (s *Store) DropRepaired() error {
 	s.repairing.Lock()
 	defer s.repairing.Unlock()

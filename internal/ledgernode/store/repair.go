@@ -66,8 +66,7 @@ func decodeRepaired(data []byte) (storedBlock, [][]byte, error) {
 	return storedBlock{FinalBlock: block.Final, outcomes: block.Outcomes, repaired: true}, block.Batches, err
 }
 
-// pruneRepaired removes the bundles whose heights have all been pruned. Repairs are so rare that it is enough to do this
-// at each start.
+// pruneRepaired removes the bundles whose heights have all been pruned.
 func (s *Store) pruneRepaired() error {
 	firsts, err := s.prepare(repairedFolder)
 	for _, first := range firsts {

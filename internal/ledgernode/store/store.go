@@ -138,6 +138,12 @@ func Exists(files disk.FS, directory string) bool {
 	return len(segments) > 0
 }
 
+// BackupDirectory is where, inside an archive's directory, an operator may put an older one to fill its gaps.
+const BackupDirectory = "backup"
+
+// HasBackup reports whether there is such a directory.
+func (s *Store) HasBackup() bool { return Exists(s.fs, filepath.Join(s.directory, BackupDirectory)) }
+
 func (s *Store) open() (err error) {
 	if s.lock, err = datadir.Lock(s.fs, s.directory); err != nil {
 		return err
@@ -153,10 +159,11 @@ func (s *Store) open() (err error) {
 	}
 	s.gaps.remove(Gap{s.Height() + 1, EndOfTime}) // Heights beyond the log's end will be appended, not repaired.
 	s.unsigned.remove(Gap{s.Height() + 1, EndOfTime})
-	if err := s.pruneRepaired(); err != nil {
-		return err
+	if !s.options.Archive {
+		return s.pruneRepaired()
 	}
-	if s.options.Archive {
+	// An archive's repaired blocks may be the only copy of what its bucket has lost: see DropRepaired.
+	if _, err = s.prepare(repairedFolder); err == nil {
 		s.archivedRefs, err = s.openIndex("archived-refs")
 	}
 	return err

@@ -1,0 +1,59 @@
+package bucket
+
+import (
+	"slices"
+	"time"
+)
+
+// An operator deletes other copies once an archive is healthy, and the scrub takes weeks to find a loss. So an archive is
+// whole only once it has seen every volume in the store's listing since it started, and has itself read each at some time.
+
+// surveyPause is how often the store's listing is looked at. That takes a request for every thousand volumes.
+const surveyPause = 10 * time.Minute
+
+// IsWhole implements replica.Older.
+func (r *reader) IsWhole() bool {
+	return !r.unchecked.Load() && r.damage.count()+r.books.countDamaged() == 0
+}
+
+func (k *Keeper) noteUnchecked() {
+	k.unchecked.Store(k.notes.Unread > 0 || !k.surveyed && k.config.Store.Offloaded() > 0)
+}
+
+// survey notes as damaged the volumes and shards that the store doesn't list.
+func (k *Keeper) survey() (worked bool, _ error) {
+	if k.surveyed && time.Now().Before(k.surveyAt) {
+		return false, nil
+	}
+	for level, count := range k.extent.Load().counts {
+		if count == 0 {
+			break
+		}
+		names, err := k.vault.Names(folderOf(level))
+		if err != nil {
+			return false, err
+		}
+		for number := range count {
+			s := shard{level, number}
+			if _, found := slices.BinarySearch(names, s.name()[len(folderOf(level))+1:]); !found {
+				k.damage.add(s)
+			}
+		}
+	}
+	k.surveyed, k.surveyAt = k.damage.count() < maxDamaged, time.Now().Add(surveyPause)
+	return false, nil
+}
+
+// readUnread checks the newest volume that this node has never read.
+func (k *Keeper) readUnread() (worked bool, _ error) {
+	if k.notes.Unread == 0 || k.damage.count() >= maxDamaged {
+		return false, nil
+	}
+	began := time.Now()
+	if err := k.scrubVolume(k.notes.Unread - 1); err != nil {
+		return false, err
+	}
+	k.notes.Unread--
+	k.rest(time.Since(began))
+	return true, nil
+}
