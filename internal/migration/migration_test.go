@@ -82,7 +82,7 @@ func cutShortAtEvery(t *testing.T, stride int64, bundle string, choose func(devn
 	testkit.Slow(t)
 	dir := recordedDevnet(t)
 	site := choose(dir)
-	before, counter := contents(dir), &endsAt{Context: t.Context()}
+	counter := &endsAt{Context: t.Context()}
 	counter.steps.Store(math.MaxInt64)
 	must.Get(Run(counter, site, bundle, Options{}))
 	want, steps := contents(dir), math.MaxInt64-counter.steps.Load()
@@ -94,6 +94,7 @@ func cutShortAtEvery(t *testing.T, stride int64, bundle string, choose func(devn
 			t.Parallel()
 			dir, ctx := recordedDevnet(t), &endsAt{Context: t.Context()}
 			site := choose(dir)
+			before := contents(dir)
 			ctx.steps.Store(step)
 			if _, err := Run(ctx, site, bundle, Options{}); !errors.Is(err, context.Canceled) {
 				t.Fatalf("it was not cut short: %v", err)
