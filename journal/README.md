@@ -432,6 +432,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [414](bugs/bug-414-rest-past-the-cut-off.md) | covered trades rested past their cut-off | mended |
 | [416](bugs/bug-416-late-terms-locked-a-bond.md) | an issuer alone could lock up a bond | mended |
 | [417](bugs/bug-417-claims-filled-a-share.md) | coupons used up another member's share | mended |
+| [419](bugs/bug-419-short-bundle-undid-a-trade.md) | a migration undid a confirmed trade | mended |
+| [420](bugs/bug-420-old-backup-voted-twice.md) | a backup from before the migration got a fresh signing record | mended |
+| [421](bugs/bug-421-migration-took-heights-back.md) | a migration lowered the final height | mended |
+| [425](bugs/bug-425-restart-pruned-spared-blocks.md) | after a restart, relays pruned blocks that the archive had yet to fetch | mended |
+| [426](bugs/bug-426-healthy-before-the-bucket-was-mended.md) | an archive was `healthy` before its bucket was mended, and a restart deleted the only copy | mended |
 
 | What no design can mend | |
 |---|---|
