@@ -86,7 +86,7 @@ func TestABuyerIsToldOfItsMarketClaimAndCanHoldIt(t *testing.T) {
 	o.settle()
 	claim := regexp.MustCompile("~claim-[0-9a-f]+").FindString(string(o.received[4].data))
 	o.restart()
-	o.sendAndSettle("a", o.request(hold, claim))
+	o.sendAndSettle("a", o.request(hold, claim, "</ReqDtls>", "$0<AddtlInf><Qty><FaceAmt>0</FaceAmt></Qty></AddtlInf>"))
 	o.now = midnight.Add(time.Minute)
 	o.settle()
 	o.sendAndSettle("b", o.release(claim))

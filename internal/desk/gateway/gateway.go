@@ -39,6 +39,8 @@ const (
 	networkTimeout = 10 * time.Second
 	// retryPause comes before an undecided instruction is sent again, or a feed that has failed is read again.
 	retryPause = time.Second
+	// receiptPatience is how long requests wait for their trade's receipt, before the nodes are asked whether it is open.
+	receiptPatience = 3 * time.Second
 	// statementRetry is the pause after nodes have failed to give a statement. Each request makes a node list the
 	// member's positions, so it is not repeated at every turn.
 	statementRetry = 5 * time.Second
@@ -54,6 +56,8 @@ const (
 	maxUnanswered = 4096
 	// claimSize bounds the messages that one turn claims, and so those that the next looks through.
 	claimSize = 8192
+	// maxAnswered bounds the queries that one turn answers, since each goes through all of the day's postings.
+	maxAnswered = 4
 	// maxNoted bounds the outcomes that one turn takes, and pagesAhead the pages of them that wait for a turn.
 	maxNoted, pagesAhead = 4096, 4
 	// startIntervals is by how many block intervals the block that a new gateway starts from may be older than its
@@ -209,7 +213,7 @@ func (g *Gateway) prepareReplay() error {
 	_, claimed, err := g.folders.list(inboxFolder, claimedPrefix, upTo(0))
 	for _, name := range claimed {
 		number, _ := splitName(name)
-		g.Waiting.set(number, &struct{}{})
+		g.Waiting.set(number, &waiting{})
 	}
 	return err
 }
@@ -282,12 +286,13 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	g.writeStatements()
 	// Messages don't wait for the outcomes that are still to be read: another member can add to those without end.
 	trouble = cmp.Or(trouble, g.readMessages())
+	due := g.chooseWhatToSend()
 	parsing := g.parseForNextTurn()
 	err = g.commit()
 	if <-parsing; err != nil {
 		return trouble, err
 	}
-	g.send(ctx)
+	g.send(ctx, due)
 	g.askForStatement(ctx)
 	return trouble, g.claim()
 }

@@ -57,7 +57,7 @@ func openJournal(fileSystem disk.FS, path string) (*journal, *state, error) {
 func replay(data []byte) (*state, error) {
 	s, err := readRecords[state](data)
 	if err == nil {
-		s.countRequests()
+		s.indexEntries()
 	}
 	return s, err
 }

@@ -64,13 +64,14 @@ func (g *Gateway) find(sought iso20022.Party) (iso20022.Party, error) {
 		g.Admitted.set(admission.Instruction.Subject, &admission.Instruction.BIC)
 		return iso20022.Party{Member: admission.Instruction.Subject, BIC: admission.Instruction.BIC}, nil
 	case connect.CodeOf(err) == connect.CodeNotFound:
-		// The receipt of the admission has been pruned. Trying again later would not bring it back, and would hold up
-		// every other message.
-		g.Log.Warn("the nodes have pruned a member's admission: add one that keeps the archive, or name the member by number", "member", sought)
+		// The receipt of the admission has been pruned. A number names a member without it, and a BIC needs an archive.
 		if sought.BIC == "" {
 			return sought, nil
 		}
-		return sought, iso20022.ErrNoSuchParty
+		if g.desk.OwnerUnproven { // The BIC may be the member's own, and the desk asks for its number instead.
+			return sought, iso20022.ErrNoSuchParty
+		}
+		return sought, fmt.Errorf("the admission of %s needs an archive in reach: %w", sought.BIC, client.ErrPruned)
 	case errors.Is(err, client.ErrNotAdmitted):
 		return sought, iso20022.ErrNoSuchParty
 	}

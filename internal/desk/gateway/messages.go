@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -15,18 +18,27 @@ func faultOf(code, sentence string) iso20022.Faults {
 	return iso20022.Faults{{Code: code, Sentence: sentence}}
 }
 
-// take acts on one message. If it returns trouble, it has changed nothing, so a later turn can take the message again.
-func (g *Gateway) take(a arrival) (trouble error) {
-	switch {
+// take acts on one message, but for what is under a TxId that is held up. If it returns trouble, a later turn can take
+// the rest.
+func (g *Gateway) take(q *queued, heldUp map[string]bool) (trouble error) {
+	canGoOn := len(q.about) == 0
+	for _, s := range g.untaken(q) {
+		canGoOn = canGoOn || !heldUp[s.txID]
+	}
+	if !canGoOn {
+		return errWait
+	}
+	a := *g.parse(q)
+	switch q.parsed = nil; {
 	case a.Kind.IsInstruction():
-		return g.takeInstruction(a)
+		return g.takeInstruction(a, &q.about[0], heldUp)
 	case a.faults != nil:
 		g.reject(a, 0, a.faults)
 		return nil
 	case a.Kind == iso20022.StatementQuery:
 		return g.takeQuery(a)
 	}
-	return g.takeRequests(a)
+	return g.takeRequests(a, q, heldUp)
 }
 
 func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
@@ -37,7 +49,7 @@ func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
 
 // takeInstruction enters a trade with its TxId as its ref. It need not know whether that is new: the ledger uses a ref
 // only once, and answers a repeat with the first one's receipt.
-func (g *Gateway) takeInstruction(a arrival) (trouble error) {
+func (g *Gateway) takeInstruction(a arrival, about *subject, heldUp map[string]bool) (trouble error) {
 	if earlier := g.Entries.rows[a.TransactionID()]; earlier != nil {
 		g.reject(a, 0, repeatsTxID(earlier.Outcome))
 		return nil
@@ -46,12 +58,12 @@ func (g *Gateway) takeInstruction(a arrival) (trouble error) {
 	if faults = append(a.faults, faults...); faults == nil {
 		faults = append(g.complete(&in), a.CheckIsDue(g.Genesis.Calendar().DateAt(g.now().UnixMilli()))...)
 	}
-	switch {
+	switch about.side = sideOf(&in); {
 	case trouble != nil:
 		return trouble
 	case faults != nil:
 		return g.rejectInstruction(a, faults)
-	case a.overtakes && isTwoSided(&in):
+	case heldUp[in.Schedule.Links.After], g.mayBeAboutToSettle(in.Schedule.Links.After, a.number):
 		return errWait
 	}
 	if trouble := g.dropSettledLink(&in.Schedule.Links, in.SendingUser()); trouble != nil {
@@ -68,16 +80,22 @@ func (g *Gateway) dropSettledLink(links *instruction.Links, user uint64) (troubl
 	if links.After == "" {
 		return nil
 	}
-	if e := g.Entries.rows[links.After]; e != nil && !e.answered() {
-		return errWait
-	}
-	switch r, err := g.newestReceipt(links.After); {
-	case r != nil && r.Outcome == instruction.Settled && r.Instruction.Kind.IsTrade() && r.Instruction.SendingUser() == user:
+	r, trouble := g.newestReceipt(links.After)
+	if r != nil && r.Outcome == instruction.Settled && r.Instruction.Kind.IsTrade() && r.Instruction.SendingUser() == user {
 		links.After = ""
-	case !errors.Is(err, client.ErrPruned):
-		return err
 	}
-	return nil
+	return trouble
+}
+
+// mayBeAboutToSettle reports whether a message before some number has had no outcome yet, and is about a trade, its other
+// side, or one that it is linked to.
+func (g *Gateway) mayBeAboutToSettle(id string, before uint64) bool {
+	trade := g.Entries.rows[id]
+	return trade != nil && slices.ContainsFunc(g.unanswered, func(e *entry) bool {
+		about, links := g.subjectOf(e).txID, g.linked[id]
+		return !e.answered() && e.Number < before && (slices.Contains([]string{id, trade.MatchedWith, links.With, links.After}, about) ||
+			g.linked[about].With == id || trade.Outcome == instruction.Unmatched && sideOf(e.instruction()) == sideOf(trade.instruction()).other())
+	})
 }
 
 // rejectInstruction first asks what has become of the TxId. A back office takes a rejection to mean that nothing has
@@ -102,9 +120,31 @@ func (g *Gateway) newestReceipt(ref string) (*receipt.Receipt, error) {
 	status, err := g.statuses.answer(g, ref, func(ctx context.Context, ref string) (client.Status, error) {
 		ctx, cancel := context.WithTimeout(ctx, networkTimeout)
 		defer cancel()
-		return g.Network.Status(ctx, g.Signer, ref)
+		return g.lookUp(ctx, ref)
 	})
 	return status.Receipt, err
+}
+
+// lookUp turns to the list of open trades where nodes have no receipt to give: if they have pruned an open trade's newest
+// step, and for a market claim, which they find by name only for its payer. What it then returns has no proof.
+func (g *Gateway) lookUp(ctx context.Context, ref string) (client.Status, error) {
+	status, err := g.Network.Status(ctx, g.Signer, ref)
+	if errors.Is(err, client.ErrNoSuchClaim) {
+		return status, nil
+	}
+	if status.Receipt != nil || status.Stage != v1.Stage_STAGE_OPEN && !instruction.IsClaimRef(ref) {
+		return status, err
+	}
+	open, trouble := g.Network.OpenTrades(ctx, g.Signer, nil)
+	for _, trade := range open.Trades {
+		if trade.Instruction.Ref == ref && g.isOwn(&trade.Instruction) {
+			return client.Status{Receipt: &receipt.Receipt{Block: &receipt.Block{Height: open.Height}, Instruction: trade.Instruction, Outcome: trade.Step, Progress: trade.Progress}}, nil
+		}
+	}
+	if status.Stage == v1.Stage_STAGE_OPEN { // It has just ended.
+		err = errWait
+	}
+	return status, cmp.Or(trouble, err)
 }
 
 // repeatsTxID is the fault of a repeat, given the first instruction's outcome, or 0 if that is not known.
@@ -145,6 +185,7 @@ func (g *Gateway) complete(in *instruction.Instruction) iso20022.Faults {
 // enter adds an instruction's entry, to be sent after the commit. That fixes its terms for good.
 func (g *Gateway) enter(a arrival, e *entry, in *instruction.Instruction) {
 	e.Serial, e.Label, e.Message, e.Body = g.nextSerial(), a.label, a.data, in.AppendBody(nil)
+	e.Number, e.Unsent = a.number, true
 	if len(g.unanswered) < maxUnanswered { // A flood can keep any number waiting for their replies.
 		e.parsed = a.Message
 	}

@@ -86,7 +86,7 @@ func (old *oldState) convert() (_ *state, err error) {
 	s.Progress = old.Progress.progress
 	s.Progress.Format, s.Progress.Cursor.Height = format, old.Progress.Cursor.Height
 	s.TxIDs = table[string, string]{}
-	s.countRequests()
+	s.indexEntries()
 	for name, was := range old.Entries.rows {
 		if was.Rejected || was.Outcome.Ended() {
 			continue

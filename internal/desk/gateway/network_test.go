@@ -177,7 +177,7 @@ func (n *network) OpenTrades(_ context.Context, signer instruction.Signer, _ *ui
 	open.Height = uint64(len(n.blocks))
 	for _, trade := range n.ledger.OpenTrades(signer.Member) {
 		if in := must.Get(instruction.DecodeBody(trade.Body)); !slices.Contains(n.unlisted, in.Ref) {
-			open.Trades = append(open.Trades, client.OpenTrade{Instruction: in, Step: trade.Step})
+			open.Trades = append(open.Trades, client.OpenTrade{Instruction: in, Step: trade.Step, Progress: n.useOf(in.Sender(), in.Ref).Progress})
 		}
 	}
 	return open, nil

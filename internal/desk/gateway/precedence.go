@@ -6,127 +6,149 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A subject says what an entry does, and to which trade.
+// Two instructions that are on their way at once may reach the ledger in either order, and to send one in each block would
+// be too slow. Two rules keep anything from settling that the order of the messages forbids.
+//
+//  1. What could let a trade settle waits for every earlier message about that trade, and about any that could settle
+//     through it: its other side, those that it settles with, and those that settle after it.
+//  2. What stops a trade waits only for that trade's own earlier messages. It passes those that wait for another trade.
+//
+// A trade between the member's own accounts has two TxIds. Until it is known which two sides have matched, any two that
+// could are taken for one trade.
+
+// A subject says what a message or an entry does, and to which trade.
 type subject struct {
 	txID string
-	kind instruction.Kind
-	// twoSided means that the member may have instructed the trade's other side too, under another TxId.
-	twoSided bool
-	// side is zero if the trade's terms are not known, as when it has no entry.
+	// kind is zero for an instruction that is still in the queue.
+	kind  instruction.Kind
+	links instruction.Links
+	// side is set for an instruction in the queue whose terms have been read.
 	side side
-	// target is the ref of the side that a request is about. matchedWith is that of the other side, if it is known.
-	target, matchedWith string
-	links               instruction.Links
 }
 
 // stops reports whether a kind is a hold or a cancellation. Any other may set a trade free to settle.
 func stops(kind instruction.Kind) bool { return kind == instruction.Hold || kind == instruction.Cancel }
 
-// A side has some of the terms by which an instruction is matched.
-type side struct {
-	kind     instruction.Kind
-	from, to instruction.Account
-	isin     string
-	quantity uint64
-}
-
-func sideOf(in *instruction.Instruction) side {
-	return side{in.Kind, in.From, in.To, in.ISIN, in.Quantity}
-}
-
-// other returns the side that would match s.
-func (s side) other() side {
-	s.kind, _ = s.kind.OtherSide()
-	return s
-}
-
-type sides map[side]bool
-
-// mayMatch reports whether any of the sides could be the other side of s.
-func (all sides) mayMatch(s side) bool {
-	if s == (side{}) {
-		return len(all) > 0
-	}
-	return all[s.other()] || all[side{}]
+func isRequest(kind instruction.Kind) bool {
+	return stops(kind) || kind == instruction.Release || kind == instruction.Modify
 }
 
 func (s *state) subjectOf(e *entry) subject {
 	in := e.instruction()
-	about := subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), kind: in.Kind, twoSided: true, target: in.Target, links: in.Schedule.Links}
-	if trade := s.Entries.rows[about.txID]; trade != nil && trade.Body != nil {
-		about.twoSided, about.side, about.matchedWith = isTwoSided(trade.instruction()), sideOf(trade.instruction()), trade.MatchedWith
-	}
-	return about
+	return subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), kind: in.Kind}
 }
 
-// isTwoSided reports whether an instruction is one side of a trade whose other side is the same member's.
-func isTwoSided(in *instruction.Instruction) bool {
-	return in.Kind.OneSided() && in.From.Member == in.To.Member
+// A pairing says which of the member's instructions may be a trade's other side.
+type pairing struct {
+	// with is its TxId, if that is known. Otherwise isOpen says that it may be any that fits side, which is zero if the
+	// trade's own terms are not known.
+	with              string
+	isOpen, isMatched bool
+	side              side
 }
 
-func isMatched(step instruction.Outcome) bool {
-	return step != 0 && !step.IsPreliminary() && step != instruction.Unmatched
-}
-
-// advance gives an entry its next outcome, and notes which of the member's own sides have matched each other. The outcomes
-// of a match follow each other directly, as its sides do in a list of open trades.
-func (s *state) advance(e *entry, outcome instruction.Outcome) {
-	in, wasMatched := e.instruction(), isMatched(e.Outcome)
-	first, firstName := s.Entries.rows[s.Progress.HalfMatched], s.Progress.HalfMatched
-	e.Outcome, e.parsed, s.Progress.HalfMatched = outcome, nil, ""
-	switch {
-	case outcome.Ended():
-		e.Message, e.Body = nil, nil
-	case wasMatched || !isMatched(outcome) || !isTwoSided(in):
-	case first != nil && sideOf(first.instruction()) == sideOf(in).other():
-		e.MatchedWith, first.MatchedWith = first.instruction().Ref, in.Ref
-		s.Entries.set(firstName, first)
-	default:
-		s.Progress.HalfMatched = s.nameOf(in.Ref)
-	}
-}
-
-// A precedence has the subjects of the entries that have no receipt yet, and says which later ones must wait for them.
-//
-// Those about the same TxId must, and so must one that an earlier link names, or it could settle alone.
-// A trade between the member's own accounts may have two TxIds, D and R. If the back
-// office instructs D, holds D and instructs R, then R must wait too, or the trade would settle before its hold came.
-// Until it is known which two sides have matched, any two that could are taken for one trade. That may take in many
-// trades, so what could set one free waits only for what would stop it. A hold that comes early frees nothing, and one
-// that waited for other trades might come too late. A cancellation does wait for the other side's instruction, which
-// would otherwise match some other trade. A match is for good, so once it is known, no third side matters.
+// A precedence is given, in order, the subjects of all that has yet to reach the ledger. It says what must wait for them.
 type precedence struct {
-	txIDs map[string]bool
-	// stopped are the refs that have a hold or a cancellation on its way.
-	stopped map[string]bool
-	// Of the trades that may be two-sided, these have a hold or a cancellation on its way, or their instruction.
-	stopping, entering sides
+	state *state
+	// busy are the trades that have anything on its way, and changing those that have more than releases.
+	busy, changing map[string]bool
+	// ahead are those that have something on its way which a hold or a cancellation may not pass.
+	ahead map[string]bool
+	// frees gives the trades that links may let settle when one does, and tied has the linked ones whose pairing is open.
+	frees map[string][]string
+	tied  map[side][]string
+	// Of the trades whose pairing is open, these have their instruction on its way, or a request other than a release.
+	entering, restricting sides
+	// queued has the terms of the instructions in the queue, where they are known.
+	queued map[string]side
 }
 
-func newPrecedence() *precedence {
-	return &precedence{txIDs: map[string]bool{}, stopped: map[string]bool{}, stopping: sides{}, entering: sides{}}
+func newPrecedence(s *state) *precedence {
+	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{},
+		frees: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{}}
+	for id, links := range s.linked {
+		p.link(id, links)
+	}
+	return p
 }
 
-func (p *precedence) add(s subject) {
-	p.txIDs[s.txID], p.txIDs[s.links.With], p.txIDs[s.links.After] = true, true, true
-	switch {
-	case s.twoSided && stops(s.kind):
-		p.stopping[s.side], p.stopped[s.target] = true, true
-	case s.twoSided && s.kind.IsTrade():
-		p.entering[s.side] = true
+func (p *precedence) pairingOf(id string) pairing {
+	switch trade, terms := p.state.Entries.rows[id], p.queued[id]; {
+	case trade == nil:
+		return pairing{isOpen: terms.from.Member == terms.to.Member, side: terms}
+	case trade.Outcome.Ended():
+		return pairing{}
+	case trade.MatchedWith != "":
+		return pairing{with: p.state.nameOf(trade.MatchedWith)}
+	default:
+		return pairing{isOpen: isTwoSided(trade.instruction()), isMatched: isMatched(trade.Outcome), side: sideOf(trade.instruction())}
 	}
 }
 
-func (p *precedence) holdsUp(s subject) bool { return p.txIDs[s.txID] || p.otherSideHoldsUp(s) }
-
-func (p *precedence) otherSideHoldsUp(s subject) bool {
-	switch {
-	case !s.twoSided, s.kind == instruction.Hold:
-		return false
-	case s.matchedWith != "":
-		return s.kind != instruction.Cancel && p.stopped[s.matchedWith]
-	case s.kind == instruction.Cancel:
-		return p.entering.mayMatch(s.side)
+func (p *precedence) link(id string, links instruction.Links) {
+	for _, tie := range [][2]string{{id, links.With}, {links.With, id}, {links.After, id}} {
+		from, to := tie[0], tie[1]
+		if from == "" || to == "" {
+			continue
+		}
+		if pair := p.pairingOf(from); pair.isOpen && pair.side != (side{}) && p.frees[from] == nil {
+			p.tied[pair.side] = append(p.tied[pair.side], from)
+		}
+		p.frees[from] = append(p.frees[from], to)
 	}
-	return p.stopping.mayMatch(s.side)
+}
+
+// add notes something that has yet to reach the ledger. mayBePassed lets its trade's holds and cancellations go first.
+func (p *precedence) add(s subject, mayBePassed bool) {
+	if s.side != (side{}) {
+		p.queued[s.txID] = s.side
+	}
+	p.link(s.txID, s.links)
+	if p.busy[s.txID] = true; !mayBePassed {
+		p.ahead[s.txID] = true
+	}
+	if s.kind == instruction.Release {
+		return
+	}
+	p.changing[s.txID] = true
+	if pair := p.pairingOf(s.txID); pair.isOpen && isRequest(s.kind) {
+		p.restricting[pair.side] = true
+	} else if pair.isOpen {
+		p.entering[pair.side] = true
+	}
+}
+
+// ownTradeHoldsUp reports whether s must wait for something under its own TxId.
+func (p *precedence) ownTradeHoldsUp(s subject) bool {
+	return p.ahead[s.txID] || p.busy[s.txID] && !stops(s.kind)
+}
+
+// othersHoldUp reports whether s must wait for something under another TxId.
+func (p *precedence) othersHoldUp(s subject) bool {
+	if stops(s.kind) {
+		// An unmatched side can't settle while it waits for its other side, which would otherwise match some other trade.
+		pair := p.pairingOf(s.txID)
+		return s.kind == instruction.Cancel && pair.isOpen && !pair.isMatched && pair.side != (side{}) && p.entering.mayMatch(pair.side)
+	}
+	seen := map[string]bool{"": true}
+	for next := []string{s.txID}; len(next) > 0; next = next[1:] {
+		id := next[0]
+		if seen[id] {
+			continue
+		}
+		seen[id] = true
+		// Two releases come to the same in either order, and so do the instructions of a trade's two sides.
+		if id != s.txID && (p.changing[id] || p.busy[id] && s.kind != instruction.Release) {
+			return true
+		}
+		pair := p.pairingOf(id)
+		if next = append(append(next, pair.with), p.frees[id]...); !pair.isOpen || id != s.txID && pair.side == (side{}) {
+			continue
+		}
+		if p.restricting.mayMatch(pair.side) || (id != s.txID || isRequest(s.kind)) && p.entering.mayMatch(pair.side) {
+			return true
+		}
+		next = append(next, p.tied[pair.side.other()]...)
+	}
+	return false
 }

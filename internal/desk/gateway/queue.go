@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
@@ -10,10 +11,12 @@ import (
 
 // A queued is a message that has been claimed, and has yet to be acted on. Its file stays in the inbox until then.
 type queued struct {
-	name string
-	// seen means that the file has been glanced at, which has set txIDs and isInstruction.
-	seen          bool
-	txIDs         []string
+	name   string
+	number uint64
+	// seen means that the file has been glanced at, which has set about and isInstruction.
+	seen bool
+	// about has the subject of an instruction, or that of each request.
+	about         []subject
 	isInstruction bool
 	// parsed is set if the message has been read ahead.
 	parsed *arrival
@@ -27,54 +30,63 @@ type arrival struct {
 	data   []byte
 	// faults are why the message can't be parsed.
 	faults iso20022.Faults
-	// overtakes means that an earlier message, about other TxIds, is still waiting.
-	overtakes bool
 }
 
 // readMessages acts on a turn's worth of the queue, in order. A message may have to wait: for an answer from the network,
-// or for room among the instructions that are on their way. It then holds up only later messages about its own trades.
-// So the gateway reads on through any backlog, to find the holds and cancellations behind it.
+// or for room among the instructions that are on their way. It then holds up only later messages under its own TxId.
+// So the gateway reads on through any backlog, to find the holds and cancellations behind it. Whether what it has read may
+// be sent yet is for precedence to say.
 func (g *Gateway) readMessages() (trouble error) {
 	room := min(maxUnanswered-g.withoutReceipt(), turnSize)
-	others := g.readAhead(room)
-	heldUp, anyWaits := map[string]bool{}, false
+	if len(g.listed) > 0 { // There may be a hold among those.
+		room = 0
+	}
+	g.readAhead(room)
+	var lastEntered uint64 // What has been passed needs no room, since all that fills the room may be waiting for it.
+	for _, e := range g.unanswered {
+		if e.Target == "" {
+			lastEntered = max(lastEntered, e.Number)
+		}
+	}
+	heldUp := map[string]bool{}
 	g.queue = slices.DeleteFunc(g.queue, func(q *queued) (isDone bool) {
-		if room <= 0 && others == 0 {
-			return false
+		err := errWait
+		if room > 0 || !q.isInstruction || q.number < lastEntered {
+			err = g.take(q, heldUp)
 		}
-		if !q.isInstruction {
-			others--
+		if err == nil {
+			g.Waiting.set(q.number, nil)
+			g.read, room = append(g.read, q.name), room-1
+			return true
 		}
-		if (room > 0 || !q.isInstruction) && !slices.ContainsFunc(q.txIDs, func(id string) bool { return heldUp[id] }) {
-			a := g.parse(q)
-			a.overtakes, q.parsed = anyWaits, nil
-			switch err := g.take(*a); {
-			case err == nil:
-				g.Waiting.set(a.number, nil)
-				g.read, room = append(g.read, q.name), room-1
-				return true
-			case !errors.Is(err, errWait):
-				trouble = cmp.Or(trouble, err)
-			}
+		if !errors.Is(err, errWait) {
+			trouble = cmp.Or(trouble, err)
 		}
-		anyWaits = true
-		for _, id := range q.txIDs {
-			heldUp[id] = true
+		for _, s := range g.untaken(q) {
+			heldUp[s.txID] = s.txID != ""
 		}
 		return false
 	})
 	return trouble
 }
 
-// readAhead parses the first messages of the queue, and glances at the new ones behind those, on all cores. It returns how
-// many of the queue's messages are not instructions.
-func (g *Gateway) readAhead(first int) (others int) {
+// untaken gives the subjects in a message that have yet to be acted on, by their places in it.
+func (g *Gateway) untaken(q *queued) iter.Seq2[int, subject] {
+	return func(yield func(int, subject) bool) {
+		for i, s := range q.about {
+			if (q.isInstruction || !slices.Contains(g.Waiting.rows[q.number].Taken, i)) && !yield(i, s) {
+				return
+			}
+		}
+	}
+}
+
+// readAhead parses the first messages of the queue, and glances at the new ones behind those, on all cores.
+func (g *Gateway) readAhead(first int) {
 	var due []func()
 	for i, q := range g.queue {
-		if !q.seen {
-			number, _ := splitName(q.name)
-			g.Progress.Read = max(g.Progress.Read, number)
-			g.Waiting.set(number, &struct{}{})
+		if g.Progress.Read = max(g.Progress.Read, q.number); !q.seen && g.Waiting.rows[q.number] == nil {
+			g.Waiting.set(q.number, &waiting{})
 		}
 		if i < first {
 			due = append(due, func() { q.parsed = g.parse(q) })
@@ -83,12 +95,6 @@ func (g *Gateway) readAhead(first int) (others int) {
 		}
 	}
 	sideBySide(g.start, len(due), func(i int) { due[i]() })
-	for _, q := range g.queue {
-		if !q.isInstruction {
-			others++
-		}
-	}
-	return others
 }
 
 // parseForNextTurn parses the messages that the next turn will take or answer, while this one waits for the disk. It closes
@@ -106,7 +112,7 @@ func (g *Gateway) parseForNextTurn() <-chan struct{} {
 func (g *Gateway) glance(q *queued) {
 	data, _ := g.folders.readClaimed(q.name)
 	if id := iso20022.GlanceAtTxID(data); id != "" {
-		q.seen, q.txIDs, q.isInstruction = true, []string{id}, true
+		q.seen, q.about, q.isInstruction = true, []subject{{txID: id}}, true
 	} else {
 		g.parse(q)
 	}
@@ -124,8 +130,22 @@ func (g *Gateway) parse(q *queued) *arrival {
 		g.Log.Warn("a message can't be read", "error", err)
 		a.faults = faultOf("OTHR", "The file can't be opened. It must be a plain file that the gateway may read.")
 	}
-	q.seen, q.txIDs, q.isInstruction = true, a.TransactionIDs(), a.Kind.IsInstruction()
+	if !q.seen {
+		q.seen, q.about, q.isInstruction = true, a.subjects(), a.Kind.IsInstruction()
+	}
 	return a
+}
+
+func (a *arrival) subjects() (about []subject) {
+	if a.Kind.IsInstruction() {
+		return []subject{{txID: a.TransactionID(), links: a.Links()}}
+	}
+	if a.faults == nil && a.Kind != iso20022.StatementQuery {
+		for target, kind := range a.Targets() {
+			about = append(about, subject{txID: target, kind: kind})
+		}
+	}
+	return about
 }
 
 // claim adds the next messages of the inbox to the queue. A listing is used up before another is made. The longer the
@@ -150,6 +170,7 @@ func (g *Gateway) claim() (err error) {
 
 func (g *Gateway) enqueue(names []string) {
 	for _, name := range names {
-		g.queue = append(g.queue, &queued{name: name})
+		number, _ := splitName(name)
+		g.queue = append(g.queue, &queued{name: name, number: number})
 	}
 }

@@ -39,7 +39,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 		g.report(outcome, e, source)
 	}
 	g.post(outcome, e.Label, source)
-	if own && (stops(in.Kind) || in.Kind == instruction.Release || in.Kind == instruction.Modify) && !r.Outcome.Refused() {
+	if own && isRequest(in.Kind) && !r.Outcome.Refused() {
 		g.noteRequest(in)
 	}
 	e.Held = r.Progress.Held
@@ -68,6 +68,8 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 	e := g.Entries.rows[name]
 	switch {
 	case e != nil && e.Body != nil && e.instruction().SameTerms(in):
+	case e != nil && e.Target != "" && e.instruction().Ref != in.Ref && !e.answered() && !r.Outcome.Refused():
+		g.changeRef(e, in) // The request had got through before it was renewed.
 	case e != nil && e.Body != nil && e.instruction().Ref != in.Ref:
 		return new(entry) // The name is that of a corrected trade, and this is its first try.
 	default:

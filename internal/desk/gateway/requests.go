@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -38,8 +39,35 @@ func (g *Gateway) refOfRequest(a arrival, index int, in *instruction.Instruction
 	if id == "" && in.Kind != instruction.Release {
 		id = fmt.Sprint(g.Progress.ID, " ", a.number)
 	}
-	height := max(g.final.Height+1, g.Progress.Cursor.Height) - 1
-	return g.Signer.OwnRef(instruction.MarkedRef(height, requestName(id, index, in.Target)))
+	return g.Signer.OwnRef(instruction.MarkedRef(g.newestHeight(), requestName(id, index, in.Target)))
+}
+
+func (g *Gateway) newestHeight() uint64 { return max(g.final.Height+1, g.Progress.Cursor.Height) - 1 }
+
+// renew gives a request a ref that can be sent, if its own is another user's, or is so old that it needs an archive. The
+// mark stays, so the ledger acts on only one of the two.
+func (g *Gateway) renew(e *entry) {
+	if e.Target == "" {
+		return
+	}
+	in, s := *e.instruction(), e.sending
+	isOld := s != nil && s.isUndecided() && errors.Is(s.answer.Load().err, client.ErrPruned) && client.MadeUpAt(in.Ref) < g.newestHeight()
+	if instruction.MarkIn(in.Ref) == "" || !isOld && g.Signer.OwnRef(in.Ref) == in.Ref {
+		return
+	}
+	_, marked, _ := strings.Cut(in.Ref, ".")
+	in.Ref = g.Signer.OwnRef(fmt.Sprintf("~%d.%s", g.newestHeight(), marked))
+	g.changeRef(e, &in)
+}
+
+// changeRef has an entry stand for its request under another ref. It keeps its name.
+func (g *Gateway) changeRef(e *entry, in *instruction.Instruction) {
+	name := g.nameOf(e.instruction().Ref)
+	if g.setEntry(name, nil); e.sending != nil {
+		e.sending.cancel()
+	}
+	e.Ref, e.Body, e.decoded, e.sending = in.Ref, in.AppendBody(nil), nil, nil
+	g.setEntry(name, e)
 }
 
 // A target is what is known of the trade that a request names.
@@ -52,7 +80,8 @@ type target struct {
 	mayHaveBeenReleased bool
 }
 
-// findTarget asks the nodes about a trade that has no entry. A hold goes ahead without their answer.
+// findTarget asks the nodes about a trade that has no entry. A hold goes ahead without their answer, unless it is of a market
+// claim: that is named by its payer too.
 func (g *Gateway) findTarget(request *instruction.Instruction) (_ target, trouble error) {
 	if e := g.Entries.rows[request.Target]; e != nil && e.Outcome.Ended() {
 		return target{outcome: e.Outcome}, nil
@@ -64,39 +93,78 @@ func (g *Gateway) findTarget(request *instruction.Instruction) (_ target, troubl
 		return target{outcome: r.Outcome}, nil
 	case r != nil:
 		return target{&r.Instruction, new(iso20022.Message), r.Outcome, true}, nil
-	case request.Kind == instruction.Hold, errors.Is(err, client.ErrPruned): // Nodes forget no ref that is open.
+	case request.Kind == instruction.Hold && !instruction.IsClaimRef(request.Target), errors.Is(err, client.ErrPruned): // Nodes forget no ref that is open.
 		return target{}, nil
 	default:
 		return target{}, err
 	}
 }
 
-func (g *Gateway) takeRequests(a arrival) (trouble error) {
-	requests, trouble := g.desk.ReadRequests(a.Message)
-	targets := make([]target, len(requests))
-	for i := 0; i < len(requests) && trouble == nil; i++ {
-		if requests[i].Faults == nil {
-			targets[i], trouble = g.checkRequest(a, &requests[i])
+// takeRequests acts on each request of a message that need not wait, so that none waits for another's trade.
+func (g *Gateway) takeRequests(a arrival, q *queued, heldUp map[string]bool) (trouble error) {
+	requests, unidentified := g.desk.ReadRequests(a.Message)
+	for i, about := range g.untaken(q) {
+		t, err := target{}, unlessNeedless(unidentified, about.kind)
+		if heldUp[about.txID] {
+			err = errWait
+		} else if err == nil && requests[i].Faults == nil {
+			t, err = g.checkRequest(&requests[i])
 		}
+		if err != nil {
+			heldUp[about.txID], trouble = about.txID != "", cmp.Or(trouble, err)
+			continue
+		}
+		g.takeRequest(a, i, requests[i], t)
+		g.Waiting.set(a.number, &waiting{append(g.Waiting.rows[a.number].Taken, i)})
 	}
-	for i := 0; i < len(requests) && trouble == nil; i++ {
-		g.takeRequest(a, i, requests[i], targets[i])
+	return trouble
+}
+
+// unlessNeedless drops a failure to identify a party that a request only mentions. No request waits for an archive, and a
+// hold doesn't wait at all.
+func unlessNeedless(trouble error, kind instruction.Kind) error {
+	if kind == instruction.Hold || errors.Is(trouble, client.ErrPruned) {
+		return nil
 	}
 	return trouble
 }
 
 // checkRequest holds a request against its trade, and sets its faults.
-func (g *Gateway) checkRequest(a arrival, request *iso20022.Request) (t target, trouble error) {
-	switch t, trouble = g.findTarget(&request.Instruction); {
-	case t.terms == nil:
-	case a.overtakes && isTwoSided(t.terms) && request.Instruction.Kind != instruction.Hold:
-		trouble = errWait
-	case t.source.ForbidsRequests():
-		request.Faults = faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
-	default:
-		request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+func (g *Gateway) checkRequest(request *iso20022.Request) (t target, trouble error) {
+	in := &request.Instruction
+	if t, trouble = g.findTarget(in); t.terms == nil {
+		return t, trouble
 	}
-	return t, trouble
+	isForbidden := t.source.ForbidsRequests()
+	if !isForbidden && in.Kind == instruction.Cancel && isTwoSided(t.terms) {
+		if isForbidden, trouble = g.otherSideForbids(in.Target); trouble != nil {
+			return t, trouble
+		}
+	}
+	if isForbidden {
+		request.Faults = faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
+		return t, nil
+	}
+	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+	return t, unlessNeedless(trouble, in.Kind)
+}
+
+// otherSideForbids reports whether a side has matched one of the member's own that may not be cancelled, since a
+// cancellation would end both. It waits while such a match may be under way.
+func (g *Gateway) otherSideForbids(id string) (_ bool, trouble error) {
+	trade := g.Entries.rows[id]
+	if trade == nil {
+		return false, nil
+	}
+	if other := g.Entries.rows[g.nameOf(trade.MatchedWith)]; other != nil {
+		return other.source().ForbidsRequests(), nil
+	}
+	for _, e := range g.Entries.rows {
+		if !(trade.answered() && e.answered()) && !isMatched(e.Outcome) && sideOf(e.instruction()) == sideOf(trade.instruction()).other() && e.source().ForbidsRequests() {
+			return false, errWait
+		}
+	}
+	return false, nil
 }
 
 func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target) {

@@ -21,6 +21,8 @@ type sending struct {
 	// since is when this process first sent it, and last when it last did. undecided is why the try before failed.
 	since, last time.Time
 	undecided   error
+	// sought is when it was first sent, or last looked for among the open trades.
+	sought time.Time
 }
 
 type answer struct {
@@ -51,22 +53,93 @@ func (s *sending) isUndecided() bool {
 	return a != nil && a.receipt == nil
 }
 
-// send hands the client the committed instructions that it has not been given yet, and those that it has left undecided.
-// Two instructions that are on their way at once may reach the ledger in either order. So an instruction waits for the
-// receipt of any earlier instruction about the same trade: see precedence.
-func (g *Gateway) send(ctx context.Context) {
-	ahead := newPrecedence()
+// chooseWhatToSend returns the entries that the client has not been given, and that need wait no longer: see precedence. It
+// comes before the commit, so that the journal knows which may have left.
+func (g *Gateway) chooseWhatToSend() (due []*entry) {
+	slices.SortFunc(g.unanswered, byMessage)
+	earlier, queue := newPrecedence(g.state), g.queue
+	// stalled are the releases that wait for another trade, by TxId.
+	stalled := map[string][]*entry{}
 	for _, e := range g.unanswered {
-		switch s := e.sending; {
-		case s == nil && !e.answered() && !ahead.holdsUp(g.subjectOf(e)):
-			g.submit(ctx, e, &sending{since: g.now()})
-		case s != nil && s.isUndecided() && g.now().Sub(s.last).Abs() >= retryPause:
-			s.cancel()
-			g.submit(ctx, e, &sending{since: s.since, undecided: s.answer.Load().err})
+		if e.answered() {
+			continue
 		}
+		g.renew(e)
+		queue = g.addQueuedBefore(e, queue, earlier)
+		about, mayBePassed := g.subjectOf(e), false
+		switch {
+		case g.hasArrived(e):
+			continue
+		case e.sending != nil:
+		case earlier.ownTradeHoldsUp(about) || earlier.othersHoldUp(about):
+			// A hold can't pass a release that may have left, which would lift it.
+			mayBePassed = isRequest(about.kind) && (e.Unsent || about.kind != instruction.Release)
+			if about.kind == instruction.Release {
+				stalled[about.txID] = append(stalled[about.txID], e)
+			}
+		default:
+			if about.kind == instruction.Hold {
+				g.overrule(stalled[about.txID])
+				delete(stalled, about.txID)
+			}
+			due, e.Unsent = append(due, e), false
+			g.Entries.set(g.nameOf(e.instruction().Ref), e)
+		}
+		earlier.add(about, mayBePassed)
+	}
+	return due
+}
+
+// addQueuedBefore adds what came before an entry and is still in the queue. It returns the rest of the queue.
+func (g *Gateway) addQueuedBefore(e *entry, queue []*queued, earlier *precedence) []*queued {
+	for ; len(queue) > 0 && queue[0].number <= e.Number; queue = queue[1:] {
+		isItsOwn := queue[0].number == e.Number
+		for place, about := range g.untaken(queue[0]) {
+			if !isItsOwn || place < e.Request {
+				earlier.add(about, false)
+			}
+		}
+		if isItsOwn {
+			break
+		}
+	}
+	return queue
+}
+
+// overrule denies releases that a later hold is about to pass.
+func (g *Gateway) overrule(releases []*entry) {
+	for _, e := range releases {
+		g.reply(e.Label, e.source().Overruled(e.Request))
+		g.withdraw(e)
+	}
+}
+
+// hasArrived reports whether the ledger has an entry's instruction. If nodes have pruned an open trade's steps, no receipt
+// comes until it ends. So they are asked about one that requests are waiting for.
+func (g *Gateway) hasArrived(e *entry) bool {
+	s, in := e.sending, e.instruction()
+	if s.hasReceipt() {
 		// A receipt from before the cursor shows a repeat, which the next turn will refuse.
-		if !e.sending.hasReceipt() || e.sending.answer.Load().receipt.Height < g.Progress.Cursor.Height {
-			ahead.add(g.subjectOf(e))
+		return s.answer.Load().receipt.Height >= g.Progress.Cursor.Height
+	}
+	if s != nil && !e.isOpen && g.requested[g.nameOf(in.Ref)] > 0 && g.now().Sub(s.sought).Abs() >= receiptPatience {
+		r, err := g.newestReceipt(in.Ref)
+		if e.isOpen = r != nil && !r.Outcome.Ended() && r.Height >= g.Progress.Cursor.Height && in.SameTerms(&r.Instruction); !errors.Is(err, errWait) {
+			s.sought = g.now()
+		}
+	}
+	return e.isOpen
+}
+
+// send hands the client the instructions that are due, and again those that it has left undecided.
+func (g *Gateway) send(ctx context.Context, due []*entry) {
+	for _, e := range due {
+		g.submit(ctx, e, &sending{since: g.now(), sought: g.now()})
+	}
+	for _, e := range g.unanswered {
+		if s := e.sending; s != nil && !e.answered() && s.isUndecided() && g.now().Sub(s.last).Abs() >= retryPause {
+			s.cancel()
+			g.submit(ctx, e, &sending{since: s.since, sought: s.sought, undecided: s.answer.Load().err})
 		}
 	}
 }

@@ -20,7 +20,7 @@ type state struct {
 	// TxIDs maps a ref to its trade's TxId, for each entry whose Ref is set.
 	TxIDs table[string, string] `json:",omitzero"`
 	// Waiting are the numbers, up to Progress.Read, of the messages that have yet to be acted on.
-	Waiting table[uint64, struct{}] `json:",omitzero"`
+	Waiting table[uint64, waiting] `json:",omitzero"`
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
 	Alleged table[string, allegement] `json:",omitzero"`
 	// Postings are the movements of bonds since the last day's statement. Queries are the statements that are still to
@@ -32,6 +32,14 @@ type state struct {
 
 	// requested counts, by TxId, the entries of requests.
 	requested map[string]int
+	// linked has, by TxId, the links of the entries that have any.
+	linked map[string]instruction.Links
+}
+
+// A waiting is a message that has yet to be acted on in full.
+type waiting struct {
+	// Taken are the places in it of the requests that have been.
+	Taken []int `json:",omitzero"`
 }
 
 type progress struct {
@@ -66,6 +74,9 @@ type allegement struct {
 // An entry is one of the member's instructions.
 type entry struct {
 	Serial uint64
+	// Number is that of its message. Unsent means that it is known never to have left the gateway.
+	Number uint64 `json:",omitzero"`
+	Unsent bool   `json:",omitzero"`
 	// Label is the name of the file that held the message, and Message its contents. Request is the index of this
 	// request within the message. Body is the encoded instruction. Message is nil if the instruction was sent without
 	// the gateway. Message and Body are dropped once the instruction has ended.
@@ -73,7 +84,7 @@ type entry struct {
 	Message []byte `json:",omitzero"`
 	Request int    `json:",omitzero"`
 	Body    []byte `json:",omitzero"`
-	// Ref is a trade's ref in the ledger, if that is not its TxId. Only a corrected trade from format 1 has one.
+	// Ref is its ref in the ledger, if that is not its name: for a renewed request, or a corrected trade from format 1.
 	Ref string `json:",omitzero"`
 	// Outcome is the instruction's latest outcome.
 	Outcome instruction.Outcome
@@ -93,6 +104,8 @@ type entry struct {
 	sending   *sending
 	parsed    *iso20022.Message
 	withdrawn bool
+	// isOpen is set if the nodes list the trade as open, though it has had no receipt.
+	isOpen bool
 }
 
 func (e *entry) answered() bool { return e.Outcome != 0 || e.withdrawn }
@@ -124,26 +137,34 @@ func (s *state) nameOf(ref string) string {
 	return ref
 }
 
-// setEntry replaces or deletes an entry, and keeps TxIDs and the counts of requests in step.
+// setEntry replaces or deletes an entry, and keeps TxIDs, requested and linked in step.
 func (s *state) setEntry(name string, e *entry) {
 	if old := s.Entries.rows[name]; old != nil {
 		s.TxIDs.set(old.Ref, nil)
+		delete(s.linked, name)
 		if s.requested[old.Target]--; s.requested[old.Target] == 0 {
 			delete(s.requested, old.Target)
 		}
 	}
 	if e != nil {
-		if s.requested[e.Target]++; e.Ref != "" {
+		if s.index(name, e); e.Ref != "" {
 			s.TxIDs.set(e.Ref, &name)
 		}
 	}
 	s.Entries.set(name, e)
 }
 
-func (s *state) countRequests() {
-	s.requested = map[string]int{}
-	for _, e := range s.Entries.rows {
-		s.requested[e.Target]++
+func (s *state) index(name string, e *entry) {
+	s.requested[e.Target]++
+	if links := e.instruction().Schedule.Links; links.With != "" || links.After != "" {
+		s.linked[name] = links
+	}
+}
+
+func (s *state) indexEntries() {
+	s.requested, s.linked = map[string]int{}, map[string]instruction.Links{}
+	for name, e := range s.Entries.rows {
+		s.index(name, e)
 	}
 }
 
@@ -165,8 +186,16 @@ func (s *state) nextSerial() uint64 {
 
 func (s *state) unanswered() []*entry {
 	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.Entries.rows)), (*entry).answered)
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.Serial, b.Serial) })
+	slices.SortFunc(entries, byMessage)
 	return entries
+}
+
+// byMessage orders entries as the back office has. Those that were saved without a Number come first.
+func byMessage(a, b *entry) int {
+	if a.Number == 0 && b.Number == 0 {
+		return cmp.Compare(a.Serial, b.Serial)
+	}
+	return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Request, b.Request))
 }
 
 // changeLog is what the journal needs of a table.

@@ -39,6 +39,9 @@ type query struct {
 type drawing struct {
 	started bool
 	result  atomic.Pointer[drawn]
+	// period is what queries are answered from, and shown has the accounts that have been sought in it.
+	period *iso20022.Period
+	shown  map[string]bool
 }
 
 type drawn struct {
@@ -106,19 +109,24 @@ func (g *Gateway) writeStatements() {
 	}
 }
 
-// answerQueries reports whether it has finished with the positions.
+// answerQueries answers a turn's worth, so that no hold waits for the rest. It reports whether it has finished with the
+// positions.
 func (g *Gateway) answerQueries(proven *receipt.Statement) (finished bool) {
-	finished = true
+	finished, answered := true, 0
 	for _, serial := range g.Queries.keys() {
 		switch owed := g.Queries.rows[serial]; {
 		case owed.AtLeast > proven.Height:
 			continue
+		case answered == maxAnswered || answered > 0 && len(g.replies) >= turnSize:
+			return false
 		case owed.Message == nil:
 			g.closeDays(owed.Clock, proven)
+			g.drawing.period = nil
 		case !g.answerQuery(owed, proven):
 			finished = false
 			continue
 		}
+		answered++
 		g.Queries.set(serial, nil)
 	}
 	return finished
@@ -159,8 +167,14 @@ func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) 
 func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) bool {
 	source, _ := iso20022.Parse(owed.Message)
 	wanted, _, _ := g.desk.ReadQuery(source)
-	period := g.periodUntil(int64(proven.Time), strconv.FormatUint(proven.Height, 10), proven)
-	exists, err := period.Shows(wanted.Account), error(nil)
+	d := &g.drawing
+	if d.period == nil {
+		d.period, d.shown = g.periodUntil(int64(proven.Time), strconv.FormatUint(proven.Height, 10), proven), map[string]bool{}
+	}
+	if _, sought := d.shown[wanted.Account]; !sought {
+		d.shown[wanted.Account] = d.period.Shows(wanted.Account)
+	}
+	period, exists, err := d.period, d.shown[wanted.Account], error(nil)
 	if !exists && wanted.Account != "" {
 		exists, err = g.openings.answer(g, wanted.Account, func(ctx context.Context, account string) (bool, error) {
 			ctx, cancel := context.WithTimeout(ctx, maxSilence) // Other statements wait. A later query reads on from here.

@@ -49,6 +49,11 @@ func (m *Message) Answer(request int, outcome, target instruction.Outcome) Reply
 	return m.adviseRequest(request, m.statusOfRequest(outcome, target))
 }
 
+// Overruled returns the reply to a release that was never sent, since a later hold had to pass it.
+func (m *Message) Overruled(request int) Reply {
+	return m.adviseRequest(request, reasons("Dnd", Fault{"OTHR", "A later hold has withdrawn the release, which was waiting for an earlier message about another TxId."}))
+}
+
 // RepeatsRequest is the fault of a request that has been acted on before.
 var RepeatsRequest = Fault{"REFE", "This repeats an earlier request, which is unaffected. If it is new, give it a header with a new BizMsgIdr."}
 

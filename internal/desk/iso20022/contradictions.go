@@ -56,8 +56,20 @@ func (c comparison) compareText(code, field, given string, agreeing ...string) {
 	}
 }
 
+// namesOf returns the ids by which messages name an account. An instruction names a pledge account by the one that it is
+// pledged from.
+func namesOf(account instruction.Account) []string {
+	if source, _, isPledge := account.Pledge(); isPledge {
+		return []string{source.ID, account.ID}
+	}
+	return []string{account.ID}
+}
+
 func (c comparison) compareAccount(holder *element) {
 	in, id, own := c.named.in, accountOf(holder), c.named.ownSide()
+	if in.Kind == instruction.EndPledge { // The taker's instruction names the account that the bonds go to.
+		own = instruction.BothSides
+	}
 	if namesAccount(holder) && !(own&instruction.FromSide != 0 && id == in.From.ID || own&instruction.ToSide != 0 && id == in.To.ID) {
 		c.differs("SAFE", "SfkpgAcct", pick(c.named.receives, in.To.ID, in.From.ID))
 	}
@@ -112,7 +124,7 @@ func (c comparison) comparePayment(payment *element) {
 	if amount == nil || in.Amount == 0 {
 		return
 	}
-	if units, err := instruction.ParseAmount(in.Currency, amount.text); err != nil || amount.currency != in.Currency || units != in.Amount {
+	if units, valid := cashIn(amount); !valid || amount.currency != in.Currency || units != in.Amount {
 		c.differs("OTHR", "SttlmAmt", in.Currency+" "+instruction.FormatAmount(in.Currency, in.Amount))
 	}
 	c.compareText("OTHR", "CdtDbtInd", payment.textAt("CdtDbtInd"), cashDirection(c.named.receives))
@@ -126,9 +138,9 @@ func (c comparison) compareParties(of side, first, second *element) {
 		account, client = in.To, in.Schedule.Matching.ToClient
 	}
 	switch meant := c.membersMeant(first); {
-	case first == nil:
+	case first == nil, len(meant) == 0 && c.err != nil:
 	case slices.ContainsFunc(meant, func(p Party) bool { return p.Member == account.Member }):
-		c.compareText("SAFE", first.name+"/SfkpgAcct", accountOf(first), account.ID)
+		c.compareText("SAFE", first.name+"/SfkpgAcct", accountOf(first), namesOf(account)...)
 	case len(meant) > 0 || account.Member != c.Owner.Member:
 		c.differs("OTHR", first.name, c.partyNumbered(account.Member))
 	case bicOf(first) != "" && !sameInstitution(bicOf(first), c.Owner.BIC):

@@ -158,13 +158,27 @@ func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*eleme
 			open[last].children = append(open[last].children, child)
 			open, texts = append(open, child), append(texts, nil)
 		case xml.EndElement:
-			open[last].text = strings.Trim(string(texts[last]), " \t\r\n")
+			open[last].text = open[last].valueOf(string(texts[last]))
 			if isEnough(open[last-1], open[last]) {
 				return open[0], nil
 			}
 			open, texts = open[:last], texts[:last]
 		}
 	}
+}
+
+// identifiers are the elements that name a trade or an account. A space at either end is part of such a name.
+var identifiers = []string{"TxId", "AcctOwnrTxId", "SctiesSttlmTxId", "IntraPosMvmntId", "EndToEndId", "CmonId", "Id"}
+
+// valueOf returns an element's text without the white space that is only layout. Around an identifier, that is so only if
+// it stands on a line of its own.
+func (e *element) valueOf(text string) string {
+	trimmed := strings.Trim(text, " \t\r\n")
+	before, after, _ := strings.Cut(text, trimmed)
+	if trimmed == "" || !slices.Contains(identifiers, e.name) || strings.Contains(before, "\n") && strings.Contains(after, "\n") {
+		return trimmed
+	}
+	return text
 }
 
 func newElement(start xml.StartElement) *element {

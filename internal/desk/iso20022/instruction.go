@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -19,8 +20,12 @@ func (m *Message) TransactionID() string {
 	return id
 }
 
-// GlanceAtTxID returns the TxId of what starts as a sese.023, and reads no further. For any other file it returns "".
+// GlanceAtTxID returns the TxId of what starts as a sese.023, and reads no further. For any other file it returns "", as
+// it does for one that may be linked to other TxIds.
 func GlanceAtTxID(data []byte) (id string) {
+	if bytes.Contains(data, []byte("Lnkgs")) {
+		return ""
+	}
 	_, _ = parseUntil(data, func(parent, ended *element) bool {
 		if parent.name == definitions[SettlementInstruction].root && ended.name == "TxId" {
 			id = ended.text
@@ -131,7 +136,7 @@ func (r *reader) readSecurities() {
 		return
 	}
 	units, valid := r.unitsOf(quantity, r.in.ISIN)
-	if !valid {
+	if !valid || units == 0 {
 		least := instruction.FormatDecimal(1, r.decimalsOf(quantity, r.in.ISIN))
 		r.fail("DQUA", "The quantity %.24s must be above zero, of at most 18 digits, and a multiple of %s.", quantity.text, least)
 	}
@@ -149,13 +154,12 @@ func (d *Desk) decimalsOf(quantity *element, isin string) int {
 	return d.FaceDecimals[isin]
 }
 
-// unitsOf returns a quantity of a bond in the ledger's units. It is valid only above zero.
+// unitsOf returns a quantity of a bond in the ledger's units.
 func (d *Desk) unitsOf(quantity *element, isin string) (units uint64, valid bool) {
 	if !isQuantity(quantity) {
 		return 0, false
 	}
-	units, valid = instruction.ParseDecimal(quantity.text, d.decimalsOf(quantity, isin))
-	return units, valid && units > 0
+	return instruction.ParseDecimal(quantity.text, d.decimalsOf(quantity, isin))
 }
 
 // readPayment reads the currency and the amount. It ignores the amount of a free delivery, which is only information,
@@ -172,8 +176,8 @@ func (r *reader) readPayment() {
 		r.fail("NCRR", "The settlement currency must be three capital letters.")
 		return
 	}
-	units, err := instruction.ParseAmount(amount.currency, amount.text)
-	if err != nil || units == 0 {
+	units, valid := cashIn(amount)
+	if !valid || units == 0 {
 		r.fail("DMON", "The amount %.24s must be above zero, of at most 18 digits, and a multiple of %s %s.",
 			amount.text, amount.currency, instruction.FormatAmount(amount.currency, 1))
 	}
@@ -181,6 +185,11 @@ func (r *reader) readPayment() {
 		r.fail("DMON", "CdtDbtInd must be %s, since the cash always moves against the securities.", cashDirection(r.receives))
 	}
 	r.in.Currency, r.in.Amount = amount.currency, units
+}
+
+// cashIn returns an amount in its currency's units. It is an xs:decimal, so zeros at its end mean nothing.
+func cashIn(amount *element) (units uint64, valid bool) {
+	return instruction.ParseDecimal(amount.text, instruction.Decimals(amount.currency))
 }
 
 func cashDirection(receives bool) string { return pick(receives, "DBIT", "CRDT") }

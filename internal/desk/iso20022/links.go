@@ -10,6 +10,19 @@ func linkedID(link *element) string {
 	return link.textAt("Ref/SctiesSttlmTxId", "Ref/IntraPosMvmntId")
 }
 
+// Links returns the TxIds that an instruction is linked to, without checking them.
+func (m *Message) Links() (links instruction.Links) {
+	for _, link := range m.body.all("Lnkgs") {
+		switch link.textAt("PrcgPos/Cd") {
+		case "WITH":
+			links.With = linkedID(link)
+		case "AFTE":
+			links.After = linkedID(link)
+		}
+	}
+	return links
+}
+
 func (r *reader) readLinks() {
 	links := &r.in.Schedule.Links
 	for _, link := range r.body.all("Lnkgs") {

@@ -37,8 +37,8 @@ func (r *reader) readPledging() {
 	if body.has("AcctOwnr") {
 		owner = r.memberNamed(body.at("AcctOwnr"), "SAFE", "AcctOwnr")
 	}
-	if id := details.textAt("SctiesSubBalId/Id"); id != "" {
-		taker = r.memberNamed(group("", group("PrtryId", leaf("Id", id), leaf("Issr", memberScheme))), "ICAG", "SctiesSubBalId/Id")
+	if id := details.at("SctiesSubBalId"); id.textAt("Id") != "" {
+		taker = r.memberNamed(group("", asProprietary(id)), "ICAG", "SctiesSubBalId/Id")
 	}
 	source := instruction.Account{Member: owner.Member, ID: accountOf(body)}
 	switch from, to := details.textAt("BalFr/Tp/Cd"), details.textAt("BalTo/Tp/Cd"); {
@@ -52,10 +52,16 @@ func (r *reader) readPledging() {
 	r.checkPledgeAccount(source, taker.Member)
 }
 
+// asProprietary returns an id whose issuer is optional as a PrtryId. It is this depository's if it names no issuer or scheme.
+func asProprietary(id *element) *element {
+	issuer := cmp.Or(id.textAt("Issr", "SchmeNm/Cd", "SchmeNm/Prtry"), memberScheme)
+	return group("PrtryId", leaf("Id", id.textAt("Id")), leaf("Issr", issuer))
+}
+
 func (r *reader) memberNamed(party *element, code, field string) Party {
 	found, isMember := r.find(party)
 	if !isMember {
-		r.fail(code, "%s must be a member's BIC or number.", field)
+		r.fail(code, "%s must be a member's BIC, or its number with no other issuer than %s.", field, memberScheme)
 	}
 	return found
 }

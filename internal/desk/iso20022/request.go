@@ -1,6 +1,8 @@
 package iso20022
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -60,25 +62,28 @@ func targetOf(details *element) string {
 	return details.textAt("AcctOwnrTxId/SctiesSttlmTxId/TxId", "AcctOwnrTxId/SctiesFincgTxId/TxId", "AcctOwnrTxId/IntraPosMvmntId", "AcctOwnrTxId/OthrTxId/Id", "Ref/AcctOwnrTxId")
 }
 
-// TransactionIDs returns the TxId of each trade that a message is about, or is linked to.
-func (m *Message) TransactionIDs() []string {
-	ids := []string{m.TransactionID()}
-	for _, details := range m.requestDetails() {
-		ids = append(ids, targetOf(details))
+// Targets gives the TxId and the kind of each request in a sese.020 or a sese.030, without checking them.
+func (m *Message) Targets() iter.Seq2[string, instruction.Kind] {
+	return func(yield func(string, instruction.Kind) bool) {
+		for _, details := range m.requestDetails() {
+			r := &reader{in: instruction.Instruction{Kind: instruction.Cancel}}
+			if m.Kind == ModificationRequest {
+				r.readModification(details)
+			}
+			if !yield(targetOf(details), r.in.Kind) {
+				return
+			}
+		}
 	}
-	for _, link := range m.body.all("Lnkgs") {
-		ids = append(ids, linkedID(link))
-	}
-	return slices.DeleteFunc(ids, func(id string) bool { return id == "" || id == noReference })
 }
 
 // partFor returns a sese.030 without what concerns only its other requests. An addition counts for every request, unless
 // it names the trade of one.
 func (m *Message) partFor(details *element) *element {
-	part, targets := *m.body, m.TransactionIDs()
+	part, targets := *m.body, maps.Collect(m.Targets())
 	part.children = slices.DeleteFunc(slices.Clone(part.children), func(child *element) bool {
 		named := child.textAt("AcctOwnrTxId")
-		return child.name == "ReqDtls" && child != details || child.name == "AddtlInf" && named != targetOf(details) && slices.Contains(targets, named)
+		return child.name == "ReqDtls" && child != details || child.name == "AddtlInf" && named != targetOf(details) && named != "" && named != noReference && targets[named] != 0
 	})
 	return &part
 }

@@ -21,8 +21,8 @@ func (r *reader) readWithdrawal() {
 		r.fail("CASH", "The agent pays only the account that it knows for you, and the gateway has not been told that CdtrAcct is that.")
 	}
 	amount := cmp.Or(transfer.at("TrfdAmt/AmtWthCcy"), new(element))
-	units, err := instruction.ParseAmount(amount.currency, amount.text)
-	if err != nil || units == 0 || instruction.CheckCurrency(amount.currency) != nil {
+	units, valid := cashIn(amount)
+	if !valid || units == 0 || instruction.CheckCurrency(amount.currency) != nil {
 		r.fail("DMON", "TrfdAmt/AmtWthCcy must be above zero, and have no more decimals than its currency.")
 	}
 	for _, path := range []string{"DbtrAcct/Ccy", "CdtrAcct/Ccy"} {
@@ -39,7 +39,7 @@ func (r *reader) readWithdrawal() {
 
 // asParty returns a financial institution as a settlement message would name it.
 func asParty(institution *element) *element {
-	number := group("PrtryId", leaf("Id", institution.textAt("FinInstnId/Othr/Id")), leaf("Issr", memberScheme))
+	number := asProprietary(institution.at("FinInstnId/Othr"))
 	return group("Pty/Id", cmp.Or(leaf("AnyBIC", institution.textAt("FinInstnId/BICFI")), number))
 }
 

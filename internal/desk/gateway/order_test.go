@@ -1,0 +1,227 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const (
+	toHold, toRelease = "<HldInd><Ind>true</Ind></HldInd>", "<HldInd><Ind>false</Ind></HldInd>"
+	toHurry           = "<Prty><Nmrc>0001</Nmrc></Prty>"
+)
+
+var onHold = []string{"<Ind>false", "<Ind>true"}
+
+// requests returns a sese.030 with a request for each pair of a TxId and a change.
+func (o *office) requests(id string, pairs ...string) []byte {
+	details := ""
+	for i := 0; i < len(pairs); i += 2 {
+		details += "<ReqDtls><Ref><AcctOwnrTxId>" + pairs[i] + "</AcctOwnrTxId></Ref>" + pairs[i+1] + "</ReqDtls>"
+	}
+	return o.request(hold, "", append(withID(id), "<ReqDtls>.*</ReqDtls>", details)...)
+}
+
+func (o *office) expectOnLedger(ref string, want instruction.Outcome) {
+	o.Helper()
+	if r := o.useOf(1, ref); r == nil || r.Outcome != want {
+		o.Fatalf("%q is not '%v', and the replies are\n%s", ref, want, o.summary())
+	}
+}
+
+// sendBacklog sends more instructions than some turns take, under names that begin with m.
+func (o *office) sendBacklog(turns int) {
+	spoilt := o.sale("SPOILT", "500.00", "0")
+	for i := range turns * turnSize {
+		o.send(fmt.Sprintf("m%04d", i), spoilt)
+	}
+}
+
+func TestAReleaseDoesNotOvertakeALinkedInstructionInABacklog(t *testing.T) {
+	o := inMemory(t)
+	o.offer(o.purchase("P", 500))
+	o.sendAndSettle("a", o.sale("OLD", onHold...))
+	o.sendBacklog(2)
+	o.send("n", o.sale("NEW", linked("WITH", "OLD")...))
+	o.sendAndSettle("o", o.release("OLD"))
+	o.expectOnLedger("OLD", instruction.AwaitingLink)
+}
+
+func TestAReleaseDoesNotOvertakeTheHoldOfATradeThatIsLinkedThroughAnother(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", messagetest.Change(t, o.delivery("A"), onHold...))
+	o.sendAndSettle("b", messagetest.Change(t, o.delivery("B"), linked("WITH", "A")...))
+	o.sendAndSettle("c", messagetest.Change(t, o.delivery("C"), linked("AFTE", "B")...))
+	o.sendAndSettle("d", o.requests("1", "C", toHurry, "C", toHold, "A", toRelease))
+	o.expectOnLedger("B", instruction.Settled)
+	o.expectOnLedger("C", instruction.OnHold)
+}
+
+func TestASecondSideDoesNotOvertakeAModificationOfTheFirst(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("false")
+	o.send("a", messagetest.Change(t, deliver, "500.00", "3000", "NPAR", "PART"))
+	o.send("b", o.requests("1", "D", "<PrtlSttlmInd>NPAR</PrtlSttlmInd>"))
+	o.sendAndSettle("c", messagetest.Change(t, receive, "500.00", "3000", "NPAR", "PART"))
+	if got := o.summary(); strings.Contains(got, "sese.025") || !strings.Contains(got, "LACK") {
+		t.Error(got)
+	}
+}
+
+func TestAStopPassesAllThatWaitsForALinkedTrade(t *testing.T) {
+	for _, position := range []string{"WITH", "AFTE"} {
+		o := inMemory(t)
+		o.sendAndSettle("a", o.sale("S"))
+		o.needArchive = []string{"STUCK"}
+		o.send("b", o.sale("STUCK", append(linked(position, "S"), "500.00", "7")...))
+		o.send("c", o.requests("1", "S", toHurry, "S", toRelease))
+		o.run(3)
+		o.restart()
+		o.send("d", o.request(hold, "S"))
+		o.run(3)
+		o.expectLast("sese.031.c Dnd OTHR\nsese.024.a CMIS PREA\nsese.031.d Cmpltd")
+		o.send("e", o.request(cancel, "S"))
+		o.run(3)
+		o.expectOnLedger("S", instruction.Cancelled)
+	}
+}
+
+func TestAHoldDoesNotWaitForAnotherRequestOfItsMessage(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	o.gateway.Network = slowDirectory{o.network}
+	o.send("b", o.sale("LATER", "M002", "NEWC"))
+	o.send("c", o.requests("1", "LATER", toHold, "S", toHold))
+	o.run(3)
+	o.expectLast("sese.031.c Cmpltd")
+	o.restart()
+	o.settle()
+	o.expectLast("sese.031.c Cmpltd\nsese.024.b ICAG\nsese.031.c NRGN")
+}
+
+func TestACancellationBetweenOwnAccountsDoesNotWaitForAnotherTrade(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("true")
+	o.instructOwnSides([]string{"D", "R"}, deliver, receive)
+	o.gateway.Network = slowDirectory{o.network}
+	o.send("a", o.sale("LATER", "M002", "NEWC"))
+	o.send("b", o.request(cancel, "D", "APMT", "FREE"))
+	o.run(3)
+	o.expectOnLedger("D", instruction.Cancelled)
+}
+
+func TestAHoldDoesNotWaitForQueries(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	for i := range 40 {
+		o.send(fmt.Sprint("q", i), messagetest.Example(t, "query.semt.021.xml"))
+	}
+	o.run(2)
+	o.sendAndSettle("z", o.request(hold, "S"))
+	if before, after, _ := strings.Cut(o.summary(), "sese.031.z Cmpltd"); strings.Count(after, "semt.002") < 20 || strings.Count(before+after, "semt.002") != 40 {
+		t.Error(o.summary())
+	}
+}
+
+// A prefixed is a network that takes no made-up ref of another user's.
+type prefixed struct {
+	*network
+	user instruction.Signer
+}
+
+func (n prefixed) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
+	if n.user.OwnRef(in.Ref) != in.Ref {
+		return &client.UndecidedError{Field: "ref"}
+	}
+	return n.network.SubmitForFirst(ctx, in, done)
+}
+
+func TestAHoldThatWasTakenUnderAnOldKeyIsAnsweredUnderTheNew(t *testing.T) {
+	for _, oldKeysFault := range []error{instruction.ErrCannotSign, nil} {
+		o := inMemory(t)
+		o.sendAndSettle("a", o.sale("S"))
+		o.turnAway = oldKeysFault
+		o.send("b", o.request(hold, "S"))
+		o.run(2)
+		o.turnAway, o.feedIsDown = nil, true
+		o.restart()
+		o.gateway.Signer.KeyVersion = ledgertest.Key(9, 0).UserNumber()
+		o.gateway.Network = prefixed{o.network, o.gateway.Signer}
+		o.run(2)
+		o.feedIsDown = false
+		o.settle()
+		o.expect("sese.024.a CMIS\nsese.024.a CMIS PREA\nsese.031.b Cmpltd")
+	}
+}
+
+// A prunedSteps is a network that has no history, and no receipt of any trade that is open.
+type prunedSteps struct{ *network }
+
+func (prunedSteps) Feed(context.Context, instruction.Signer, client.FeedRequest, func(*receipt.FeedPage) error) error {
+	return client.ErrPruned
+}
+
+func (prunedSteps) Status(context.Context, instruction.Signer, string) (client.Status, error) {
+	return client.Status{Stage: v1.Stage_STAGE_OPEN}, nil
+}
+
+func (n prunedSteps) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
+	if in.Kind.IsTrade() {
+		return nil
+	}
+	return n.network.SubmitForFirst(ctx, in, done)
+}
+
+func TestATradeWhoseStepsArePrunedCanBeStopped(t *testing.T) {
+	for name, mishap := range map[string]func(*office){
+		"an absence": (*office).restart,
+		"a replay":   func(o *office) { o.replayFrom = o.network.file.Calendar().DateAt(o.now.UnixMilli()); o.loseState() },
+	} {
+		t.Run("after "+name, func(t *testing.T) {
+			o := inMemory(t)
+			o.send("a", o.sale("S"))
+			o.run(2)
+			o.step()
+			mishap(o)
+			o.gateway.Network = prunedSteps{o.network}
+			o.send("b", o.request(cancel, "S"))
+			o.run(6)
+			o.expectOnLedger("S", instruction.Cancelled)
+		})
+	}
+}
+
+func TestWhatNeedsAnArchiveWaitsForOne(t *testing.T) {
+	o := inMemory(t)
+	o.offer(instruction.Instruction{Kind: instruction.Admit, Ref: "A", By: 0, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "NEWCZZ22XXX"}, 3)
+	o.sendAndSettle("a", o.delivery("A"))
+	o.offer(instruction.Instruction{Kind: instruction.Open, Ref: "O", To: instruction.Account{Member: 9, ID: "1"}})
+	o.gateway.Network, o.needArchive = prunedAdmissions{o.network}, []string{"A"}
+	o.send("b", messagetest.Change(t, o.delivery("B"), linked("AFTE", "A")...))
+	o.send("c", o.sale("C", "M002", "NEWC"))
+	o.run(4)
+	o.gateway.Network, o.needArchive = o.network, nil
+	o.settle()
+	o.expectOnLedger("B", instruction.Settled)
+	o.expectOnLedger("C", instruction.Unmatched)
+}
+
+func TestAnInstructionMayComeAfterATradeThatHasJustBeenReleased(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", messagetest.Change(t, o.delivery("A"), onHold...))
+	o.send("b", o.release("A"))
+	o.send("c", messagetest.Change(t, o.delivery("B"), linked("AFTE", "A")...))
+	o.needArchive = []string{"B"} // So the release comes first.
+	o.run(3)
+	o.needArchive = nil
+	o.settle()
+	o.expectOnLedger("B", instruction.Settled)
+}

@@ -1,0 +1,16 @@
+# The order of a gateway's messages
+
+Instructions that are on their way together reach the ledger in any order. The gateway had one rule for its queue and another for what it had taken, patched in bugs 128, 137, 156, 163, 252 and 276. Bugs 448 to 450 showed both too weak for releases, and too strong for holds.
+
+Now one rule, in `precedence.go`, sees the queue and the entries together, in the order of their messages. What could let a trade settle waits for all earlier messages about any trade that could settle through it. What stops a trade waits only for that trade's own.
+
+These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| One message in each block | 30,000 instructions would take 17 hours at 2 s. |
+| One line for all trades that links join | 1,000 instructions `AFTE` one trade would take 1,000 blocks. So `AFTE` is followed one way only. |
+| A hold always follows its trade's requests | A needless release may wait for a stuck linked trade, and the hold with it. |
+| A hold passes a release, which is sent later | The release would lift it. So it is denied, which is true only if it never left: the journal records that. |
+
+Trades that only compete, for the same bonds or for the same counterparty's side, are not ordered.
