@@ -6,6 +6,6 @@ An independent model-run test of the desks' commands found it. Behind 200 querie
 
 **Fix.** A turn answers four queries, and takes no new instruction until all listed files are claimed.
 
-**Cost.** A very large batch starts later. Every file before a hold must still be opened, and only the queries have a test here.
+**Cost.** A very large batch starts later. Only the queries are mended. Every file before a hold must still be opened, and behind 100,000 it still took 9 s on three cores.
 
 **Test.** `TestAHoldDoesNotWaitForQueries`.

@@ -116,7 +116,7 @@ var mutants = []mutant{
 		`g.Entries.rows[a.TransactionID()]`, `g.Entries.rows[""]`, []string{gateway}},
 	{"a gateway that has lost its journal starts afresh", gateway + "/gateway.go",
 		`err = g.folders.checkCounts(g.Progress)`, `err = nil`, []string{gateway}},
-	{"a hold waits behind a message about another trade", gateway + "/queue.go",
+	{"a hold waits behind a message about another trade", gateway + "/requests.go",
 		`if heldUp[about.txID] {`, `if len(heldUp) > 0 {`, []string{gateway}},
 	{"a restart loses a message that was overtaken", gateway + "/gateway.go",
 		` && g.Waiting.rows[number] == nil`, ``, []string{gateway}},
