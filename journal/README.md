@@ -437,6 +437,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [421](bugs/bug-421-migration-took-heights-back.md) | a migration lowered the final height | mended |
 | [425](bugs/bug-425-restart-pruned-spared-blocks.md) | after a restart, relays pruned blocks that the archive had yet to fetch | mended |
 | [426](bugs/bug-426-healthy-before-the-bucket-was-mended.md) | an archive was `healthy` before its bucket was mended, and a restart deleted the only copy | mended |
+| [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
+| [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
+| [450](bugs/bug-450-a-hold-waits-for-another-trade.md) | a hold waits for another trade | mended |
+| [451](bugs/bug-451-queries-delay-a-hold.md) | queries delay a hold | **open** |
+| [452](bugs/bug-452-a-hold-is-never-sent.md) | a hold is never sent | mended |
+| [453](bugs/bug-453-an-open-trade-is-denied-after-a-replay.md) | an open trade is denied after a replay | **open** |
+| [454](bugs/bug-454-good-instructions-are-rejected.md) | good instructions are rejected | **open** |
+| [455](bugs/bug-455-true-requests-are-called-contradictory.md) | true requests are called contradictory | mended |
+| [456](bugs/bug-456-a-pledge-goes-to-the-wrong-member.md) | a pledge goes to the wrong member | mended |
+| [457](bugs/bug-457-a-ref-is-trimmed.md) | a ref is trimmed | mended |
+| [459](bugs/bug-459-a-fixed-trade-is-cancelled-by-its-other-side.md) | a fixed trade is cancelled by its other side | mended |
+| [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
 
 | What no design can mend | |
 |---|---|
