@@ -239,7 +239,7 @@ func (c *council) meddle(random *rand.Rand, earlier []instruction.Instruction) i
 	case choice < 12:
 		return c.approved(c.operators(2+random.Uint32N(2), []uint64{0, 1, 3, 2}[:3+random.IntN(2)]...), approvers...)
 	case choice < 14 || len(earlier) == 0:
-		return c.approved(&epoch.Upgrade{Version: 2, Parameters: genesis.DefaultParameters()}, approvers...)
+		return c.approved(&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, approvers...)
 	}
 	return c.copied(earlier[len(earlier)-1-random.IntN(min(len(earlier), 3))], approvers...)
 }

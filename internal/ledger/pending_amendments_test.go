@@ -109,7 +109,7 @@ func (c *council) setStake(validator stake.Index, amount uint64) instruction.Ins
 }
 
 func (c *council) upgrade() instruction.Instruction {
-	return c.approved(&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, 0, 3)
+	return c.approved(&epoch.Upgrade{Version: 4, Parameters: genesis.DefaultParameters()}, 0, 3)
 }
 
 func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instruction {
@@ -345,7 +345,7 @@ func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
 	c.idle(amendments.FullTurn - 1)
 	c.complete()
-	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 3 {
+	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 4 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
 	}
 }
@@ -599,9 +599,9 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 func TestAnUpgradeThatWasMadeWithoutKnowingOfAnotherCannotUndoIt(t *testing.T) {
 	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
 	changed.Uplinks--
-	first, drafted := c.approved(&epoch.Upgrade{Version: 2, Parameters: changed}, 0, 3), c.upgrade()
+	first, drafted := c.approved(&epoch.Upgrade{Version: 3, Parameters: changed}, 0, 3), c.upgrade()
 	c.expect(instruction.Settled, first)
 	c.run(Block{Starts: c.Membership().Succession().Change.Number})
 	c.expect(instruction.AmendmentRefused, drafted)
-	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 3, Parameters: changed}, 0, 3))
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 4, Parameters: changed}, 0, 3))
 }

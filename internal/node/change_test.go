@@ -166,7 +166,7 @@ func (v *validator) restartWith(versions versions.Set) {
 
 func (v *validator) expectUnsupported() {
 	v.Helper()
-	if err := <-v.ended; !errors.As(err, new(*versions.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 3") {
+	if err := <-v.ended; !errors.As(err, new(*versions.UnsupportedError)) || !strings.Contains(err.Error(), fmt.Sprint("protocol version ", next.Version())) {
 		v.Errorf("validator %d ended with %v", v.number, err)
 	}
 	if _, err := os.Stat(filepath.Join(v.home.Ledger.Data, datadir.AlarmFile)); err == nil {

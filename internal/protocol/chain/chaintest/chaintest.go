@@ -33,7 +33,7 @@ type Network struct {
 // New founds a network with these stakes. The adjustments run on its genesis first.
 func New(t testing.TB, stakes []uint64, adjustments ...func(*genesis.File)) *Network {
 	t.Helper()
-	file := &genesis.File{Name: "test", Time: 1_800_000_000_000, Parameters: genesis.DefaultParameters()}
+	file := &genesis.File{Name: "test", Time: 1_800_000_000_000, Parameters: genesis.DefaultParameters(), Version: genesis.NewestVersion}
 	file.Parameters.MinimumRelays = 8 // No reserve, so that even a small network has leaves.
 	network := &Network{Keyring: chain.Signers{}}
 	for i, amount := range stakes {
