@@ -203,6 +203,8 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 		return errStepPruned
 	case (reason == instruction.BadSignature || reason == instruction.UnknownKey) && it.envelope.mixed && it.class.suspect == 0:
 		return errSignApart
+	case reason == instruction.Malformed && commonest.GetField() == "dispatch" && !it.fixed && it.envelope.count > fewInstructions:
+		return errSealFewer
 	case needsHistory(reason):
 		cause = it.dispute.deadEnd
 	case isEarly(reason) && now.Sub(time.UnixMilli(it.submittedAt)) < earlyTime:
@@ -221,6 +223,10 @@ var errStepPruned = errors.New("the newest step has been pruned")
 // errSignApart means that the fault may be in the key of another instruction's cosigner. It is never given to the caller:
 // the instructions are sealed again, each cosigner's by themselves.
 var errSignApart = errors.New("one of the envelope's keys is wrong")
+
+// errSealFewer means that relays have no room for so large an envelope, since its dispatch is no good for their bulk lanes.
+// A suspended member's never is. It is never given to the caller: the instructions are sealed again, a few at a time.
+var errSealFewer = errors.New("the envelope is too large for an express lane")
 
 // isRejectedByPool reports whether at least half of a full pool has rejected an item, and the rest have had their chance.
 // So an outage that leaves only a few liars in reach makes the desk wait, as it would without them. A relay whose reason

@@ -68,14 +68,19 @@ type class struct {
 	deadline int64
 	// suspect is set once one of an envelope's keys has failed. It is one more than the cosigner's number.
 	suspect uint64
+	// most, unless it is 0, is how many may share an envelope.
+	most int
 	// alone is for one that has several cosigners, or bears a signature which the client has not made.
 	alone bool
 }
 
+// fewInstructions make an envelope that finds room in any relay's express lane.
+const fewInstructions = 8
+
 func (o *order) suspect() { o.class.suspect = o.cosigner() + 1 }
 
 func (a class) compare(b class) int {
-	return cmp.Or(cmp.Compare(a.keyVersion, b.keyVersion), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.suspect, b.suspect))
+	return cmp.Or(cmp.Compare(a.keyVersion, b.keyVersion), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.suspect, b.suspect), cmp.Compare(a.most, b.most))
 }
 
 // seal signs those of a gathering's items that are drafts. It returns the items that are to be sent, envelope by
@@ -100,7 +105,7 @@ func (c *Client) sealByClass(items, sealed []*item, answers []answer) ([]*item, 
 	}
 	for len(items) > 0 {
 		count := 1
-		for count < len(items) && items[count].class == items[0].class && !items[0].class.alone {
+		for count < len(items) && items[count].class == items[0].class && !items[0].class.alone && count != items[0].class.most {
 			count++
 		}
 		sealed, answers = c.sealTogether(items[:count], sealed, answers)

@@ -450,6 +450,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [457](bugs/bug-457-a-ref-is-trimmed.md) | a ref is trimmed | mended |
 | [459](bugs/bug-459-a-fixed-trade-is-cancelled-by-its-other-side.md) | a fixed trade is cancelled by its other side | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
+| [484](bugs/bug-484-false-in-a-file-was-dropped.md) | a CSV file's `false` was dropped | mended |
+| [485](bugs/bug-485-t-plus-2-a-day-early.md) | `T+2` fell due a day early | mended |
+| [486](bugs/bug-486-stake-cut-at-its-comma.md) | a stake of `2,600` was set to 2 | mended |
+| [507](bugs/bug-507-held-envelopes-filled-every-relay.md) | one member's held-back envelopes filled every relay | mended |
+| [508](bugs/bug-508-staggered-deadlines-all-expired.md) | funded transfers with staggered deadlines all expired | mended |
+| [509](bugs/bug-509-suspended-members-cancellations-dropped.md) | a suspended member's cancellations were dropped in silence | mended |
 
 | What no design can mend | |
 |---|---|

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -39,6 +41,19 @@ business days begin. A test network's days may be only seconds long.`,
 	}
 	d.addFlags(command)
 	return command
+}
+
+// calendars are for working out the dates of instructions. They wait for the network as long as the sending would.
+func (d *desk) calendars(command *cobra.Command, file *genesis.File) drafts.Calendars {
+	return drafts.Calendars{Calendar: file.Calendar(), Current: sync.OnceValues(func() (calendar genesis.Calendar, err error) {
+		err = d.run(command, func(ctx context.Context, c *client.Client) (err error) {
+			if err = c.Ready(ctx); err == nil {
+				calendar, err = c.Calendar(ctx)
+			}
+			return err
+		})
+		return calendar, err
+	})}
 }
 
 // currentCalendar adds the operators' holidays to the genesis file's calendar, or warns that no node is in reach.

@@ -2,9 +2,6 @@ package main
 
 import (
 	"cmp"
-	"maps"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -63,15 +60,9 @@ func (s *submission) readTimes(command *cobra.Command, in *instruction.Instructi
 	if err != nil {
 		return err
 	}
-	calendar := file.Calendar()
-	if slices.ContainsFunc(slices.Collect(maps.Values(s.schedule)), isRelativeDate) {
-		calendar = s.currentCalendar(command, file)
-	}
-	if err := cmp.Or(drafts.ToMinorUnits(s.schedule, in.Currency), drafts.ResolveDates(s.schedule, calendar)); err != nil {
+	if err := cmp.Or(drafts.ToMinorUnits(s.schedule, in.Currency), drafts.ResolveDates(s.schedule, s.calendars(command, file))); err != nil {
 		return err
 	}
 	in.Schedule, in.Record, err = drafts.ParseTimes(s.schedule)
 	return err
 }
-
-func isRelativeDate(text string) bool { return strings.HasPrefix(text, "T+") }

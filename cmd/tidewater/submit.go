@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -164,12 +165,10 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 	if err != nil {
 		return nil, err
 	}
-	calendar := network.Calendar()
-	if bytes.Contains(text, []byte("T+")) {
-		calendar = f.currentCalendar(command, network)
-	}
-	lines, err := bulk.Read(bytes.NewReader(text), signers, calendar)
-	if err != nil {
+	lines, err := bulk.Read(bytes.NewReader(text), signers, f.calendars(command, network))
+	if errors.Is(err, drafts.ErrNoCalendar) {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
 	return lines, nil

@@ -77,7 +77,7 @@ func (r *Row) Word(column string) string {
 // Uint returns the field as an integer that is not negative.
 func (r *Row) Uint(column string) uint64 {
 	value, err := strconv.ParseUint(r.Trimmed(column), 10, 64)
-	if err != nil {
+	if err != nil || r.mayGoOnInNextField(column) {
 		value, err = strconv.ParseUint(r.Number(column, 0), 10, 64)
 	}
 	if err != nil {

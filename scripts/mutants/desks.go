@@ -6,6 +6,10 @@ const keycache = "client/internal/keycache"
 
 // deskMutants each weaken one of the rules by which a desk uses a ref once, and gets its first answer.
 var deskMutants = []mutant{
+	{"desk: one member may have all of a relay's memory", "internal/ledgernode/mempool/submissions.go",
+		`all.memory.byPayer[payer]+size > free`, `min(0, all.memory.byPayer[payer]+size) > free`, []string{mempool}},
+	{"desk: an envelope waits for deadlines that pass after it came", "internal/ledgernode/mempool/dating.go",
+		`if s.lateUntil > p.TrueTime(p.now).UnixMilli() {`, `if true {`, []string{mempool}},
 	{"desk: a ref that is among the used keys is signed as unused", "client/ref_checker.go",
 		`len(uses) == 0 {`, `len(uses) >= 0 {`, []string{client}},
 	{"desk: the caller's Checked is signed", "client/order.go",

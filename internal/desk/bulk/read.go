@@ -11,9 +11,9 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
@@ -31,7 +31,7 @@ type Line struct {
 
 // Read checks a whole file, and reports each bad line. There must be at least one
 // signer. The first is the sender of every line that names no other.
-func Read(source io.Reader, signers []instruction.Signer, calendar genesis.Calendar) ([]Line, error) {
+func Read(source io.Reader, signers []instruction.Signer, calendar drafts.Calendars) ([]Line, error) {
 	rows, err := csvfile.NewReader(source, format())
 	if err != nil {
 		return nil, err
@@ -44,7 +44,10 @@ func Read(source io.Reader, signers []instruction.Signer, calendar genesis.Calen
 			return file.lines, errors.Join(faults...)
 		}
 		if err == nil {
-			row.Refuse(file.add(row.Line, fieldsOf(row)))
+			if err = file.add(row.Line, fieldsOf(row)); errors.Is(err, drafts.ErrNoCalendar) {
+				return nil, err
+			}
+			row.Refuse(err)
 			err = row.Err()
 		}
 		if _, ofOneLine := errors.AsType[*csvfile.LineError](err); ofOneLine {
@@ -75,13 +78,14 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 			text = row.Number(column, 0)
 		case "amount", "closing_amount":
 			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("currency"))))
-		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date":
+		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date", "give_up":
 			text = row.Date(column)
 		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague":
-			if !row.Bool(column) {
+			isSet := row.Bool(column)
+			if !isSet && !countsIfFalse(column, row.Trimmed("kind")) {
 				continue // A spreadsheet may say FALSE on every line, whatever its kind.
 			}
-			text = "true"
+			text = strconv.FormatBool(isSet)
 		case "kind", "isin", "currency":
 			text = strings.ToUpper(text)
 		case "priority":
@@ -92,6 +96,13 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 	return fields
 }
 
+// countsIfFalse reports whether false in a column says something else than an empty field does. Dates imply waiting, and a
+// MODIFY leaves alone what it doesn't mention.
+func countsIfFalse(column, kindsName string) bool {
+	kind, err := instruction.ParseKind(strings.ToUpper(kindsName))
+	return err == nil && (column == "wait" && kind.IsTrade() || column == "partial" && kind == instruction.Modify)
+}
+
 type name struct {
 	sender uint64
 	ref    string
@@ -99,7 +110,7 @@ type name struct {
 
 type reading struct {
 	signers  []instruction.Signer
-	calendar genesis.Calendar
+	calendar drafts.Calendars
 	lines    []Line
 	refs     map[name]int // the line on which each ref was used
 }

@@ -6,13 +6,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 )
 
 const header = "\ufeffkind,ref,from_member,from_account,to_member,to_account,isin,quantity,currency,amount\n"
 
 var signers = []instruction.Signer{{Member: 1}}
 
-var calendar = new(genesis.File).Calendar()
+var calendar = drafts.Calendars{Calendar: new(genesis.File).Calendar(), Current: func() (genesis.Calendar, error) { return new(genesis.File).Calendar(), nil }}
 
 func TestEveryBadLineIsNamed(t *testing.T) {
 	file, want := header+"FOP,good,1,0,2,0,US0378331005,5,,\n", ""
@@ -46,4 +47,23 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestFalseIsObeyed(t *testing.T) {
+	lines, err := Read(strings.NewReader(`kind,ref,target,priority,from_member,from_account,to_member,to_account,isin,quantity,settlement_date,wait,partial,hold
+modify,a,T,high,,,,,,,,FALSE,FALSE,FALSE
+MODIFY,b,T,high,,,,,,,,,,
+FOP,c,,,1,0,2,0,US0378331005,5,2030-01-07,false,false,false
+FOP,d,,,1,0,2,0,US0378331005,5,2030-01-07,,,
+CANCEL,e,T,,,,,,,,,false,false,false
+`), signers, calendar)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if said, unsaid := lines[0].Instruction.Change.Partial, lines[1].Instruction.Change.Partial; said == nil || *said || unsaid != nil {
+		t.Errorf("a MODIFY has %v for false, and %v for nothing", said, unsaid)
+	}
+	if said, unsaid := lines[2].Instruction.Schedule.Wait, lines[3].Instruction.Schedule.Wait; said || !unsaid {
+		t.Errorf("a dated trade has wait %t for false, and %t for nothing", said, unsaid)
+	}
 }

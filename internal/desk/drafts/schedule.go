@@ -3,6 +3,7 @@ package drafts
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -82,10 +83,21 @@ func ToMinorUnits(fields map[string]string, currency string) error {
 	return nil
 }
 
+// Calendars say when days begin, and which are business days.
+type Calendars struct {
+	// Calendar is the genesis file's. It lacks the holidays that the operators have added, so no days are counted with it.
+	genesis.Calendar
+	// Current asks the network for its calendar. It is called only for a date such as T+1.
+	Current func() (genesis.Calendar, error)
+}
+
+// ErrNoCalendar means that business days were to be counted, and the network's holidays could not be learnt.
+var ErrNoCalendar = errors.New("to count T+N takes the network's holidays; without the network, give the date itself")
+
 // ResolveDates rewrites a schedule from the way that people give it to the way that terms have it. A settlement date,
 // which may be T+1 or the like, becomes the time at which that day begins. A give_up that is a date becomes that day's
 // end. If the field wait is absent, it is set to true when there is a settlement date or a give_up, or partial is true.
-func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
+func ResolveDates(fields map[string]string, calendar Calendars) error {
 	r := reader{fields: fields}
 	if fields[RecordDate] != "" {
 		if fields["record"] != "" {
@@ -116,7 +128,7 @@ func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
 	return r.err
 }
 
-func (r *reader) resolveClosingDate(calendar genesis.Calendar) {
+func (r *reader) resolveClosingDate(calendar Calendars) {
 	if r.fields[ClosingDate] == "" {
 		return
 	}
@@ -128,7 +140,7 @@ func (r *reader) resolveClosingDate(calendar genesis.Calendar) {
 }
 
 // businessDate reads a date that must be a business day, or T+1 and the like.
-func (r *reader) businessDate(name string, calendar genesis.Calendar) instruction.Date {
+func (r *reader) businessDate(name string, calendar Calendars) instruction.Date {
 	count, relative := strings.CutPrefix(r.fields[name], "T+")
 	if !relative {
 		date := r.date(name)
@@ -141,7 +153,15 @@ func (r *reader) businessDate(name string, calendar genesis.Calendar) instructio
 	if err != nil || r.fields["trade_date"] == "" {
 		r.fail(name, "T+N needs a trade date, and a number of business days up to 255")
 	}
-	return calendar.AddBusinessDays(r.date("trade_date"), int(days))
+	if r.err != nil {
+		return 0
+	}
+	current, err := calendar.Current()
+	if err != nil {
+		r.err = fmt.Errorf("%w (%w)", ErrNoCalendar, err)
+		return 0
+	}
+	return current.AddBusinessDays(r.date("trade_date"), int(days))
 }
 
 func formatTime(unixMilli int64) string {

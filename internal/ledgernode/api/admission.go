@@ -189,10 +189,10 @@ func (s *Server) unwatch(sent *submission) {
 	s.waiting.remove(all, func(uint32) bool { return false })
 }
 
-// checkRoom rejects an envelope that only a bulk lane has room for, unless it is addressed to this relay. An observer
-// addresses its own member's itself.
+// checkRoom rejects an envelope that only a bulk lane has room for, unless it may go there. The pool would drop it.
 func (s *Server) checkRoom(e *instruction.Envelope) error {
-	if of := s.backend.ObserverOf; of != nil && *of == e.Sender() || of == nil && e.Sending().Relay == uint32(s.backend.Self) {
+	lack := s.lackForBulkLane(e)
+	if lack == "" {
 		return nil
 	}
 	network, err := s.backend.Network.For(s.backend.Ledger.Final().ChildElectorate())
@@ -200,9 +200,26 @@ func (s *Server) checkRoom(e *instruction.Envelope) error {
 		network = s.backend.Network
 	}
 	if load, most := mempool.ExpressForm(e).Load(), mempool.MaxExpressLoad(network); load > most {
-		return instruction.Malformed.At("dispatch", "an envelope with a load of %d needs one that is addressed to the relay which takes it: without, the most is %d", load, most)
+		return instruction.Malformed.At("dispatch", "an envelope with a load of %d needs one that %s: without, the most is %d", load, lack, most)
 	}
 	return nil
+}
+
+// lackForBulkLane says what an envelope's dispatch lacks, if anything. An observer addresses its own member's itself.
+func (s *Server) lackForBulkLane(e *instruction.Envelope) string {
+	sending, of := e.Sending(), s.backend.ObserverOf
+	switch {
+	case of != nil && *of == e.Sender():
+		sending.Member, sending.KeyVersion = *of, e.Signatures()[0].KeyVersion
+	case of != nil || sending.Relay != uint32(s.backend.Self):
+		return "is addressed to the relay which takes it"
+	case mempool.IsStale(sending, s.backend.Ledger.Final().Time):
+		return "was signed in the last 30 seconds"
+	}
+	if !s.backend.Ledger.MayDispatch(sending.Member, sending.KeyVersion) {
+		return "is by a current key of a member that is not suspended"
+	}
+	return ""
 }
 
 // judge looks a verified envelope's doubtful instructions up in the ledger, which may read old blocks.

@@ -33,18 +33,38 @@ func (d *desk) openShared(final *v1.FinalReceipts) (*receipt.Proven, error) {
 
 func TestAnEnvelopeThatIsTooLargeForTheExpressLaneNeedsADispatchForItsRelay(t *testing.T) {
 	d := newDesk(t, func(f *genesis.File) { f.Parameters.MaxBlockBytes = 1 << 20 })
+	d.finalize(d.Transfer("first", 1))
 	d.Run(10 * time.Millisecond)
 	var all []*instruction.Instruction
 	for i := range 1500 {
 		all = append(all, d.Transfer(fmt.Sprint("T-", i), 1))
 	}
 	bare := d.seal(all...)
-	addressed := func(relay uint32) []byte { return must.Get(ledgertest.Signer(1, 0).Dispatch(d.ID, bare, 5, relay)) }
-	for i, sent := range [][]byte{bare, addressed(1), addressed(0)} {
+	addressed := func(relay uint32, sentAt int64) []byte {
+		return must.Get(ledgertest.Signer(1, 0).Dispatch(d.ID, bare, sentAt, relay))
+	}
+	now := time.Now().UnixMilli()
+	for i, sent := range [][]byte{bare, addressed(1, now), addressed(0, 5), addressed(0, now)} {
 		status := must.Get(d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{sent}})).Statuses[0]
-		if isRejected := status.Rejection.GetField() == "dispatch"; isRejected != (i < 2) {
+		if isRejected := status.Rejection.GetField() == "dispatch"; isRejected != (i < 3) {
 			t.Errorf("copy %d: %v", i, status)
 		}
+	}
+}
+
+func TestASuspendedMembersLargeEnvelopeIsRejectedAndNotDropped(t *testing.T) {
+	d := newDesk(t, func(f *genesis.File) { f.Parameters.MaxBlockBytes = 1 << 20 })
+	suspend := &instruction.Instruction{Kind: instruction.Suspend, Ref: "S", Expiry: 1 << 50, Subject: 1}
+	suspend.Sign(d.ID, ledgertest.Signer(0, 0))
+	suspend.Sign(d.ID, ledgertest.Signer(3, 0))
+	d.finalize(suspend)
+	var all []*instruction.Instruction
+	for i := range 1500 {
+		all = append(all, d.Transfer(fmt.Sprint("T-", i), 1))
+	}
+	sent := must.Get(ledgertest.Signer(1, 0).Dispatch(d.ID, d.seal(all...), time.Now().UnixMilli(), 0))
+	if status := must.Get(d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{sent}})).Statuses[0]; status.Rejection.GetField() != "dispatch" {
+		t.Errorf("it gets %v", status)
 	}
 }
 

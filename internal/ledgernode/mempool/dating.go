@@ -3,6 +3,7 @@ package mempool
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -56,12 +57,34 @@ func (p *Pool) carriedOut(h *heldBatch, block *chain.Block) {
 	}
 }
 
-// isHeldBack reports whether a submission must wait for a later final block.
+// lateUntil returns the time that a final block must have before an envelope which arrives now may be batched. That is just
+// after the last of its deadlines that have passed by this relay's clock. The chain's time can lag by minutes, and the
+// envelope's signatures may be too old to keep such a block from carrying it out.
 //
-// It must if the next block would probably skip it again. And it must if a deadline in it has passed by this relay's
-// clock, but not yet by the chain's time, which can lag by minutes: its signatures may be too old to keep such a block
-// from carrying it out.
+// Only the arrival counts. An instruction whose deadline passes later was sent in time. To wait for those too would hold an
+// envelope with deadlines a second apart until the last of them, and all would expire.
+func (p *Pool) lateUntil(e *instruction.Envelope) (until int64) {
+	now := p.TrueTime(p.now).UnixMilli()
+	for _, deadline := range e.Deadlines {
+		if deadline < now {
+			until = max(until, deadline+1)
+		}
+	}
+	return until
+}
+
+// isHeldBack reports whether a submission must wait for a later final block.
 func (p *Pool) isHeldBack(s *submission) bool {
-	final, now := int64(p.FinalTime), p.TrueTime(p.now).UnixMilli()
-	return final < s.heldUntil || slices.ContainsFunc(s.Deadlines, func(deadline int64) bool { return final <= deadline && deadline < now })
+	if s.lateUntil > p.TrueTime(p.now).UnixMilli() { // The clock was fast when it came.
+		s.lateUntil = p.lateUntil(s.Envelope)
+	}
+	return int64(p.FinalTime) < max(s.heldUntil, s.lateUntil)
+}
+
+// holdsTooMuchFor reports whether a new envelope would be held back, and its payer has its share of those already. All that
+// is held may be queued at once, so the share is what one cut is sure to take.
+func (p *Pool) holdsTooMuchFor(e *instruction.Envelope) bool {
+	payer := payerOf(e.Sender())
+	return p.submissions.held.byPayer[payer] >= p.weight(payer)*firstBulk &&
+		p.submissions.byKey[keyOf(e.Contents)] == nil && int64(p.FinalTime) < p.lateUntil(e)
 }

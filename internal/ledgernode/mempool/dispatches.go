@@ -13,6 +13,11 @@ import (
 // twice as long, since their final blocks differ, and remember it for as long as they would take it.
 const dispatchLife = 30 * time.Second
 
+// IsStale reports whether a dispatch is too old for its relay's bulk lane, by the time of a final block.
+func IsStale(sending instruction.Dispatch, finalTime uint64) bool {
+	return sending.SentAt < int64(finalTime)-dispatchLife.Milliseconds()
+}
+
 // A key is a short hash of some bytes. The hash's seed is secret, so nobody can make two keys collide. Keys are only
 // ever compared for equality, so the seed has no effect on what a pool does.
 type key uint64

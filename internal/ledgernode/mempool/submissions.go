@@ -23,10 +23,12 @@ type submission struct {
 	load, cost int
 	// batch is the one that is expected to carry it into a block, which may be another relay's.
 	batch *heldBatch
-	// heldUntil keeps it out of the queue until a final block has that time.
-	heldUntil         int64
-	isQueued, isEnded bool
-	waiters           []*waiter
+	// It stays out of the queue until a final block has both of these times: heldUntil if a block has skipped it, and
+	// lateUntil if it came after a deadline. heldLoad is what it counts for in submissions.held meanwhile.
+	heldUntil, lateUntil int64
+	heldLoad             int
+	isQueued, isEnded    bool
+	waiters              []*waiter
 }
 
 // petitioners is the one payer of all petitions, since anyone can sign any number.
@@ -65,7 +67,9 @@ func (l *lines) add(payer uint64, load int) {
 	if l.byPayer == nil {
 		l.byPayer = map[uint64]int{}
 	}
-	l.total, l.byPayer[payer] = l.total+load, l.byPayer[payer]+load
+	if l.total, l.byPayer[payer] = l.total+load, l.byPayer[payer]+load; l.byPayer[payer] == 0 {
+		delete(l.byPayer, payer)
+	}
 }
 
 // submissions are all that are outstanding.
@@ -73,8 +77,11 @@ type submissions struct {
 	byKey map[key]*submission
 	// inOrder has them as they came, and may still list some that have ended.
 	inOrder []*submission
-	// bytes is their memory, and instructions counts what is in them.
-	bytes, instructions int
+	// memory is their bytes, and instructions counts what is in them.
+	memory       lines
+	instructions int
+	// held is the load of those that wait for a later final block.
+	held lines
 	// queue is those that wait for the next cut, and queued is their load.
 	queue  []*submission
 	queued lines
@@ -82,16 +89,35 @@ type submissions struct {
 
 // enter returns the submission that has an envelope, which is new unless the same contents are outstanding already. One
 // that has yet to be batched takes the newer dispatch.
-func (all *submissions) enter(e *instruction.Envelope, k key) *submission {
+func (all *submissions) enter(e *instruction.Envelope, k key, lateUntil int64) *submission {
 	s := all.byKey[k]
 	if s == nil {
-		s = &submission{Envelope: e, key: k, payer: payerOf(e.Sender()), load: e.Load() + framingLoad, cost: memoryFor(e.Sealed)}
+		s = &submission{Envelope: e, key: k, payer: payerOf(e.Sender()), load: e.Load() + framingLoad, cost: memoryFor(e.Sealed), lateUntil: lateUntil}
 		all.byKey[k], all.inOrder = s, append(all.inOrder, s)
-		all.bytes, all.instructions = all.bytes+s.cost, all.instructions+len(e.Bodies)
+		all.memory.add(s.payer, s.cost)
+		all.instructions += len(e.Bodies)
 	} else if e.Dispatch != nil && e.SignedAt >= s.SignedAt {
 		s.Envelope, s.load = e, e.Load()+framingLoad
 	}
 	return s
+}
+
+// hasMemoryFor reports whether each payer, with so much more, would leave as much free as it has. So none can take it all.
+func (all *submissions) hasMemoryFor(more lines) bool {
+	free := maxOutstanding - all.memory.total - more.total
+	for payer, size := range more.byPayer {
+		if all.memory.byPayer[payer]+size > free {
+			return false
+		}
+	}
+	return true
+}
+
+func (all *submissions) countAsHeld(s *submission, load int) {
+	if load != s.heldLoad {
+		all.held.add(s.payer, load-s.heldLoad)
+		s.heldLoad = load
+	}
 }
 
 func (all *submissions) enqueue(s *submission) {
@@ -113,7 +139,8 @@ func (all *submissions) takeQueue() []*submission {
 
 func (all *submissions) await(s *submission, w *waiter) {
 	if len(s.waiters) > 0 {
-		s.cost, all.bytes = s.cost+submissionOverhead, all.bytes+submissionOverhead
+		s.cost += submissionOverhead
+		all.memory.add(s.payer, submissionOverhead)
 	}
 	s.waiters = append(s.waiters, w)
 	w.remaining++
@@ -143,7 +170,9 @@ func (all *submissions) end(s *submission) {
 	s.releaseWaiters()
 	s.isEnded = true
 	delete(all.byKey, s.key)
-	all.bytes, all.instructions = all.bytes-s.cost, all.instructions-len(s.Bodies)
+	all.countAsHeld(s, 0)
+	all.memory.add(s.payer, -s.cost)
+	all.instructions -= len(s.Bodies)
 }
 
 // drop forgets a submission that no block will have, without telling its desks that it has been replicated.

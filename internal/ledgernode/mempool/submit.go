@@ -32,7 +32,7 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 	for i, e := range envelopes {
 		sealed[i] = e.Sealed
 	}
-	if p.Flooding(sealed) {
+	if p.Flooding(sealed) || slices.ContainsFunc(envelopes, p.holdsTooMuchFor) {
 		return ErrOverloaded
 	}
 	w := &waiter{remaining: 1, replicated: replicated} // The count starts at 1 until the loop below has ended.
@@ -41,7 +41,7 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 		if h := p.shelf.byEnvelope[k]; h != nil && p.chain.retired[h.Digest] > 0 {
 			continue
 		}
-		s := p.submissions.enter(e, k)
+		s := p.submissions.enter(e, k, p.lateUntil(e))
 		if replicated != nil {
 			p.submissions.await(s, w)
 		}
@@ -56,10 +56,9 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 // signatures are checked. An envelope that the relay has already takes no room, so a desk can always send it again to get
 // the receipt.
 func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
-	var addressed, bare lines
-	size := 0
+	var addressed, bare, memory lines
 	for _, e := range envelopes {
-		size += memoryFor(e)
+		memory.add(payerOf(e.Sender()), memoryFor(e))
 		switch k := keyOf(e.Contents); {
 		case p.submissions.byKey[k] != nil || p.carries(p.shelf.byEnvelope[k]):
 		case p.dispatches.isUnspent(e):
@@ -68,7 +67,7 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 			bare.add(payerOf(e.Sender()), e.Load()+framingLoad)
 		}
 	}
-	if p.submissions.bytes+size > maxOutstanding {
+	if !p.submissions.hasMemoryFor(memory) {
 		return true
 	}
 	for payer, load := range addressed.byPayer {
@@ -150,6 +149,7 @@ func (p *Pool) carries(h *heldBatch) bool {
 // review finds the batch that carries a submission, or else queues it.
 func (p *Pool) review(s *submission) {
 	hadBatch := s.batch != nil
+	p.submissions.countAsHeld(s, 0)
 	if found := p.shelf.byEnvelope[s.key]; p.carries(found) && (!p.carries(s.batch) || p.chain.names(found.Digest)) {
 		s.batch = found
 	}
@@ -161,7 +161,9 @@ func (p *Pool) review(s *submission) {
 	case hadBatch && p.isAnswered(s):
 		p.submissions.end(s)
 	default:
-		if s.batch = nil; !p.isHeldBack(s) {
+		if s.batch = nil; p.isHeldBack(s) {
+			p.submissions.countAsHeld(s, s.load)
+		} else {
 			p.submissions.enqueue(s)
 		}
 	}

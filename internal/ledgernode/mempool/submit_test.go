@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -71,5 +72,63 @@ func TestARelayJudgesADeadlineByItsCorrectedClock(t *testing.T) {
 		if w.run(second); w.relays[1].holds(sent) != (slowBy < 0) {
 			t.Errorf("with a clock that is slow by %v, it is batched: %t", slowBy, w.relays[1].holds(sent))
 		}
+	}
+}
+
+// staggered returns an envelope of member 1's, whose first instruction expires at some time, and each other a second later.
+func (w *world) staggered(first time.Time, count int) *transfer {
+	var all []*transfer
+	for i := range count {
+		all = append(all, w.makeUpWith(func(in *instruction.Instruction) { in.Expiry = first.Add(time.Duration(i) * second).UnixMilli() }))
+	}
+	return w.enclose(all...)
+}
+
+func TestAnEnvelopeIsNotHeldBackForDeadlinesThatPassAfterItCame(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	w.run(10 * second)
+	n, sent := w.relays[0], w.staggered(epoch.Add(8500*ms), 60)
+	n.submit(sent)
+	for height, dated := range []time.Duration{9500 * ms, 9501 * ms} {
+		w.run(3 * second)
+		n.submit(sent) // A repeat is no new arrival.
+		block := w.blockOf(uint64(height + 1))
+		block.Time = uint64(epoch.Add(dated).UnixMilli())
+		n.do(func() { n.finalize(block) })
+		w.run(second)
+		if isBatched := len(w.relays[1].pool.shelf.byEnvelope) > 0; isBatched != (height == 1) {
+			t.Errorf("with the chain at %v, it is batched: %t", dated, isBatched)
+		}
+	}
+}
+
+func TestWhatIsHeldBackCountsAgainstItsSenderAlone(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	w.run(10 * second)
+	n := w.relays[0]
+	for sent := new(transfer); !sent.refused; n.submit(sent) {
+		if sent = w.staggered(epoch.Add(5*second), 1000); n.pool.submissions.instructions > 20_000 {
+			t.Fatal("the relay holds back more than a cut takes")
+		}
+	}
+	for member := range uint64(3) {
+		timely := w.makeUp(member, sound)
+		n.submit(timely)
+		if w.run(second); !w.relays[1].holds(timely) {
+			t.Errorf("member %d's transfer is not batched", member)
+		}
+	}
+}
+
+func TestOneMembersRepeatsLeaveMemoryForOthers(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	w.run(10 * second)
+	n, held := w.relays[0], w.staggered(epoch.Add(5*second), 2)
+	envelopes := ledgertest.Envelopes(w.dispatched(held, n.index))
+	for n.pool.Submit(w.now, envelopes, func() {}) == nil {
+	}
+	other := w.enclose(w.makeUpMany(2, 100)...)
+	if n.submit(other); other.refused {
+		t.Error("another member is refused")
 	}
 }

@@ -541,7 +541,7 @@ func (w *world) expectDrained() {
 	for _, n := range w.relays {
 		p := n.pool
 		left := []int{
-			len(p.submissions.byKey), len(p.submissions.queue), p.submissions.bytes, p.submissions.instructions, p.batched.total, len(p.shelf.byDigest),
+			len(p.submissions.byKey), len(p.submissions.queue), p.submissions.memory.total, p.submissions.held.total, p.submissions.instructions, p.batched.total, len(p.shelf.byDigest),
 			len(p.shelf.byEnvelope), p.lanes.load, len(p.lanes.waiting), p.checker.waitingLoad, len(p.fetcher.fetches), len(p.spreader.flights), len(n.banned),
 		}
 		if !n.paused && (slices.Max(left) != 0 || slices.Min(left) != 0 || !p.Deadline().IsZero()) {

@@ -139,6 +139,12 @@ export class Desk implements Referee {
     if (!this.saidUsed.get(key)?.push(order)) this.saidUsed.set(key, [order]);
   }
 
+  sealFewer(order: Order): void {
+    order.needsSmallEnvelope = true;
+    order.instruction = { ...order.instruction, signatures: [] };
+    this.outbox.add(order);
+  }
+
   /** askForFirstUses is only a shortcut, which needs no archive. */
   private async askForFirstUses(node: string, key: string): Promise<void> {
     const [{ nodes }, orders, signal] = [this, this.saidUsed.get(key)!, AbortSignal.timeout(graceMs)];

@@ -6,6 +6,9 @@ import { type Signer, addSignatures, inSigningOrder } from "./instruction.js";
 import type { Order } from "./order.js";
 import { toBase64 } from "./wire.js";
 
+/** So many make an envelope that finds room in any relay's express lane. */
+export const fewInstructions = 8;
+
 const keysOf = ({ instruction, signers }: Order): Signer[] => inSigningOrder(instruction.terms, signers);
 
 /** signOrders ends any order whose key throws. */
@@ -15,7 +18,7 @@ export async function signOrders(chainId: Uint8Array, orders: Order[]): Promise<
     const name = order.fixed ? order : keysOf(order).map((key) => numbers.get(key) ?? numbers.set(key, numbers.size).get(key)).join();
     if (!groups.get(name)?.push(order)) groups.set(name, [order]);
   }
-  const signGroup = (group: Order[]) => (group[0].fixed ? cosign(chainId, group[0]) : sealOrders(chainId, group)).catch((error) => {
+  const signGroup = (group: Order[]) => (group[0].fixed ? cosign(chainId, group[0]) : sealInParts(chainId, group)).catch((error) => {
     for (const order of group) order.fail(error);
     return [];
   });
@@ -25,6 +28,13 @@ export async function signOrders(chainId: Uint8Array, orders: Order[]): Promise<
 async function cosign(chainId: Uint8Array, order: Order): Promise<Copy[]> {
   order.instruction = await addSignatures(chainId, order.instruction, order.unsigned, BigInt(order.submittedAtMs));
   return [copyAlone(order)];
+}
+
+async function sealInParts(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
+  const most = orders.some((order) => order.needsSmallEnvelope) ? fewInstructions : orders.length;
+  const copies: Copy[] = [];
+  for (let first = 0; first < orders.length; first += most) copies.push(...await sealOrders(chainId, orders.slice(first, first + most)));
+  return copies;
 }
 
 /** sealOrders gives the time at which the last was submitted. A later one would keep a desk with a fast clock waiting afresh for each copy. */

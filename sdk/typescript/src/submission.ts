@@ -7,6 +7,7 @@ import type { Instruction } from "./instruction.js";
 import { type Nodes, copiesPerWait, tickMs, waitMs } from "./nodes.js";
 import type { Order } from "./order.js";
 import type { Receipt } from "./receipt.js";
+import { fewInstructions } from "./signing.js";
 import { type Speaker, unconfirmed } from "./trust.js";
 
 /** A submission starts at two nodes, so that losing one costs no time. */
@@ -25,6 +26,8 @@ export interface Referee {
   judge(order: Order, receipt: Receipt, speaker: Speaker): boolean;
   /** refer is called when a node says that a ref is used, or may be. The node may be lying, so the tour goes on meanwhile. */
   refer(order: Order, reason: Rejection["reason"], node: string): void;
+  /** sealFewer is called when an envelope's dispatch is no good for the bulk lanes, and the others have no room for it. A suspended member's never is. */
+  sealFewer(order: Order): void;
 }
 
 interface Sent extends Copy {
@@ -115,12 +118,13 @@ export class Submission {
    * decide stops trying what credible nodes reject. But a node that holds the instruction, or has yet to answer, may be about
    * to settle it. It has that chance for holdMs, or liars could hold the answer back for ever by saying nothing.
    */
-  private decide({ order, rejections }: Sent, waitedMs: number): void {
+  private decide({ order, envelope, rejections }: Sent, waitedMs: number): void {
     const hasRejected = (node: string) => rejections!.has(node);
     if (order.inquiring || (waitedMs < holdMs && ![...this.calls.open.keys(), ...this.answering].every(hasRejected))) return;
     const said = [...rejections!.values()].filter(({ answer }) => (needsHistory(answer) ? order.deadEnd : !isEarly(answer) || waitedMs >= earlyMs));
     const agreed = this.nodes.trust.agreed(said, ({ reason, field }) => `${reason} ${field}`);
-    if (agreed) order.end(new Rejected(agreed.field, needsHistory(agreed) ? `${agreed.problem}; ${order.deadEnd}` : agreed.problem, agreed.reason));
+    if (agreed?.reason === "MALFORMED" && agreed.field === "dispatch" && envelope.count > fewInstructions) this.referee.sealFewer(order);
+    else if (agreed) order.end(new Rejected(agreed.field, needsHistory(agreed) ? `${agreed.problem}; ${order.deadEnd}` : agreed.problem, agreed.reason));
     else if (said.length === rejections!.size && this.nodes.line.every(hasRejected)) order.end(new Undecided(`${unconfirmed}; ${order.trouble}`));
   }
 }

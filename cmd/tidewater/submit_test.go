@@ -1,0 +1,49 @@
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf16"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func TestBusinessDaysAreCountedOnlyWithTheNetworksHolidays(t *testing.T) {
+	chain, expect := openDesk(t)
+	today := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H --date ", today+1), "outcome settled", "")
+	text := fmt.Sprintf("\ufeffref,kind,from_member,from_account,to_member,to_account,isin,quantity,trade_date,settlement_date\nA,FOP,1,0,2,0,%s,1,%v,T+2\n", apitest.Bond, today)
+	if err := os.WriteFile("wide.csv", must.Get(binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune(text)))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expect("submit wide.csv --key 1.key", "1 open", "")
+	expect("status A --key 1.key", fmt.Sprint("due ", today+3), "")
+
+	chain.Nodes[1].Fail(apitest.CatchingUp)
+	away := " --key 1.key --timeout 100ms --node " + chain.Nodes[1].Address
+	expect("submit wide.csv --dry-run"+away, "", "takes the network's holidays")
+	expect(fmt.Sprint("deliver --ref B --sign-only --settlement-date T+2 --trade-date ", today, trade, away), "", "takes the network's holidays")
+}
+
+func TestASuspendedMembersLargeFileIsAnswered(t *testing.T) {
+	testkit.Slow(t)
+	_, expect := openDesk(t, func(f *genesis.File) {
+		f.Parameters.MaxBlockBytes = 1 << 20
+	})
+	expect("suspend --key 3.key --key 0.key --ref S --member 1", "outcome settled", "")
+	var file strings.Builder
+	for i := range 3000 {
+		fmt.Fprintf(&file, "C-%030d,CANCEL,T-%030d\n", i, i)
+	}
+	if err := os.WriteFile("cancels.csv", []byte("ref,kind,target\n"+file.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expect("submit cancels.csv --key 1.key", "3000 refused, 0 rejected, 0 unknown", "did not settle")
+}
