@@ -116,7 +116,7 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 		s.withdrawDeferred(now)
 		switch {
 		case s.isTailed():
-			s.copies = nil
+			s.withdrawAll()
 		case c.backlogged:
 		case s.isUrgent(now):
 			c.sendCopy(s, now)

@@ -370,3 +370,14 @@ func TestRelaysThatAreBusyWithADaysTradesKeepThemAndOthersGetThemOneAtATime(t *t
 		t.Error("trades that have just opened wait behind the old ones")
 	}
 }
+
+func TestARelayOwesNothingForACopyThatATailHasTakenOver(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.holdOpen(t.Context(), 1)
+	s, l := c.awaitingSettlement[0], c.links[0]
+	s.copies[0].replicatedAt, l.owed, l.unreplicated = time.Time{}, len(s.items), len(s.items) // It is on its way again.
+	s.tail = &tail{works: true}
+	if c.reviewAwaiting(nil, now); l.stuck(time.Second, now.Add(time.Hour)) || l.unreplicated != 0 {
+		t.Errorf("the relay owes %d for good", l.owed)
+	}
+}

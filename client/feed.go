@@ -87,9 +87,12 @@ func (f *feedReader) readFrom(ctx context.Context, n *Connection) (over bool, _ 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	receive, atHead := f.open(ctx, n), false
-	for {
+	for isFirst := true; ; isFirst = false {
 		var response *v1.FeedResponse
-		if err := f.inTime(f.waitFor(atHead), cancel, func() (err error) { response, err = receive(); return err }); err != nil {
+		err := f.inTime(f.waitFor(atHead), cancel, func() (err error) { response, err = receive(); return err })
+		if !isFirst && connect.CodeOf(err) == connect.CodeUnauthenticated { // Only a new token shows whether the key is refused.
+			return false, fmt.Errorf("%s has ended the stream: %v", n.name(), err)
+		} else if err != nil {
 			return false, err
 		}
 		floor := f.client.floorNow()
@@ -199,7 +202,11 @@ func (c *Client) Reprove(ctx context.Context, signer instruction.Signer, old *re
 	wanted := old.LeafHash()
 	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, AllowWithheld: true}, func(page *receipt.FeedPage) (bool, error) {
 		for _, outcome := range page.Outcomes {
-			if outcome.Height == old.Height && outcome.Hash == wanted {
+			if outcome.Hash != wanted {
+				continue
+			} else if outcome.Receipt == nil {
+				return true, ErrSomeAccounts
+			} else if outcome.Height == old.Height {
 				found = outcome.Receipt
 			}
 		}

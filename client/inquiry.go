@@ -30,6 +30,8 @@ type inquiry struct {
 	pastExpiry bool
 	// openVotes is how many more nodes have called the instruction open than have not.
 	openVotes int
+	// failure is why this inquiry got no further, though others of its search may have.
+	failure error
 }
 
 // consider takes a proven receipt of the ref, if it says more than the one found so far. The choice between uses arises
@@ -74,8 +76,8 @@ func (s search) run(ctx context.Context, all []*inquiry) {
 
 	madeUp, others := split(own, func(q *inquiry) bool { return MadeUpAt(q.in.Ref) > 0 })
 	try(madeUp, func() error {
-		err := s.scan(ctx, madeUp, func(q *inquiry) uint64 { return MadeUpAt(q.in.Ref) + 1 })
-		if errors.Is(err, ErrSomeAccounts) {
+		err := s.scan(ctx, madeUp, func(q *inquiry) uint64 { return MadeUpAt(q.in.Ref) + 1 }, false)
+		if errors.Is(err, ErrSomeAccounts) || errors.Is(err, ErrPruned) { // The cache may have the pruned keys.
 			return s.inKeys(ctx, madeUp, s.network.floorNow())
 		}
 		return err
@@ -85,7 +87,7 @@ func (s search) run(ctx context.Context, all []*inquiry) {
 
 func report(all []*inquiry, err error) {
 	for _, q := range all {
-		q.report(err)
+		q.report(cmp.Or(err, q.failure))
 	}
 }
 
@@ -130,7 +132,7 @@ func (s search) atNodes(ctx context.Context, all []*inquiry) error {
 }
 
 // inKeys looks for the refs among the member's keys, once those are complete up to a height, and finds the receipts of
-// those that are there.
+// those that are there. Trouble with those is their own failure, since the others are proven unused.
 func (s search) inKeys(ctx context.Context, all []*inquiry, height uint64) error {
 	keys := s.keysOf(s.signer.Member)
 	if err := keys.await(ctx, s.signer, max(height, 1)); err != nil {
@@ -142,17 +144,31 @@ func (s search) inKeys(ctx context.Context, all []*inquiry, height uint64) error
 		}
 		return len(q.heights) > 0
 	})
-	if err := s.atNodes(ctx, used); err != nil {
-		return err
+	err := s.atNodes(ctx, used)
+	_, rest := split(used, func(q *inquiry) bool { return q.needsNoScan() && (err == nil || q.found.Height > s.migratedAt) })
+	stepped, unread := split(rest, func(q *inquiry) bool { return q.found != nil && err == nil })
+	for _, q := range unread {
+		if q.failure = err; err == nil && s.signer.KeyVersion >= instruction.FirstUser {
+			q.failure = ErrSomeAccounts
+		}
 	}
-	stepped, _ := split(used, func(q *inquiry) bool { return q.found != nil && !q.needsNoScan() })
-	if s.signer.KeyVersion >= instruction.FirstUser && slices.ContainsFunc(used, func(q *inquiry) bool { return q.found == nil }) {
-		return ErrSomeAccounts
+	s.findEndings(ctx, stepped)
+	return nil
+}
+
+// findEndings reads on from the steps of instructions that the nodes don't call open. A key that may read a step is shown
+// its ending too. But if outcomes are withheld, to find no ending doesn't show that there is none.
+func (s search) findEndings(ctx context.Context, all []*inquiry) {
+	start := func(q *inquiry) uint64 { return q.found.Height }
+	err := s.scan(ctx, all, start, false)
+	if errors.Is(err, ErrSomeAccounts) {
+		err = cmp.Or(s.scan(ctx, all, start, true), err)
 	}
-	if err := s.scan(ctx, stepped, func(q *inquiry) uint64 { return q.found.Height }); !errors.Is(err, ErrSomeAccounts) {
-		return err
+	for _, q := range all {
+		if !q.found.Outcome.Ended() {
+			q.failure = err
+		}
 	}
-	return nil // The steps are true, and the endings still come.
 }
 
 // asCosigner looks for instructions under other members' refs. The signer's history has no keys of those, only outcomes.
@@ -161,7 +177,7 @@ func (s search) asCosigner(ctx context.Context, all []*inquiry) error {
 	_, rest := split(all, func(q *inquiry) bool {
 		return q.found != nil && q.found.Outcome.Ended() && bindsCosigner(q.found, &q.in)
 	})
-	return s.scan(ctx, rest, func(q *inquiry) uint64 { return q.in.Checked + 1 })
+	return s.scan(ctx, rest, func(q *inquiry) uint64 { return q.in.Checked + 1 }, false)
 }
 
 // bindsCosigner reports whether a receipt with an instruction's terms is an answer for one who has only cosigned it. A
@@ -195,12 +211,12 @@ func (s search) readHeights(ctx context.Context, all []*inquiry) error {
 }
 
 // scan reads all the member's outcomes from each inquiry's start, until each has its ending or there are no more.
-func (s search) scan(ctx context.Context, all []*inquiry, start func(*inquiry) uint64) error {
+func (s search) scan(ctx context.Context, all []*inquiry, start func(*inquiry) uint64, allowWithheld bool) error {
 	if len(all) == 0 {
 		return nil
 	}
 	first := start(slices.MinFunc(all, func(a, b *inquiry) int { return cmp.Compare(start(a), start(b)) }))
-	return s.read(ctx, byKey(all), FeedRequest{From: receipt.Cursor{Height: first}}, func(complete receipt.Completeness) (enough bool) {
+	return s.read(ctx, byKey(all), FeedRequest{From: receipt.Cursor{Height: first}, AllowWithheld: allowWithheld}, func(complete receipt.Completeness) (enough bool) {
 		enough = true
 		for _, q := range all {
 			if q.pastExpiry = int64(complete.Time) > q.in.Expiry; q.found == nil {

@@ -18,7 +18,7 @@ type Pledged struct {
 }
 
 // Pledged lists what is pledged to the signer's member, on the word of credible nodes. A user that is limited to some
-// accounts finds nothing.
+// accounts is refused.
 func (c *Client) Pledged(ctx context.Context, signer instruction.Signer) ([]Pledged, error) {
 	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) ([]Pledged, uint64, error) {
 		return n.pledged(ctx, signer, allowance)

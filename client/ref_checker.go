@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -142,8 +143,8 @@ func (r *refChecker) pursue(reader instruction.Signer, all []*inquiry) {
 // lookUp returns what a member's history says of its ref, up to at least a height.
 func (r *refChecker) lookUp(ctx context.Context, signer instruction.Signer, ref string, height uint64) (Use, error) {
 	q := &inquiry{in: instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref}}
-	if err := (search{r, signer}).inKeys(ctx, []*inquiry{q}, height); err != nil {
-		return Use{}, err
+	if err := (search{r, signer}).inKeys(ctx, []*inquiry{q}, height); err != nil || q.failure != nil {
+		return Use{}, cmp.Or(err, q.failure)
 	}
 	return Use{q.found, q.checked}, nil
 }

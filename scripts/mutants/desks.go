@@ -6,6 +6,10 @@ const keycache = "client/internal/keycache"
 
 // deskMutants each weaken one of the rules by which a desk uses a ref once, and gets its first answer.
 var deskMutants = []mutant{
+	{"desk: a limited user's first step passes for its newest", "client/inquiry.go",
+		`cmp.Or(s.scan(ctx, all, start, true), err)`, `nil`, []string{client}},
+	{"desk: a relay owes for good what a tail has taken over", "client/awaiting.go",
+		`s.withdrawAll()`, `s.copies = nil`, []string{client}},
 	{"desk: one member may have all of a relay's memory", "internal/ledgernode/mempool/submissions.go",
 		`all.memory.byPayer[payer]+size > free`, `min(0, all.memory.byPayer[payer]+size) > free`, []string{mempool}},
 	{"desk: an envelope waits for deadlines that pass after it came", "internal/ledgernode/mempool/dating.go",

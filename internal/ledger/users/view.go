@@ -1,6 +1,10 @@
 package users
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
 
 // A View is what one key may read of its member's affairs. The zero value shows nothing.
 type View struct {
@@ -25,7 +29,18 @@ func (v View) ShowsAccount(account instruction.Account) bool {
 
 // Shows reports whether the key may read the outcomes of an instruction that concerns its member.
 func (v View) Shows(in *instruction.Instruction) bool {
-	return v.ShowsAccountOf(in) || v.rights != nil && (in.IsSignedWith(v.member, v.version) || v.showsTargetOf(in))
+	return v.ShowsAccountOf(in) || v.rights != nil && (in.IsSignedWith(v.member, v.version) || v.showsTargetOf(in) || v.showsVoid(in))
+}
+
+// ShowsOutcome is Shows for one outcome, which may have moved cash in an account that its instruction doesn't name.
+func (v View) ShowsOutcome(in *instruction.Instruction, p instruction.Progress) bool {
+	return v.Shows(in) || p.FromCash != "" && v.ShowsAccount(instruction.Account{Member: in.From.Member, ID: p.FromCash}) ||
+		p.ToCash != "" && v.ShowsAccount(instruction.Account{Member: in.To.Member, ID: p.ToCash})
+}
+
+// showsVoid lets a user learn that a ref which it could have used is void.
+func (v View) showsVoid(in *instruction.Instruction) bool {
+	return in.Kind == instruction.Void && in.By == v.member && v.rights.Role > instruction.Reader && strings.HasPrefix(in.Ref, v.rights.Prefix)
 }
 
 // showsTargetOf lets a user see a Release, or its member's Cancel of a repo, since it may have to approve that.

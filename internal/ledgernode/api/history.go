@@ -85,7 +85,7 @@ func withhold(whole *history.Page, view ledger.View) *history.Page {
 	for e := range page.Entries {
 		items := slices.Clone(page.Entries[e].Items)
 		for i := range items {
-			if in, _, _, err := instruction.DecodeLeaf(items[i].Leaf); len(items[i].Leaf) > 0 && (err != nil || !view.Shows(&in)) {
+			if in, _, progress, err := instruction.DecodeLeaf(items[i].Leaf); len(items[i].Leaf) > 0 && (err != nil || !view.ShowsOutcome(&in, progress)) {
 				items[i] = history.Item{Hash: merkle.Leaf(items[i].Leaf)}
 			}
 		}

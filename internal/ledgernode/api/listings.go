@@ -7,10 +7,13 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
+
+var errOtherAccounts = errors.New("this key may read only some accounts, and that lies outside them")
 
 // listFor makes a page for the calling member. It identifies the caller before it
 // waits its turn, so that a stranger can't hold up members.
@@ -25,6 +28,8 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 	switch {
 	case errors.Is(err, ledger.ErrListingExpired):
 		return page, connect.NewError(connect.CodeAborted, err)
+	case errors.Is(err, errOtherAccounts):
+		return page, connect.NewError(connect.CodePermissionDenied, err)
 	case err != nil:
 		return page, invalid("page_token", "%v", err)
 	}
@@ -40,6 +45,9 @@ func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsReq
 		return s.listPledged(ctx, request)
 	}
 	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
+		if request.Account != "" && !view.ShowsAccount(instruction.Account{Member: member, ID: request.Account}) {
+			return nil, errOtherAccounts
+		}
 		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Token: request.PageToken, Limit: positionsPerPage})
 		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
 		for _, holding := range page.Items {
@@ -57,9 +65,12 @@ func (s *Server) listPledged(ctx context.Context, request *v1.ListPositionsReque
 		return nil, invalid("account", "has no place beside pledged")
 	}
 	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
+		if !view.ShowsAll() {
+			return nil, errOtherAccounts
+		}
 		page, err := s.backend.Ledger.ListPledged(ledger.Listing{Member: member, Token: request.PageToken, Limit: positionsPerPage})
 		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
-		for i := 0; view.ShowsAll() && i < len(page.Items); i++ {
+		for i := range page.Items {
 			held := &page.Items[i]
 			response.Positions = append(response.Positions, &v1.Position{Owner: &held.Account.Member, Account: held.Account.ID, Asset: held.Asset, Quantity: held.Quantity})
 		}

@@ -14,6 +14,9 @@ interface Rules {
   fop_cutoff?: string;
 }
 
+/** A CutOffChange gives the cut-offs from a date on. */
+export interface CutOffChange { date: string; dvp?: string; fop?: string }
+
 const minutesPerDay = 1440n;
 
 /** minutesOf reads a time of day, and gives 0 for none. */
@@ -43,15 +46,16 @@ export class Calendar {
   private readonly dayChange: bigint;
 
   /** It takes the genesis file's time_ms and settlement. */
-  constructor(private readonly timeMs: bigint, private readonly rules: Rules = {}) {
+  constructor(private readonly timeMs: bigint, private readonly rules: Rules = {}, private readonly changes: CutOffChange[] = []) {
     this.dayMs = rules.day_ms || BigInt(dayMs);
     this.origin = rules.day_ms ? timeMs - (timeMs / BigInt(dayMs)) * rules.day_ms : 0n;
     this.offsets = (rules.zone?.offsets ?? []).map(parseOffset);
     this.dayChange = minutesOf(rules.day_change) || minutesPerDay;
   }
 
-  /** with gives the calendar with further holidays, such as those that the operators have added. */
-  with = (holidays: string[]): Calendar => new Calendar(this.timeMs, { ...this.rules, holidays: [...(this.rules.holidays ?? []), ...holidays] });
+  /** with gives the calendar with the holidays that the operators have added, and their changes of the cut-offs, which must be in order. */
+  with = (holidays: string[], changes = this.changes): Calendar =>
+    new Calendar(this.timeMs, { ...this.rules, holidays: [...(this.rules.holidays ?? []), ...holidays] }, changes);
 
   /** at gives the time at which the network's clocks show a day and a minute. */
   private at(day: number, minute: bigint): bigint {
@@ -74,7 +78,8 @@ export class Calendar {
 
   /** cutOff gives when trades with cash, or free deliveries, stop on a date. It is undefined if they never do. */
   cutOff(date: string, withCash: boolean): bigint | undefined {
-    const [day, minute] = [dayOf(date), minutesOf(withCash ? this.rules.dvp_cutoff : this.rules.fop_cutoff)];
+    const { dvp, fop } = this.changes.findLast((each) => each.date <= date) ?? { dvp: this.rules.dvp_cutoff, fop: this.rules.fop_cutoff };
+    const [day, minute] = [dayOf(date), minutesOf(withCash ? dvp : fop)];
     const [at, first, last] = [this.at(day, minute), this.startOf(day) + 1n, this.startOf(day + 1) - 1n];
     return minute ? (at < first ? first : at > last ? last : at) : undefined;
   }

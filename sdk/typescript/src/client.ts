@@ -144,9 +144,10 @@ export class Client {
     return (await this.listRegister(node, "ListMembers", "members", {}, signal)).map(parseMember);
   }
 
-  /** calendar gives the genesis file's, with the holidays that a node says have been added since. */
+  /** calendar gives the genesis file's, with the holidays and cut-offs that a node says the operators have set since. */
   async calendar(node: string, signal = AbortSignal.timeout(waitMs)): Promise<Calendar> {
-    return this.verifier.genesis.calendar.with((await this.nodes.call(node, "ListHolidays", {}, signal)).holidays ?? []);
+    const { holidays = [], cutOffs = [] } = await this.nodes.call(node, "ListHolidays", {}, signal);
+    return this.verifier.genesis.calendar.with(holidays, cutOffs);
   }
 
   private async listRegister(node: string, method: string, field: string, request: object, signal: AbortSignal): Promise<Record<string, any>[]> {

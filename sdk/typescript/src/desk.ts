@@ -115,12 +115,12 @@ export class Desk implements Referee {
     for (const copy of copies) this.polling.add(copy);
   }
 
-  private watch(order: Order, from: bigint, through: bigint, absent?: Watch["absent"]): void {
+  private watch(order: Order, from: bigint, through: bigint, absent?: Watch["absent"], failed: Watch["failed"] = (error) => this.doWithout(order, error)): void {
     const reader = order.reader!;
     const key = `${reader.member} ${reader.keyVersion}`;
     if (order.ended) return;
     if (!this.scans.has(key)) this.scans.set(key, new Scans(this.nodes, reader, this.reading.signal));
-    this.scans.get(key)!.add({ order, from, through, absent, failed: (error) => this.doWithout(order, error) });
+    this.scans.get(key)!.add({ order, from, through, absent, failed });
   }
 
   /** doWithout goes on without the history, which may be pruned, or closed to a key that has been replaced. */
@@ -139,8 +139,8 @@ export class Desk implements Referee {
     if (!this.saidUsed.get(key)?.push(order)) this.saidUsed.set(key, [order]);
   }
 
-  sealFewer(order: Order): void {
-    order.needsSmallEnvelope = true;
+  sealFewer(order: Order, most: number): void {
+    order.mostInEnvelope = most;
     order.instruction = { ...order.instruction, signatures: [] };
     this.outbox.add(order);
   }
@@ -167,8 +167,14 @@ export class Desk implements Referee {
   private async inquire(order: Order, reason: Reason): Promise<void> {
     const { terms, checked } = order.instruction;
     const absent = (upTo: bigint) => this.takeAbsence(order, reason, upTo);
+    const inKeys = () => this.inquireInKeys(order, absent);
     if (!order.sender) return this.watch(order, checked + 1n, 0n, absent);
-    if (madeUpAt(terms.ref) > 0n) return this.watch(order, madeUpAt(terms.ref) + 1n, 0n, absent);
+    if (madeUpAt(terms.ref) > 0n) return this.watch(order, madeUpAt(terms.ref) + 1n, 0n, absent, (error) => (order.step ? this.doWithout(order, error) : inKeys()));
+    await inKeys();
+  }
+
+  private async inquireInKeys(order: Order, absent: (checked: bigint) => void): Promise<void> {
+    if (order.ended) return;
     try {
       const found = await this.lookUp(order);
       if (found.uses.length > 0) this.watch(order, found.uses[0], found.uses.at(-1)!);

@@ -299,7 +299,7 @@ function checkTerms(terms: Terms): void {
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
   check(terms.kind !== "REGISTER" || hasExtra(terms) === terms.asset.length > 3, "a bond needs bondTerms, and a currency has none");
-  check(/^~.*\.![ -~]{21}$/.test(terms.ref) === (terms.kind === "APPROVE"), "an APPROVE must have a ref of the form ~HEIGHT.!HASH, and no other kind may");
+  check(isApprovalRef(terms.ref) === (terms.kind === "APPROVE"), "an APPROVE must have a ref of the form ~HEIGHT.!HASH, and no other kind may");
   check(fieldsOf(terms).version !== 0n || terms.kind === "REVOKE_USER", "version must be one more than that of the key that was lost");
   check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
   if (!isProceeds(terms)) checkPledging(terms, fieldsOf(terms).from, fieldsOf(terms).to);
@@ -454,4 +454,9 @@ export function readTerms(reader: Reader, afterRef?: () => void): Terms {
   }
   if (first & scheduled) fields.schedule = readSchedule(reader) as any;
   return { kind, ref, ...fields } as Terms;
+}
+
+/** isApprovalRef counts bytes, as the ledger does. */
+function isApprovalRef(ref: string): boolean {
+  return /^~.*\.!.{21}$/s.test(String.fromCharCode(...new TextEncoder().encode(ref)));
 }

@@ -34,8 +34,8 @@ export class Order {
   /** Whether its ref is being looked for in the history, and why that got no further, if it didn't. */
   inquiring = false;
   deadEnd?: string;
-  /** Whether relays have turned its envelope away as too large. */
-  needsSmallEnvelope = false;
+  /** How many may share its envelope. That falls if relays turn one away whole. */
+  mostInEnvelope = Infinity;
   readonly submittedAtMs = Date.now();
   private readonly terms: Uint8Array;
   /** The last receipt that was found to have them. */

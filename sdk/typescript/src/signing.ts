@@ -6,9 +6,6 @@ import { type Signer, addSignatures, inSigningOrder } from "./instruction.js";
 import type { Order } from "./order.js";
 import { toBase64 } from "./wire.js";
 
-/** So many make an envelope that finds room in any relay's express lane. */
-export const fewInstructions = 8;
-
 const keysOf = ({ instruction, signers }: Order): Signer[] => inSigningOrder(instruction.terms, signers);
 
 /** signOrders ends any order whose key throws. */
@@ -31,7 +28,7 @@ async function cosign(chainId: Uint8Array, order: Order): Promise<Copy[]> {
 }
 
 async function sealInParts(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
-  const most = orders.some((order) => order.needsSmallEnvelope) ? fewInstructions : orders.length;
+  const most = Math.min(orders.length, ...orders.map((order) => order.mostInEnvelope));
   const copies: Copy[] = [];
   for (let first = 0; first < orders.length; first += most) copies.push(...await sealOrders(chainId, orders.slice(first, first + most)));
   return copies;

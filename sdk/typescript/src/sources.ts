@@ -28,7 +28,7 @@ const skipEmptyMs = 600;
 const staleMs = 10_000;
 
 /** A Source is one node's stream. */
-interface Source { node: string; call: AbortController; pages: AsyncGenerator<FeedPage> }
+interface Source { node: string; call: AbortController; pages: AsyncGenerator<FeedPage>; hasAnswered?: boolean }
 
 async function* pagesAt(nodes: Nodes, node: string, signer: Signer, from: Cursor, { detail = "outcomes", follow }: FeedOptions, signal: AbortSignal): AsyncGenerator<FeedPage> {
   const checkFresh = nodes.freshness();
@@ -114,9 +114,11 @@ export class FeedReader {
     try {
       this.arrived.push({ source, page: (await source.pages.next()).value });
       this.failures.delete(source.node);
+      source.hasAnswered = true;
     } catch (error) {
       if (source.call.signal.reason === answered) return;
-      this.failures.set(source.node, error);
+      // A stream ends with its token. Only a new one shows whether the key is refused.
+      if (!(source.hasAnswered && error instanceof StreamEnded && error.code === "unauthenticated")) this.failures.set(source.node, error);
       this.close(source);
       this.nodes.search();
       if (this.sources.size === 0) this.deadline = 0;

@@ -7,8 +7,10 @@ import type { Instruction } from "./instruction.js";
 import { type Nodes, copiesPerWait, tickMs, waitMs } from "./nodes.js";
 import type { Order } from "./order.js";
 import type { Receipt } from "./receipt.js";
-import { fewInstructions } from "./signing.js";
 import { type Speaker, unconfirmed } from "./trust.js";
+
+/** So many make an envelope that finds room in any relay's express lane. */
+const fewInstructions = 8;
 
 /** A submission starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
@@ -26,8 +28,8 @@ export interface Referee {
   judge(order: Order, receipt: Receipt, speaker: Speaker): boolean;
   /** refer is called when a node says that a ref is used, or may be. The node may be lying, so the tour goes on meanwhile. */
   refer(order: Order, reason: Rejection["reason"], node: string): void;
-  /** sealFewer is called when an envelope's dispatch is no good for the bulk lanes, and the others have no room for it. A suspended member's never is. */
-  sealFewer(order: Order): void;
+  /** sealFewer is called when an envelope is turned away whole: one of its instructions is malformed, or it may not go in a bulk lane, as if its member is suspended. */
+  sealFewer(order: Order, most: number): void;
 }
 
 interface Sent extends Copy {
@@ -123,7 +125,8 @@ export class Submission {
     if (order.inquiring || (waitedMs < holdMs && ![...this.calls.open.keys(), ...this.answering].every(hasRejected))) return;
     const said = [...rejections!.values()].filter(({ answer }) => (needsHistory(answer) ? order.deadEnd : !isEarly(answer) || waitedMs >= earlyMs));
     const agreed = this.nodes.trust.agreed(said, ({ reason, field }) => `${reason} ${field}`);
-    if (agreed?.reason === "MALFORMED" && agreed.field === "dispatch" && envelope.count > fewInstructions) this.referee.sealFewer(order);
+    const most = agreed?.field === "dispatch" ? fewInstructions : 1;
+    if (agreed?.reason === "MALFORMED" && envelope.count > most) this.referee.sealFewer(order, most);
     else if (agreed) order.end(new Rejected(agreed.field, needsHistory(agreed) ? `${agreed.problem}; ${order.deadEnd}` : agreed.problem, agreed.reason));
     else if (said.length === rejections!.size && this.nodes.line.every(hasRejected)) order.end(new Undecided(`${unconfirmed}; ${order.trouble}`));
   }

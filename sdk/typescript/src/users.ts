@@ -37,8 +37,7 @@ export const rightsCodec = {
     name: reader.text(), role: roles[reader.u8() - 1], until: reader.varint(), prefix: reader.text(), accounts: reader.list(maxListed, () => reader.text()),
     unlimited: reader.flag(), limits: reader.list(maxListed, () => ({ asset: reader.text(), each: reader.varint(), daily: reader.varint() })),
   }),
-  /** check leaves it to the nodes to say which rights don't go together. */
-  check({ name, role, until, prefix, accounts, limits }: Rights): void {
+  check({ name, role, until, prefix, accounts, unlimited, limits }: Rights): void {
     check(roles.includes(role), "role must be read, instruct, approve or root");
     check(until <= maxTime, "until must be a time from 1970 to 9999, in milliseconds");
     check(accounts.length <= maxListed && limits.length <= maxListed, `a user has at most ${maxListed} accounts, and as many limits`);
@@ -46,6 +45,13 @@ export const rightsCodec = {
     for (const each of [name, ...accounts]) checkAccount(each);
     for (const { asset } of limits) if (asset !== "bonds") checkAsset(asset);
     if (prefix) checkRef(prefix, "prefix");
+    const hasLimits = unlimited || limits.length > 0;
+    check(role !== "root" || !(until || prefix || accounts.length > 0 || hasLimits), "a root has no expiry, prefix, accounts or limits");
+    check(role !== "read" || !hasLimits, "a user that only reads has no limits");
+    check(role === "read" || prefix !== "" || accounts.length === 0, "a user that is limited to some accounts needs a prefix");
+    check(!unlimited || limits.length === 0, "an unlimited user has no limits");
+    check(new Set(limits.map(({ asset }) => asset)).size === limits.length, "an asset is repeated among the limits");
+    check(limits.every(({ each, daily }) => each <= daily && daily < 10n ** 18n), "a day's limit must be at least that of one instruction, and have at most 18 digits");
   },
 };
 

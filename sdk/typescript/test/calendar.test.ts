@@ -12,3 +12,9 @@ test("a business day follows its zone through a change of the clocks", () => {
   assert.deepEqual([true, false].map((withCash) => calendar.cutOff("2027-03-29", withCash)), [at("2027-03-29T14:00Z"), undefined]);
   assert.equal(calendar.with(["2027-03-29"]).addBusinessDays("2027-03-26", 1), "2027-03-30");
 });
+
+test("cut-offs change from the date that the operators have set", () => {
+  const calendar = new Calendar(0n, { dvp_cutoff: "16:00" }).with([], [{ date: "2027-03-30", dvp: "12:00", fop: "13:00" }]);
+  assert.deepEqual(["2027-03-29", "2027-03-30", "2027-03-31"].map((date) => calendar.cutOff(date, true)), [at("2027-03-29T16:00Z"), at("2027-03-30T12:00Z"), at("2027-03-31T12:00Z")]);
+  assert.equal(calendar.cutOff("2027-03-30", false), at("2027-03-30T13:00Z"));
+});

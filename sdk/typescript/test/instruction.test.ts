@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { type Terms, Verifier, decodeInstruction, encodeInstruction, sign, signerFromFile, signerFromSeed, validate } from "../src/index.js";
+import { Invalid, type Terms, Verifier, decodeInstruction, encodeInstruction, sign, signerFromFile, signerFromSeed, validate } from "../src/index.js";
 import { seal } from "../src/envelope.js";
 import { cases, genesis, inRepository } from "./files.js";
 
@@ -77,4 +77,20 @@ test("a repayment is signed by the operators that it names, and by no other", as
   validate(whole);
   const meddled = await sign(chainId, whole, signer(4n));
   assert.throws(() => validate(meddled), /at most 3 signatures/);
+});
+
+test("an APPROVE's ref is judged by its bytes, as the ledger judges it", async () => {
+  for (const ref of [`~\n.!${"a".repeat(21)}`, `~1.!é${"a".repeat(19)}`]) {
+    await sign(chainId, { terms: { kind: "APPROVE", ref, by: 5n, target: "T", termsHash: new Uint8Array(32) }, expiry }, signer(5n));
+    await assert.rejects(sign(chainId, { terms: { ...terms, ref }, expiry }, signer(5n)), /no other kind may/);
+  }
+});
+
+test("rights that don't go together are not signed", async () => {
+  const rights = { name: "anna", role: "instruct" as const, until: 0n, prefix: "", accounts: [], unlimited: false, limits: [{ asset: "USD", each: 5n, daily: 9n }] };
+  const add = (change: object) => sign(chainId, { terms: { kind: "ADD_USER", ref: "U", by: 5n, key: new Uint8Array(32).fill(9), rights: { ...rights, ...change } }, expiry }, signer(5n));
+  await add({});
+  for (const change of [{ limits: [{ asset: "USD", each: 5n, daily: 4n }] }, { role: "root" }, { role: "read" }, { accounts: ["1"] }, { unlimited: true }, { limits: [...rights.limits, ...rights.limits] }]) {
+    await assert.rejects(add(change), Invalid);
+  }
 });
