@@ -44,10 +44,11 @@ type Predecessor struct {
 	Amendments []Bytes `json:"amendments,omitempty"`
 }
 
-// A Seat is a validator's published addresses, and whether it was convicted.
+// A Seat is a validator's published addresses, and whether it was convicted, or has had stake and has none now.
 type Seat struct {
 	Validator uint32 `json:"validator"`
 	Convicted bool   `json:"convicted,omitempty"`
+	Retired   bool   `json:"retired,omitempty"`
 	Peer      string `json:"peer,omitempty"`
 	API       string `json:"api,omitempty"`
 	Region    string `json:"region,omitempty"`
@@ -131,6 +132,9 @@ func (p *Predecessor) append(out []byte) []byte {
 	}
 	for _, seat := range p.Seats {
 		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, seat.Validator), seat.Convicted)
+		if seat.Retired {
+			out[len(out)-1] |= 2
+		}
 		for _, text := range []string{seat.Peer, seat.API, seat.Region, seat.Ledger} {
 			out = wire.AppendBytes(out, text)
 		}

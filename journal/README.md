@@ -436,6 +436,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [419](bugs/bug-419-short-bundle-undid-a-trade.md) | a migration undid a confirmed trade | mended |
 | [420](bugs/bug-420-old-backup-voted-twice.md) | a backup from before the migration got a fresh signing record | mended |
 | [421](bugs/bug-421-migration-took-heights-back.md) | a migration lowered the final height | mended |
+| [422](bugs/bug-422-given-up-history-counted-as-empty.md) | after `--refs-since`, the history that was given up counted as empty | mended |
+| [423](bugs/bug-423-migration-dropped-an-amendment.md) | a migration dropped an accepted change of stakes | mended |
 | [425](bugs/bug-425-restart-pruned-spared-blocks.md) | after a restart, relays pruned blocks that the archive had yet to fetch | mended |
 | [426](bugs/bug-426-healthy-before-the-bucket-was-mended.md) | an archive was `healthy` before its bucket was mended, and a restart deleted the only copy | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
@@ -462,6 +464,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [507](bugs/bug-507-held-envelopes-filled-every-relay.md) | one member's held-back envelopes filled every relay | mended |
 | [508](bugs/bug-508-staggered-deadlines-all-expired.md) | funded transfers with staggered deadlines all expired | mended |
 | [509](bugs/bug-509-suspended-members-cancellations-dropped.md) | a suspended member's cancellations were dropped in silence | mended |
+| [527](bugs/bug-527-no-start-after-migrating-a-grown-table.md) | no node started after a migration, if a validator had ever been added | mended |
+| [528](bugs/bug-528-successor-healthy-too-soon.md) | an archive's successor was `healthy` before it had fetched the history | mended |
+| [533](bugs/bug-533-migration-dropped-the-founders-addresses.md) | a migration dropped the founders' addresses | mended |
+| [534](bugs/bug-534-rotate-keys-failed-after-a-migration.md) | `rotate-keys` failed after a migration | mended |
+| [536](bugs/bug-536-migration-readmitted-the-retired.md) | a migration readmitted a retired validator | mended |
 
 | What no design can mend | |
 |---|---|

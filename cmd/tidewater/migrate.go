@@ -105,5 +105,6 @@ func printContinuation(out io.Writer, file *genesis.File) {
 	fmt.Fprintf(out, "  chain id         %v\n  continues        %v, after height %d\n  observers        %v\n", file.ChainID(), old.ChainID, old.Height, file.Parameters.Observers)
 	if old.RefsSince > 0 {
 		fmt.Fprintf(out, "Refs from before height %d are unprotected: an instruction that is sent again under one would settle again.\n", old.RefsSince)
+		fmt.Fprintln(out, "No statement reaches back before that height. A bond that nobody has held since then counts as repaid.")
 	}
 }

@@ -70,7 +70,7 @@ func readTerms(kind byte, r *wire.Reader) epoch.Terms {
 	case setOperators:
 		return &epoch.SetOperators{Operators: ReadList(r, operator), Threshold: r.Uint32()}
 	case upgrade:
-		terms := &epoch.Upgrade{Version: max(r.Uint32(), genesis.OldestVersion), Height: r.Uint64()}
+		terms := &epoch.Upgrade{Version: max(r.Uint32(), genesis.NewestVersion), Height: r.Uint64()}
 		var parameters genesis.Format1Parameters
 		_, _ = binary.Decode(r.Take(binary.Size(parameters)), binary.BigEndian, &parameters) // The reader keeps the error.
 		terms.Parameters = parameters.Convert()

@@ -30,6 +30,8 @@ type Validator struct {
 	genesis.Validator
 	Addresses epoch.Addresses
 	Convicted bool
+	// Retired says that it has had stake, and has none now.
+	Retired bool
 }
 
 func firstTable(file *genesis.File) *Table {
@@ -99,8 +101,9 @@ func (t *Table) edit(validator stake.Index, change func(*Validator)) error {
 	if int(validator) >= len(t.Validators) {
 		return fmt.Errorf("there is no validator %d", validator)
 	}
-	t.Validators[validator] = new(*t.Validators[validator])
-	change(t.Validators[validator])
+	before, after := t.Validators[validator], new(*t.Validators[validator])
+	change(after)
+	after.Retired, t.Validators[validator] = after.Stake == 0 && (before.Retired || before.Stake > 0), after
 	return nil
 }
 

@@ -177,6 +177,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 		}
 		n.config.Store.Archive = archive || config.Store.Archive
 	}
+	n.config.Store.Archive = n.config.Store.Archive || custody.HasHadBucket(config.Files, config.Data)
 	options := n.config.Store
 	options.Seed, options.Origin = n.seedFor("store"), n.network.Origin.Height
 	options.MirrorPieces = config.Observer

@@ -3,8 +3,10 @@ package ledgernode
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
@@ -21,6 +23,8 @@ type membership struct {
 	// relay is false for an observer, and for an archive whose validator is no longer a relay. Such an archive executes
 	// no new blocks, has no part in the mempool and serves no desk. It only gives relays the old blocks that they lack.
 	relay bool
+	// becomesArchive is set once its validator's stake has made it an archive, which it will be after its next start.
+	becomesArchive bool
 	// follows is the address of its twin, while this node stands by.
 	follows string
 	// asksRetired is set while this node lacks old blocks that only a retired validator's archive may have.
@@ -79,6 +83,7 @@ func (n *Node) takeTable(now time.Time, table link.Table) {
 }
 
 func (n *Node) applyRoster(now time.Time) {
+	n.becomesArchive = n.config.ArchiveByStake && !n.config.Observer && !n.config.Store.Archive && slices.Contains(custody.Keepers(n.roster.Latest.Table()), n.self)
 	n.updateDirectory()
 	n.keepLinks()
 	n.followElectorate(now)

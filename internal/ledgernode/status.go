@@ -39,7 +39,7 @@ type Status struct {
 
 	// These are for Reason.
 	gap, unsigned, lacking           store.Gap
-	doubtsBucket                     bool
+	doubtsBucket, becomesArchive     bool
 	seated, lacksInherited, standsBy bool
 	unreached                        unreached
 }
@@ -111,6 +111,7 @@ func (n *Node) assess() Status {
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
+	status.becomesArchive = n.becomesArchive
 	status.lacksInherited, status.doubtsBucket = n.replica.LacksInherited(), n.replica.DoubtsBucket()
 	switch {
 	case n.halted():
@@ -136,7 +137,7 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
-	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited() || n.replica.DoubtsBucket())
+	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited() || n.replica.DoubtsBucket())
 }
 
 // lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or
@@ -166,6 +167,9 @@ func (n *Node) unreachedInStall() (u unreached) {
 
 // repairs says what an archive is fetching.
 func (s Status) repairs() string {
+	if s.becomesArchive {
+		return "its stake has made it an archive, and it will fetch the history once its ledger node has restarted"
+	}
 	if s.lacksInherited {
 		return "the archive lacks some of the history from before the migration, and is asking its peers for it"
 	}

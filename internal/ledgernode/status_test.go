@@ -2,6 +2,8 @@ package ledgernode
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"log/slog"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
@@ -116,5 +119,24 @@ func TestAnArchiveIsNotHealthyWhileItLacksSignatures(t *testing.T) {
 	n.store.MarkSigned(store.Gap{First: 100, Last: 141})
 	if status := n.at(141, 141, 20); status.Condition != condition.Healthy {
 		t.Errorf("with every signature it is %v: %s", status.Condition, status.Reason())
+	}
+}
+
+// The operator stops the old archive once its successor is healthy.
+func TestARelayThatItsStakeHasMadeAnArchiveIsNotHealthyBeforeItsRestart(t *testing.T) {
+	n := newTestNode(t)
+	n.config.ArchiveByStake = true
+	n.Notify(n.now, link.Table{})
+	if status := n.at(141, 141, 20); status.Condition != condition.Repairing {
+		t.Errorf("it is %v", status.Condition)
+	}
+}
+
+func TestANodeStaysAnArchiveWhenItsBucketIsTakenAway(t *testing.T) {
+	n := newTestNode(t)
+	shelf, _, err := n.store.OpenShelf(custody.BucketShelf)
+	must.Succeed(t, errors.Join(err, shelf.Write(custody.BucketNotes, func(io.Writer) error { return nil }), n.Close()))
+	if !must.Get(Open(n.config, func() time.Time { return n.now })).store.IsArchive() {
+		t.Error("it has become a relay that prunes")
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/format1"
 	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -55,6 +56,9 @@ func (c *conversion) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.RefsSince > 0 {
+		c.makeUpForLostBlocks()
+	}
 	file := continuation(c.old.Genesis, c.state, &c.reached, c.origin, c.Options)
 	file.Members = c.founders()
 	if err := durable.Replace(c.into.path(openingFile), func(out io.Writer) error {
@@ -63,6 +67,31 @@ func (c *conversion) run(ctx context.Context) error {
 		return err
 	}
 	return cmp.Or(file.Validate(), file.Save(c.into.path(genesisFile)), c.writeProofs())
+}
+
+// makeUpForLostBlocks takes from the state what the blocks that are given up would have shown. Open instructions have used
+// their refs. A bond that nobody holds may have been repaid, so it is closed, unless later blocks show that it was in use.
+func (c *conversion) makeUpForLostBlocks() {
+	var open []*format1.Instruction
+	for _, trade := range c.state.Trades() {
+		if open = append(open, trade.Sides...); trade.Request != nil {
+			open = append(open, trade.Request)
+		}
+	}
+	for _, payout := range c.state.Payouts {
+		open = append(open, payout.Instruction)
+	}
+	c.refs = c.refs.Next(refs.Block{Height: c.origin, Time: int64(c.reached.Time), Kept: c.state.Table.Parameters.RefsKept, Members: len(c.old.Genesis.Members)})
+	for _, in := range open {
+		if name := refs.NameOf(in.Sender(), in.Ref); !c.refs.Has(name) {
+			c.refs.Use(name)
+		}
+	}
+	for _, asset := range c.state.Assets {
+		if _, known := c.repaid[asset.Name]; !known && len(asset.Positions) == 0 && instruction.CheckISIN(asset.Name) == nil {
+			c.repaid[asset.Name] = true
+		}
+	}
 }
 
 func (c *conversion) findStart() (err error) {
@@ -169,7 +198,7 @@ func (c *conversion) convertOutcomes(block *stored.Block) (converted []replica.P
 		if leaf.First {
 			c.refs.Use(refs.NameOf(leaf.Sender(), leaf.Ref))
 		}
-		if leaf.Outcome == instruction.Settled && (leaf.Kind == instruction.Repay || leaf.Kind == instruction.Issue) {
+		if leaf.Outcome == instruction.Settled && (leaf.Kind == instruction.Repay || leaf.Kind == instruction.Issue || leaf.Kind == instruction.Redeem) {
 			c.repaid[leaf.ISIN] = leaf.Kind == instruction.Repay
 		}
 		body = leaf.AppendBody(body[:0])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
@@ -79,7 +80,9 @@ func refillsOf(h *home, b *bundle, isOwn bool) (refills []refill) {
 	if h.IsObserver() {
 		ledger = h.data
 	} else if h.data.isOld() {
-		refills = append(refills, refill{h.data, func(into string) error { return h.beginSigningRecord(into, isOwn) }})
+		refills = append(refills, refill{h.data, func(into string) error {
+			return cmp.Or(h.beginSigningRecord(into, isOwn), h.carryAddresses(into), h.keepOwnHandovers())
+		}})
 	}
 	switch {
 	case isArchive && (ledger.isOld() || ledger.isUnused()): // This is also how an archive that has lost its disk gets the old history back.
@@ -105,6 +108,19 @@ func (h *home) beginSigningRecord(into string, mayBeCopy bool) error {
 		return err
 	}
 	return engine.Found(disk.OS{}, into)
+}
+
+// carryAddresses is for a validator that joined without a list. The peer that gave it the founders' addresses may be gone.
+func (h *home) carryAddresses(into string) error {
+	if old := filepath.Join(h.data.path(KeptDirectory), roster.FoundersFile); exists(old) {
+		return copyFile(old, filepath.Join(into, roster.FoundersFile))
+	}
+	return nil
+}
+
+// keepOwnHandovers moves away those that rotate-keys has left in a home, wherever its genesis file is.
+func (h *home) keepOwnHandovers() error {
+	return keep(receipt.HandoversBeside(filepath.Join(h.dir, genesisFile)))
 }
 
 // replaceOpenings gives the new state only to the homes that keep a ledger. A leaf must never see members' positions.

@@ -23,8 +23,8 @@ func continuation(old *genesis.File, state *stored.State, last *chain.Header, or
 	p := file.Predecessor
 	for index, validator := range table.Validators {
 		file.Validators = append(file.Validators, validator.Validator)
-		if a := validator.Addresses; validator.Convicted || a != (epoch.Addresses{}) {
-			p.Seats = append(p.Seats, genesis.Seat{Validator: uint32(index), Convicted: validator.Convicted, Peer: a.Peer, API: a.API, Region: a.Region, Ledger: a.Ledger})
+		if a := validator.Addresses; validator.Convicted || validator.Retired || a != (epoch.Addresses{}) {
+			p.Seats = append(p.Seats, genesis.Seat{Validator: uint32(index), Convicted: validator.Convicted, Retired: validator.Retired, Peer: a.Peer, API: a.API, Region: a.Region, Ledger: a.Ledger})
 		}
 	}
 	for _, operator := range table.Operators {

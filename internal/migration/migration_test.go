@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,11 +22,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/format1"
 	"github.com/tidewater-clearing/tidewater/internal/format1/recording"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -273,6 +277,48 @@ func TestAValidatorThatHasLostItsDiskSinceGetsNoFreshSigningRecord(t *testing.T)
 		if exists(home+"/data/signing") || !exists(home+"/ledger/inherited") {
 			t.Errorf("with %s, it must get the old history back, and nothing else", restored)
 		}
+	}
+}
+
+func TestOpenTradesKeepTheirRefsAndRepaidBondsStayClosedWithoutTheirBlocks(t *testing.T) {
+	s := must.Get(openSite(recordedDevnet(t)))
+	defer s.close()
+	c := &conversion{Options: Options{RefsSince: 384}, old: must.Get(s.openChain()), genesisPath: s.oldGenesisPath, last: 457, origin: 458, into: &bundle{dir: t.TempDir()}}
+	must.Do(errors.Join(os.Mkdir(c.into.path(KeptDirectory), 0o700), c.run(t.Context())))
+	for ref, member := range map[string]uint64{"ISO-OPEN": 1, "far-coupon": 1, "held": 2} {
+		if !c.refs.Has(refs.NameOf(member, ref)) {
+			t.Errorf("the ref %s would be free once its instruction has ended", ref)
+		}
+	}
+	clear(c.repaid) // The recording has no checkpoint after its repayment.
+	c.origin += 2
+	if c.makeUpForLostBlocks(); !maps.Equal(c.repaid, map[string]bool{"US0378331005": true}) {
+		t.Errorf("these count as repaid: %v", c.repaid)
+	}
+}
+
+func TestAHomeKeepsTheFoundersAddressesAndLosesTheOldChainsHandovers(t *testing.T) {
+	devnet, addresses := recordedDevnet(t), []epoch.Addresses{{Peer: "north.example:7400"}}
+	home := devnet + "/validators/1"
+	must.Do(errors.Join(roster.WriteFounders(disk.OS{}, home+"/data", genesis.Hash{}, addresses), copyFile(devnet+"/handovers.json", home+"/handovers.json")))
+	file := must.Get(Run(t.Context(), devnet, "", Options{})).Genesis
+	if got := roster.ReadFounders(disk.OS{}, home+"/data", file.ChainID()); !slices.Equal(got, addresses) {
+		t.Errorf("it knows the addresses %v", got)
+	}
+	if exists(home + "/handovers.json") {
+		t.Error("rotate-keys would read the old chain's handovers")
+	}
+}
+
+func TestAnUpgradeThatWasWaitingGoesOnInTheNewestVersion(t *testing.T) {
+	file := must.Get(Run(t.Context(), recordedDevnet(t), "", Options{})).Genesis
+	const upgrade, serial, version, height = 3, 1 << 50, 1, 5000
+	terms := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, version), height)
+	terms = must.Get(binary.Append(terms, binary.BigEndian, genesis.Format1Parameters{}))
+	old := must.Get(format1.ParseAmendment(append(wire.AppendBytes(binary.BigEndian.AppendUint64([]byte{upgrade}, serial), terms), 0)))
+	old.Terms.(*epoch.Upgrade).Parameters = file.Parameters
+	if first := epoch.First(file); first.Version != genesis.NewestVersion || len(carryOver([]format1.Amendment{*old}, first, Options{})) != 1 {
+		t.Errorf("the chain starts in version %d, or without the upgrade", first.Version)
 	}
 }
 

@@ -22,7 +22,8 @@ func (v *validator) placeAmongKeepers() int {
 // reviewArchive notes whether the validator's next ledger node will be an archive.
 func (v *validator) reviewArchive() {
 	settings, files := v.Home.History, cmp.Or(v.LedgerFS, v.FS)
-	if settings.Archive || v.Home.Bucket.IsSet() || settings.ArchiveByStake && (custody.IsMarked(files, v.Home.Ledger.Data) || v.placeAmongKeepers() >= 0) {
+	if settings.Archive || v.Home.Bucket.IsSet() || custody.HasHadBucket(files, v.Home.Ledger.Data) ||
+		settings.ArchiveByStake && (custody.IsMarked(files, v.Home.Ledger.Data) || v.placeAmongKeepers() >= 0) {
 		v.archive.Store(true)
 	}
 }

@@ -95,7 +95,7 @@ func (f *front) readFounders() (founders []epoch.Addresses, err error) {
 		return nil, nil
 	}
 	addresses, err := config.ReadAddresses(path)
-	if validators := f.network.Table.Len(); err == nil && len(addresses) != validators {
+	if validators := f.network.Genesis.Founders(); err == nil && len(addresses) != validators {
 		return nil, fmt.Errorf("%s: %d addresses for %d validators", path, len(addresses), validators)
 	}
 	for _, address := range addresses {

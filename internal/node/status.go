@@ -46,6 +46,8 @@ func (v *validator) doubtArchive(status engine.Status) string {
 	switch {
 	case status.Repairing || status.Relay && !status.Followed && archive:
 		return "its archive may lack blocks or signatures: its ledger node's status says which"
+	case status.Relay && !archive && v.Home.History.ArchiveByStake && v.placeAmongKeepers() >= 0:
+		return "its stake has made it an archive, and it has yet to fetch the history"
 	case status.Relay && !status.Followed && v.Home.Ledger.IsRemote():
 		return "its ledger node, which may be an archive, has yet to say that it lacks nothing"
 	case !status.Relay && archive && v.hasBeenRelay(status.Self):

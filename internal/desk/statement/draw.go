@@ -53,6 +53,8 @@ func draw(ctx context.Context, c *client.Client, signer instruction.Signer, peri
 	for waited := time.Duration(0); ; waited += pause {
 		if err := t.read(ctx, c, signer); err != nil {
 			return nil, err
+		} else if err := checkKept(c.Verifier().Genesis(), t.bounds, t.heightBefore); err != nil {
+			return nil, err
 		}
 		switch newest := t.complete.Height; {
 		case t.isDone():

@@ -44,8 +44,12 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 			}
 		}
 	}
-	found := e.After == nil
+	found, isKept := e.After == nil, e.After != nil
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
+		if err := checkKept(c.Verifier().Genesis(), bounds{from: e.Since}, page.PreviousHeight); err != nil && !isKept {
+			return err
+		}
+		isKept = true
 		found = found || len(page.Outcomes) > 0
 		for _, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {

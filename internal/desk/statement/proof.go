@@ -118,6 +118,9 @@ func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period) (
 		}
 		t.add(page)
 	}
+	if err := checkKept(verifier.Genesis(), t.bounds, t.heightBefore); err != nil {
+		return nil, err
+	}
 	if !t.isDone() {
 		return nil, errors.New("pages: they end before the period does")
 	}

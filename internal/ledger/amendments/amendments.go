@@ -18,7 +18,12 @@ type Members interface {
 
 // New returns the state at the start of a chain. Only a chain that continues another has amendments waiting.
 func New(first *epoch.Epoch, waiting ...*epoch.Amendment) *Pending {
-	return &Pending{Succession: &Succession{Epoch: first}, waiting: waiting}
+	a := &Pending{Succession: &Succession{Epoch: first}, waiting: waiting}
+	// Whose turn it was is not known. The operators' amendments go first, since a new operator's key voids its approvals.
+	if len(waiting) > 0 && first.Version > genesis.OldestVersion {
+		a.track = ownTrack
+	}
+	return a
 }
 
 // A Block applies the rules to one block. Call FollowHeader first, and ProposeChange last.

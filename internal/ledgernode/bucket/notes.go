@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 )
@@ -28,10 +29,10 @@ type notes struct {
 	saved []byte
 }
 
-const notesName = "notes"
+const notesName = custody.BucketNotes
 
 func (k *Keeper) loadNotes() error {
-	shelf, _, err := k.config.Store.OpenShelf("bucket")
+	shelf, _, err := k.config.Store.OpenShelf(custody.BucketShelf)
 	if err != nil {
 		return err
 	}

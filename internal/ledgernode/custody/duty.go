@@ -37,7 +37,19 @@ func Assume(files disk.FS, directory string, table *stake.Table, self stake.Inde
 
 // IsMarked reports whether a directory has the MarkFile. If that can't be told it says yes, so that nothing is pruned.
 func IsMarked(files disk.FS, directory string) bool {
-	mark, err := files.Open(filepath.Join(directory, MarkFile))
+	return mayExist(files, filepath.Join(directory, MarkFile))
+}
+
+// BucketShelf is the folder in which an archive with a bucket has the file BucketNotes.
+const BucketShelf, BucketNotes = "bucket", "notes"
+
+// HasHadBucket reports whether a bucket has made the directory an archive's. It stays one if the bucket is taken away.
+func HasHadBucket(files disk.FS, directory string) bool {
+	return mayExist(files, filepath.Join(directory, BucketShelf, BucketNotes))
+}
+
+func mayExist(files disk.FS, path string) bool {
+	mark, err := files.Open(path)
 	if err == nil {
 		mark.Close()
 	}

@@ -180,6 +180,13 @@ func New(history *epoch.History, founders []epoch.Addresses) *Roster {
 	for _, validator := range history.First().Genesis.Validators {
 		r.add(validator.NetworkKey, validator.Stake)
 	}
+	if old := history.First().Genesis.Predecessor; old != nil {
+		for _, seat := range old.Seats {
+			if seat.Retired {
+				r.veterans.Add(stake.Index(seat.Validator))
+			}
+		}
+	}
 	return r.Next(0, 0)
 }
 

@@ -18,7 +18,7 @@ const keysShape = optional(listOf(objectOf({ member: whole, version: optional(wh
 export const predecessorShape = objectOf({
   chain_id: text, epoch: text, block: text, height: whole, time_ms: whole, history: text, refs_since: optional(whole),
   founders: whole, operators: keysShape, operator_threshold: whole, keys: keysShape, amendments: optional(listOf(text)),
-  seats: optional(listOf(objectOf({ validator: whole, convicted: optional(flag), peer: optional(text), api: optional(text), region: optional(text), ledger: optional(text) }))),
+  seats: optional(listOf(objectOf({ validator: whole, convicted: optional(flag), retired: optional(flag), peer: optional(text), api: optional(text), region: optional(text), ledger: optional(text) }))),
 });
 
 type Parsed = Record<string, any>;
@@ -43,7 +43,7 @@ export function encodePredecessor(old: Parsed): Uint8Array {
     "tidewater/predecessor", ...["chain_id", "epoch", "block", "history"].map((name) => fromHex(old[name], name, 32)),
     u64(old.height), u64(old.time_ms), u64(old.refs_since ?? 0), u32(old.founders), u32(old.operator_threshold),
     keys(parseKeys(old.operators)), keys(parseKeys(old.keys)), u32(seats.length),
-    ...seats.flatMap((seat) => [u32(seat.validator), u8(seat.convicted ? 1 : 0), ...["peer", "api", "region", "ledger"].map((name) => sized(seat[name] ?? ""))]),
+    ...seats.flatMap((seat) => [u32(seat.validator), u8((seat.convicted ? 1 : 0) + (seat.retired ? 2 : 0)), ...["peer", "api", "region", "ledger"].map((name) => sized(seat[name] ?? ""))]),
     ...(old.amendments ?? []).map((each: string) => sized(fromHex(each, "an amendment"))),
   ]);
 }
