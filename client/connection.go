@@ -79,11 +79,11 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 	transport.Protocols.SetHTTP2(true)
 	over := func(transport http.RoundTripper, maxBytes, maxFields int) func() tidewaterv1connect.DeskServiceClient {
 		return sync.OnceValue(func() tidewaterv1connect.DeskServiceClient {
-			return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base, frugal.Options(maxBytes, maxFields))
+			return tidewaterv1connect.NewDeskServiceClient(access.NewCaller(transport), base, frugal.Options(maxBytes, maxFields))
 		})
 	}
 	n.settle = func() *connect.Client[v1.SettleRequest, v1.SettleResponse] {
-		return connect.NewClient[v1.SettleRequest, v1.SettleResponse](&http.Client{Transport: bytesOnly{transport}},
+		return connect.NewClient[v1.SettleRequest, v1.SettleResponse](access.NewCaller(bytesOnly{transport}),
 			base+tidewaterv1connect.DeskServiceSettleProcedure, frugal.Options(maxAnswerBytes, maxAnswerFields))
 	}
 	n.whole = over(transport, maxBulkBytes, maxWholeFields)

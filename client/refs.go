@@ -75,6 +75,12 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 	if used, is := errors.AsType[*RefUsedError](err); is {
 		r, err = used.First, nil
 	}
+	// An approver's prefix may keep it from sending under a colleague's ref, though it may cancel that instruction.
+	if rejection, is := errors.AsType[*UndecidedError](err); is && rejection.Reason == instruction.SignerNotPermitted {
+		if status, _ := c.Status(ctx, signer, ref); status.Receipt != nil {
+			r, err = status.Receipt, nil
+		}
+	}
 	if err != nil || r.Outcome != instruction.AwaitingApproval {
 		return r, err
 	}

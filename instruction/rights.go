@@ -77,7 +77,9 @@ func (r *Rights) HasAllAccounts() bool { return len(r.Accounts) == 0 }
 // HasAccount reports whether the user may use its member's account with an identifier. A pledge account goes with
 // the one that it is pledged from.
 func (r *Rights) HasAccount(id string) bool {
-	id, _, _ = strings.Cut(id, pledgeSign)
+	if at := strings.LastIndex(id, pledgeSign); at >= 0 { // The first may begin in a source like A~pledge.
+		id = id[:at]
+	}
 	for _, pattern := range r.Accounts {
 		if start, isOpen := strings.CutSuffix(pattern, "*"); id == pattern || isOpen && strings.HasPrefix(id, start) {
 			return true

@@ -75,6 +75,11 @@ func (r *replacement) replace(command *cobra.Command) error {
 		}
 	}
 	return r.desk.run(command, func(ctx context.Context, c *client.Client) error {
+		if r.operatorOnly { // Only the member's present key can read.
+			if _, err := c.Users(ctx, next); err != nil {
+				return fmt.Errorf("the key may not have been replaced, so keep the old key, and run this again without --operator-only: the new one can't read: %w", err)
+			}
+		}
 		if err := replaceInTable(ctx, command, c, old, next); err != nil {
 			return fmt.Errorf("unless the member is sure that it is no operator and is not being made one, keep the old key, and run this again with --operator-only: %w", err)
 		}

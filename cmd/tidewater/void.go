@@ -50,9 +50,29 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
+		if r.Instruction.Kind == instruction.Void {
+			if err := v.checkNothingGoesOn(ctx, c, signer); err != nil {
+				return err
+			}
+		}
 		if err := v.show(command, c, r); err != nil || r.Instruction.Kind == instruction.Void || r.Outcome == instruction.Cancelled && r.Progress.Total == (instruction.Movement{}) {
 			return err
 		}
 		return fmt.Errorf("not voided: a %v has used the ref, and is %q", r.Instruction.Kind, r.Outcome.String())
 	})
+}
+
+// checkNothingGoesOn fails if the member has cosigned an open trade that another has sent under the same ref. That is
+// most likely what was meant, and voiding the member's own ref leaves it open.
+func (v *voiding) checkNothingGoesOn(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+	open, err := c.OpenTrades(ctx, signer, nil)
+	if err != nil {
+		return fmt.Errorf("your own ref is void, but it is not known whether you have cosigned another member's trade of that ref, so run the same command again: %w", err)
+	}
+	for _, trade := range open.Trades {
+		if in := &trade.Instruction; in.Ref == v.ref && in.Sender() != signer.Member && in.IsSignedBy(signer.Member) {
+			return fmt.Errorf("only your own ref is void: member %d's %v of that ref, which you have cosigned, is still %q. To stop it, use cancel with --target-sender %[1]d", in.Sender(), in.Kind, trade.Step.String())
+		}
+	}
+	return nil
 }

@@ -51,3 +51,13 @@ func TestOnlyTheRightPassphraseOpensAKey(t *testing.T) {
 	t.Setenv(credentialsVariable, filepath.Dir(right))
 	opens(new(Passphrases), key)
 }
+
+func TestARunningProgramFollowsANewPassphrase(t *testing.T) {
+	testkit.Slow(t)
+	p := &Passphrases{Files: []string{save(t, "p", "old")}}
+	must.Get(p.New("k"))
+	must.Succeed(t, os.WriteFile(p.Files[0], []byte("new"), 0o600))
+	if plain, _, err := p.Open(save(t, "k", string(must.Get(Encrypt([]byte("the secret"), "new"))))); string(plain) != "the secret" {
+		t.Error(err)
+	}
+}

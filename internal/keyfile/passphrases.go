@@ -3,7 +3,9 @@ package keyfile
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 )
 
@@ -52,6 +54,7 @@ func (p *Passphrases) unlock(path string, text []byte) (plain []byte, passphrase
 	if err := p.readGiven(); err != nil {
 		return nil, "", err
 	}
+	p.readChanged()
 	for _, passphrase := range p.known {
 		if plain, err := p.try(text, passphrase); err != ErrWrongPassphrase {
 			return plain, passphrase, err
@@ -85,11 +88,28 @@ func (p *Passphrases) try(text []byte, passphrase string) ([]byte, error) {
 	return got.plain, got.err
 }
 
-func (p *Passphrases) readGiven() error {
-	files := p.Files
-	if path, found := Credential(PassphraseCredential); found && len(files) == 0 {
-		files = []string{path}
+func (p *Passphrases) files() []string {
+	if path, found := Credential(PassphraseCredential); found && len(p.Files) == 0 {
+		return []string{path}
 	}
+	return p.Files
+}
+
+// readChanged adds what the files hold now, since a running node's keys may have been given a new passphrase. A pipe can
+// be read only once, and a file that has gone leaves the known ones as they are.
+func (p *Passphrases) readChanged() {
+	for _, path := range p.files() {
+		if info, err := os.Stat(path); path == "-" || err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		if passphrase, err := ReadSecret(path); err == nil && !slices.Contains(p.known, passphrase) {
+			p.known = append(p.known, passphrase)
+		}
+	}
+}
+
+func (p *Passphrases) readGiven() error {
+	files := p.files()
 	if p.given || len(files) == 0 {
 		return nil
 	}

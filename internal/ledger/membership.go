@@ -54,6 +54,17 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 	if in.Kind == instruction.Petition {
 		return m.checkAmendment(in)
 	}
+	if err := m.CheckNames(in); err != nil {
+		return err
+	}
+	if err := m.Authorise(in); err != nil || in.Kind != instruction.Amend {
+		return err
+	}
+	return m.checkAmendment(in)
+}
+
+// CheckNames is the part of CheckParties that anyone may be told: whether an instruction names only members.
+func (m *Membership) CheckNames(in *instruction.Instruction) error {
 	for _, party := range [...]struct {
 		field  string
 		named  bool
@@ -61,16 +72,13 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 	}{
 		{"from_member", in.Kind.HasFrom(), in.From.Member},
 		{"to_member", in.Kind.HasTo(), in.To.Member},
-		{"by", true, in.Sender()},
+		{"by", in.Kind != instruction.Petition, in.Sender()},
 	} {
 		if party.named && m.members.Find(party.member) == nil {
 			return instruction.UnknownKey.At(party.field, "%d is not a member", party.member)
 		}
 	}
-	if err := m.Authorise(in); err != nil || in.Kind != instruction.Amend {
-		return err
-	}
-	return m.checkAmendment(in)
+	return nil
 }
 
 // Key returns a version of a member's key, current or not.

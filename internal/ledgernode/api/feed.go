@@ -214,6 +214,9 @@ func (f *feed) await(height uint64) error {
 		if err := f.checkObserversAllowed(); err != nil {
 			return err
 		}
+		if err := f.permit.CheckExpiry(f.backend.Now()); err != nil {
+			return unauthenticated(err)
+		}
 		// The observer still gets the block that ended its permit, and none after it, however slowly it reads. If that
 		// block replaced a key, the observer learns so, and stops accepting the old key too.
 		if last, ended := ledger.StandingEnded(f.permit.Member, f.permit.KeyVersion); ended && height > last {

@@ -59,10 +59,10 @@ func newDesk(address string, maxBytes int) tidewaterv1connect.DeskServiceClient 
 }
 
 func newCaller(accept func(genesis.Key) error) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+	return access.NewCaller(&http.Transport{
 		TLSClientConfig: access.KeyTLS(accept), TLSHandshakeTimeout: handoverTime, DisableKeepAlives: true, DisableCompression: true,
 		MaxResponseHeaderBytes: frugal.MaxHeaderBytes,
-	}}
+	})
 }
 
 // lookForRelays fetches handovers when a relay keeps failing, or shows an unknown key, in case the table has changed.

@@ -382,6 +382,19 @@ func TestOneRelaysRefusalDoesNotShutAnObserverOut(t *testing.T) {
 	})
 }
 
+// A ban is a relay of a network whose operators allow no observers.
+type ban struct{}
+
+func (ban) Follow(context.Context, *v1.FollowRequest, *connect.ServerStream[v1.FollowResponse]) error {
+	return connect.NewError(connect.CodeFailedPrecondition, errors.New("the network's operators allow no observers"))
+}
+
+func TestABannedObserverAnswersNoDesk(t *testing.T) {
+	testkit.Slow(t)
+	w := newWorld(t, 3)
+	w.await(w.start(ban{}, ban{}, ban{}), func(status ledgernode.Status) bool { return strings.Contains(status.Reason(), "answers no desk") })
+}
+
 // pad gives each block the proof that the last seal makes, which is true, and as long as can be.
 func pad(messages []*v1.FollowResponse) (padded []*v1.FollowResponse) {
 	var finals []chain.FinalBlock

@@ -228,7 +228,8 @@ func (o *Observer) streamEnded(source *relay, delivered bool, why error) {
 		level = slog.LevelWarn
 	}
 	o.log.Log(context.Background(), level, "a relay's stream has ended", "relay", source.number, "reason", why)
-	if connect.CodeOf(why) == connect.CodeUnauthenticated {
+	// A ban of observers, like the end of a permit, leaves the chain going on without this one.
+	if code := connect.CodeOf(why); code == connect.CodeUnauthenticated || code == connect.CodeFailedPrecondition {
 		o.relays.noteVerdict(source, refused)
 	}
 	o.relays.release(source, delivered, lied)

@@ -48,7 +48,7 @@ func (r *Replica) CheckSignatures(envelopes []*instruction.Envelope) []error {
 	for i, e := range envelopes {
 		if verdicts[i] = r.verifier.VerifyEnvelopes(e); errors.Is(verdicts[i], instruction.ErrUnknownKey) {
 			// This gives a better error, which says in which instruction and field the unknown member is.
-			verdicts[i] = cmp.Or(firstFault(e, r.view.Load().members.CheckParties), verdicts[i])
+			verdicts[i] = cmp.Or(firstFault(e, r.view.Load().members.CheckNames), verdicts[i])
 		}
 	}
 	return verdicts

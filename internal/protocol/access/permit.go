@@ -67,10 +67,15 @@ func OpenCredential(credential []byte, chainID chain.Hash, relay stake.Index) (P
 
 // Check says why the permit is not good now, given its member's key.
 func (p Permit) Check(key instruction.Key, now time.Time) error {
-	switch {
-	case !ed25519.Verify(key[:], p.message(), p.Signature):
+	if !ed25519.Verify(key[:], p.message(), p.Signature) {
 		return fmt.Errorf("the permit is not signed by member %d", p.Member)
-	case now.After(p.Expiry):
+	}
+	return p.CheckExpiry(now)
+}
+
+// CheckExpiry fails once the permit has run out.
+func (p Permit) CheckExpiry(now time.Time) error {
+	if now.After(p.Expiry) {
 		return errors.New("the permit has expired")
 	}
 	return nil

@@ -40,7 +40,7 @@ async function* chunksOf({ body }: Response): AsyncGenerator<Uint8Array> {
 }
 
 export const fetchStream: Stream = async function* (url, body, signal, headers) {
-  const response = await fetch(url, { method: "POST", headers, body: body as BodyInit, signal });
+  const response = await fetch(url, { method: "POST", headers, body: body as BodyInit, signal, redirect: "error" });
   if (!response.ok) throw new Error(`${response.status} ${await readText(chunksOf(response))}`);
   yield* chunksOf(response);
 };

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func TestTheSecondStepOfReplacingAKeyFailsWithoutTheFirst(t *testing.T) {
+	_, expect := openDesk(t)
+	const replace = "replace-key --key 2.key --new-key new.key --ref K"
+	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
+	expect(replace+" --operator-only --timeout 1500ms", "", "keep the old key")
+	expect(replace, "outcome settled", "")
+	expect(replace+" --operator-only", "", "")
+}
+
+func TestVoidTurnsDownWhatAwaitsApprovalOrSaysThatItHasNot(t *testing.T) {
+	_, expect := openDesk(t)
+	add := func(member, name, rights string) {
+		public := expect("keygen user --plain --member "+member+" --out "+name+".key", "", "")
+		expect("user add --key "+member+".key --name "+name+" --public-key "+public+" "+rights, "outcome settled", "")
+	}
+	add("2", "anna", "--role instruct")
+	add("2", "bea", "--role approve --prefix B- --accounts a")
+	expect("pay --key anna.key --ref A-1 --from 2/a --to 1/a --currency USD --amount 9 --no-wait", "awaiting approval", "")
+	expect("void --key bea.key --ref A-1", "outcome cancelled", "")
+	expect("transfer --key 1.key --key anna.key --no-wait "+smallSale, "awaiting approval", "")
+	expect("void --key 2.key --ref T-1", "", "--target-sender 1")
+	expect("cancel --key 2.key --ref C-1 --target T-1 --target-sender 1", "T-1 is cancelled", "")
+	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
+}
+
+const smallSale = "--ref T-1 --from 1/a --to 2/a --isin XS0000000017 --quantity 1 --currency USD --amount 990.00"
+
+func TestCosignCountsNoSignatureOfOtherTerms(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("transfer --key 1.key --draft sale "+smallSale, "yet_to_sign member 2", "")
+	must.Succeed(t, os.WriteFile("edited", []byte(strings.Replace(string(must.Get(os.ReadFile("sale"))), `"99000"`, `"90000"`, 1)), 0o600))
+	expect("cosign edited --key 2.key", "signed_by 2 yet_to_sign member 1", "")
+	expect("cosign sale --key 2.key", "yet_to_sign nobody", "")
+}
+
+func TestAFormerOperatorsSignatureSpoilsNoDraft(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	two := "set-operators --key members/1.key --threshold 2" + operatorIn(dir, 1) + operatorIn(dir, 2)
+	succeed(two + operatorIn(dir, 3))
+	succeed("governance --wait")
+	succeed("admit --key members/1.key --key members/3.key --ref A --member 99 --draft admit --public-key " + succeed("keygen member --plain --member 99 --out 99.key"))
+	succeed(two + " --key members/2.key")
+	succeed("governance --wait")
+	succeed("cosign admit --key members/2.key --submit")
+}
