@@ -97,7 +97,8 @@ func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.P
 	if _, err := epoch.DecodeAmendment(proposed.Append(nil)); err != nil {
 		return err
 	}
-	draft := &drafts.Draft{Instruction: governance.Carry(proposed.Amendment, signers[0], time.Now().Add(client.DefaultLife)), Epoch: proposed.Judge}
+	drafted := time.UnixMilli(max(time.Now().UnixMilli(), int64(proposed.Serial)))
+	draft := &drafts.Draft{Instruction: governance.Carry(proposed.Amendment, signers[0], drafted.Add(epoch.ApprovalLife)), Epoch: proposed.Judge}
 	switch err := p.signAll(draft, signers); {
 	case err != nil:
 		return err

@@ -68,7 +68,10 @@ func newReinstateCommand() *cobra.Command {
 }
 
 func newOperatorsCommand(in *instruction.Instruction, help cobra.Command) *cobra.Command {
-	var s submission
+	return new(submission).operatorsCommand(in, help)
+}
+
+func (s *submission) operatorsCommand(in *instruction.Instruction, help cobra.Command) *cobra.Command {
 	command := s.command(in, help)
 	command.Flags().Uint64Var(&in.Subject, "member", 0, "the member's `NUMBER`")
 	cli.Require(command, "member")

@@ -1,11 +1,16 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -56,4 +61,25 @@ func TestAFormerOperatorsSignatureSpoilsNoDraft(t *testing.T) {
 	succeed(two + " --key members/2.key")
 	succeed("governance --wait")
 	succeed("cosign admit --key members/2.key --submit")
+}
+
+func TestAnAmendmentsDraftPromisesOnlyWhatItsApprovalsKeep(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("set-stake 1=90 --key 0.key --send-later --draft later", "", "--send-later")
+	expect("set-stake 1=90 --key 0.key --draft raise", "", "")
+	soon := fmt.Sprintf(`"expiry": %q`, time.Now().UTC().Add(time.Hour).Format(time.RFC3339))
+	must.Succeed(t, os.WriteFile("edited", regexp.MustCompile(`"expiry": *"[^"]*"`).ReplaceAll(must.Get(os.ReadFile("raise")), []byte(soon)), 0o600))
+	expect("cosign edited --key 1.key", "", "an approval would count until")
+	ref := regexp.MustCompile(`AMEND-\S+`).FindString(expect("cosign raise", "", ""))
+	expect("cosign raise --key 1.key --submit", "outcome settled", "")
+	expect("void --key 0.key --ref "+ref, "", "has been accepted")
+}
+
+func TestOperatorsWhoseKeysAreRestoredCanStillAmend(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 0, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
+	expect := openDeskOn(t, chain)
+	restoring := " --key 0.key --key 1.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
+	expect("announce-key --ref N"+restoring, "outcome settled", "")
+	expect("restore-key --ref K"+restoring, "outcome settled", "")
+	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
 }

@@ -2,13 +2,18 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 type voiding struct {
@@ -26,7 +31,8 @@ and no draft that is on its way round. After that it is safe to instruct anew un
 
 If an instruction has used the ref first, this changes nothing, and prints that instruction's receipt.
 The exit status is 0 only if the ref is void or cancelled. It also ends an instruction that awaits approval.
-To stop a trade that is open, use cancel.`,
+To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
+of that draft, and of any earlier one.`,
 		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return v.void(command) },
@@ -50,7 +56,11 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
-		if r.Instruction.Kind == instruction.Void {
+		if serial, isDraft := epoch.SerialOfDraft(v.ref); isDraft {
+			if err := checkWithdrawn(ctx, c, signer, serial, r); err != nil {
+				return err
+			}
+		} else if r.Instruction.Kind == instruction.Void {
 			if err := v.checkNothingGoesOn(ctx, c, signer); err != nil {
 				return err
 			}
@@ -73,6 +83,25 @@ func (v *voiding) checkNothingGoesOn(ctx context.Context, c *client.Client, sign
 		if in := &trade.Instruction; in.Ref == v.ref && in.Sender() != signer.Member && in.IsSignedBy(signer.Member) {
 			return fmt.Errorf("only your own ref is void: member %d's %v of that ref, which you have cosigned, is still %q. To stop it, use cancel with --target-sender %[1]d", in.Sender(), in.Kind, trade.Step.String())
 		}
+	}
+	return nil
+}
+
+// checkWithdrawn fails unless a Void's receipt means that the signer's approval of an amendment can no longer take effect.
+// Each cosigner sends the amendment under a ref of its own, so it may have been accepted though this ref was unused.
+func checkWithdrawn(ctx context.Context, c *client.Client, signer instruction.Signer, serial uint64, r *receipt.Receipt) error {
+	now, err := governance.ReadPresent(ctx, c)
+	if err != nil {
+		return fmt.Errorf("the amendment may have been accepted, so run the same command again: %w", err)
+	}
+	then, _ := c.Verifier().History().Epoch(r.Electorate.Epoch())
+	switch {
+	case slices.ContainsFunc(now.Accepted(), func(a *epoch.Amendment) bool { return a.Serial == serial && governance.IsOperators(a) }):
+		return fmt.Errorf("not voided: the amendment has been accepted. Until it starts, the operators can use retract --serial %d", serial)
+	case signer.KeyVersion >= instruction.FirstUser || !r.Instruction.IsSignedWith(signer.Member, signer.KeyVersion):
+		return errors.New("not voided: only the operator's own key withdraws its approval. With that key, void the same ref with another last digit")
+	case then == nil || !then.GuardsAmendments():
+		return errors.New("not voided: before protocol version 3, an approval counts for a week unless another amendment overtakes it")
 	}
 	return nil
 }

@@ -50,7 +50,11 @@ func (x *execution) revokeUser(member, version uint64) instruction.Outcome {
 	if own, counts := x.ownKey(member); version == own && counts && (needs(x.amendments.Epoch) || x.amendments.Started && needs(x.amendments.Next)) {
 		return instruction.NotPermitted
 	}
-	return x.vetting.Revoke(member, version)
+	outcome := x.vetting.Revoke(member, version)
+	if _, counts := x.ownKey(member); !counts && x.amendments.Epoch.GuardsAmendments() {
+		x.amending.RetractListsUnless(func(list *epoch.Epoch) bool { return !needs(list) })
+	}
+	return outcome
 }
 
 // ownKey returns the version of a member's own key, and whether that has not been revoked.
@@ -90,6 +94,7 @@ func (x *execution) addKey(id uint64, p *state.Prepared) instruction.Outcome {
 		return instruction.NotPermitted
 	}
 	holder.Keys, holder.Notice = append(slices.Clip(holder.Keys), state.MemberKey{Key: p.Key, Origin: p.OwnKey, Height: x.Height}), nil
+	x.amending.ForgetWithdrawals(id)
 	x.amending.RetractOutdatedLists()
 	return instruction.Settled
 }

@@ -38,6 +38,7 @@ func (x *execution) execute(p *state.Prepared, index int) {
 		leaf.Outcome = instruction.Expired
 	case p.Kind == instruction.Void:
 		leaf.Outcome = instruction.Cancelled
+		x.amending.NoteVoid(&p.Instruction)
 	case p.Kind == instruction.Reserve:
 		leaf.Outcome = x.reserveRef(p)
 	default:

@@ -1,7 +1,7 @@
 package drafts
 
 import (
-	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,13 +25,17 @@ func (d *Draft) Amendment() *epoch.Amendment {
 }
 
 func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) error {
+	if d.SendLater {
+		return errors.New("an amendment can't be signed with --send-later, since any member can hand in its approvals")
+	}
+	if end := time.UnixMilli(int64(amendment.Serial)).Add(epoch.ApprovalLife); d.Expiry < end.UnixMilli() {
+		return fmt.Errorf("the draft's expiry is not true: an approval would count until %s", end.UTC().Format(time.RFC3339))
+	}
 	if err := amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret); err != nil {
 		return err
 	}
 	d.Instruction = governance.Carry(amendment, signer, time.UnixMilli(d.Expiry))
-	// The ref rises with the serial, so that it needs no history. Its hash is shorter than that, or could become its stem.
-	hash := sha256.Sum256([]byte(d.Instruction.Amendment))
-	d.Ref = fmt.Sprintf("AMEND-%013d-%x", amendment.Serial, hash[:6])
+	d.Ref = amendment.DraftRef()
 	return nil
 }
 

@@ -76,6 +76,14 @@ func (b *Block) RetractListsWith(member uint64) {
 	b.withdraw(listsAny(func(operator epoch.Operator) bool { return operator.Member == member }))
 }
 
+// RetractListsUnless retracts every pending list of operators that fails a test. The epoch has only the list and its threshold.
+func (b *Block) RetractListsUnless(isSound func(*epoch.Epoch) bool) {
+	b.withdraw(func(amendment *epoch.Amendment) bool {
+		list, appoints := amendment.Terms.(*epoch.SetOperators)
+		return appoints && !isSound(&epoch.Epoch{Operators: list.Operators, Threshold: list.Threshold})
+	})
+}
+
 // RetractOutdatedLists retracts every pending list of operators that would bring in a key which its member has replaced,
 // and so may have destroyed. With that key in the table the member could approve nothing, and the others may be too few
 // to mend that. A list that leaves an operator the key that it has in the table stays: the operator has yet to replace

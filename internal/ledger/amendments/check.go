@@ -262,7 +262,7 @@ func (c *check) screenOperators() error {
 			return fmt.Errorf("member %d is not an operator in good standing with that key", operator.Member)
 		}
 	}
-	return nil
+	return c.checkApprovalsStand()
 }
 
 // verify makes the same checks of the amendment, signatures included, that every validator will later make of the

@@ -25,11 +25,26 @@ func (a *Pending) Append(out []byte) []byte {
 	}
 	out = wire.AppendUvarints(wire.AppendUvarints(out, uint64(a.number), uint64(a.track), a.since), a.serials[:]...)
 	for _, times := range []map[uint64]int64{a.spent, a.rotated, a.lastRotation, a.answerable} {
-		out = binary.AppendUvarint(out, uint64(len(times)))
-		for _, key := range slices.Sorted(maps.Keys(times)) {
-			out = wire.AppendUvarints(out, key, uint64(times[key]))
-		}
+		out = appendTimes(out, times)
 	}
+	if out = a.appendChange(out); len(a.withdrawn) == 0 && !a.singly {
+		return out // As in protocol version 2, which has neither.
+	}
+	if out = appendTimes(out, a.withdrawn); a.singly {
+		return append(out, 1)
+	}
+	return append(out, 0)
+}
+
+func appendTimes(out []byte, times map[uint64]int64) []byte {
+	out = binary.AppendUvarint(out, uint64(len(times)))
+	for _, key := range slices.Sorted(maps.Keys(times)) {
+		out = wire.AppendUvarints(out, key, uint64(times[key]))
+	}
+	return out
+}
+
+func (a *Pending) appendChange(out []byte) []byte {
 	switch {
 	case a.Change == nil:
 		return append(out, noChange)
@@ -66,6 +81,9 @@ func Decode(data []byte) (_ *Pending, err error) {
 	default:
 		a.sinceTime = int64(r.Uvarint())
 		a.Change = a.readProposedChange(r)
+	}
+	if r.Remaining() > 0 {
+		a.withdrawn, a.singly = readTimes(r), r.Byte() == 1
 	}
 	if err = r.Finish(); err == nil && a.Change != nil {
 		a.Next, err = a.Epoch.Redo(a.Change)

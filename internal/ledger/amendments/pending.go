@@ -118,6 +118,11 @@ type Pending struct {
 	lastRotation map[uint64]int64
 	// answerable has, for each recent epoch, the time until which the keys that it replaced can still convict their validators.
 	answerable map[uint64]int64
+	// withdrawn has, for each member that has voided a draft, the time at which the latest of those lapses.
+	withdrawn map[uint64]int64
+	// singly is set once a change of ownTrack has had its turn in vain, until that track is empty. Nobody can tell which
+	// amendment was not ready, so each then gets a change of its own.
+	singly bool
 }
 
 // own returns this block's own copy of the pending amendments, to be changed.
@@ -127,6 +132,7 @@ func (b *Block) own() *Pending {
 		own.waiting, own.answerable = slices.Clone(own.waiting), stillToCome(own.answerable, b.Time)
 		own.spent, own.rotated = stillToCome(own.spent, b.Time), stillToCome(own.rotated, b.Time)
 		own.lastRotation = maps.Collect(maps.All(own.lastRotation))
+		own.withdrawn = stillToCome(own.withdrawn, b.Time)
 		b.Pending, b.copied = &own, true
 	}
 	return b.Pending
@@ -232,6 +238,9 @@ func isEvidence(amendment *epoch.Amendment) bool {
 // ProposeChange makes a change from the next track that has amendments waiting, if no change is
 // proposed or the proposed one has had its turn. It comes after the block's instructions.
 func (b *Block) ProposeChange() {
+	if b.Pending.singly && len(b.Pending.inTrack(ownTrack)) == 0 {
+		b.own().singly = false
+	}
 	if a := b.Pending; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(b.Height, b.Time) {
 		return
 	}
@@ -239,6 +248,7 @@ func (b *Block) ProposeChange() {
 	// This track can hold more than one change takes, so the amendments that have had their turn go to the back.
 	if own.Change != nil && own.track == ownTrack {
 		own.waiting = append(slices.DeleteFunc(own.waiting, own.isProposed), own.Change.Amendments...)
+		own.singly = own.Epoch.GuardsAmendments()
 	}
 	own.Succession = &Succession{Epoch: own.Epoch}
 	for range trackCount {
@@ -252,8 +262,9 @@ func (b *Block) ProposeChange() {
 }
 
 func (a *Pending) hasHadItsTurn(height uint64, now int64) bool {
+	canSplit := a.track == ownTrack && len(a.Change.Amendments) > 1 && a.Epoch.GuardsAmendments()
 	switch parameters := a.Epoch.Parameters; {
-	case len(a.waiting) == len(a.Change.Amendments):
+	case len(a.waiting) == len(a.Change.Amendments) && !canSplit:
 		return false
 	case a.track == upgradeTrack && a.Next.Parameters == parameters:
 		return height >= a.since+ShortTurn
@@ -274,7 +285,7 @@ func (a *Pending) draft(scheme chain.Scheme) *epoch.Draft {
 	// Evidence goes first, while the keys that signed it are still the culprit's.
 	evidence := slices.DeleteFunc(slices.Clone(candidates), func(amendment *epoch.Amendment) bool { return !isEvidence(amendment) })
 	for _, amendment := range append(evidence, slices.DeleteFunc(candidates, isEvidence)...) {
-		if draft.Len() == perChange[a.track] {
+		if draft.Len() == perChange[a.track] || draft.Len() == 1 && a.singly && a.track == ownTrack {
 			break
 		}
 		add := draft.Add

@@ -40,6 +40,9 @@ type PendingAmendments struct {
 	starts  uint32
 	retires bool
 	checks  map[bool]int
+	// voided are all the drafts that members' own keys have voided. singly gives each amendment of the track own its own change.
+	voided []voidedDraft
+	singly bool
 }
 
 const table, own, upgrade = 0, 1, 2
@@ -221,7 +224,7 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 		refused = instruction.IsPetitioner(sender) || isNew && (amendment.Serial <= last || amendment.After != last) || newcomers(amendment) > 32
 		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
 			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32)
-		keyTaken = !n.inGoodStanding(amendment)
+		keyTaken = !n.inGoodStanding(amendment) || n.hasEndedApproval(amendment)
 	}
 	switch {
 	case refused, keyTaken && !noRoom:
@@ -294,17 +297,23 @@ func (a *PendingAmendments) propose(now int64) {
 	if a.track == upgrade && a.Next != nil && a.Next.Parameters == a.Epoch.Parameters {
 		turnOver = a.age >= 12
 	}
-	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && !turnOver {
+	a.singly = a.singly && len(a.inTrack(own)) > 0
+	splits := a.Epoch.GuardsAmendments() && a.track == own && len(a.change) > 1
+	if a.started || len(a.Waiting) == len(a.change) && !splits || a.Next != nil && !turnOver {
 		return
 	}
 	if a.track == own {
 		a.Waiting = append(without(a.Waiting, a.change), a.change...)
+		a.singly = a.singly || a.Next != nil && a.Epoch.GuardsAmendments()
 	}
 	a.Next, a.change = nil, nil
 	for tried := 0; tried < 3 && a.Next == nil; tried++ {
 		a.track = (a.track + 1) % 3
 		draft, evidence := a.Epoch.Draft(a.Scheme, a.number+1), only(a.inTrack(a.track), convicts)
 		for _, amendment := range append(evidence, without(a.inTrack(a.track), evidence)...) {
+			if a.singly && a.track == own && draft.Len() > 0 {
+				break
+			}
 			if draft.Len() < 16 && draft.Add(amendment) != nil {
 				a.Waiting = without(a.Waiting, []*epoch.Amendment{amendment})
 			}

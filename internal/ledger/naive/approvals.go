@@ -126,3 +126,36 @@ func (n *Ledger) isNeededOperator(id uint64) bool {
 	}
 	return needs(n.Amendments.Epoch) || n.Amendments.started && needs(n.Amendments.Next)
 }
+
+type voidedDraft struct {
+	by     keyName
+	serial uint64
+}
+
+func (n *Ledger) voidDraft(in instruction.Instruction, now int64) {
+	if serial, isDraft := epoch.SerialOfDraft(in.Ref); isDraft && n.Amendments.Epoch.GuardsAmendments() && int64(serial) <= now+7*day {
+		n.Amendments.voided = append(slices.Clip(n.Amendments.voided), voidedDraft{signersOf(in)[0], serial})
+	}
+}
+
+func (n *Ledger) hasEndedApproval(amendment *epoch.Amendment) bool {
+	for _, approval := range amendment.Approvals {
+		for _, voided := range n.Amendments.voided {
+			if voided.by == n.ownKey(approval.Member) && voided.serial >= amendment.Serial {
+				return true
+			}
+		}
+	}
+	return n.Amendments.Epoch.GuardsAmendments() && n.now > int64(amendment.Serial)+day
+}
+
+func (n *Ledger) retractListsThatNeed(id uint64) {
+	a := &n.Amendments
+	for _, amendment := range a.inTrack(table) {
+		if list, is := amendment.Terms.(*epoch.SetOperators); is && a.Epoch.GuardsAmendments() {
+			if made := (&epoch.Epoch{Operators: list.Operators, Threshold: list.Threshold}); slices.Contains(made.OperatorMembers(), id) && n.areTooFewWithout(id, made) {
+				a.takeBack(amendment)
+			}
+		}
+	}
+}

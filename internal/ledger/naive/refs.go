@@ -154,6 +154,7 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 		n.addLeaf(in, instruction.Expired)
 	case in.Kind == instruction.Void:
 		n.addLeaf(in, instruction.Cancelled)
+		n.voidDraft(in, now)
 	case in.Kind == instruction.Reserve:
 		n.addLeaf(in, n.reserveRef(in, now))
 	default:

@@ -179,6 +179,7 @@ func (n *Ledger) revoke(k keyName) {
 	if !k.isUser() {
 		n.retractReplacedKeys()
 		n.Amendments.disown(k.member)
+		n.retractListsThatNeed(k.member)
 	}
 }
 

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+func councilOfVersion3(t *testing.T) *council {
+	c := newCouncil(t, 4)
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, 0, 3))
+	c.complete()
+	return c
+}
+
+func TestAnApprovalEndsWhenItsDraftIsVoidedOrExpires(t *testing.T) {
+	c := councilOfVersion3(t)
+	voided := c.setStake(0, 0)
+	void := instruction.Instruction{Kind: instruction.Void, By: 0, Ref: fmt.Sprintf("AMEND-%013d-0123456789ab", c.serial), Expiry: math.MaxInt64}
+	c.run(Block{Bodies: [][]byte{ledgertest.Body(void, c.versions)}})
+	c.expect(instruction.AmendmentRefused, voided)
+	c.expect(instruction.Settled, c.copied(voided, 1, 3))
+	c.expect(instruction.Settled, c.setStake(1, 11))
+
+	for _, last := range []struct {
+		late int64
+		want instruction.Outcome
+	}{{0, instruction.Settled}, {1, instruction.AmendmentRefused}} {
+		draft := c.setStake(1, 12)
+		c.now = int64(c.serial) + epoch.ApprovalLife.Milliseconds() + last.late
+		c.expect(last.want, draft)
+	}
+}
+
+func TestAListNeverComesIntoForceThatNeedsARevokedKey(t *testing.T) {
+	for threshold, waiting := range map[uint32]int{1: 1, 2: 0} {
+		c := councilOfVersion3(t)
+		c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.AddUser, By: 1, Key: keyOfUser("rob"), Rights: &instruction.Rights{Name: "rob", Role: instruction.Root}})
+		c.expect(instruction.Settled, c.approved(c.operators(threshold, 0, 1), 0, 3))
+		c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.RevokeUser, By: 1})
+		if got := len(c.Membership().Governance().Waiting); got != waiting {
+			t.Errorf("with a threshold of %d, %d lists wait", threshold, got)
+		}
+	}
+}
+
+func TestKeysThatAreNotReadyHoldUpNoOtherKeys(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		c := councilOfVersion3(t)
+		passTurn := func() {
+			c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+			c.idle(amendments.FullTurn)
+		}
+		if together {
+			c.run(Block{}, c.rotate(0), c.rotate(1))
+			passTurn()
+		} else {
+			c.expect(instruction.Settled, c.rotate(0))
+			c.expect(instruction.Settled, c.rotate(1))
+		}
+		passTurn()
+		if next := c.Membership().Succession().Next.Validators; next[0].KeySince != 0 || next[1].KeySince == 0 {
+			t.Errorf("sent together: %v; validator 1's keys are not proposed alone", together)
+		}
+	}
+}
