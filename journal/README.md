@@ -469,6 +469,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [533](bugs/bug-533-migration-dropped-the-founders-addresses.md) | a migration dropped the founders' addresses | mended |
 | [534](bugs/bug-534-rotate-keys-failed-after-a-migration.md) | `rotate-keys` failed after a migration | mended |
 | [536](bugs/bug-536-migration-readmitted-the-retired.md) | a migration readmitted a retired validator | mended |
+| [471](bugs/bug-471-approval-outlives-its-draft.md) | an approval outlived its draft | mended |
+| [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | **open** |
+| [473](bugs/bug-473-operator-only-replaces-nothing.md) | `replace-key --operator-only` succeeded without replacing anything | mended |
+| [474](bugs/bug-474-void-stops-nothing.md) | `void` did not turn down what awaited approval | mended |
+| [476](bugs/bug-476-observer-outlasts-its-right.md) | an observer outlasted its permit, and a ban | mended |
+| [477](bugs/bug-477-redirection-followed.md) | desks and observers followed redirections | mended |
+| [478](bugs/bug-478-three-leaks.md) | three leaks of what only a member may know | **open** |
+| [480](bugs/bug-480-cosign-counts-worthless-signatures.md) | `cosign` counted worthless signatures | mended |
+| [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
+| [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 // ApprovalLife is how long after an amendment's serial the operators' approvals of it can be handed in.
@@ -13,7 +15,7 @@ const ApprovalLife = 24 * time.Hour
 
 // GuardsAmendments reports whether the epoch has the rules of protocol version 3: an approval ends with its draft, a list
 // that needs a revoked key is retracted, and keys that are not ready hold up no others.
-func (e *Epoch) GuardsAmendments() bool { return e.Version >= 3 }
+func (e *Epoch) GuardsAmendments() bool { return e.Version > genesis.OldestVersion }
 
 // DraftRef returns the ref under which the operators' amendment is sent, with the approvals that it has so far. It rises
 // with the serial, so that it needs no history. Its hash is shorter than that, or could become its stem.
