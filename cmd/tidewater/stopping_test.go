@@ -83,3 +83,12 @@ func TestOperatorsWhoseKeysAreRestoredCanStillAmend(t *testing.T) {
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
 	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
 }
+
+func TestVoidFailsForARepoThatHasOpened(t *testing.T) {
+	_, expect := openDesk(t)
+	closes := time.Now().UTC().Add(72 * time.Hour).Format(time.RFC3339)
+	expect("transfer --key 1.key --key 2.key --no-wait --closing-amount 991.00 --closing-due "+closes+" "+smallSale, "", "")
+	expect("cancel --key 1.key --ref C-1 --target T-1 --no-wait", "", "")
+	expect("cancel --key 2.key --ref C-1 --target T-1 --target-sender 1", "cancelled", "")
+	expect("void --key 1.key --ref T-1", "", "a repo has opened")
+}

@@ -65,8 +65,14 @@ func (v *voiding) void(command *cobra.Command) error {
 				return err
 			}
 		}
-		if err := v.show(command, c, r); err != nil || r.Instruction.Kind == instruction.Void || r.Outcome == instruction.Cancelled && r.Progress.Total == (instruction.Movement{}) {
+		if err := v.show(command, c, r); err != nil || r.Instruction.Kind == instruction.Void {
 			return err
+		}
+		switch {
+		case r.Progress.Closing:
+			return fmt.Errorf("not voided: a repo has opened under the ref, and its closing leg is %q", r.Outcome.String())
+		case r.Outcome == instruction.Cancelled && r.Progress.Total == (instruction.Movement{}):
+			return nil
 		}
 		return fmt.Errorf("not voided: a %v has used the ref, and is %q", r.Instruction.Kind, r.Outcome.String())
 	})
@@ -94,14 +100,15 @@ func checkWithdrawn(ctx context.Context, c *client.Client, signer instruction.Si
 	if err != nil {
 		return fmt.Errorf("the amendment may have been accepted, so run the same command again: %w", err)
 	}
-	then, _ := c.Verifier().History().Epoch(r.Electorate.Epoch())
 	switch {
 	case slices.ContainsFunc(now.Accepted(), func(a *epoch.Amendment) bool { return a.Serial == serial && governance.IsOperators(a) }):
 		return fmt.Errorf("not voided: the amendment has been accepted. Until it starts, the operators can use retract --serial %d", serial)
 	case signer.KeyVersion >= instruction.FirstUser || !r.Instruction.IsSignedWith(signer.Member, signer.KeyVersion):
 		return errors.New("not voided: only the operator's own key withdraws its approval. With that key, void the same ref with another last digit")
-	case then == nil || !then.GuardsAmendments():
-		return errors.New("not voided: before protocol version 3, an approval counts for a week unless another amendment overtakes it")
+	case !c.Verifier().History().InForceAt(r.Height).GuardsAmendments():
+		return errors.New("not voided: a void from before protocol version 3 withdraws no approval. Have another amendment overtake the draft")
+	case r.Outcome != instruction.Cancelled:
+		return fmt.Errorf("not voided: a %v has used the ref, and is %q. Void the same ref with another last digit", r.Instruction.Kind, r.Outcome.String())
 	}
 	return nil
 }

@@ -239,14 +239,14 @@ func (c *council) meddle(random *rand.Rand, earlier []instruction.Instruction) i
 	case choice < 12:
 		return c.approved(c.operators(2+random.Uint32N(2), []uint64{0, 1, 3, 2}[:3+random.IntN(2)]...), approvers...)
 	case choice < 14 || len(earlier) == 0:
-		return c.approved(&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, approvers...)
+		return c.approved(&epoch.Upgrade{Version: c.Membership().Succession().Epoch.Version, Parameters: genesis.DefaultParameters()}, approvers...)
 	}
 	return c.copied(earlier[len(earlier)-1-random.IntN(min(len(earlier), 3))], approvers...)
 }
 
 func TestApprovalsAgreeWithTheNaiveLedger(t *testing.T) {
-	for seed := range uint64(8) {
-		c, random := newCouncil(t, 4), rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(16) {
+		c, random := newCouncilIn(t, 4, eitherVersion(seed)), rand.New(rand.NewPCG(seed/2, 0))
 		var accepted []instruction.Instruction
 		for range 100 {
 			c.now += 6 * time.Hour.Milliseconds()

@@ -56,7 +56,17 @@ type council struct {
 }
 
 func newCouncil(t *testing.T, validators validatorKey) *council {
+	return newCouncilIn(t, validators, genesis.NewestVersion)
+}
+
+// eitherVersion has seeds take turns between the protocol versions.
+func eitherVersion(seed uint64) genesis.Version {
+	return genesis.OldestVersion + genesis.Version(seed%2)
+}
+
+func newCouncilIn(t *testing.T, validators validatorKey, version genesis.Version) *council {
 	file, holdings, opening := world()
+	file.Version = version
 	seat(file, validators)
 	c := &council{T: t, versions: map[uint64]uint64{}, made: map[genesis.Key]validatorKey{}, now: 1000}
 	c.Ledger = must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
@@ -476,8 +486,8 @@ func (c *council) draw(random *rand.Rand) instruction.Instruction {
 }
 
 func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
-	for seed := range uint64(6) {
-		c, random := newCouncil(t, 4), rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(12) {
+		c, random := newCouncilIn(t, 4, eitherVersion(seed)), rand.New(rand.NewPCG(seed/2, 0))
 		for range 100 {
 			c.now += []int64{0, 2000, 2000, 15_000, amendments.TryInterval.Milliseconds() / 3}[random.IntN(5)]
 			var block Block
@@ -597,7 +607,7 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 
 // The second upgrade has the parameters of before the first, and a later serial.
 func TestAnUpgradeThatWasMadeWithoutKnowingOfAnotherCannotUndoIt(t *testing.T) {
-	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
+	c, changed := newCouncilIn(t, 4, genesis.OldestVersion), genesis.DefaultParameters()
 	changed.Uplinks--
 	first, drafted := c.approved(&epoch.Upgrade{Version: 3, Parameters: changed}, 0, 3), c.upgrade()
 	c.expect(instruction.Settled, first)

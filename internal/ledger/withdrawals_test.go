@@ -12,18 +12,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-func councilOfVersion3(t *testing.T) *council {
-	c := newCouncil(t, 4)
-	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, 0, 3))
-	c.complete()
-	return c
-}
-
 func TestAnApprovalEndsWhenItsDraftIsVoidedOrExpires(t *testing.T) {
-	c := councilOfVersion3(t)
+	c := newCouncil(t, 4)
 	voided := c.setStake(0, 0)
-	void := instruction.Instruction{Kind: instruction.Void, By: 0, Ref: fmt.Sprintf("AMEND-%013d-0123456789ab", c.serial), Expiry: math.MaxInt64}
-	c.run(Block{Bodies: [][]byte{ledgertest.Body(void, c.versions)}})
+	c.void(0, c.serial)
 	c.expect(instruction.AmendmentRefused, voided)
 	c.expect(instruction.Settled, c.copied(voided, 1, 3))
 	c.expect(instruction.Settled, c.setStake(1, 11))
@@ -40,7 +32,7 @@ func TestAnApprovalEndsWhenItsDraftIsVoidedOrExpires(t *testing.T) {
 
 func TestAListNeverComesIntoForceThatNeedsARevokedKey(t *testing.T) {
 	for threshold, waiting := range map[uint32]int{1: 1, 2: 0} {
-		c := councilOfVersion3(t)
+		c := newCouncil(t, 4)
 		c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.AddUser, By: 1, Key: keyOfUser("rob"), Rights: &instruction.Rights{Name: "rob", Role: instruction.Root}})
 		c.expect(instruction.Settled, c.approved(c.operators(threshold, 0, 1), 0, 3))
 		c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.RevokeUser, By: 1})
@@ -52,7 +44,7 @@ func TestAListNeverComesIntoForceThatNeedsARevokedKey(t *testing.T) {
 
 func TestKeysThatAreNotReadyHoldUpNoOtherKeys(t *testing.T) {
 	for _, together := range []bool{false, true} {
-		c := councilOfVersion3(t)
+		c := newCouncil(t, 4)
 		passTurn := func() {
 			c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
 			c.idle(amendments.FullTurn)
@@ -69,4 +61,17 @@ func TestKeysThatAreNotReadyHoldUpNoOtherKeys(t *testing.T) {
 			t.Errorf("sent together: %v; validator 1's keys are not proposed alone", together)
 		}
 	}
+}
+
+func TestVersion2KeepsApprovalsForAWeek(t *testing.T) {
+	c := newCouncilIn(t, 4, genesis.OldestVersion)
+	draft := c.setStake(0, 0)
+	c.void(0, c.serial)
+	c.wait(2 * epoch.ApprovalLife)
+	c.expect(instruction.Settled, draft)
+}
+
+func (c *council) void(member, serial uint64) []instruction.Outcome {
+	void := instruction.Instruction{Kind: instruction.Void, By: member, Ref: fmt.Sprintf("AMEND-%013d-0123456789ab", serial), Expiry: math.MaxInt64}
+	return c.run(Block{Bodies: [][]byte{ledgertest.Body(void, c.versions)}})
 }

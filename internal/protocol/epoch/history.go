@@ -185,6 +185,17 @@ func (h *History) Change(hash Hash) (*Change, bool) {
 	return nil, false
 }
 
+// InForceAt returns the last epoch whose handover is of a block below a height.
+func (h *History) InForceAt(height uint64) *Epoch {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	place := len(h.entries) - 1
+	for place > 0 && h.entries[place].header.Height >= height {
+		place--
+	}
+	return h.entries[place].epoch
+}
+
 // Handovers returns at most limit of the handovers to epochs after the given one, oldest first.
 func (h *History) Handovers(after uint32, limit int) (handovers []*Handover) {
 	h.mutex.Lock()

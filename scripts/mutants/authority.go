@@ -1,0 +1,23 @@
+package main
+
+func init() { mutants = append(mutants, authorityMutants...) }
+
+// authorityMutants each let something take effect, or be read, without the authority for it.
+var authorityMutants = []mutant{
+	{"authority: a voided draft's approval counts", ledger + "/amendments/withdrawals.go",
+		`if lapse <= c.amendments.withdrawn[approval.Member] {`, `if false {`, []string{ledger}},
+	{"authority: an expired draft's approval counts", ledger + "/amendments/withdrawals.go",
+		` && lapse <= c.now`, ` && false`, []string{ledger}},
+	{"authority: a list that needs a revoked key stays", ledger + "/govern.go",
+		`return !needs(list)`, `return true`, []string{ledger}},
+	{"authority: void passes over a repo's opening", "cmd/tidewater/void.go",
+		`case r.Progress.Closing:`, `case false:`, []string{"cmd/tidewater"}},
+	{"authority: void passes over a cosigned trade", "cmd/tidewater/void.go",
+		`in.Ref == v.ref && `, `false && `, []string{"cmd/tidewater"}},
+	{"authority: replace-key takes its first step for granted", "cmd/tidewater/replace.go",
+		`if r.operatorOnly {`, `if false {`, []string{"cmd/tidewater"}},
+	{"authority: a caller follows redirections", access + "/caller.go",
+		`return http.ErrUseLastResponse`, `return nil`, []string{access}},
+	{"authority: a stream outlasts its permit", api + "/feed.go",
+		`f.permit.CheckExpiry(f.backend.Now()); err != nil`, `f.permit.CheckExpiry(f.backend.Now()); false`, []string{api}},
+}
