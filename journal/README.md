@@ -476,7 +476,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [476](bugs/bug-476-observer-outlasts-its-right.md) | an observer outlasted its permit, and a ban | mended |
 | [477](bugs/bug-477-redirection-followed.md) | desks and observers followed redirections | mended |
 | [478](bugs/bug-478-three-leaks.md) | three leaks of what only a member may know | **open** |
-| [480](bugs/bug-480-cosign-counts-worthless-signatures.md) | `cosign` counted worthless signatures | **open** |
+| [480](bugs/bug-480-cosign-counts-worthless-signatures.md) | `cosign` counted worthless signatures | mended |
 | [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | **open** |
 | [531](bugs/bug-531-void-of-an-opened-repo.md) | `void` gave status 0 for a repo that had opened | mended |

@@ -39,14 +39,17 @@ func TestVoidTurnsDownWhatAwaitsApprovalOrSaysThatItHasNot(t *testing.T) {
 	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
 }
 
-const smallSale = "--ref T-1 --from 1/a --to 2/a --isin XS0000000017 --quantity 1 --currency USD --amount 990.00"
+const smallSale = "--ref T-1 --from 1/0 --to 2/0 --quantity 1 --currency USD --amount 990.00 --isin " + apitest.Bond
 
 func TestCosignCountsNoSignatureOfOtherTerms(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("transfer --key 1.key --draft sale "+smallSale, "yet_to_sign member 2", "")
-	must.Succeed(t, os.WriteFile("edited", []byte(strings.Replace(string(must.Get(os.ReadFile("sale"))), `"99000"`, `"90000"`, 1)), 0o600))
-	expect("cosign edited --key 2.key", "signed_by 2 yet_to_sign member 1", "")
-	expect("cosign sale --key 2.key", "yet_to_sign nobody", "")
+	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "outcome settled", "")
+	for _, seller := range []string{"1", "anna"} { // The genesis file has only the first.
+		expect("transfer --key "+seller+".key --draft "+seller+" "+smallSale+" --ref T-"+seller+"-1", "yet_to_sign member 2", "")
+		must.Succeed(t, os.WriteFile("edited", []byte(strings.Replace(string(must.Get(os.ReadFile(seller))), `"99000"`, `"90000"`, 1)), 0o600))
+		expect("cosign edited --key 2.key", "", "wrong signature by member 1")
+		expect("cosign "+seller+" --key 2.key", "yet_to_sign nobody", "")
+	}
 }
 
 func TestAFormerOperatorsSignatureSpoilsNoDraft(t *testing.T) {
@@ -58,9 +61,12 @@ func TestAFormerOperatorsSignatureSpoilsNoDraft(t *testing.T) {
 	succeed(two + operatorIn(dir, 3))
 	succeed("governance --wait")
 	succeed("admit --key members/1.key --key members/3.key --ref A --member 99 --draft admit --public-key " + succeed("keygen member --plain --member 99 --out 99.key"))
+	succeed("upgrade --parameter observers=false --key members/3.key --draft upgrade")
 	succeed(two + " --key members/2.key")
 	succeed("governance --wait")
 	succeed("cosign admit --key members/2.key --submit")
+	succeed("cosign upgrade --key members/1.key")
+	succeed("cosign upgrade --key members/2.key --submit")
 }
 
 func TestAnAmendmentsDraftPromisesOnlyWhatItsApprovalsKeep(t *testing.T) {
@@ -69,6 +75,8 @@ func TestAnAmendmentsDraftPromisesOnlyWhatItsApprovalsKeep(t *testing.T) {
 	expect("set-stake 1=90 --key 0.key --draft raise", "", "")
 	soon := fmt.Sprintf(`"expiry": %q`, time.Now().UTC().Add(time.Hour).Format(time.RFC3339))
 	must.Succeed(t, os.WriteFile("edited", regexp.MustCompile(`"expiry": *"[^"]*"`).ReplaceAll(must.Get(os.ReadFile("raise")), []byte(soon)), 0o600))
+	expect("cosign edited --key 1.key", "", "wrong signature")
+	must.Succeed(t, os.WriteFile("edited", regexp.MustCompile(`(?s)"signatures": *\[.*\]`).ReplaceAll(must.Get(os.ReadFile("edited")), []byte(`"signatures": []`)), 0o600))
 	expect("cosign edited --key 1.key", "", "an approval would count until")
 	ref := regexp.MustCompile(`AMEND-\S+`).FindString(expect("cosign raise", "", ""))
 	expect("cosign raise --key 1.key --submit", "outcome settled", "")
@@ -80,12 +88,14 @@ func TestOperatorsWhoseKeysAreRestoredCanStillAmend(t *testing.T) {
 	expect := openDeskOn(t, chain)
 	restoring := " --key 0.key --key 1.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
 	expect("announce-key --ref N"+restoring, "outcome settled", "")
+	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
 	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
 }
 
 func TestVoidFailsForARepoThatHasOpened(t *testing.T) {
 	_, expect := openDesk(t)
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 990", "outcome settled", "")
 	closes := time.Now().UTC().Add(72 * time.Hour).Format(time.RFC3339)
 	expect("transfer --key 1.key --key 2.key --no-wait --closing-amount 991.00 --closing-due "+closes+" "+smallSale, "", "")
 	expect("cancel --key 1.key --ref C-1 --target T-1 --no-wait", "", "")

@@ -111,7 +111,7 @@ func TestAPayoutThatIsPayingOutlivesItsIssuer(t *testing.T) {
 }
 
 func TestRevokingAKeyRetractsTheAmendmentsThatItApproved(t *testing.T) {
-	c := newCouncilIn(t, 4, 2)
+	c := newCouncil(t, 4)
 	c.expect(instruction.Settled, c.upgrade())
 	c.expect(instruction.Settled, c.setStake(0, 99))
 	c.expect(instruction.Settled, keyChange(instruction.RevokeKey, 3))

@@ -607,7 +607,7 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 
 // The second upgrade has the parameters of before the first, and a later serial.
 func TestAnUpgradeThatWasMadeWithoutKnowingOfAnotherCannotUndoIt(t *testing.T) {
-	c, changed := newCouncilIn(t, 4, genesis.OldestVersion), genesis.DefaultParameters()
+	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
 	changed.Uplinks--
 	first, drafted := c.approved(&epoch.Upgrade{Version: 3, Parameters: changed}, 0, 3), c.upgrade()
 	c.expect(instruction.Settled, first)

@@ -6,8 +6,8 @@
 
 **Cause.** It checked no signature.
 
-**Fix.** It takes both kinds off the draft. Offline it knows only the genesis file's keys, and says whose signatures it could not check. The approvals inside an amendment are checked only by the network.
+**Fix.** It refuses a draft with a signature that is not of its terms, and takes former operators' signatures and approvals off. Offline it knows only the genesis file's keys, so a draft now carries each signer's public key. That shows an edit. It doesn't show a forger who signs anew with a key of its own, so `cosign` names the signers that only the network can vouch for.
 
-**Cost.** Nothing.
+**Cost.** An older `cosign` refuses a new draft, for its field `key`.
 
 **Test.** `TestCosignCountsNoSignatureOfOtherTerms`, `TestAFormerOperatorsSignatureSpoilsNoDraft`.

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type Draft struct {
 	Epoch *epoch.Epoch
 	// SendLater has the sender sign with instruction.SentLater.
 	SendLater bool
+
+	// keys are those that the signers say are theirs.
+	keys map[keyName]instruction.Key
 }
 
 type draftFile struct {
@@ -37,8 +41,9 @@ type draftSignature struct {
 	Member     uint64 `json:"member,string"`
 	KeyVersion uint64 `json:"key_version,string"`
 	// SignedAt is in Unix milliseconds.
-	SignedAt  int64  `json:"signed_at,string"`
-	Signature string `json:"signature"`
+	SignedAt  int64       `json:"signed_at,string"`
+	Signature string      `json:"signature"`
+	Key       genesis.Key `json:"key,omitzero"`
 }
 
 // ParseDraft reads a draft's file, which must be for this network.
@@ -55,14 +60,18 @@ func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 		return nil, err
 	}
 	in.Checked = file.Checked
+	keys := map[keyName]instruction.Key{}
 	for _, listed := range file.Signatures {
 		signature := instruction.Signature{Member: listed.Member, KeyVersion: listed.KeyVersion, SignedAt: listed.SignedAt}
 		if wire.FromHex(signature.Bytes[:], []byte(listed.Signature)) != nil {
 			return nil, fmt.Errorf("signatures: that of member %d is malformed", listed.Member)
 		}
 		in.Signatures = append(in.Signatures, signature)
+		if listed.Key != (genesis.Key{}) {
+			keys[keyName{listed.Member, listed.KeyVersion}] = instruction.Key(listed.Key)
+		}
 	}
-	return &Draft{Instruction: in, Epoch: latest}, nil
+	return &Draft{Instruction: in, Epoch: latest, keys: keys}, nil
 }
 
 // MarshalJSON returns the draft's file.
@@ -72,7 +81,8 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 		file.Terms[field.Name] = field.Value
 	}
 	for _, signature := range d.Signatures {
-		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, signature.SignedAt, hex.EncodeToString(signature.Bytes[:])})
+		key := genesis.Key(d.keys[keyName{signature.Member, signature.KeyVersion}])
+		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, signature.SignedAt, hex.EncodeToString(signature.Bytes[:]), key})
 	}
 	return json.Marshal(file)
 }
@@ -93,6 +103,8 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	case !d.isOperators() && signer.Member != d.Sender() && !slices.Contains(d.Cosigners(), signer.Member):
 		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
 	}
+	d.keys = maps.Collect(maps.All(d.keys))
+	d.keys[keyName{signer.Member, signer.KeyVersion}] = signer.Public()
 	switch {
 	case d.SendLater && signer.Member == d.Sender():
 		return d.Instruction.Sign(d.Epoch.Chain, signer.SendingLater())

@@ -87,8 +87,8 @@ func StartOn(listen func() net.Listener, t testing.TB, nodes, archives int, adju
 	var opening bytes.Buffer
 	hash := must.Get(ledger.WriteOpening(&opening, holdings, accounts...))
 	c.opening = io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len()))
-	adjustments = append(adjustments, ledgertest.Found, func(file *genesis.File) { file.Opening = hash })
-	adjustments = slices.Insert(adjustments, 0, func(file *genesis.File) { file.Parameters.Observers = true })
+	adjustments = append(adjustments, func(file *genesis.File) { file.Opening = hash })
+	adjustments = slices.Insert(adjustments, 0, ledgertest.Found, func(file *genesis.File) { file.Parameters.Observers = true })
 	c.Network = chaintest.New(t, slices.Repeat([]uint64{1}, nodes), adjustments...)
 	c.tip = c.Origin.Block
 	for i := range nodes {
