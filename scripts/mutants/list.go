@@ -53,7 +53,7 @@ var mutants = []mutant{
 	{"relays back a change that a faulty proposer starts without its stragglers", consensus + "/voting.go",
 		`v.changes.startsTooSoon(candidate.Block) || `, ``, []string{overlay, sim}},
 	{"a change that is not ready keeps its turn for ever", ledger + "/amendments/pending.go",
-		`case len(a.waiting) == len(a.Change.Amendments):`, `case len(a.waiting) >= len(a.Change.Amendments):`, []string{ledger}},
+		`case len(a.waiting) == len(a.Change.Amendments) && !canSplit:`, `case len(a.waiting) >= len(a.Change.Amendments):`, []string{ledger}},
 	{"a change holds every rotation that waits", ledger + "/amendments/pending.go",
 		`draft.Len() == perChange[a.track]`, `draft.Len() == epoch.MaxAmendments`, []string{ledger}},
 	{"a proof that passed vouches for any key", chain + "/keys.go",
