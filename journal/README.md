@@ -430,9 +430,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [410](bugs/bug-410-fifth-claim-lost.md) | a held repo lost its fifth coupon | mended |
 | [411](bugs/bug-411-undated-coupon-raised-no-claims.md) | a coupon without a record date raised no claims | mended |
 | [412](bugs/bug-412-cancel-passed-for-a-linked-trade.md) | a request to cancel let a linked trade settle alone | mended |
+| [413](bugs/bug-413-one-way-link.md) | a trade settles before a link to it arrives | **open** |
 | [414](bugs/bug-414-rest-past-the-cut-off.md) | covered trades rested past their cut-off | mended |
+| [415](bugs/bug-415-backlog-changed-endings.md) | a backlog changes endings | **open** |
 | [416](bugs/bug-416-late-terms-locked-a-bond.md) | an issuer alone could lock up a bond | mended |
 | [417](bugs/bug-417-claims-filled-a-share.md) | coupons used up another member's share | mended |
+| [418](bugs/bug-418-funded-trades-waited.md) | funded trades waited for a stranger's backlog | mended |
 | [419](bugs/bug-419-short-bundle-undid-a-trade.md) | a migration undid a confirmed trade | mended |
 | [420](bugs/bug-420-old-backup-voted-twice.md) | a backup from before the migration got a fresh signing record | mended |
 | [421](bugs/bug-421-migration-took-heights-back.md) | a migration lowered the final height | mended |

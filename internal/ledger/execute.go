@@ -65,6 +65,9 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 	if movesAlone(p.Kind) && x.trading.IsNamed(p.OwnKey) {
 		return instruction.LinksContradict
 	}
+	if x.leavesPartnerBehind(p) {
+		return instruction.LinkNotOpen
+	}
 	if p.Kind.IsPayout() {
 		return x.paying.Announce(p, body)
 	}
@@ -93,7 +96,7 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 	case instruction.ShareCash:
 		return x.ShareCash(p)
 	case instruction.AskWithdrawal:
-		return x.AskWithdrawal(p)
+		return x.trading.EnterWithdrawal(p, body)
 	case instruction.Sweep:
 		return x.trading.EnterSweep(p, body)
 	case instruction.Total:

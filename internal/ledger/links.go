@@ -23,6 +23,13 @@ func (x *execution) checkLinks(p *state.Prepared, wasApproved bool) instruction.
 	return state.Unrefused
 }
 
+// leavesPartnerBehind reports whether an instruction could move its assets alone, while a trade that is to settle with it
+// still awaits approval. That trade's link binds nothing yet.
+func (x *execution) leavesPartnerBehind(p *state.Prepared) bool {
+	return !x.OldRules && (p.Kind.IsTrade() || movesAlone(p.Kind)) && p.Schedule.With == "" && !p.Schedule.Hold &&
+		x.users.HasPartnerOf(p.OwnKey, p.SendingUser())
+}
+
 // movesAlone reports whether a kind moves assets, and can't wait for a trade that is linked to it. The open trades see to a Sweep.
 func movesAlone(kind instruction.Kind) bool {
 	switch kind {

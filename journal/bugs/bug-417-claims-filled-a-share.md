@@ -6,7 +6,7 @@
 
 **Cause.** Claims counted as their payer's instructions.
 
-**Fix.** They don't count against a share.
+**Fix.** They don't count against a share, and take no spare room.
 
 **Cost.** Protocol version 3.
 

@@ -41,7 +41,7 @@ func Read(source io.Reader, signers []instruction.Signer, calendar drafts.Calend
 	for len(faults) < maxFaults {
 		row, err := rows.Next()
 		if err == io.EOF {
-			return file.lines, errors.Join(faults...)
+			return file.lines, errors.Join(append(faults, checkLinks(file.lines))...)
 		}
 		if err == nil {
 			if err = file.add(row.Line, fieldsOf(row)); errors.Is(err, drafts.ErrNoCalendar) {

@@ -32,6 +32,9 @@ var tableSecret = maphash.String(maphash.MakeSeed(), "")
 
 func New(entries int) Table { return Table{slots: make([]slot[uint64], 2*entries+8)} }
 
+// Reserve makes room for so many more keys.
+func (t *Map[Value]) Reserve(keys int) { t.resize(2*(t.used+keys) + 8) }
+
 func Scramble(key uint64) uint64 {
 	high, low := bits.Mul64(key^tableSecret, 0x9e3779b97f4a7c15)
 	return (high ^ low) * 0xd6e8feb86659fd93

@@ -77,6 +77,16 @@ func TestTheSameHoldsOnADayThatIsUpgradedHalfway(t *testing.T) {
 	}
 }
 
+func TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions(t *testing.T) {
+	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
+	for day := range *days {
+		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
+			t.Parallel()
+			drawDay(*firstDay+day, validators, true).playAtEveryBudget(t, new(sync.Map))
+		})
+	}
+}
+
 func (d *day) playAtEveryBudget(t *testing.T, seen *sync.Map) {
 	want := d.playNaively(t, seen)
 	for _, budget := range budgets {
@@ -186,6 +196,9 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 		for _, leaf := range leaves {
 			if leaf.Progress.Clock > effects.Clock {
 				seen.Store("ahead of the clock", true)
+			}
+			if instruction.Kind(leaf.Body[0]) == instruction.Claim {
+				d.claimed[must.Get(instruction.DecodeBody([]byte(leaf.Body))).Ref] = true
 			}
 			if leaf.Outcome == instruction.AwaitingTurn {
 				seen.Store(must.Get(instruction.DecodeBody([]byte(leaf.Body))).Kind, true)

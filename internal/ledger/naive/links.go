@@ -112,6 +112,12 @@ func (n *Ledger) refuseForLinks(in instruction.Instruction, wasApproved bool) in
 	if movesAssets && n.isNamedByALink(nameOf(in)) {
 		return instruction.LinksContradict
 	}
+	partners := n.waiters(func(w instruction.Instruction) bool {
+		return name{w.Sender(), w.Schedule.With} == nameOf(in) && userOf(w) == userOf(in)
+	})
+	if len(partners) > 0 && (movesAssets || in.Kind.IsTrade()) && in.Schedule.With == "" && !in.Schedule.Hold && !n.oldRules {
+		return instruction.LinkNotOpen
+	}
 	for _, link := range []name{{in.Sender(), in.Schedule.With}, {in.Sender(), in.Schedule.After}} {
 		switch w := n.waiterNamed(link); {
 		case link.ref == "":
@@ -342,6 +348,7 @@ func (t *trade) loseLinksBack(failed name) {
 	for _, link := range t.with {
 		if link.name == failed && link.isBack {
 			t.progress.Held |= t.sidesOf(link.forMember)
+			t.inherited &^= t.sidesOf(link.forMember)
 		} else if link.name == failed {
 			t.progress.Held = instruction.BothSides
 		}

@@ -86,14 +86,36 @@ func (n *Ledger) closeInCash(of *trade, repayment *payout) {
 
 func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links) {
 	t, _ := n.tradeOf(claim, own)
-	t.day, t.inSpareRoom, t.progress.Held = n.file.Calendar().DateAt(n.now)-1, of.inSpareRoom, of.progress.Held|of.revoked
+	t.day, t.inSpareRoom, t.progress.Held = n.file.Calendar().DateAt(n.now)-1, of.inSpareRoom && n.oldRules, of.progress.Held|of.revoked
 	if held := t.progress.Held; claim.From != of.terms().From && held != 0 && held != instruction.BothSides {
 		t.progress.Held = instruction.BothSides &^ held
 	}
+	if !n.oldRules {
+		t.inherited = t.progress.Held
+	}
 	if len(own.after) > 0 && of.claimedAtPar > of.terms().Quantity {
 		t.progress.Held |= instruction.FromSide
+		t.inherited &^= instruction.FromSide
 	}
 	n.trades = append(n.trades, t)
 	outcome, moved := n.advance(t, false)
 	n.report(t, outcome, moved)
+}
+
+// releaseClaimsOf lifts the holds that a trade's claims have from the sides that have released it.
+func (n *Ledger) releaseClaimsOf(of *trade, released instruction.Sides) {
+	for _, t := range n.claimsOf(of) {
+		lifted := released
+		if t.terms().From != of.terms().From && released != instruction.BothSides {
+			lifted = instruction.BothSides &^ released
+		}
+		if t.inherited&lifted != 0 {
+			n.catchUp(t)
+		}
+		if lifted &= t.inherited; lifted != 0 {
+			t.progress.Held, t.inherited = t.progress.Held&^lifted, t.inherited&^lifted
+			outcome, moved := n.advance(t, false)
+			n.report(t, outcome, moved)
+		}
+	}
 }

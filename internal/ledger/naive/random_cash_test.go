@@ -9,6 +9,8 @@ func (d *day) addTreasury() {
 	switch choice := d.IntN(5); {
 	case choice == 0:
 		d.add(instruction.Instruction{Kind: instruction.Total, By: pick[uint64](d, agent, issuer), Governance: instruction.Governance{Asset: pick(d, currency, d.lastingBond())}})
+	case d.isContested && choice >= 3:
+		d.add(instruction.Instruction{Kind: instruction.AskWithdrawal, From: from, To: to, Currency: currency, Amount: 1 + d.Uint64N(60)})
 	case !d.next.calm:
 		d.add(instruction.Instruction{Kind: instruction.AskWithdrawal, From: treasury, To: to, Currency: currency, Amount: 1 + d.Uint64N(9)})
 	case choice < 3:

@@ -25,9 +25,11 @@ const (
 // The treasury pays and delivers into the day. No open trade debits it, and it never runs short.
 var treasury, issuersTreasury = instruction.Account{Member: 0, ID: "treasury"}, instruction.Account{Member: issuer, ID: "treasury"}
 
-// A day is random blocks of trades, requests, payouts and credits. It keeps clear of the three ways in which the budget may
+// A day is random blocks of trades, requests, payouts and credits. It keeps clear of the ways in which the budget may
 // show. While the clock may be behind, an instruction debits only a position that nothing else debits, and a hold, release or
 // cancellation is only about a trade that isn't due yet, or for which it awaits its turn. No quota is ever reached.
+//
+// A contested day has no payouts or sweeps, and in return its instructions may debit any position and touch any trade.
 type day struct {
 	*rand.Rand
 	seed              uint64
@@ -42,11 +44,14 @@ type day struct {
 	next block
 	// entered are the trades so far, and unsent the sides that are to come in later blocks.
 	entered, unsent, pledges []instruction.Instruction
+	// claimed has the refs of the market claims that a play has raised.
+	claimed map[string]bool
 	// grouped has the refs of the sides of trades that have a link of the kind with.
 	grouped                 map[string]bool
 	coupon                  instruction.Instruction
 	refs, payouts           int
 	isRepaying, hasNewHours bool
+	isContested             bool
 }
 
 type block struct {
@@ -58,8 +63,12 @@ type block struct {
 func pick[T any](d *day, among ...T) T { return among[d.IntN(len(among))] }
 
 func newDay(seed uint64, validators []genesis.Validator) *day {
+	return drawDay(seed, validators, false)
+}
+
+func drawDay(seed uint64, validators []genesis.Validator, isContested bool) *day {
 	const pairs = 25
-	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, grouped: map[string]bool{}}
+	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, grouped: map[string]bool{}, claimed: map[string]bool{}, isContested: isContested}
 	d.window, d.allowance = pick(d, 8, 16, 40, 1<<15), pick(d, 0, 1, 4, 90)
 	d.found(validators)
 	now, busy := int64(dawn), pick(d, 4, 12, 30)
@@ -147,7 +156,7 @@ func (d *day) schedule() instruction.Schedule {
 	s := instruction.Schedule{Due: pick(d, d.midnight(), d.midnight(), d.next.Time+1+d.Int64N(5000)), Wait: d.IntN(4) > 0}
 	s.Priority = pick(d, instruction.Normal, instruction.Normal, instruction.Normal, instruction.High, instruction.Top)
 	s.GiveUp, s.Partial = pick(d, 0, s.Due+d.Int64N(3000), s.Due+d.Int64N(20_000)), s.Wait && d.IntN(3) == 0
-	if s.Hold = d.IntN(20) == 0; d.next.calm && d.IntN(2) == 0 {
+	if s.Hold = d.IntN(20) == 0; (d.next.calm || d.isContested) && d.IntN(2) == 0 {
 		s.Due = 0
 		return pick(d, s, s, instruction.Schedule{})
 	}
@@ -194,7 +203,7 @@ func (d *day) addTrade() {
 
 // mayTouch reports whether the next block may match, hold, release or cancel a trade.
 func (d *day) mayTouch(trade instruction.Instruction) bool {
-	return d.next.calm || (trade.Schedule.Due > d.next.Time || d.grouped[trade.Ref] || trade.Kind == instruction.Sweep) && d.mayName(trade.ISIN)
+	return d.next.calm || d.isContested || (trade.Schedule.Due > d.next.Time || d.grouped[trade.Ref] || trade.Kind == instruction.Sweep) && d.mayName(trade.ISIN)
 }
 
 func (d *day) isClosedFor(trade instruction.Instruction) bool {
@@ -318,7 +327,7 @@ func (d *day) addCredit() {
 }
 
 func (d *day) addPayout() {
-	if d.payouts == 3 {
+	if d.payouts == 3 || d.isContested {
 		return
 	}
 	in := instruction.Instruction{Kind: instruction.Coupon, From: d.accounts[issuer], ISIN: d.bond(), Currency: currency,

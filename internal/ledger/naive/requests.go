@@ -42,10 +42,14 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	if in.Kind == instruction.Hold {
 		held |= sides
 	}
-	if held != t.progress.Held {
+	released := t.progress.Held &^ held
+	if t.inherited &^= sides; held != t.progress.Held {
 		t.progress.Held = held
 		outcome, moved := n.advance(t, true)
 		n.report(t, outcome, moved)
+	}
+	if released != 0 {
+		n.releaseClaimsOf(t, released)
 	}
 	n.cancelWaiters(func(release instruction.Instruction) bool {
 		isReleased := func(side instruction.Instruction) bool {
@@ -168,6 +172,7 @@ func (n *Ledger) catchUp(t *trade) bool {
 	case t.revoked != 0 && t.isOneMembers() && !n.isDebt(t):
 		n.step(t, instruction.Cancelled)
 	case t.revoked != 0:
+		t.inherited &^= t.revoked
 		if t.revoked&t.progress.Cancelling != 0 {
 			n.addLeaf(*t.request, instruction.Cancelled)
 			t.request, t.progress.Cancelling = nil, 0

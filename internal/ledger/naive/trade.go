@@ -32,6 +32,8 @@ type trade struct {
 	links
 	// claimedAtPar is the sum of its claims so far, each in hundreds of minor units.
 	claimedAtPar uint64
+	// inherited are the sides on which a claim is held only because its trade was.
+	inherited instruction.Sides
 	// settings are the From side's and the To side's.
 	settings [2]setting
 	// unit has its bond's minimum and multiple, as they were when it entered or was matched.

@@ -67,6 +67,8 @@ type Run struct {
 	payouts *Register
 	// owned says that the register no longer shares its maps with the parent block's.
 	owned bool
+	// debited is for MayDebit, and is nil until that is called.
+	debited map[state.PositionKey]bool
 }
 
 // Begin starts a block. It also returns the block's own version of the register, which it goes on to change.
@@ -127,7 +129,9 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 		payer: state.Party{Member: from.Member, Account: from.Account}, bond: bond, supply: x.Supplies[bond], deferred: x.Overtaking}
 	_ = p.terms.ParseBody(p.Body) // The body has parsed before. Parsing the copy makes the terms' strings point into it.
 	x.setTimes(p)
-	all.add(p)
+	if all.add(p); x.debited != nil {
+		x.noteDebit(p)
+	}
 	if p.deferred {
 		x.Note(state.Event{Kind: state.PayoutDeferred, Subject: p.number<<state.AssetBits | uint64(bond), Value: x.Now})
 	}
@@ -155,6 +159,24 @@ func (x *Run) NextClaims() int64 {
 		return x.Clock
 	}
 	return x.payouts.NextRecord(x.Clock)
+}
+
+// MayDebit reports whether a payout is due, and has yet to take its cash from a position. It may count one that the block
+// has ended: if it asked the outlook, an issuer could have that made afresh for each transfer.
+func (x *Run) MayDebit(from state.PositionKey) bool {
+	if x.debited == nil {
+		x.debited = map[state.PositionKey]bool{}
+		for _, p := range x.payouts.byKey {
+			x.noteDebit(p)
+		}
+	}
+	return x.debited[from]
+}
+
+func (x *Run) noteDebit(p *payout) {
+	if p.step != instruction.Paying && p.due <= x.Time {
+		x.debited[state.PositionKey{Party: p.payer, Asset: state.AssetCode(p.terms.Currency)}] = true
+	}
 }
 
 // permitPayout returns the paying account, if all who signed still have their roles and none is suspended.

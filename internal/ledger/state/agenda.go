@@ -87,8 +87,8 @@ func (f Figure) Place() Place {
 
 // A lead is how far instructions have taken one figure ahead of the clock.
 type lead struct {
-	// net is the sum of their changes.
-	net int64
+	// net is the sum of their changes, in two's complement. For what is owed, one word would not hold it.
+	net Supply
 	// unspent is what is left of their credits, if each debit spends the latest credits before it. The position without
 	// that much is the least that it holds at any point from the clock's time to the present. So the clock may take
 	// that, without using what came later or leaving a later instruction overdrawn. Only a position has credits, and it
@@ -126,7 +126,7 @@ func (l *leads) push(e Event) {
 		return
 	}
 	ahead := l.byFigure[Figure(e.Subject)]
-	if ahead.net += e.Value; e.IsCredit() {
+	if ahead.net = ahead.net.changedBy(e.Value); e.IsCredit() {
 		l.credits[len(l.credits)-1] = credit{uint64(e.Value), ahead.latest}
 		ahead.unspent, ahead.latest = ahead.unspent+uint64(e.Value), l.reached+len(l.credits)
 	} else {
@@ -149,7 +149,7 @@ func (l *leads) spend(ahead *lead, debit uint64) {
 func (l *leads) pop(e Event) {
 	if e.Kind == Changed {
 		ahead := l.byFigure[Figure(e.Subject)]
-		ahead.net, ahead.unspent = ahead.net-e.Value, ahead.unspent-l.credits[0].left
+		ahead.net, ahead.unspent = ahead.net.changedBy(-e.Value), ahead.unspent-l.credits[0].left
 		l.store(Figure(e.Subject), ahead)
 	}
 	if l.credits, l.reached = l.credits[1:], l.reached+1; len(l.credits) == 0 {
@@ -162,7 +162,7 @@ func (l *leads) pop(e Event) {
 
 func (l *leads) store(f Figure, ahead lead) {
 	switch {
-	case ahead.net == 0 && ahead.unspent == 0:
+	case ahead.net == Supply{} && ahead.unspent == 0:
 		delete(l.byFigure, f)
 	case l.byFigure == nil:
 		l.byFigure = map[Figure]lead{f: ahead}
@@ -212,7 +212,12 @@ func (u *Update) leadOf(f Figure) lead {
 func (u *Update) Usable(at Place, held uint64) uint64 { return held - u.leadOf(at.Figure()).unspent }
 
 // AsOfNow returns a figure as it was at the time of whoever asks, given its present value.
-func (u *Update) AsOfNow(f Figure, present int) int { return present - int(u.leadOf(f).net) }
+func (u *Update) AsOfNow(f Figure, present int) int { return present - int(u.leadOf(f).net.Low) }
+
+// OwedAsOfNow is AsOfNow for what a position owes.
+func (u *Update) OwedAsOfNow(at Place, present Supply) Supply {
+	return present.Following(u.leadOf(OwedFigure|at.Figure()).net, Supply{})
+}
 
 func EncodeAgenda(e codec.Encoder, a agenda) {
 	e.Number(a.Pace.cut)

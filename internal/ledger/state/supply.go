@@ -21,6 +21,13 @@ func (s Supply) Minus(quantity uint64) Supply {
 	return Supply{s.High - borrow, low}
 }
 
+func (s Supply) changedBy(change int64) Supply {
+	if change < 0 {
+		return s.Minus(uint64(-change))
+	}
+	return s.Plus(uint64(change))
+}
+
 // Following returns the supply after the same change as another has had.
 func (s Supply) Following(before, after Supply) Supply {
 	return Supply{s.High + after.High - before.High, s.Low}.Plus(after.Low).Minus(before.Low)

@@ -8,8 +8,9 @@ import (
 
 // debts sums up what the open trades may take from each position.
 type debts struct {
-	// owed is what their legs would take. feared is what they may come to want beyond that, without a further instruction.
-	owed, feared hashtable.Table
+	// owed is what their legs would take. Without a further instruction they may come to want more: feared for the closing
+	// legs of repos that have yet to open, and parts for what netting keeps beside a trade that allows those.
+	owed, feared, parts sums
 	// assets has a short number for each asset's code, so that a position fits in a word.
 	assets hashtable.Table
 	// risks is by member index, and may be shorter than the members.
@@ -17,6 +18,34 @@ type debts struct {
 }
 
 const shortAssetBits = 24
+
+// sums has a quantity for each position. Nobody need hold what it instructs, so those take two words.
+type sums struct{ hashtable.Map[state.Supply] }
+
+// add adds a quantity if change is 1, and takes it off if change is -1.
+func (s *sums) add(position, quantity uint64, change int) {
+	if sum := s.Get(position); change > 0 {
+		s.Set(position, sum.Plus(quantity))
+	} else {
+		s.Set(position, sum.Minus(quantity))
+	}
+}
+
+// capped returns a sum, but at most what a position can hold. So two can be added.
+func capped(sum state.Supply) uint64 {
+	if sum.Exceeds(state.MaxPosition) {
+		return state.MaxPosition
+	}
+	return sum.Low
+}
+
+// inOneWord is capped, except that in protocol version 2 a sum wraps.
+func (x *Run) inOneWord(sum state.Supply) uint64 {
+	if x.OldRules {
+		return sum.Low
+	}
+	return capped(sum)
+}
 
 // risks count a member's open trades by which the clock may take an amount that is not known yet.
 type risks struct {
@@ -31,8 +60,7 @@ func (t *trade) isOwed() bool {
 	return t != nil && t.step != instruction.Unmatched && !t.awaitsTurn() && t.kind != instruction.Sweep
 }
 
-// owing yields the legs that count as owed. The trade may be nil. A leg counts for at most maxNetted, so a sum overflows
-// only if its own member has signed for 131,072 absurd trades.
+// owing yields the legs that count as owed. The trade may be nil. A leg counts for at most maxNetted.
 func (t *trade) owing(yield func(movement) bool) {
 	if !t.isOwed() {
 		return
@@ -75,13 +103,10 @@ func (d *debts) replace(old, next *trade) {
 
 // count adds a trade if change is 1, and takes it off if change is -1.
 func (d *debts) count(t *trade, change int) {
-	add := func(sums *hashtable.Table, key state.PositionKey, quantity uint64) {
-		word := d.wordOf(key)
-		sums.Set(word, sums.Get(word)+uint64(change)*quantity)
-	}
+	add := func(to *sums, key state.PositionKey, quantity uint64) { to.add(d.wordOf(key), quantity, change) }
 	for leg := range t.owing {
 		if add(&d.owed, leg.from, leg.quantity); t.mayClaimBoth() {
-			add(&d.feared, leg.from, leg.quantity)
+			add(&d.parts, leg.from, leg.quantity)
 		}
 	}
 	switch {

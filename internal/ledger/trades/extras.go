@@ -20,6 +20,8 @@ type extras struct {
 	claimed  uint64
 	noClaims bool
 	marks    marks
+	// inherited is for a claim.
+	inherited inheritance
 	// holidays counts the added ones that have put off its lapse.
 	holidays int
 	// turn is nil unless it awaits its turn.
@@ -71,7 +73,7 @@ func (t *trade) keepTo(lot state.Lot) {
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	hasClaims := x.claimed > 0 || len(x.claims) > 0
-	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims))
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches))
@@ -95,11 +97,15 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	for _, key := range x.claims {
 		e.Write(key[:])
 	}
+	if x.inherited.sides != 0 {
+		e.Write(x.inherited.trade[:])
+		e.Numbers(uint64(x.inherited.sides), codec.PackFlags(x.inherited.isReversed))
+	}
 }
 
 func decodeExtras(d *registerDecoder, t *trade) {
-	var hasLot, hasLinks, closing, sharesCash, hasClaims bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims)
+	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits)
 	asked := d.Number()
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
 	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
@@ -137,5 +143,8 @@ func decodeExtras(d *registerDecoder, t *trade) {
 		for range d.Count(maxClaims) {
 			own.claims = append(own.claims, instruction.RefKey(d.Take(len(instruction.RefKey{}))))
 		}
+	}
+	if inherits {
+		t.ownExtras().inherited = inheritance{instruction.RefKey(d.Take(len(instruction.RefKey{}))), instruction.Sides(d.Number()), d.Number() != 0}
 	}
 }

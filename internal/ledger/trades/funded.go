@@ -61,7 +61,7 @@ func (x *Run) judgeNext() bool {
 func (x *Run) isFunded(t *trade) bool {
 	for leg := range t.moving {
 		at := x.PlaceOf(leg.from)
-		owed := uint64(x.AsOfNow(state.OwedFigure|at.Figure(), int(x.queues.debts.owed.Get(x.queues.debts.wordOf(leg.from)))))
+		owed := x.inOneWord(x.OwedAsOfNow(at, x.queues.debts.owed.Get(x.queues.debts.wordOf(leg.from))))
 		if owed >= uint64(x.Limits.Owed) || int(owed) > x.AsOfNow(at.Figure(), int(x.Read(&at))) || x.rest.IsPayoutDue(leg.from, x.Now, x.OnClock) {
 			return false
 		}

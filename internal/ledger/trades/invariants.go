@@ -8,7 +8,8 @@ import (
 // Keys counts the keys in all the queues.
 func (q *Queues) Keys() int {
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
-		q.awaited.counts.Len() + q.untried.Len() + q.debts.owed.Len() + q.debts.feared.Len()
+		q.awaited.counts.Len() + q.untried.Len() + q.debts.owed.Len() + q.debts.feared.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() +
+		q.pressure.due.out.Len() + q.pressure.due.in.Len() + q.pressure.held.out.Len() + q.pressure.held.in.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.
@@ -22,11 +23,15 @@ func (x *Run) CheckInvariants() {
 	q, rebuilt := x.queues, QueuesOf(x.register)
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
+		haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && q.restingDebts == rebuilt.restingDebts &&
 		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for _, t := range x.register.byNumber.All() {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
 		for leg := range t.owing {
+			taken, isCredited := q.pressureOn(leg.from, q.pressure.horizon)
+			wanted, wantsCredit := rebuilt.pressureOn(leg.from, q.pressure.horizon)
+			invariant.Check(taken == wanted && isCredited == wantsCredit, "the pressure beside trade %d is miscounted", t.number)
 			kept, made := &q.debts, &rebuilt.debts
 			invariant.Check(kept.owed.Get(kept.wordOf(leg.from)) == made.owed.Get(made.wordOf(leg.from)) && *kept.risksOf(leg.from.Member) == *made.risksOf(leg.from.Member) &&
 				kept.feared.Get(kept.wordOf(leg.from)) == made.feared.Get(made.wordOf(leg.from)), "the debts beside trade %d are miscounted", t.number)

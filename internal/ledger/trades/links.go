@@ -252,6 +252,7 @@ func (x *Run) followFailure(old *trade, failed link) {
 	t, mayEnd := new(*old), !old.isAgreedByTwo()
 	for _, l := range t.dropLinks(failed) {
 		t.held, mayEnd = t.held|cmp.Or(l.back, instruction.BothSides), mayEnd || l.back == 0
+		t.disinherit(l.back)
 	}
 	if mayEnd && (failed.after || !x.outlastsObstacles(old)) {
 		x.end(old, instruction.LinkFailed)

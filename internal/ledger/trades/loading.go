@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
@@ -113,7 +112,7 @@ func QueuesOf(r *Register) *Queues {
 	q := &Queues{alarms: alarms{newest: r.numbered}}
 	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
 	all := r.all()
-	q.debts.owed = hashtable.New(len(all) * 3 / 2) // About half of all trades have two legs.
+	q.debts.owed.Reserve(len(all) * 3 / 2) // About half of all trades have two legs.
 	for i, t := range all {
 		if i+2*stepsApart < len(all) {
 			prefetch.Whole(all[i+2*stepsApart])

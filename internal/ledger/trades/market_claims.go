@@ -87,12 +87,14 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 	// Its place has a height already, so that its first leaf doesn't count as the use of a ref.
 	t := tradeOf(claim, claim.AppendBody(nil), state.Ref{Key: claim.RefKey(), Height: x.Height}, from, to, x.Calendar)
 	t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
-	if t.borrowed, t.held = of.borrowed, of.held|x.revokedSides(of); isReversed {
-		t.held = t.held>>1 | t.held<<1&instruction.BothSides
+	t.borrowed, t.held = of.borrowed && x.OldRules, reversedIf(isReversed, of.held|x.revokedSides(of))
+	if t.held != 0 && !x.OldRules {
+		t.ownExtras().inherited = inheritance{of.sides[0].Newest.Key, t.held, isReversed}
 	}
 	for _, l := range links {
 		if t.addLink(l); l.after && of.extra().claimed > of.whole.Quantity {
 			t.held |= instruction.FromSide
+			t.disinherit(instruction.FromSide)
 		}
 	}
 	t.followed = t.isGrouped()

@@ -39,7 +39,7 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 		return refusal
 	}
 	other := x.matchFor(&p.Instruction, t)
-	if other != nil && x.Overtaking && x.isEntangled(other) {
+	if x.Overtaking && (other != nil && x.isEntangled(other) || !p.Schedule.Hold && x.entryContests(t, other)) {
 		return x.enterLater(p, new(*t), lot)
 	}
 	if p.Schedule.Hold {
@@ -57,8 +57,8 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	if t.since = x.Now; waiting != nil {
 		t.number = waiting.number
 	}
-	if t.bond != 0 && t.cash != 0 && t.step != instruction.Unmatched {
-		t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
+	if t.step != instruction.Unmatched {
+		x.setCashAccounts(t)
 	}
 	t.keepTo(lot)
 	t.revocations = x.revocationsOf(t)
@@ -85,6 +85,13 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 		x.linkBack(new(*t))
 	}
 	return state.Reported
+}
+
+// setCashAccounts gives a trade with two legs the accounts whose cash its own share now.
+func (x *Run) setCashAccounts(t *trade) {
+	if t.bond != 0 && t.cash != 0 {
+		t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
+	}
 }
 
 // findRoom reports whether a trade's sender has room for it, if it matches nothing and stays open. The trade takes spare

@@ -116,7 +116,7 @@ func (x *Run) bookTogether(settled iter.Seq[*trade], netted bool) {
 		x.report(old, t, outcome, progress)
 	}
 	for _, request := range requests {
-		x.answerRequest(request, instruction.Settled)
+		x.answerRequest(request, instruction.Settled, x.Now)
 	}
 }
 

@@ -87,12 +87,7 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 		}
 	}
 	for leg := range t.moving {
-		word := d.wordOf(leg.from)
-		feared := d.feared.Get(word)
-		if t.mayClaimBoth() {
-			feared -= leg.quantity
-		}
-		if feared >= maxNetted || d.owed.Get(word)+feared > x.Balance(leg.from) {
+		if feared := x.fearedBeside(t, leg); feared >= maxNetted || x.inOneWord(d.owed.Get(d.wordOf(leg.from)))+feared > x.Balance(leg.from) {
 			return false
 		}
 	}
@@ -100,5 +95,20 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 		(h.Record <= x.Now && payer.sales+payer.repos > 0 || h.Repayment <= x.Now && payer.repos > 0 || h.CutOff <= x.Now && payer.sweeps > 0) {
 		return false
 	}
-	return t.request == nil && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0 && len(x.couponsUnreached(t)) == 0
+	return (t.request == nil || !x.OldRules) && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0 && len(x.couponsUnreached(t)) == 0
+}
+
+// fearedBeside returns what other trades may want of a leg's position beyond what it owes, before the trade is due.
+func (x *Run) fearedBeside(t *trade, leg movement) uint64 {
+	d := &x.queues.debts
+	word := d.wordOf(leg.from)
+	parts := x.inOneWord(d.parts.Get(word))
+	if t.mayClaimBoth() {
+		parts -= leg.quantity
+	}
+	if parts > 0 && !x.OldRules { // Only the trades that are due sooner can be netted by then.
+		sooner, _ := x.queues.pressureOn(leg.from, t.due-1)
+		parts = min(parts, sooner)
+	}
+	return x.inOneWord(d.feared.Get(word)) + parts
 }

@@ -36,6 +36,7 @@ type Queues struct {
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
 	unagreed hashtable.Map[int]
 	debts    debts
+	pressure pressure
 	links    linkIndex
 	awaited  awaited
 	recent   recentIndex
@@ -43,6 +44,8 @@ type Queues struct {
 	untried btree.Set[[1]uint64]
 	// owing has the trades that may owe their bonds' coupons.
 	owing btree.Set[owingKey]
+	// heirs has the claims that have inherited a hold.
+	heirs btree.Set[heirKey]
 	// restingDebts counts the closing legs and claims that have a time to wake.
 	restingDebts int
 }
@@ -173,7 +176,9 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 		q.dated.Put(is.dated, datedTrade{next.trade, next.lapse, next.sides[0].Sender})
 	}
 	q.debts.replace(old.trade, next.trade)
+	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)
 	rekey(&q.owing, old.owingKey(), next.owingKey())
+	rekey(&q.heirs, old.heirKey(), next.heirKey())
 	q.links.replace(old.trade, next.trade)
 	q.count(old.trade, was.short, -1)
 	q.count(next.trade, is.short, 1)
@@ -210,7 +215,9 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 	switch {
 	case t == nil:
 	case t.awaitsTurn():
-		q.awaited.count(t, change)
+		if q.awaited.count(t, change); t.kind == instruction.Release {
+			q.pressure.releases += change
+		}
 	case t.isUntried() && change > 0:
 		q.untried.Add([1]uint64{t.number})
 	case t.isUntried():

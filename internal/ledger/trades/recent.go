@@ -38,6 +38,9 @@ type recentIndex struct {
 
 // TransferPlainly carries out a plain transfer that no link names.
 func (x *Run) TransferPlainly(p *state.Prepared, body []byte) instruction.Outcome {
+	if t := x.contestingTransfer(p, body); t != nil {
+		return x.enterLater(p, t, state.Lot{})
+	}
 	return x.notePlain(p, x.Transfer(p, body))
 }
 

@@ -50,11 +50,14 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	if p.Kind == instruction.Hold {
 		t.held |= sides
 	}
-	if t.held != old.held {
+	if wasInherited := t.disinherit(sides); t.held != old.held {
 		outcome, progress := x.advance(t)
 		x.report(old, t, outcome, progress)
-	} else if marked != old.extra().marks {
+	} else if marked != old.extra().marks || wasInherited {
 		x.replace(old, t)
+	}
+	if released := old.held &^ t.held; released != 0 {
+		x.releaseHeirs(old, released)
 	}
 	return instruction.Settled
 }
@@ -114,6 +117,7 @@ func (x *Run) disown(old *trade, revoked instruction.Sides) {
 		t.cancelling, t.request = 0, nil
 	}
 	t.leaveQueue()
+	t.disinherit(revoked)
 	t.held, t.step = t.held|revoked, instruction.OnHold
 	x.report(old, t, instruction.OnHold, t.progress())
 }

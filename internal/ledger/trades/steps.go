@@ -160,7 +160,7 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 		x.replace(old, nil)
 	}
 	if request != nil {
-		x.answerRequest(*request, outcome)
+		x.answerRequest(*request, outcome, progress.Clock)
 	}
 	for i := 0; t.followed && i < len(t.instructions()); i++ {
 		x.NoteEnding(t.sides[i].Newest.Key, !outcome.Refused())
@@ -179,12 +179,12 @@ func (t *trade) surcharge() int {
 
 // answerRequest ends a Cancel that was waiting for the other side's, now that its trade has ended. The Cancel has
 // succeeded only if the trade was cancelled.
-func (x *Run) answerRequest(request state.OpenInstruction, ending instruction.Outcome) {
+func (x *Run) answerRequest(request state.OpenInstruction, ending instruction.Outcome, clock int64) {
 	outcome := instruction.NothingToCancel
 	if ending == instruction.Cancelled {
 		outcome = instruction.Settled
 	}
-	x.EmitFor(&request, outcome, x.Said(instruction.Progress{}))
+	x.EmitFor(&request, outcome, x.Said(instruction.Progress{Clock: clock}))
 }
 
 // isLive reports whether a trade may still match or settle. One that is overdue, or whose member has revoked its key,

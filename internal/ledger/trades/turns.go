@@ -127,8 +127,9 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	}
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
-	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
-		len(x.couponsUnreviewed(target)) > 0)
+	mayHaveSettled := target.isOwed() && target.due <= x.Now && !x.OldRules
+	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || mayHaveSettled || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
+		len(x.couponsUnreviewed(target)) > 0 || p.Kind == instruction.Release && x.firstHeir(target, instruction.BothSides) != nil)
 }
 
 func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction.Outcome {
@@ -152,7 +153,9 @@ func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction
 func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
 	own := t.ownExtras()
 	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil || x.queues.awaited.hasOtherSideOf(t)}
-	t.step, t.deferredTo = instruction.AwaitingTurn, x.Now
+	if t.step, t.deferredTo = instruction.AwaitingTurn, x.Now; !x.OldRules {
+		x.setCashAccounts(t) // So later instructions see which positions it contests.
+	}
 	x.number(t, x.Calendar.DateAt(max(t.due, x.Now)))
 	x.report(nil, t, t.step, instruction.Progress{})
 	return state.Reported
@@ -175,7 +178,7 @@ func (x *Run) takeTurn(waiting *trade) {
 
 func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 	t, noted, body, revoked := *waiting, waiting.extras, waiting.sides[0].Body, x.revokedSides(waiting)
-	t.step, t.deferredTo, t.ownExtras().turn = 0, 0, nil
+	t.step, t.deferredTo, t.ownExtras().turn, t.sellersCash, t.buyersCash = 0, 0, nil, 0, 0
 	isPlain := !p.Scheduled() && !p.Kind.OneSided() && !x.isLinkedTo(p.OwnKey)
 	switch {
 	case revoked != 0 && (isPlain || !t.isAgreedByTwo()):
@@ -188,6 +191,8 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 	case p.Kind == instruction.Sweep:
 		x.advanceAgain(waiting, &t)
 		return state.Reported
+	case p.Kind == instruction.AskWithdrawal:
+		return x.AskWithdrawal(p)
 	case x.isRepaid(&t):
 		return instruction.Repaid
 	case isPlain && x.isSuspended(&t):

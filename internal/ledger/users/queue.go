@@ -36,6 +36,8 @@ type queue struct {
 	byKey              btree.Tree[[3]uint64, *waiter]
 	// releases has the waiting releases, by their sender, their target's key and their number.
 	releases btree.Tree[[4]uint64, *waiter]
+	// partners has the waiters with a link of the kind with, by that ref's key, their sending user and their number.
+	partners btree.Set[[4]uint64]
 	// sent counts the waiters by their sender and its key's version, and under allKeys by their sender alone.
 	sent     btree.Tree[[2]uint64, int]
 	numbered uint64
@@ -44,7 +46,7 @@ type queue struct {
 const allKeys = math.MaxUint64
 
 func (q *queue) fork() queue {
-	return queue{q.byRef.Fork(), q.byExpiry.Fork(), q.byMember.Fork(), q.byKey.Fork(), q.releases.Fork(), q.sent.Fork(), q.numbered}
+	return queue{q.byRef.Fork(), q.byExpiry.Fork(), q.byMember.Fork(), q.byKey.Fork(), q.releases.Fork(), q.partners.Fork(), q.sent.Fork(), q.numbered}
 }
 
 func wordsOf(key instruction.RefKey) [2]uint64 {
@@ -56,11 +58,29 @@ func (w *waiter) releaseKey() [4]uint64 {
 	return [4]uint64{w.terms.By, target[0], target[1], w.number}
 }
 
+func (w *waiter) partnerKey() [4]uint64 {
+	named := wordsOf(instruction.KeyOfRef(w.terms.Sender(), w.terms.Schedule.With))
+	return [4]uint64{named[0], named[1], w.terms.SendingUser(), w.number}
+}
+
+// HasPartnerOf reports whether a trade awaits approval that a user has linked to settle with one of its refs.
+func (q *queue) HasPartnerOf(key instruction.RefKey, user uint64) bool {
+	if q.partners.Len() == 0 {
+		return false
+	}
+	named := wordsOf(key)
+	first, found := q.partners.Seek([4]uint64{named[0], named[1], user})
+	return found && [3]uint64(first[:]) == [3]uint64{named[0], named[1], user}
+}
+
 // file puts a waiter in every index, in place of any earlier copy.
 func (q *queue) file(w *waiter) {
 	q.byRef.Put(wordsOf(w.Newest.Key), w)
 	if w.terms.Kind == instruction.Release {
 		q.releases.Put(w.releaseKey(), w)
+	}
+	if w.terms.Schedule.With != "" {
+		q.partners.Add(w.partnerKey())
 	}
 	q.byExpiry.Put([2]uint64{uint64(w.terms.Expiry), w.number}, w)
 	for _, s := range w.terms.Signatures {
@@ -80,6 +100,9 @@ func (q *queue) remove(w *waiter) {
 	q.byRef.Remove(wordsOf(w.Newest.Key))
 	if w.terms.Kind == instruction.Release {
 		q.releases.Remove(w.releaseKey())
+	}
+	if w.terms.Schedule.With != "" {
+		q.partners.Remove(w.partnerKey())
 	}
 	q.byExpiry.Remove([2]uint64{uint64(w.terms.Expiry), w.number})
 	for _, s := range w.terms.Signatures {

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+// The huge payments come to 2^64. If that counted as nothing, the small one would be funded, and settle as of its due time.
+func TestAPositionThatOwesMoreThanAWordFundsNothing(t *testing.T) {
+	s := newScript(t, math.MaxInt)
+	s.block("1s", fmt.Sprintf("%dx huge# PAY 0>0 EUR=%d due=10s\nsmall PAY 0>1 EUR=1 due=2s", 1<<17, 1<<47))
+	if s.block("3s", ""); s.play.fates["small"] != "settled at 3s; " {
+		t.Fatalf("got %q, and not a settlement in the block's own cycle", s.play.fates["small"])
+	}
+}
+
+func TestARedemptionInABacklogLeavesADueTradeItsBonds(t *testing.T) {
+	if openbug.Fails(t, 415, "short of securities") {
+		return
+	}
+	s := newScript(t, 1)
+	s.block("1s", "dated FOP 1>0 bond=100 due=2s\nlater FOP 1>0 bond=1 due=10s")
+	s.block("2s", "")
+	s.block("3s", "back REDEEM 1> by=1 bond=1")
+	if s.play.catchUp(); !strings.HasPrefix(s.play.fates["dated"], "settled") {
+		t.Fatalf("a trade that was covered in time has had %q", s.play.fates["dated"])
+	}
+}
+
+func TestATradeWaitsForALinkThatIsSentAfterIt(t *testing.T) {
+	if openbug.Fails(t, 413, "has settled alone") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "first PAY 0>1 EUR=1\nsecond PAY 0>2 EUR=1 with=first")
+	if s.play.fates["first"] != s.play.fates["second"] {
+		t.Fatal("the first has settled alone")
+	}
+}
+
+func newScript(t *testing.T, budget int) *script {
+	s := &script{T: t, play: newPlay(foundDepository(t, nil, nil, func(*genesis.File) {})), sent: map[string]sent{}}
+	s.play.Limits.Budget = budget
+	return s
+}
+
+// block executes some lines of the scripts' language, and then a closing block.
+func (s *script) block(at, lines string) {
+	block := Block{Time: parseTime(at)}
+	for _, words := range linesOf(lines) {
+		block.Bodies = append(block.Bodies, s.parseInstruction(words, block.Time))
+	}
+	s.play.apply(block)
+	s.play.apply(Block{Time: block.Time})
+}

@@ -1,0 +1,180 @@
+package naive_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// The naive ledger shares the specification's flaws. So these days are judged by what the manual promises of debts, and
+// have all that the others keep clear of: suspensions, full quotas and positions, and instructions of any kind in a backlog.
+
+func TestNoDebtIsLostAndNoRestartShowsOnARoughDay(t *testing.T) {
+	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
+	for day := range *days {
+		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
+			t.Parallel()
+			for _, loss := range newRoughDay(*firstDay+day, validators, true).lostDebts(t) {
+				t.Error(loss)
+			}
+		})
+	}
+}
+
+func TestRoughDaysFindTheDebtsThatProtocolVersion2Loses(t *testing.T) {
+	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
+	unseen := []string{instruction.BeingRepaid.String(), instruction.MemberSuspended.String(), instruction.LimitReached.String(),
+		instruction.Overflow.String(), instruction.LinkFailed.String(), "no claim for the dated", "no claim for the undated"}
+	for seed := uint64(0); seed < 400 && len(unseen) > 0; seed++ {
+		d := newRoughDay(seed, validators, false)
+		d.file.Version = genesis.OldestVersion
+		losses := strings.Join(d.lostDebts(t), "\n")
+		unseen = slices.DeleteFunc(unseen, func(kind string) bool { return strings.Contains(losses, kind) })
+	}
+	if len(unseen) > 0 {
+		t.Errorf("no day had a loss with %q", unseen)
+	}
+}
+
+// newRoughDay may leave out the sides that differ only in price, over which nodes of protocol version 2 disagree.
+func newRoughDay(seed uint64, validators []genesis.Validator, hasRivalSides bool) *day {
+	d, anything := newDay(seed, validators), ledgertest.NewSource(seed)
+	anything.Schedules, anything.Payouts, anything.Collateral = true, true, true
+	d.file.Settlement.MaxPositions, d.file.Settlement.MaxOpen = pick[uint32](d, 0, 0, 8, 12), pick[uint32](d, 0, 0, 12, 40)
+	for i := 0; i < len(d.blocks); i += 2 {
+		d.next = d.blocks[i]
+		for range d.IntN(4) {
+			pick(d, d.addLoan, d.addLoan, d.addCoupon, d.addCoupon, d.addSuspension, d.addFlood)()
+		}
+		if hasRivalSides && d.IntN(4) == 0 && i+2 < len(d.blocks) {
+			d.addRivalSides(&d.blocks[i+2])
+		}
+		if seed%3 == 0 {
+			d.next.Bodies = append(d.next.Bodies, anything.Block(8, d.next.Time, nil)...)
+		}
+		d.blocks[i] = d.next
+	}
+	return d
+}
+
+// addLoan opens a small repo at once, and may hold it, or link a payment to it and cancel that.
+func (d *day) addLoan() {
+	repo := instruction.Instruction{Kind: instruction.DVP, Ref: fmt.Sprint("loan-", d.refs), From: pick(d, treasury, issuersTreasury, pick(d, d.accounts...)),
+		To: pick(d, d.accounts...), ISIN: pick(d, ledgertest.Bonds...), Quantity: pick[uint64](d, 1, 20), Currency: currency, Amount: 1}
+	d.add(d.asRepo(repo))
+	switch d.IntN(4) {
+	case 0:
+		d.add(instruction.Instruction{Kind: instruction.Hold, By: repo.Sender(), Target: repo.Ref})
+	case 1:
+		cent := payment(repo)
+		cent.Ref, cent.Schedule.With = repo.Ref+"-cent", repo.Ref
+		d.add(cent)
+		d.add(instruction.Instruction{Kind: instruction.Cancel, By: repo.Sender(), Target: cent.Ref})
+	}
+}
+
+func (d *day) addCoupon() {
+	d.add(instruction.Instruction{Kind: instruction.Coupon, From: issuersTreasury, ISIN: ledgertest.Bonds[0], Currency: currency,
+		Quantity: 20, Amount: 1, Record: pick(d, 0, d.midnight(), d.midnight())})
+}
+
+func (d *day) addSuspension() {
+	d.add(instruction.Instruction{Kind: pick(d, instruction.Suspend, instruction.Reinstate, instruction.Reinstate), Subject: pick[uint64](d, agent, 77)}, 3)
+}
+
+// addFlood has the issuer fill its position in a bond to the brim, or instruct far more than it has.
+func (d *day) addFlood() {
+	if in := d.trade(); d.IntN(4) > 0 {
+		in.Quantity, in.Amount = pick[uint64](d, 1, 1<<47, instruction.MaxQuantity), pick[uint64](d, 1<<47, instruction.MaxQuantity)
+		d.add(in)
+		return
+	}
+	for bit := 74; bit >= 0; bit-- {
+		d.add(instruction.Instruction{Kind: instruction.Issue, By: issuer, To: issuersTreasury, ISIN: ledgertest.Bonds[1], Quantity: 1 << min(bit, 59)})
+	}
+}
+
+// addRivalSides adds two sales that differ only in price. One gives up before the other's buyer comes, in a later block.
+func (d *day) addRivalSides(later *block) {
+	in := d.trade()
+	side := func(kind instruction.Kind, amount uint64, s instruction.Schedule) {
+		in.Kind, in.Amount, in.Schedule = kind, amount, s
+		d.add(in)
+	}
+	side(instruction.Deliver, 1, instruction.Schedule{Wait: true})
+	side(instruction.Deliver, 2, instruction.Schedule{GiveUp: d.next.Time})
+	side(instruction.Receive, 2, instruction.Schedule{Links: instruction.Links{After: "never"}})
+	d.next, *later = *later, d.next
+	side(instruction.Receive, 1, instruction.Schedule{Wait: true})
+	d.next, *later = *later, d.next
+}
+
+// A fate is an instruction, and the first and the last of its outcomes that moved something or ended it.
+type fate struct {
+	instruction.Instruction
+	first, last naive.Leaf
+}
+
+func (d *day) lostDebts(t *testing.T) (losses []string) {
+	fates, sentAt := map[instruction.RefKey]fate{}, map[string]int64{}
+	for _, block := range slices.Backward(d.blocks) {
+		for _, body := range block.Bodies {
+			sentAt[string(body)] = block.Time
+		}
+	}
+	var paidCoupons []fate
+	for body, leaves := range d.play(t, budgets[d.seed%uint64(len(budgets))], new(sync.Map)) {
+		f := fate{must.Get(instruction.DecodeBody([]byte(body))), leaves[0], leaves[len(leaves)-1]}
+		if !f.Kind.IsProceeds() {
+			fates[f.RefKey()] = f
+		}
+		if f.Kind == instruction.Coupon && f.last.Outcome == instruction.Settled {
+			paidCoupons = append(paidCoupons, f)
+		}
+	}
+	for _, f := range fates {
+		if (f.last.Progress.Closing || f.Kind == instruction.Claim) && !f.isPaidOrForgiven() {
+			losses = append(losses, fmt.Sprintf("the debt %s has ended as %v", f.Ref, f.last.Outcome))
+		}
+		for _, coupon := range paidCoupons {
+			if f.ISIN != coupon.ISIN || !f.isOnLoanAt(cmp.Or(coupon.Record, sentAt[coupon.first.Body])) {
+				continue
+			}
+			claim, isOwed := coupon.ClaimOn(&f.Instruction, f.Quantity, true)
+			if isOwed && (!d.claimed[claim.Ref] || fates[claim.RefKey()].last.Outcome == instruction.LinkFailed) {
+				kind := map[bool]string{true: "undated", false: "dated"}[coupon.Record == 0]
+				losses = append(losses, fmt.Sprintf("the repo %s has no claim for the %s coupon %s", f.Ref, kind, coupon.Ref))
+			}
+		}
+	}
+	return losses
+}
+
+// isPaidOrForgiven lets a claim end with its link, since its coupon may not have been paid.
+func (f fate) isPaidOrForgiven() bool {
+	switch f.last.Outcome {
+	case instruction.Settled:
+		return true
+	case instruction.Cancelled:
+		return f.last.Progress.Cancelling != 0 || f.From.Member == f.To.Member
+	case instruction.Repaid:
+		return f.last.Progress.Closing
+	}
+	return f.last.Outcome == instruction.LinkFailed && f.Kind == instruction.Claim
+}
+
+// isOnLoanAt reports whether it is the seller's side of a repo that keeps its coupons, and is open around a time.
+func (f fate) isOnLoanAt(time int64) bool {
+	return f.first.Outcome == instruction.RepoOpened && !f.Kind.Receives() && f.From != f.To && !f.Schedule.NoClaims &&
+		f.first.Progress.Clock < time && (!f.last.Outcome.Ended() || time < f.last.Progress.Clock)
+}

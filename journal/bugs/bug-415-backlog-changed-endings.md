@@ -1,0 +1,30 @@
+# Bug 415: a backlog changes endings
+
+**Found by** an independent model-run test of the ledger's rules, after the specification's own exceptions.
+
+**How it showed.** A payment that was covered in time lapsed during a stranger's night, since a later one took USD 5 of its cash.
+
+**Cause.** Transfers and requests overtook the clock, whatever it had yet to do to their positions and trades.
+
+**Fix, in part.** A transfer, a due trade or a request for a withdrawal awaits its turn if it would leave too little for the trades that are due, or lacks what they may bring. So does a request about a due trade.
+No design keeps both the ending and the wait: which of the two payments gets the cash depends on the backlog's result.
+
+| Option | Against it |
+|---|---|
+| Every transfer awaits its turn (argued) | One member's night stops everybody |
+| Refuse a transfer that contests (argued) | That changes its ending, if the due trade fails anyway |
+| Go by all that a position owes, which was known already (argued) | Tomorrow's purchases would hold up today's payments |
+| **Go by what is due, with sums of its own** | Kept |
+
+**Still open.**
+
+| What | Why |
+|---|---|
+| `REDEEM` and `WITHDRAW`, and a payout's cancellation | They have no form that can await its turn. Totals and record times read the supply at once |
+| A transfer beside a sweep, a payout's proceeds, or a claim that is yet to be raised | Which positions those touch is known only once the clock has done the work. To wait for all that they might touch would let an issuer hold up every transfer |
+| A suspension or a revoked key | It must stop a thief's trades at once, even those in the backlog |
+| Quotas | Waiting takes room, and room is bounded |
+
+**Cost.** Protocol version 3. Those instructions wait for as long as the backlog lasts, and without room a transfer is `too many open instructions`. Each due or held trade has entries in two more tables, and a night's first transfer has them filled.
+
+**Test.** The ledger's script `contests`, and `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions`. The script `overtaking` now runs in protocol version 2, unchanged. `TestARedemptionInABacklogLeavesADueTradeItsBonds` is expected to fail.
