@@ -448,12 +448,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [450](bugs/bug-450-a-hold-waits-for-another-trade.md) | a hold waits for another trade | mended |
 | [451](bugs/bug-451-queries-delay-a-hold.md) | queries delay a hold | **open** |
 | [452](bugs/bug-452-a-hold-is-never-sent.md) | a hold is never sent | mended |
-| [453](bugs/bug-453-an-open-trade-is-denied-after-a-replay.md) | an open trade is denied after a replay | **open** |
+| [453](bugs/bug-453-an-open-trade-is-denied-after-a-replay.md) | an open trade is denied after a replay | mended |
 | [454](bugs/bug-454-good-instructions-are-rejected.md) | good instructions are rejected | **open** |
 | [455](bugs/bug-455-true-requests-are-called-contradictory.md) | true requests are called contradictory | mended |
 | [456](bugs/bug-456-a-pledge-goes-to-the-wrong-member.md) | a pledge goes to the wrong member | mended |
 | [457](bugs/bug-457-a-ref-is-trimmed.md) | a ref is trimmed | mended |
 | [459](bugs/bug-459-a-fixed-trade-is-cancelled-by-its-other-side.md) | a fixed trade is cancelled by its other side | mended |
+| [460](bugs/bug-460-cash-is-in-no-statement.md) | cash is in no statement | mended |
+| [461](bugs/bug-461-settlements-are-confirmed-twice.md) | settlements are confirmed twice | mended |
+| [462](bugs/bug-462-cosigned-trades-and-allegements-are-left-out.md) | cosigned trades and allegements are left out | mended |
+| [464](bugs/bug-464-a-denied-release-blocks-the-true-one.md) | a denied release blocks the true one | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
 | [484](bugs/bug-484-false-in-a-file-was-dropped.md) | a CSV file's `false` was dropped | mended |
 | [485](bugs/bug-485-t-plus-2-a-day-early.md) | `T+2` fell due a day early | mended |
@@ -483,6 +487,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | **open** |
 | [531](bugs/bug-531-void-of-an-opened-repo.md) | `void` gave status 0 for a repo that had opened | mended |
+| [529](bugs/bug-529-a-mistyped-claim-wedges-the-gateway.md) | a mistyped claim wedges the gateway | mended |
+| [530](bugs/bug-530-what-has-moved-is-said-not-to-have-settled.md) | what has moved is said not to have settled | mended |
 
 | What no design can mend | |
 |---|---|

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.028.001.12">
   <SctiesSttlmTxAllgmtNtfctn>
-    <TxId>4200-0</TxId>
+    <TxId>8efffb233f60e89368296d789dd138b1</TxId>
     <SttlmTpAndAddtlParams>
       <SctiesMvmntTp>DELI</SctiesMvmntTp>
       <Pmt>APMT</Pmt>

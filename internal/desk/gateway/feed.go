@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -19,6 +21,8 @@ type reading struct {
 	ended *error
 	// page is the one that is being noted, less the outcomes that have been.
 	page *receipt.FeedPage
+	// acted has the requests that have taken effect in that page. Their outcomes come after those that they cause.
+	acted map[act]bool
 	// clock is a time. All outcomes that count as of before it have been noted.
 	clock int64
 	// failure is why the last read ended early. It stands until another makes progress.
@@ -27,7 +31,23 @@ type reading struct {
 	progressed time.Time
 }
 
-// findFinal learns the newest final block, and has a new gateway begin.
+// An act is a kind of request, and the ref that it names.
+type act struct {
+	kind   instruction.Kind
+	target string
+}
+
+func actsIn(page *receipt.FeedPage) map[act]bool {
+	acts := map[act]bool{}
+	for _, o := range page.Outcomes {
+		if in := &o.Instruction; isRequest(in.Kind) && o.Outcome == instruction.Settled {
+			acts[act{in.Kind, in.Target}] = true
+		}
+	}
+	return acts
+}
+
+// findFinal learns the newest final block.
 func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
 	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
 	defer cancel()
@@ -35,38 +55,10 @@ func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
 		g.opened = g.now()
 	}
 	final, trouble := g.Network.Final(ctx)
-	if trouble == nil && g.Progress.Cursor == (receipt.Cursor{}) {
-		trouble = g.begin(ctx, final)
-	}
 	if trouble == nil {
 		g.final = final
-		if g.Progress.ReplayedFrom != 0 {
-			g.Progress.ReplayEnd = cmp.Or(g.Progress.ReplayEnd, final.Height+1)
-		}
 	}
 	return trouble
-}
-
-// begin starts from the member's open trades. It waits for a block that is recent: even the member's own node may be far
-// behind, and what an earlier gateway has confirmed would be confirmed again.
-func (g *Gateway) begin(ctx context.Context, final *receipt.Block) (trouble error) {
-	dated := int64(final.Time)
-	if dated < g.opened.UnixMilli()-startIntervals*int64(g.Genesis.Parameters.BlockInterval) {
-		return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339))
-	}
-	open, err := g.Network.OpenTrades(ctx, g.Signer, nil)
-	if err != nil {
-		return fmt.Errorf("listing the open trades: %w", err)
-	}
-	for _, trade := range open.Trades {
-		if in := &trade.Instruction; g.isOwn(in) {
-			e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil), Held: trade.Progress.Held}
-			g.setEntry(in.Ref, e)
-			g.advance(e, trade.Step)
-		}
-	}
-	g.Progress.Cursor.Height, g.Progress.PeriodStart = open.Height+1, dated
-	return nil
 }
 
 // follow notes a turn's worth of the member's outcomes, of those that have been read.
@@ -117,7 +109,7 @@ func (r *reading) hasPage(now time.Time) bool {
 	select {
 	case page, more := <-r.pages:
 		if r.progressed = now; more {
-			r.page, r.failure = &page, nil
+			r.page, r.acted, r.failure = &page, actsIn(&page), nil
 		} else {
 			r.pages, r.failure = nil, *r.ended
 		}
@@ -126,16 +118,21 @@ func (r *reading) hasPage(now time.Time) bool {
 	return r.page != nil
 }
 
-// startReading reads the feed from the cursor to its head.
+// startReading reads the feed from the cursor to its head. It passes on whole blocks, so that a request is in the same page
+// as what it has caused.
 func (g *Gateway) startReading(ctx context.Context) {
 	pages, ended := make(chan receipt.FeedPage, pagesAhead), new(error)
 	request := client.FeedRequest{From: g.Progress.Cursor, Detail: receipt.Receipts}
 	g.reading.pages, g.reading.ended, g.reading.progressed = pages, ended, g.now()
 	g.start(func() {
 		defer close(pages)
-		err := g.Network.Feed(ctx, g.Signer, request, func(page *receipt.FeedPage) error {
+		var unfinished []receipt.FeedOutcome
+		err := g.Network.Feed(ctx, g.Signer, request, func(read *receipt.FeedPage) error {
+			page, all := *read, append(unfinished, read.Outcomes...)
+			whole := sort.Search(len(all), func(i int) bool { return all[i].Height > page.Complete.Height })
+			page.Outcomes, unfinished = all[:whole], all[whole:]
 			select {
-			case pages <- *page:
+			case pages <- page:
 				return nil
 			case <-ctx.Done():
 				return ctx.Err()

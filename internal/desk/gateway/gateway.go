@@ -37,6 +37,8 @@ const (
 	turnPatience = 500 * time.Millisecond
 	// networkTimeout bounds one question to the network.
 	networkTimeout = 10 * time.Second
+	// listingTimeout bounds the first listing of the member's open trades, which may be very many.
+	listingTimeout = 2 * time.Minute
 	// retryPause comes before an undecided instruction is sent again, or a feed that has failed is read again.
 	retryPause = time.Second
 	// receiptPatience is how long requests wait for their trade's receipt, before the nodes are asked whether it is open.
@@ -195,29 +197,6 @@ func ownerName(member uint64, chain genesis.Hash) string {
 	return fmt.Sprintf("member %d on the chain %v", member, chain)
 }
 
-// prepareReplay sets up a new state that begins in the past. It numbers its files on from any that a lost state has left,
-// and takes each message that is still in the inbox as unread.
-func (g *Gateway) prepareReplay() error {
-	start := max(g.Genesis.Calendar().Start(g.ReplayFrom), int64(g.Genesis.Time), 1)
-	if start > g.now().UnixMilli() {
-		return fmt.Errorf("there is nothing to replay, since %v has not begun", g.ReplayFrom)
-	}
-	g.Progress.ReplayedFrom, g.Progress.Cursor.Time, g.Progress.PeriodStart = g.ReplayFrom, uint64(start), start
-	for folder, count := range map[string]*uint64{outboxFolder: &g.Progress.Written, receiptsFolder: &g.Progress.Written, readFolder: &g.Progress.Read} {
-		highest, err := g.folders.highest(folder)
-		if err != nil {
-			return err
-		}
-		*count = max(*count, highest)
-	}
-	_, claimed, err := g.folders.list(inboxFolder, claimedPrefix, upTo(0))
-	for _, name := range claimed {
-		number, _ := splitName(name)
-		g.Waiting.set(number, &waiting{})
-	}
-	return err
-}
-
 // Close releases the directory. Run must have returned.
 func (g *Gateway) Close() error {
 	return errors.Join(g.journal.close(), g.lock.Close())
@@ -280,6 +259,9 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	defer g.openings.endTurn()
 	defer g.hours.asked.endTurn()
 	if trouble := g.introduce(); trouble != nil {
+		return trouble, nil
+	}
+	if trouble := g.begin(ctx); trouble != nil {
 		return trouble, nil
 	}
 	trouble = cmp.Or(g.follow(ctx), g.collectAnswers())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -22,6 +23,8 @@ const (
 	format = 2
 	// slack is in bytes. The journal is written afresh once it is larger than twice the state's size, plus slack.
 	slack = 32 << 20
+	// movedFile, beside the journal, says that it is a copy of the newest.
+	movedFile = "moved"
 	// idleHeights is how many blocks with nothing for the member pass before the cursor alone is saved.
 	idleHeights = 64
 )
@@ -51,7 +54,28 @@ func openJournal(fileSystem disk.FS, path string) (*journal, *state, error) {
 		return nil, nil, fmt.Errorf("%s is not in format %d: if it is of release 0.1, run `tidewater migrate` on the gateway's directory", path, format)
 	}
 	j := &journal{fs: fileSystem, path: path}
+	if err := j.checkIsOriginal(s.Progress.File); err != nil {
+		return nil, nil, err
+	}
 	return j, s, j.rewrite(s)
+}
+
+// checkIsOriginal refuses a copy of a journal. Nothing in it shows whether the original went on, and if that did, the copy
+// would confirm settlements again, and give new replies the numbers of old ones. The operator vouches for a copy with a
+// file, which is good for one start.
+func (j *journal) checkIsOriginal(original disk.Identity) error {
+	directory := filepath.Dir(j.path)
+	if err := j.fs.Remove(filepath.Join(directory, movedFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if original == (disk.Identity{}) {
+		return nil
+	}
+	if found, err := j.fs.Identify(j.path); err != nil || found.Matches(original) {
+		return err
+	}
+	return fmt.Errorf("%s is a copy, and an old one would confirm settlements twice. If it is from a backup, remove it, and start with --replay-from. "+
+		"If the gateway has not run since it was copied, make the empty file %s", directory, filepath.Join(directory, movedFile))
 }
 
 func replay(data []byte) (*state, error) {
@@ -98,6 +122,7 @@ func (j *journal) rewrite(s *state) error {
 	for _, table := range s.tables() {
 		table.markAllChanged()
 	}
+	s.Progress.File = disk.Identity{} // The new file has none yet.
 	line, err := j.nextLine(s)
 	if err := errors.Join(err, j.close()); err != nil {
 		return err
@@ -106,8 +131,13 @@ func (j *journal) rewrite(s *state) error {
 		return err
 	}
 	j.whole = int64(len(line))
-	j.file, err = j.fs.Open(j.path)
-	return err
+	if j.file, err = j.fs.Open(j.path); err != nil {
+		return err
+	}
+	if s.Progress.File, err = j.fs.Identify(j.path); err != nil {
+		return err
+	}
+	return j.save(s)
 }
 
 // save makes the state's changes durable.

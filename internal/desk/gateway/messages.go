@@ -51,7 +51,7 @@ func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
 // only once, and answers a repeat with the first one's receipt.
 func (g *Gateway) takeInstruction(a arrival, about *subject, heldUp map[string]bool) (trouble error) {
 	if earlier := g.Entries.rows[a.TransactionID()]; earlier != nil {
-		g.reject(a, 0, repeatsTxID(earlier.Outcome))
+		g.reject(a, 0, repeatsTxID(earlier.Standing))
 		return nil
 	}
 	in, faults, trouble := g.desk.ReadInstruction(a.Message)
@@ -125,35 +125,52 @@ func (g *Gateway) newestReceipt(ref string) (*receipt.Receipt, error) {
 	return status.Receipt, err
 }
 
-// lookUp turns to the list of open trades where nodes have no receipt to give: if they have pruned an open trade's newest
-// step, and for a market claim, which they find by name only for its payer. What it then returns has no proof.
+// lookUp turns to the list of open trades if nodes have pruned an open trade's newest step.
 func (g *Gateway) lookUp(ctx context.Context, ref string) (client.Status, error) {
-	status, err := g.Network.Status(ctx, g.Signer, ref)
-	if errors.Is(err, client.ErrNoSuchClaim) {
-		return status, nil
+	if instruction.IsClaimRef(ref) {
+		return g.lookUpClaim(ctx, ref)
 	}
-	if status.Receipt != nil || status.Stage != v1.Stage_STAGE_OPEN && !instruction.IsClaimRef(ref) {
+	status, err := g.Network.Status(ctx, g.Signer, ref)
+	if status.Receipt != nil || status.Stage != v1.Stage_STAGE_OPEN {
 		return status, err
 	}
-	open, trouble := g.Network.OpenTrades(ctx, g.Signer, nil)
-	for _, trade := range open.Trades {
-		if trade.Instruction.Ref == ref && g.isOwn(&trade.Instruction) {
-			return client.Status{Receipt: &receipt.Receipt{Block: &receipt.Block{Height: open.Height}, Instruction: trade.Instruction, Outcome: trade.Step, Progress: trade.Progress}}, nil
-		}
+	if status.Receipt, err = g.amongOpenTrades(ctx, ref); status.Receipt == nil {
+		err = cmp.Or(err, errWait) // It has just ended.
 	}
-	if status.Stage == v1.Stage_STAGE_OPEN { // It has just ended.
-		err = errWait
-	}
-	return status, cmp.Or(trouble, err)
+	return status, err
 }
 
-// repeatsTxID is the fault of a repeat, given the first instruction's outcome, or 0 if that is not known.
-func repeatsTxID(first instruction.Outcome) iso20022.Faults {
-	const sentence = "This message repeats the TxId of an earlier instruction. That one is unaffected, and "
-	if first == 0 {
-		return faultOf("REFE", sentence+"may have settled, or may yet.")
+// lookUpClaim goes by the list of open trades, since nodes find a market claim by name only for its payer. The history can
+// only add how it has ended, and for a mistyped name all of that would be read.
+func (g *Gateway) lookUpClaim(ctx context.Context, ref string) (status client.Status, err error) {
+	if status.Receipt, err = g.amongOpenTrades(ctx, ref); status.Receipt == nil && err == nil {
+		status, _ = g.Network.Status(ctx, g.Signer, ref)
 	}
-	return faultOf("REFE", fmt.Sprintf(sentence+"its status is '%v'.", first))
+	return status, err
+}
+
+// amongOpenTrades returns the step of one of the member's trades, without a proof, or nil if it is not open.
+func (g *Gateway) amongOpenTrades(ctx context.Context, ref string) (*receipt.Receipt, error) {
+	open, err := g.Network.OpenTrades(ctx, g.Signer, nil)
+	for _, trade := range open.Trades {
+		if trade.Instruction.Ref == ref && g.isOwn(&trade.Instruction) {
+			return stepOf(trade, &receipt.Block{Height: open.Height}), nil
+		}
+	}
+	return nil, err
+}
+
+func stepOf(trade client.OpenTrade, listed *receipt.Block) *receipt.Receipt {
+	return &receipt.Receipt{Block: listed, Instruction: trade.Instruction, Outcome: trade.Step, Progress: trade.Progress}
+}
+
+func standingBy(r *receipt.Receipt) iso20022.Standing {
+	return iso20022.StandingOf(r.Outcome, r.Progress)
+}
+
+// repeatsTxID is the fault of a repeat, given what is known of the first instruction.
+func repeatsTxID(first iso20022.Standing) iso20022.Faults {
+	return faultOf("REFE", "This message repeats the TxId of an earlier instruction. That one is unaffected, and "+first.InWords()+".")
 }
 
 // repeats is the fault of a message whose ref a receipt shows to be used.
@@ -161,12 +178,10 @@ func (g *Gateway) repeats(first *receipt.Receipt) iso20022.Faults {
 	switch migratedAt, _ := g.Genesis.Origin(); {
 	case first.Instruction.Target != "" && instruction.MarkIn(first.Instruction.Ref) != "":
 		return repeatsRequest
-	case first.Outcome.Refused() && first.Progress.Total.Quantity > 0:
-		return repeatsTxID(instruction.PartlySettled)
-	case first.Outcome.Refused() && first.Height <= migratedAt:
-		return repeatsTxID(0) // A gateway of format 1 may have sent a corrected message under another ref.
+	case first.Outcome.Refused() && first.Progress.Total.Quantity == 0 && first.Height <= migratedAt:
+		return repeatsTxID(iso20022.Standing{}) // A gateway of format 1 may have sent a corrected message under another ref.
 	}
-	return repeatsTxID(first.Outcome)
+	return repeatsTxID(standingBy(first))
 }
 
 // complete gives an instruction what it needs to be checked and stored. It is signed only when it is sent.

@@ -47,6 +47,8 @@ type network struct {
 	// unlisted are left out of the open trades, so that they get no entry.
 	unlisted []string
 	users    []client.User
+	// keyVersion is that of the key which signs what the gateway submits.
+	keyVersion uint64
 	// histories has each member's outcomes.
 	histories map[uint64][]receipt.FeedOutcome
 }
@@ -158,7 +160,7 @@ func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction,
 	if slices.Contains(n.needArchive, in.Ref) || n.noArchive && client.MadeUpAt(in.Ref) == 0 {
 		return errNoArchive
 	}
-	in.Checked, in.Signatures = client.MadeUpAt(in.Ref), []instruction.Signature{{Member: in.Sender()}}
+	in.Checked, in.Signatures = client.MadeUpAt(in.Ref), []instruction.Signature{{Member: in.Sender(), KeyVersion: n.keyVersion}}
 	if terms := string(in.AppendTerms(nil)); !slices.Contains(n.terms[in.Ref], terms) {
 		n.terms[in.Ref] = append(n.terms[in.Ref], terms)
 	}

@@ -31,19 +31,40 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	source := e.source()
 	switch {
 	case source.Kind != "" && !isTrade:
-		g.reply(e.Label, source.Answer(e.Request, r.Outcome, cmp.Or(g.Entries.rows[e.Target], new(entry)).Outcome))
+		g.reply(e.Label, source.Answer(e.Request, r.Outcome, cmp.Or(g.Entries.rows[e.Target], new(entry)).Standing))
 	case !isTrade:
 	case !own && in.Kind.OneSided():
 		g.noteAllegement(r)
+	case !own && g.hasCosigned(in):
+		g.noteCosigned(outcome)
 	case own || r.Moved().Quantity > 0:
 		g.report(outcome, e, source)
 	}
 	g.post(outcome, e.Label, source)
 	if own && isRequest(in.Kind) && !r.Outcome.Refused() {
 		g.noteRequest(in)
+	} else if own && r.Outcome == instruction.NotOpen {
+		g.forgetNameless(in)
 	}
-	e.Held = r.Progress.Held
-	g.advance(e, r.Outcome)
+	g.advance(e, r.Outcome, r.Progress)
+}
+
+func (g *Gateway) hasCosigned(in *instruction.Instruction) bool {
+	cosigner, isNeeded := in.Cosigner()
+	return isNeeded && cosigner == g.Signer.Member && in.Kind.IsTrade()
+}
+
+// fullName names another member's instruction.
+func fullName(in *instruction.Instruction) string { return fmt.Sprint(in.Sender(), " ", in.Ref) }
+
+// noteCosigned reports a trade that has no entry, since its ref is another member's.
+func (g *Gateway) noteCosigned(r receipt.FeedOutcome) {
+	name, before := fullName(&r.Instruction), new(entry)
+	before.Outcome = *cmp.Or(g.Cosigned.rows[name], new(instruction.Outcome))
+	g.report(r, before, new(iso20022.Message))
+	if g.Cosigned.set(name, nil); !r.Outcome.Ended() {
+		g.Cosigned.set(name, new(r.Outcome))
+	}
 }
 
 // isOwn reports whether an instruction gets an entry. A market claim does for both its sides, since either can hold it.
@@ -78,6 +99,10 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 		}
 		e = &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil)}
 	}
+	if e.Listed && r.Height < g.Progress.ReplayEnd { // The replay goes through its earlier steps.
+		e.Standing = iso20022.Standing{}
+	}
+	e.Listed = false
 	g.setEntry(name, e)
 	return e
 }
@@ -85,9 +110,15 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 // report writes the replies for a trade's receipt. Beside a confirmation, which by itself proves nothing, it files the receipt too.
 func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Message) {
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
-	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, e.Outcome) {
-		g.reply(e.Label, reply.OfOutcome(r.Number))
-		if reply.Kind.IsConfirmation() {
+	ref, acted := r.Instruction.Ref, g.reading.acted
+	background := iso20022.Background{Previous: e.Outcome, Modified: e.Modified || acted[act{instruction.Modify, ref}],
+		Unasked: !acted[act{instruction.Cancel, ref}] && !acted[act{instruction.Cancel, e.MatchedWith}]}
+	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, background) {
+		// A gateway of format 1 may have confirmed it without a number, and with one it would look new.
+		if migratedAt, _ := g.Genesis.Origin(); r.Height > migratedAt {
+			reply = reply.OfOutcome(r.Number)
+		}
+		if g.reply(e.Label, reply); reply.Kind.IsConfirmation() {
 			g.keepProof(e.Label, reply.Kind, r.Receipt)
 		}
 	}
@@ -114,12 +145,12 @@ func encoded(text []byte, err error) []byte {
 
 // noteAllegement gives notice of another member's instruction once, when it is first left unmatched.
 func (g *Gateway) noteAllegement(r *receipt.Receipt) {
-	name := fmt.Sprint(r.Instruction.Sender(), " ", r.Instruction.Ref)
-	switch {
+	name := fullName(&r.Instruction)
+	switch known := g.Alleged.rows[name]; {
 	case r.Outcome != instruction.Unmatched:
 		g.Alleged.set(name, nil)
-	case g.Alleged.rows[name] == nil:
-		g.Alleged.set(name, &allegement{r.Instruction.AppendBody(nil)})
+	case known == nil || known.Unannounced:
+		g.Alleged.set(name, &allegement{Body: r.Instruction.AppendBody(nil)})
 		g.reply("", g.desk.Allege(r))
 		g.adviseOfNearMiss(r)
 	}
@@ -131,9 +162,9 @@ func (g *Gateway) adviseOfNearMiss(alleged *receipt.Receipt) {
 	if miss == nil {
 		return
 	}
-	if e := g.Entries.rows[g.nameOf(miss.Ref)]; e != nil {
+	if e := g.Entries.rows[g.nameOf(miss.Ref)]; e != nil && !(e.Listed && alleged.Height < g.Progress.ReplayEnd) {
 		own := &receipt.Receipt{Block: alleged.Block, Instruction: *miss.Instruction, Outcome: instruction.Unmatched, Progress: instruction.Progress{Held: e.Held}}
-		g.reply(e.Label, g.desk.Report(g.underTxID(own), e.source(), e.Outcome)...)
+		g.reply(e.Label, g.desk.Report(g.underTxID(own), e.source(), iso20022.Background{Previous: e.Outcome, Modified: e.Modified})...)
 	}
 }
 

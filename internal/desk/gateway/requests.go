@@ -73,9 +73,9 @@ func (g *Gateway) changeRef(e *entry, in *instruction.Instruction) {
 // A target is what is known of the trade that a request names.
 type target struct {
 	// terms is nil if the trade is not known to be open.
-	terms   *instruction.Instruction
-	source  *iso20022.Message
-	outcome instruction.Outcome
+	terms    *instruction.Instruction
+	source   *iso20022.Message
+	standing iso20022.Standing
 	// mayHaveBeenReleased is false only if the gateway has seen the trade's whole life, and no release in it.
 	mayHaveBeenReleased bool
 }
@@ -84,15 +84,15 @@ type target struct {
 // claim: that is named by its payer too.
 func (g *Gateway) findTarget(request *instruction.Instruction) (_ target, trouble error) {
 	if e := g.Entries.rows[request.Target]; e != nil && e.Outcome.Ended() {
-		return target{outcome: e.Outcome}, nil
+		return target{standing: e.Standing}, nil
 	} else if e != nil {
-		return target{e.instruction(), e.source(), e.Outcome, e.Released || e.Message == nil}, nil
+		return target{e.instruction(), e.source(), e.Standing, e.Released || e.Message == nil}, nil
 	}
 	switch r, err := g.newestReceipt(request.Target); {
 	case r != nil && r.Outcome.Ended():
-		return target{outcome: r.Outcome}, nil
+		return target{standing: standingBy(r)}, nil
 	case r != nil:
-		return target{&r.Instruction, new(iso20022.Message), r.Outcome, true}, nil
+		return target{&r.Instruction, new(iso20022.Message), standingBy(r), true}, nil
 	case request.Kind == instruction.Hold && !instruction.IsClaimRef(request.Target), errors.Is(err, client.ErrPruned): // Nodes forget no ref that is open.
 		return target{}, nil
 	default:
@@ -184,8 +184,8 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 		g.reject(a, index, malformed)
 	case slices.ContainsFunc(a.Names(), isKnown), slices.Contains(g.requestsAbout(id), instruction.MarkIn(in.Ref)), g.Entries.rows[in.Ref] != nil:
 		g.reject(a, index, repeatsRequest)
-	case t.outcome.Ended(), t.terms == nil && in.Kind != instruction.Hold:
-		g.reply(a.label, a.Answer(index, instruction.NotOpen, t.outcome))
+	case t.standing.Outcome.Ended(), t.terms == nil && in.Kind != instruction.Hold:
+		g.reply(a.label, a.Answer(index, instruction.NotOpen, t.standing))
 	case a.PossibleDuplicate && in.Kind == instruction.Release && t.mayHaveBeenReleased:
 		g.reject(a, index, mayRepeatRelease)
 	default:
@@ -197,8 +197,21 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 // noteRequest remembers, for as long as its trade has an entry, a request that is on its way or has taken effect.
 func (s *state) noteRequest(request *instruction.Instruction) {
 	id, mark := s.nameOf(request.Target), instruction.MarkIn(request.Ref)
-	if trade := s.Entries.rows[id]; trade != nil && request.TargetSender == nil && !slices.Contains(trade.Requests, mark) {
-		trade.Requests, trade.Released = append(trade.Requests, mark), trade.Released || request.Kind == instruction.Release
+	if trade := s.Entries.rows[id]; trade != nil && request.TargetSender == nil {
+		if !slices.Contains(trade.Requests, mark) {
+			trade.Requests = append(trade.Requests, mark)
+		}
+		trade.Released = trade.Released || request.Kind == instruction.Release
+		trade.Modified = trade.Modified || request.Kind == instruction.Modify
+		s.Entries.set(id, trade)
+	}
+}
+
+// forgetNameless lets a trade have another release without an id, after the ledger has denied the first.
+func (s *state) forgetNameless(denied *instruction.Instruction) {
+	id, nameless := s.nameOf(denied.Target), markOf("", cmp.Or(s.Entries.rows[s.nameOf(denied.Ref)], new(entry)).Request, denied.Target)
+	if trade := s.Entries.rows[id]; trade != nil && instruction.MarkIn(denied.Ref) == nameless {
+		trade.Requests = slices.DeleteFunc(trade.Requests, func(mark string) bool { return mark == nameless })
 		s.Entries.set(id, trade)
 	}
 }

@@ -200,7 +200,7 @@ func (g *Gateway) refuseRepeat(e *entry, first *receipt.Receipt) {
 		switch {
 		case request.Target != name || request.sending != nil || request.answered():
 		case first.Outcome.Ended():
-			g.reply(request.Label, request.source().Answer(request.Request, instruction.NotOpen, first.Outcome))
+			g.reply(request.Label, request.source().Answer(request.Request, instruction.NotOpen, standingBy(first)))
 			g.withdraw(request)
 		case request.instruction().Kind == instruction.Release && request.source().PossibleDuplicate:
 			g.reject(arrival{Message: request.source(), label: request.Label}, request.Request, mayRepeatRelease)

@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+)
 
 // A side has some of the terms by which an instruction is matched.
 type side struct {
@@ -41,10 +44,11 @@ func isMatched(step instruction.Outcome) bool {
 
 // advance gives an entry its next outcome, and notes which of the member's own sides have matched each other. The outcomes
 // of a match follow each other directly, as its sides do in a list of open trades.
-func (s *state) advance(e *entry, outcome instruction.Outcome) {
+func (s *state) advance(e *entry, outcome instruction.Outcome, progress instruction.Progress) {
 	in, wasMatched := e.instruction(), isMatched(e.Outcome)
 	first, firstName := s.Entries.rows[s.Progress.HalfMatched], s.Progress.HalfMatched
-	e.Outcome, e.parsed, s.Progress.HalfMatched = outcome, nil, ""
+	e.Standing, e.Held = iso20022.StandingOf(outcome, progress), progress.Held
+	e.parsed, s.Progress.HalfMatched = nil, ""
 	switch {
 	case outcome.Ended():
 		e.Message, e.Body = nil, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -21,8 +22,10 @@ type state struct {
 	TxIDs table[string, string] `json:",omitzero"`
 	// Waiting are the numbers, up to Progress.Read, of the messages that have yet to be acted on.
 	Waiting table[uint64, waiting] `json:",omitzero"`
-	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
+	// Alleged are the other members' unmatched instructions, by sender and ref.
 	Alleged table[string, allegement] `json:",omitzero"`
+	// Cosigned has the step of each open trade that another member has sent, and this one has signed, by sender and ref.
+	Cosigned table[string, instruction.Outcome] `json:",omitzero"`
 	// Postings are the movements of bonds since the last day's statement. Queries are the statements that are still to
 	// be written.
 	Postings table[uint64, posting] `json:",omitzero"`
@@ -48,6 +51,8 @@ type progress struct {
 	Owner string
 	// ID is random, and keeps this gateway's own refs and ids apart from any other's.
 	ID string
+	// File is the journal that this was saved in, by which a copy is told from it.
+	File disk.Identity `json:",omitzero"`
 	// Cursor is the next outcome to read. All blocks below its Height have been read.
 	Cursor receipt.Cursor
 	// Read and Written count the files taken from the inbox and made for the outbox.
@@ -69,6 +74,8 @@ type progress struct {
 // An allegement has the other member's encoded instruction, unless a gateway of format 1 noted it.
 type allegement struct {
 	Body []byte `json:",omitzero"`
+	// Unannounced says that a replay has found it open, and has yet to come to it.
+	Unannounced bool `json:",omitzero"`
 }
 
 // An entry is one of the member's instructions.
@@ -86,14 +93,17 @@ type entry struct {
 	Body    []byte `json:",omitzero"`
 	// Ref is its ref in the ledger, if that is not its name: for a renewed request, or a corrected trade from format 1.
 	Ref string `json:",omitzero"`
-	// Outcome is the instruction's latest outcome.
-	Outcome instruction.Outcome
-	Held    instruction.Sides `json:",omitzero"`
+	iso20022.Standing
+	Held instruction.Sides `json:",omitzero"`
 	// Target is the TxId that a request is about.
 	Target string `json:",omitzero"`
 	// Requests are the marks of those about a trade, and Released says that it may have been released.
 	Requests []string `json:",omitzero"`
 	Released bool     `json:",omitzero"`
+	// Modified says that a request has asked to change a trade's priority or partial indicator.
+	Modified bool `json:",omitzero"`
+	// Listed says that it is known only from the list of open trades.
+	Listed bool `json:",omitzero"`
 	// MatchedWith is the ref of a trade's other side, if that is known to be the member's too.
 	MatchedWith string `json:",omitzero"`
 
@@ -206,7 +216,7 @@ type changeLog interface {
 }
 
 func (s *state) tables() []changeLog {
-	return []changeLog{&s.Entries, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
+	return []changeLog{&s.Entries, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Cosigned, &s.Postings, &s.Queries, &s.Admitted}
 }
 
 // A table is a map that knows which of its rows have changed.

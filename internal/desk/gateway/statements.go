@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
@@ -46,7 +48,9 @@ type drawing struct {
 
 type drawn struct {
 	statement *receipt.Statement
-	err       error
+	// unposted are the outcomes of the period whose cash a gateway of format 1 may have passed over.
+	unposted []receipt.FeedOutcome
+	err      error
 }
 
 // post notes what an outcome did to the member's accounts, and gives notice of each movement of cash.
@@ -85,15 +89,54 @@ func (g *Gateway) askForStatement(ctx context.Context) {
 		return
 	}
 	g.drawing.started = true
-	atLeast := g.Queries.rows[owed[0]].AtLeast
+	first, p := *g.Queries.rows[owed[0]], g.Progress
 	g.start(func() {
-		statement, err := g.Network.Statement(ctx, g.Signer, atLeast)
-		if err != nil && ctx.Err() == nil {
-			g.Log.Warn("no statement could be had, so it will be asked for again", "error", err)
+		d := new(drawn)
+		if d.statement, d.err = g.Network.Statement(ctx, g.Signer, first.AtLeast); d.err == nil && first.Message == nil && p.lacksCash() {
+			migratedAt, _ := g.Genesis.Origin()
+			d.unposted, d.err = g.outcomesBetween(ctx, receipt.Cursor{Time: uint64(p.PeriodStart)}, migratedAt)
+		}
+		if d.err != nil && ctx.Err() == nil {
+			g.Log.Warn("no statement could be had, so it will be asked for again", "error", d.err)
 			pause(ctx, statementRetry)
 		}
-		g.drawing.result.Store(&drawn{statement, err})
+		g.drawing.result.Store(d)
 	})
+}
+
+func (p progress) lacksCash() bool { return p.PeriodStart < p.CashSince }
+
+var errFarEnough = errors.New("there is no need to read on")
+
+// outcomesBetween reads the member's history up to a height. Without an error, the list is not nil.
+func (g *Gateway) outcomesBetween(ctx context.Context, from receipt.Cursor, last uint64) ([]receipt.FeedOutcome, error) {
+	outcomes := []receipt.FeedOutcome{}
+	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: from}, func(page *receipt.FeedPage) error {
+		if outcomes = append(outcomes, page.Outcomes...); page.Complete.Height >= last {
+			return errFarEnough
+		}
+		return nil
+	})
+	if !errors.Is(err, errFarEnough) {
+		return nil, cmp.Or(err, errWait)
+	}
+	return slices.DeleteFunc(outcomes, func(o receipt.FeedOutcome) bool { return o.Height > last }), nil
+}
+
+// postOldCash completes the postings of a period that began before a migration.
+func (g *Gateway) postOldCash(outcomes []receipt.FeedOutcome) {
+	posted := map[string]bool{}
+	for _, p := range g.Postings.rows {
+		posted[p.ID] = true
+	}
+	for _, o := range outcomes {
+		for _, made := range g.desk.Postings(o, new(iso20022.Message)) {
+			if made.IsCash() && !posted[made.ID] {
+				g.Postings.set(g.nextSerial(), &posting{Posting: made})
+			}
+		}
+	}
+	g.Progress.CashSince = 0
 }
 
 // writeStatements writes the statements that are owed, once the proven positions have arrived. It waits until the
@@ -103,6 +146,9 @@ func (g *Gateway) writeStatements() {
 	result := g.drawing.result.Load()
 	if result == nil || result.err == nil && result.statement.Height >= g.Progress.Cursor.Height {
 		return
+	}
+	if result.unposted != nil && g.Progress.lacksCash() {
+		g.postOldCash(result.unposted)
 	}
 	if result.err != nil || g.answerQueries(result.statement) {
 		g.drawing = drawing{}
@@ -115,7 +161,7 @@ func (g *Gateway) answerQueries(proven *receipt.Statement) (finished bool) {
 	finished, answered := true, 0
 	for _, serial := range g.Queries.keys() {
 		switch owed := g.Queries.rows[serial]; {
-		case owed.AtLeast > proven.Height:
+		case owed.AtLeast > proven.Height, owed.Message == nil && g.Progress.lacksCash():
 			continue
 		case answered == maxAnswered || answered > 0 && len(g.replies) >= turnSize:
 			return false
@@ -160,6 +206,7 @@ func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) 
 			period.Postings = append(period.Postings, p.Posting)
 		}
 	}
+	slices.SortStableFunc(period.Postings, func(a, b iso20022.Posting) int { return cmp.Compare(a.Outcome, b.Outcome) }) // See postOldCash.
 	return period
 }
 
@@ -213,7 +260,7 @@ func (g *Gateway) closeDays(clock int64, proven *receipt.Statement) {
 			g.keepProof("", iso20022.HoldingsReport, proven)
 			g.keepPostingsReceipts()
 		}
-		if replies := g.desk.CashStatements(period); len(replies) > 0 && period.From >= g.Progress.CashSince {
+		if replies := g.desk.CashStatements(period); len(replies) > 0 {
 			g.reply("", replies...)
 			g.keepProof("", iso20022.CashStatement, proven)
 		}

@@ -40,9 +40,8 @@ func referenceOrNone(text string) string {
 	return text
 }
 
-// Answer returns the reply to a request that has an outcome. target is the latest outcome of the instruction that the
-// request is about, or 0 if none is known.
-func (m *Message) Answer(request int, outcome, target instruction.Outcome) Reply {
+// Answer returns the reply to a request that has an outcome. target is of the instruction that the request is about.
+func (m *Message) Answer(request int, outcome instruction.Outcome, target Standing) Reply {
 	if m.Kind == WithdrawalRequest {
 		return m.answerWithdrawal(outcome)
 	}
@@ -57,7 +56,7 @@ func (m *Message) Overruled(request int) Reply {
 // RepeatsRequest is the fault of a request that has been acted on before.
 var RepeatsRequest = Fault{"REFE", "This repeats an earlier request, which is unaffected. If it is new, give it a header with a new BizMsgIdr."}
 
-func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element {
+func (m *Message) statusOfRequest(outcome instruction.Outcome, target Standing) *element {
 	tooLate := outcome == instruction.NothingToCancel || outcome == instruction.NotOpen
 	switch {
 	case outcome == instruction.Settled && m.Kind == CancellationRequest:
@@ -80,11 +79,15 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 		return reasons("Dnd", Fault{"OTHR", "The release was withdrawn before it was approved, by a later hold, by a user, or because its key was revoked."})
 	case outcome == instruction.Cancelled:
 		return reasons("Dnd", Fault{"OTHR", "The request was withdrawn, by a user before it was approved, or because its key was revoked. It has not cancelled the trade."})
-	case tooLate && target == instruction.Settled:
+	case tooLate && target.Outcome == instruction.Settled:
 		return reasons("Dnd", Fault{"DSET", "The instruction has already settled."})
-	case tooLate && target.Refused():
+	case outcome == instruction.NothingToCancel && target.Opened && !target.Outcome.Ended():
+		return reasons("Dnd", Fault{"DSET", "The repo's opening leg has settled. Its closing leg stands, unless both sides ask anew to cancel that."})
+	case tooLate && target.Outcome.Refused() && (target.Opened || target.HasMoved):
+		return reasons("Dnd", Fault{"DCAN", "The instruction has already ended, but " + target.InWords() + "."})
+	case tooLate && target.Outcome.Refused():
 		return reasons("Dnd", Fault{"DCAN", "The instruction has already ended without settling."})
-	case outcome == instruction.NotOpen && target == instruction.AwaitingApproval:
+	case outcome == instruction.NotOpen && target.Outcome == instruction.AwaitingApproval:
 		return reasons("Dnd", Fault{"OTHR", "The instruction awaits approval. It can be cancelled, but not yet held or released."})
 	case tooLate:
 		return reasons("Rjctd", Fault{"NRGN", "You have no open instruction with that reference."})

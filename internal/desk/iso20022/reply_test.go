@@ -45,14 +45,14 @@ func everyReplyTo(data []byte) (files [][]byte) {
 	case faults != nil:
 	case m.Kind == SettlementInstruction:
 		settled := receiptOf(in, instruction.Settled, instruction.Progress{})
-		replies = append(d.Report(settled, m, 0), d.Statements(Query{Report: PostingReport}, new(Message), &Period{Postings: d.Postings(settledOutcome(in), m)})...)
+		replies = append(d.Report(settled, m, Background{}), d.Statements(Query{Report: PostingReport}, new(Message), &Period{Postings: d.Postings(settledOutcome(in), m)})...)
 		replies = append(replies, d.NotifyCash(d.Postings(settledOutcome(in), m), m)...)
 	case m.Kind == StatementQuery:
 		if query, faults, _ := d.ReadQuery(m); faults == nil {
 			replies = d.Statements(query, m, &Period{})
 		}
 	default:
-		replies = append(replies, m.Answer(0, instruction.Settled, 0))
+		replies = append(replies, m.Answer(0, instruction.Settled, Standing{}))
 	}
 	for _, reply := range replies {
 		files = append(files, encode(reply))
@@ -69,9 +69,9 @@ func TestTheDocumentedRepliesAreThoseThatAreWritten(t *testing.T) {
 	mistake, _, faults := read(seller, messagetest.Example(t, sale, "M002ZZ22XXX", "STRGZZ22XXX"))
 	var all [][]byte
 	for name, got := range map[string][]byte{
-		"unmatched.sese.024.xml":  encode(seller.Report(unmatched, m, 0)[0]),
+		"unmatched.sese.024.xml":  encode(seller.Report(unmatched, m, Background{})[0]),
 		"rejected.sese.024.xml":   encode(mistake.Reject(0, faults)),
-		"settled.sese.025.xml":    encode(seller.Report(settled, m, instruction.AwaitingDate)[0]),
+		"settled.sese.025.xml":    encode(seller.Report(settled, m, Background{Previous: instruction.AwaitingDate})[0]),
 		"allegement.sese.028.xml": encode(buyer.Allege(unmatched)),
 		"holdings.semt.002.xml":   encode(seller.Statements(Query{Report: HoldingsReport}, new(Message), period)[0]),
 		"credit.camt.054.xml":     encode(seller.NotifyCash(period.Postings, m)[0]),
@@ -135,7 +135,7 @@ func TestEachStatusHasISOsCodeFromEachSide(t *testing.T) {
 				previous = 0
 			}
 			var written []byte
-			for _, reply := range deskOf(member).Report(r, m, previous) {
+			for _, reply := range deskOf(member).Report(r, m, Background{Previous: previous}) {
 				written, all = append(written, encode(reply)...), append(all, encode(reply))
 			}
 			if lacks := messagetest.Lacks(written, side[1], side[2]); lacks != "" {
@@ -179,7 +179,7 @@ func TestRepliesFitTheSchemasWhateverAMessageHolds(t *testing.T) {
 // The request's own ending is "cancelled", which a reader could take for the trade's.
 func TestAWithdrawnRequestToCancelIsDenied(t *testing.T) {
 	m, _ := Parse(messagetest.Example(t, "cancel.sese.020.xml"))
-	if reply := string(encode(m.Answer(0, instruction.Cancelled, instruction.OnHold))); !strings.Contains(reply, "<Dnd>") {
+	if reply := string(encode(m.Answer(0, instruction.Cancelled, Standing{Outcome: instruction.OnHold}))); !strings.Contains(reply, "<Dnd>") {
 		t.Error(reply)
 	}
 }
@@ -190,7 +190,7 @@ func TestEveryOutcomeHasAReplyThatFitsTheSchemas(t *testing.T) {
 	strange.Ref, strange.To.Member, strange.Schedule.Due = "\x00<\uffff>é", 4, instruction.MaxTime
 	for _, outcome := range instruction.Outcomes() {
 		r := receiptOf(strange, outcome, instruction.Progress{})
-		for _, reply := range append(deskOf(1).Report(r, new(Message), 0), deskOf(4).Allege(r)) {
+		for _, reply := range append(deskOf(1).Report(r, new(Message), Background{}), deskOf(4).Allege(r)) {
 			withHeaders := deskOf(4)
 			withHeaders.Headers = true
 			replies = append(replies, withHeaders.Encode(reply, "1", settlementDay))
@@ -199,7 +199,7 @@ func TestEveryOutcomeHasAReplyThatFitsTheSchemas(t *testing.T) {
 			messagetest.Example(t, "hold.sese.030.xml"), messagetest.Example(t, "hold.sese.030.xml", "001.10", "002.09")} {
 			m, _ := Parse(request)
 			if outcome != instruction.CancellationRequested || m.Kind == CancellationRequest {
-				replies = append(replies, encode(m.Answer(0, outcome, 0)), encode(m.Answer(0, instruction.NotOpen, outcome)))
+				replies = append(replies, encode(m.Answer(0, outcome, Standing{})), encode(m.Answer(0, instruction.NotOpen, Standing{Outcome: outcome})))
 			}
 		}
 	}
@@ -247,7 +247,7 @@ func TestAHoldOnATransferBetweenOwnAccountsIsTheOwnersOwn(t *testing.T) {
 	in.From.Member = in.To.Member
 	for kind, held := range map[instruction.Kind]instruction.Sides{instruction.FOP: instruction.FromSide, instruction.DVP: instruction.BothSides} {
 		in.Kind = kind
-		written := string(encode(deskOf(2).Report(receiptOf(in, instruction.OnHold, instruction.Progress{Held: held}), m, 0)[0]))
+		written := string(encode(deskOf(2).Report(receiptOf(in, instruction.OnHold, instruction.Progress{Held: held}), m, Background{})[0]))
 		if !strings.Contains(written, "PREA") || strings.Contains(written, "PRCY") {
 			t.Errorf("%v:\n%s", kind, written)
 		}
@@ -259,7 +259,7 @@ func TestAShortageOfATransferBetweenOwnAccountsIsTheOwnersOwn(t *testing.T) {
 		m, in, _ := read(deskOf(member), messagetest.Example(t, example))
 		in.Kind, in.From.Member, in.To.Member = instruction.DVP, member, member
 		for outcome, want := range map[instruction.Outcome]string{instruction.AwaitingSecurities: "LACK", instruction.AwaitingCash: "MONY"} {
-			written := string(encode(deskOf(member).Report(receiptOf(in, outcome, instruction.Progress{}), m, 0)[0]))
+			written := string(encode(deskOf(member).Report(receiptOf(in, outcome, instruction.Progress{}), m, Background{})[0]))
 			if !strings.Contains(written, want) || strings.Contains(written, "other side") {
 				t.Errorf("%s, %v:\n%s", example, outcome, written)
 			}

@@ -39,8 +39,8 @@ func (r *reader) readClosingLeg() {
 		r.fail("TERM", "The closing date %v is not a business day. The next is %v.", day, calendar.AddBusinessDays(day, 0))
 	}
 	amount := cmp.Or(details.at("TermntnTxAmt/Amt"), new(element))
-	units, err := instruction.ParseAmount(r.in.Currency, amount.text)
-	if r.in.Currency != "" && (err != nil || units == 0 || amount.currency != r.in.Currency) {
+	units, isExact := cashIn(amount)
+	if r.in.Currency != "" && (!isExact || units == 0 || amount.currency != r.in.Currency) {
 		r.fail("DMON", "TermntnTxAmt must give the closing amount, in the currency of OpngSttlmAmt. The ledger works out no interest.")
 	}
 	if direction := details.textAt("TermntnTxAmt/CdtDbtInd"); direction == cashDirection(r.receives) {

@@ -50,6 +50,9 @@ func sequence(parts ...part) shape {
 			if len(copies) == 0 && p.mandatory {
 				return nil
 			}
+			if p.mandatory { // A rejection quotes these from a message that may repeat them.
+				copies = copies[:1]
+			}
 			children = append(children, copies...)
 		}
 		return group(e.name, children...)

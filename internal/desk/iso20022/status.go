@@ -13,16 +13,27 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
+// A Background is what a trade's status depends on, beside its receipt.
+type Background struct {
+	// Previous is the trade's outcome before, or 0 if this is its first.
+	Previous instruction.Outcome
+	// Modified says that its message's priority and partial indicator may no longer hold. No receipt has the present ones.
+	Modified bool
+	// Unasked says that no request of the owner's has cancelled it.
+	Unasked bool
+}
+
 // Report returns the replies for a receipt of a trade in securities. The source is the message that gave rise to the
-// trade, or the zero Message. The previous outcome is 0 if this is the trade's first receipt.
-func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.Outcome) []Reply {
+// trade, or the zero Message.
+func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background) []Reply {
+	previous := background.Previous
 	if r.Instruction.Kind == instruction.Claim && previous == 0 && !r.Outcome.Ended() {
 		return []Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r)}
 	} else if r.Instruction.Kind == instruction.Claim {
 		r, previous = asPayment(r), instruction.AwaitingLink
 	}
 	t := d.trade(&r.Instruction, source)
-	if r.Progress.Closing {
+	if t.isModified = background.Modified; r.Progress.Closing {
 		r = statement.AsLeg(r)
 		t = t.closingLeg(&r.Instruction)
 	}
@@ -35,6 +46,8 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.
 		return []Reply{t.advise(r, reasons("PrcgSts/PdgPrcg", preliminary[r.Outcome]))}
 	case isRejection(r, source, previous):
 		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", rejectedAs(r.Outcome)))}
+	case r.Outcome == instruction.Cancelled && background.Unasked:
+		return []Reply{t.advise(r, reasons("PrcgSts/Canc", Fault{"CANS", "The ledger has cancelled what was still to settle, as it does if the key that sent it is revoked."}))}
 	case r.Outcome.Refused():
 		ended := Fault{"CANS", fmt.Sprintf("The ledger has cancelled what was still to settle, with the outcome '%v'.", r.Outcome)}
 		if r.Outcome == instruction.Repaid {
@@ -117,7 +130,7 @@ var refusalsAtEntry = []instruction.Outcome{instruction.Expired, instruction.Ref
 // may have entered the ledger before the caller began to read receipts.
 func mayHaveBeenOpen(r *receipt.Receipt, source *Message) bool {
 	canWait := r.Instruction.Scheduled() || r.Instruction.Kind.OneSided()
-	return r.Progress.Total.Quantity > 0 || source.Kind == "" && canWait && !slices.Contains(refusalsAtEntry, r.Outcome)
+	return r.Progress.Total.Quantity > 0 || r.Progress.Closing || source.Kind == "" && canWait && !slices.Contains(refusalsAtEntry, r.Outcome)
 }
 
 func rejectedAs(outcome instruction.Outcome) Fault {
@@ -197,7 +210,7 @@ func (t *trade) advise(r *receipt.Receipt, statuses ...*element) Reply {
 	left := stillToSettle(r)
 	parameters := group("SttlmParams", join(
 		list(t.holdIndicator("HldInd/Ind", r)),
-		t.returned("SttlmParams", condition), list(t.transactionType()), t.returned("SttlmParams", partial))...)
+		t.returned("SttlmParams", condition), list(t.transactionType()), t.unlessModified(partial))...)
 	details := group("TxDtls", join(
 		t.returned("TradDtls", tradeID, uniqueID), t.returned("SttlmTpAndAddtlParams", corporateAction),
 		t.account(), t.returned("TradDtls", placeOfTrade, placeOfClearing),
@@ -205,6 +218,14 @@ func (t *trade) advise(r *receipt.Receipt, statuses ...*element) Reply {
 		t.direction(), list(parameters, t.chain(receivers), t.chain(deliverers)), t.returned("TradDtls", narrative))...)
 	id := group("TxId", t.ownRef(), t.commonReference())
 	return t.reply(StatusAdvice, join(list(id), statuses, list(details))...)
+}
+
+// unlessModified repeats a parameter that a request can change.
+func (t *trade) unlessModified(parameter part) []*element {
+	if t.isModified {
+		return nil
+	}
+	return t.returned("SttlmParams", parameter)
 }
 
 // stillToSettle returns the quantity and amount that a status advice gives: what has yet to settle. For a trade that
@@ -243,7 +264,7 @@ func (t *trade) confirm(r *receipt.Receipt) Reply {
 			t.returned("TradDtls", dealPrice, daysAccrued, tradeCondition, narrative))...),
 		t.instrument(),
 		group("QtyAndAcctDtls", join(quantities, t.account(), t.returned("QtyAndAcctDtls", cashAccount))...),
-		group("SttlmParams", join(t.returned("SttlmParams", priority), list(t.transactionType()), t.returned("SttlmParams", condition, partial))...),
+		group("SttlmParams", join(t.unlessModified(priority), list(t.transactionType()), t.returned("SttlmParams", condition), t.unlessModified(partial))...),
 		t.chain(deliverers), t.chain(receivers), t.amount("SttldAmt", moved.Amount),
 		// The other amounts are those of the whole trade, and would mislead beside a part.
 		when(partialCode == nil, otherAmounts.first(t.source.body, t.restricted)),
@@ -275,13 +296,13 @@ func (d *Desk) moment(at time.Time) *element {
 }
 
 // Allege returns the notice of another member's unmatched instruction against the owner. As
-// in the market's practice, its direction is that of the other member's instruction.
+// in the market's practice, its direction is that of the other member's instruction. Any gateway gives it the same TxId.
 func (d *Desk) Allege(r *receipt.Receipt) Reply {
 	ours := d.trade(&r.Instruction, new(Message))
 	theirs := *ours
 	theirs.receives = !ours.receives
 	return ours.reply(Allegement,
-		leaf("TxId", fmt.Sprintf("%d-%d", r.Height, r.Order)),
+		leaf("TxId", fmt.Sprintf("%.16x", r.Instruction.RefKey())),
 		group("SttlmTpAndAddtlParams", append(theirs.direction(), ours.commonReference())...),
 		group("TradDtls", ours.tradeDate(), ours.settlementDate(int64(r.Time))),
 		ours.instrument(),

@@ -17,6 +17,7 @@ type trade struct {
 	source     *Message
 	receives   bool
 	restricted bool
+	isModified bool
 	// repo is the opening leg, if the trade is either leg of a repo.
 	repo *trade
 }
