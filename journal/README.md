@@ -443,6 +443,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [423](bugs/bug-423-migration-dropped-an-amendment.md) | a migration dropped an accepted change of stakes | mended |
 | [425](bugs/bug-425-restart-pruned-spared-blocks.md) | after a restart, relays pruned blocks that the archive had yet to fetch | mended |
 | [426](bugs/bug-426-healthy-before-the-bucket-was-mended.md) | an archive was `healthy` before its bucket was mended, and a restart deleted the only copy | mended |
+| [427](bugs/bug-427-keys-only-backup-spoilt.md) | nothing noticed a lost or stale `key.age` | mended |
+| [428](bugs/bug-428-key-files-cut-short.md) | the 46th rotation left a node that would not start | mended |
+| [429](bugs/bug-429-old-key-deleted-sound-objects.md) | after a rotation, an archive with the old key deleted and overwrote sound objects | mended |
+| [430](bugs/bug-430-damaged-settings-stopped-a-bucket.md) | one bit in `settings` made a sound bucket useless | mended |
+| [431](bugs/bug-431-bucket-check-missed-losses.md) | `bucket check` passed with volumes, books or the old history gone | mended |
+| [432](bugs/bug-432-healthy-without-its-history.md) | an archive was `healthy` without its history | mended |
+| [433](bugs/bug-433-store-ignored-ranges.md) | a store that ignores `Range` served no history | mended |
+| [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
 | [450](bugs/bug-450-a-hold-waits-for-another-trade.md) | a hold waits for another trade | mended |

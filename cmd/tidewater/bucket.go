@@ -35,6 +35,8 @@ import (
 // A bucketHome is a node's home that names a bucket.
 type bucketHome struct {
 	dir, recoveryKey string
+	// ledger is the directory of its ledger.
+	ledger string
 	config.Bucket
 	store   objects.Store
 	network *chain.Network
@@ -85,6 +87,9 @@ func (h *bucketHome) load() error {
 		return err
 	} else if h.Bucket = home.Bucket; !h.IsSet() {
 		return fmt.Errorf("%s names no bucket: set endpoint and name in [bucket]", filepath.Join(h.dir, config.FileName))
+	}
+	if h.ledger = home.Ledger.Data; home.IsObserver() {
+		h.ledger = home.Paths.Data
 	}
 	verifier, err := receipt.LoadVerifier(home.Paths.Genesis)
 	if err != nil {
@@ -165,7 +170,12 @@ func (h *bucketHome) rotate(command *cobra.Command, others []string) error {
 	return h.rehearse(command)
 }
 
-func (h *bucketHome) replaceKey(key vault.Key) error { return durable.WriteFile(h.Key, key.Text()) }
+func (h *bucketHome) replaceKey(key vault.Key) error {
+	if len(key.Text()) > keyfile.MaxSize {
+		return errors.New("the key has no room for another secret")
+	}
+	return durable.WriteFile(h.Key, key.Text())
+}
 
 func (h *bucketHome) reencrypt(command *cobra.Command) error {
 	key, err := h.ReadKey()
@@ -226,7 +236,7 @@ func (h *bucketHome) saveKey(key vault.Key) error {
 	return durable.CreateSecret(h.Key, key.Text(), owner)
 }
 
-// recoverKey uses nothing of the home but its settings and the genesis, and shows that the key opens the bucket.
+// recoverKey uses nothing of the home but its settings and the genesis.
 func (h *bucketHome) recoverKey(ctx context.Context) (vault.Key, error) {
 	identities, err := h.readRecoveryKey()
 	if err != nil {
@@ -236,11 +246,8 @@ func (h *bucketHome) recoverKey(ctx context.Context) (vault.Key, error) {
 	if err != nil {
 		return key, err
 	}
-	if _, err := bucket.Open(ctx, h.store, h.network, key).Limits(); err != nil {
-		return key, err
-	}
 	if own, err := h.ReadKey(); err == nil && !key.Follows(own) {
-		return key, fmt.Errorf("%s is not the key that the bucket gives. If that file is another bucket's, move it aside", h.Key)
+		return key, fmt.Errorf("%s is not the key that the bucket gives. If that file is another bucket's, move it aside. If it is newer, run `tidewater bucket rotate`", h.Key)
 	}
 	return key, nil
 }
@@ -248,6 +255,9 @@ func (h *bucketHome) recoverKey(ctx context.Context) (vault.Key, error) {
 func (h *bucketHome) restore(command *cobra.Command) error {
 	key, err := h.recoverKey(command.Context())
 	if err != nil {
+		return err
+	}
+	if err := bucket.Open(command.Context(), h.store, h.network, key).MendSettings(bucket.StandardLimits); err != nil {
 		return err
 	}
 	if own, unread := h.ReadKey(); own != key {
@@ -274,7 +284,8 @@ func (h *bucketHome) rehearse(command *cobra.Command) error {
 		return err
 	}
 	last := inspector.Volumes() - 1
-	return h.checkVolumes(command, inspector, slices.Values(slices.Compact([]uint64{0, rand.Uint64N(last + 1), last})))
+	_, err = h.checkVolumes(command, inspector, slices.Values(slices.Compact([]uint64{0, rand.Uint64N(last + 1), last})))
+	return err
 }
 
 func (h *bucketHome) check(command *cobra.Command, from uint64) error {
@@ -286,13 +297,24 @@ func (h *bucketHome) check(command *cobra.Command, from uint64) error {
 	if err != nil {
 		return err
 	}
-	return h.checkVolumes(command, inspector, func(yield func(uint64) bool) {
-		for number := from; number < inspector.Volumes() && yield(number); number++ {
+	if known, err := inspector.Expect(disk.OS{}, h.ledger); err != nil {
+		return err
+	} else if !known {
+		command.PrintErrf("warning: %s has no notes of this bucket, so only the store says where the history ends\n", h.ledger)
+	}
+	height, volumesErr := h.checkVolumes(command, inspector, func(yield func(uint64) bool) {
+		for number := min(from, max(inspector.Volumes(), 1)-1); number < inspector.Volumes() && yield(number); number++ {
 		}
 	})
+	var restErr error
+	err = inspector.CheckRest(height, func(damage error) {
+		command.Println(damage)
+		restErr = errors.New("objects besides the volumes are damaged or missing")
+	})
+	return errors.Join(volumesErr, restErr, err)
 }
 
-func (h *bucketHome) checkVolumes(command *cobra.Command, inspector *bucket.Inspector, numbers iter.Seq[uint64]) error {
+func (h *bucketHome) checkVolumes(command *cobra.Command, inspector *bucket.Inspector, numbers iter.Seq[uint64]) (lastSound uint64, _ error) {
 	var checked, damaged int
 	for number := range numbers {
 		switch heights, err := inspector.Check(number); {
@@ -300,17 +322,18 @@ func (h *bucketHome) checkVolumes(command *cobra.Command, inspector *bucket.Insp
 			command.Printf("volume %d: %v\n", number, err)
 			damaged++
 		case errors.Is(err, chain.ErrUnknownElectorate):
-			return fmt.Errorf("volume %d: %w: start the node once, or run `tidewater handovers`", number, err)
+			return lastSound, fmt.Errorf("volume %d: %w: start the node once, or run `tidewater handovers`", number, err)
 		case err != nil:
-			return fmt.Errorf("volume %d: %w", number, err)
+			return lastSound, fmt.Errorf("volume %d: %w", number, err)
 		default:
 			command.Printf("volume %d: heights %d to %d are sound\n", number, heights.First, heights.Last)
+			lastSound = heights.Last
 		}
 		checked++
 	}
 	if damaged > 0 {
-		return fmt.Errorf("%d of the %d volumes that were read are damaged, or their indexes are. An archive mends each when it meets it", damaged, checked)
+		return lastSound, fmt.Errorf("%d of the %d volumes that were read are damaged, or their indexes are. An archive mends each when it meets it", damaged, checked)
 	}
 	command.Printf("Checked %d of %d volumes.\n", checked, inspector.Volumes())
-	return nil
+	return lastSound, nil
 }

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// maxSize bounds what is read from a file that should hold a key or a passphrase.
-	maxSize = 4096
+	// MaxSize bounds a file that holds a key or a passphrase. A bucket's key grows with each rotation.
+	MaxSize = 1 << 20
 	// workFactor makes each guess at a passphrase take 128 MiB. The age tool's own is twice that, which the smallest
 	// validators can't spare.
 	workFactor = 17
@@ -51,7 +51,11 @@ func Read(path string) ([]byte, error) {
 }
 
 func readText(file *os.File) ([]byte, error) {
-	return io.ReadAll(transform.NewReader(io.LimitReader(file, maxSize), unicode.BOMOverride(transform.Nop)))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxSize+1))
+	if len(text) > MaxSize {
+		return nil, fmt.Errorf("%s is too large for a key or a passphrase", file.Name())
+	}
+	return text, err
 }
 
 // CheckPrivate fails if a file's mode gives other users access. Windows and systemd guard files with access lists, so

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -79,8 +80,10 @@ func (k *Keeper) packSome() (worked bool, err error) {
 		worked = worked || err == nil
 	}
 	if errors.Is(err, errAwaited) {
+		// Blocks that have left the disk are lacking here if both the notes and the newest volumes are lost.
+		err = k.gather(p, min(p.after+k.limits.Heights, k.config.Store.Offloaded()))
 		p.stored = nil // Another archive may mend it.
-		return worked, errAwaited
+		return worked, cmp.Or(err, errAwaited)
 	} else if err != nil || !p.isFull() {
 		return worked, err
 	}

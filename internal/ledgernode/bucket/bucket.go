@@ -3,7 +3,7 @@
 // The history is cut into volumes by a rule that depends only on the chain. So archives that share a bucket write the same
 // contents under the same names, and need no lock, no leader and no list of what is there. Under a prefix for the chain:
 //
-//	settings       the rule's limits
+//	settings       the rule's limits, and a copy of key.age: see settings.go
 //	key.age        the bucket's key, for those who hold a recovery key
 //	volumes/N      a span of blocks, each member's outcomes in them, and their refs: see volume.go
 //	refs-L/N       the refs of 16^L volumes, merged: see refs.go
@@ -17,8 +17,8 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -41,13 +41,6 @@ type Limits struct {
 // StandardLimits make a volume of 68 minutes, or of about 100,000 transfers.
 var StandardLimits = Limits{Heights: 4096, Bytes: 32 << 20}
 
-const settingsName, format = "settings", 1
-
-type settings struct {
-	Format int `json:"format"`
-	Limits
-}
-
 // A Bucket is one chain's part of an object store, with its key. It is safe for concurrent use.
 type Bucket struct {
 	ctx      context.Context
@@ -56,13 +49,14 @@ type Bucket struct {
 	id       store.BucketID
 	prints   printer
 	namesKey []byte
+	secrets  int
 }
 
 func prefixOf(network *chain.Network) string { return fmt.Sprintf("tidewater/%x/", network.ID[:]) }
 
 // Open makes no request. All requests end with ctx.
 func Open(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key) *Bucket {
-	b := &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key), key.Derive("names")}
+	b := &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key), key.Derive("names"), key.Secrets()}
 	b.vault.MayChange = b.mayChange
 	return b
 }
@@ -71,7 +65,7 @@ func Open(ctx context.Context, in objects.Store, network *chain.Network, key vau
 // is written until the settings are under that key too. So if they still open after an object has failed to, the damage is real.
 func (b *Bucket) mayChange(name string) (err error) {
 	if name != settingsName {
-		_, err = b.readLimits(true)
+		_, err = b.readSettings(true)
 	}
 	return err
 }
@@ -87,12 +81,10 @@ var ErrExists = errors.New("the bucket has been prepared for this chain already"
 
 // CheckUnused returns ErrExists unless Create may be called.
 func CheckUnused(ctx context.Context, in objects.Store, network *chain.Network) error {
-	prefix := prefixOf(network)
-	names, err := in.List(ctx, prefix, prefix, 2)
-	if len(names) > 1 || len(names) == 1 && names[0] != prefix+vault.EscrowName { // That alone is a Create that was cut short.
-		return ErrExists
+	for _, err := range vault.New(ctx, in, prefixOf(network), vault.Key{}).All() { // The key's copy alone is a Create that was cut short.
+		return cmp.Or(err, ErrExists)
 	}
-	return err
+	return nil
 }
 
 // Create prepares a store for a chain's history. Each of the recipients can recover the key from it.
@@ -100,41 +92,12 @@ func Create(ctx context.Context, in objects.Store, network *chain.Network, key v
 	if err := CheckUnused(ctx, in, network); err != nil {
 		return err
 	}
-	if err := vault.Escrow(ctx, in, prefixOf(network), key, recipients...); err != nil {
-		return err
-	}
-	label, _ := json.Marshal(settings{format, limits}) // Can't fail: they are numbers.
-	v := Open(ctx, in, network, key).vault
-	return v.Put(v.Draft(settingsName).Finish(label))
+	return install(ctx, in, network, key, limits, func(vault.Key) error { return nil }, recipients)
 }
 
 // Recover returns the key of a chain's bucket.
 func Recover(ctx context.Context, in objects.Store, network *chain.Network, identities ...age.Identity) (vault.Key, error) {
 	return vault.Recover(ctx, in, prefixOf(network), identities...)
-}
-
-// Limits reads the settings. Nothing is written to a bucket until that has shown the key to be its own.
-func (b *Bucket) Limits() (Limits, error) { return b.readLimits(false) }
-
-// readLimits demands of a writer that its newest secret has sealed the settings. Only then is that secret sure to be recoverable.
-func (b *Bucket) readLimits(toWrite bool) (Limits, error) {
-	const guess = 1 << 10
-	object, err := b.vault.Open(settingsName, guess)
-	switch {
-	case errors.Is(err, vault.ErrMissing):
-		return Limits{}, errors.New("the bucket has no settings for this chain: if it is new, run `tidewater bucket init`")
-	case errors.Is(err, vault.ErrDamaged):
-		return Limits{}, errors.New("the key is not this bucket's, or has been rotated since, or the bucket's settings are damaged")
-	case err != nil:
-		return Limits{}, err
-	case toWrite && !object.HasNewestSeal():
-		return Limits{}, errors.New("a rotation of the key was cut short: run `tidewater bucket rotate` again")
-	}
-	var read settings
-	if err := json.Unmarshal(object.Label, &read); err != nil || read.Format != format || read.Heights == 0 || read.Bytes <= 0 {
-		return Limits{}, fmt.Errorf("the bucket is of format %d, and this build reads format %d", read.Format, format)
-	}
-	return read.Limits, nil
 }
 
 // Traffic counts the requests so far.

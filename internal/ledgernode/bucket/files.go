@@ -185,8 +185,8 @@ func (k *Keeper) putFile(file replica.File) error {
 	return err
 }
 
-// scrubFiles checks the bucket's copies of the files that go with a volume's heights.
-func (k *Keeper) scrubFiles(v *volume) error {
+// storedFiles returns those that the bucket is taken to have.
+func (k *Keeper) storedFiles() []replica.File {
 	files := slices.Clone(k.notes.Confirmed)
 	k.books.mutex.Lock()
 	for height := range k.books.listed {
@@ -195,18 +195,28 @@ func (k *Keeper) scrubFiles(v *volume) error {
 		}
 	}
 	k.books.mutex.Unlock()
-	for _, file := range files {
+	return files
+}
+
+func (k *Keeper) noteFile(file replica.File, sound bool) {
+	if file.Kind == replica.DaysBooks {
+		k.books.note(file.Height, sound)
+	} else if !sound {
+		k.notes.Confirmed = slices.DeleteFunc(k.notes.Confirmed, func(other replica.File) bool { return other == file })
+	}
+}
+
+// scrubFiles checks the bucket's copies of the files that go with a volume's heights.
+func (k *Keeper) scrubFiles(v *volume) error {
+	for _, file := range k.storedFiles() {
 		if height := max(file.Height, 1); height <= v.after || height > v.last {
 			continue
 		}
-		switch err := k.checkFile(file); {
-		case err != nil && !isFalse(err):
+		err := k.checkFile(file)
+		if err != nil && !isFalse(err) {
 			return err
-		case file.Kind == replica.DaysBooks:
-			k.books.note(file.Height, err == nil)
-		case err != nil:
-			k.notes.Confirmed = slices.DeleteFunc(k.notes.Confirmed, func(other replica.File) bool { return other == file })
 		}
+		k.noteFile(file, err == nil)
 	}
 	return nil
 }

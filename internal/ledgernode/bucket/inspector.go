@@ -2,22 +2,32 @@ package bucket
 
 import (
 	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/record"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 )
 
 // An Inspector checks a bucket without a ledger, by the proofs in its blocks. It writes nothing.
 type Inspector struct {
-	reader *reader
-	limits Limits
-	counts counts
+	reader   *reader
+	settings settings
+	counts   counts
 }
 
 // Inspect finds out what the bucket has.
 func (b *Bucket) Inspect() (_ *Inspector, err error) {
 	i := &Inspector{reader: b.newReader()}
-	i.limits, err = b.Limits()
+	i.settings, err = b.readSettings(false)
 	for level := 0; level < levels && err == nil; level++ {
 		i.counts[level], err = b.vault.Count(folderOf(level), 0)
 	}
@@ -29,7 +39,7 @@ func (i *Inspector) Volumes() uint64 { return i.counts[0] }
 
 // Check checks a volume, and the shards of the same number. Damage is vault.ErrDamaged.
 func (i *Inspector) Check(number uint64) (heights store.Gap, _ error) {
-	v, err := i.reader.checkVolume(i.limits, number, func(uint64) (replica.Contents, error) { return replica.Contents{}, errors.ErrUnsupported })
+	v, err := i.reader.checkVolume(i.settings.Limits, number, func(uint64) (replica.Contents, error) { return replica.Contents{}, errors.ErrUnsupported })
 	for level := 1; level < levels && err == nil && number < i.counts[level]; level++ {
 		err = i.reader.checkMerged(shard{level, number})
 	}
@@ -37,4 +47,87 @@ func (i *Inspector) Check(number uint64) (heights store.Gap, _ error) {
 		return heights, err
 	}
 	return store.Gap{First: v.after + 1, Last: v.last}, nil
+}
+
+// Expect adds what the archive with some directory has seen in the bucket. The store's listing can't show that the newest
+// volumes are lost. It reports false if the directory has no notes of this bucket.
+func (i *Inspector) Expect(files disk.FS, directory string) (bool, error) {
+	read, err := readNotes(store.OpenPaged(files, filepath.Join(directory, custody.BucketShelf, notesName)))
+	if errors.Is(err, store.ErrNotFound) || store.IsGap(err) {
+		return false, nil
+	} else if err != nil || read.Bucket != i.reader.id {
+		return false, err
+	}
+	for level, count := range read.Counts {
+		i.counts[level] = max(i.counts[level], count)
+	}
+	return true, nil
+}
+
+// CheckRest checks all that is in no volume: the key's copy, the history from before a migration, and the books up to a
+// height. It tells of each that is damaged or missing.
+func (i *Inspector) CheckRest(height uint64, tell func(damage error)) error {
+	note := func(what any, err error) error {
+		if isFalse(err) {
+			tell(fmt.Errorf("%v: %w", what, err))
+			return nil
+		}
+		return err
+	}
+	check := func(file replica.File, against func(record.Source) error) error {
+		stored, err := i.reader.vault.OpenFile(nameOf(file))
+		if err == nil {
+			err = against(stored)
+		}
+		return note(file, err)
+	}
+	if err := note("the key's copy", i.reader.checkEscrow(i.settings)); err != nil {
+		return err
+	} else if err := i.checkInherited(check); err != nil || height <= i.reader.network.Origin.Height {
+		return err
+	}
+	days, err := i.days()
+	err = note("the list of days", err)
+	for _, day := range days {
+		if err == nil && day.Height <= height {
+			err = check(replica.File{Kind: replica.DaysBooks, Height: day.Height}, func(from record.Source) error { return histories.CheckBooks(from, day) })
+		}
+	}
+	return err
+}
+
+func (i *Inspector) checkInherited(check func(replica.File, func(record.Source) error) error) error {
+	network := i.reader.network
+	if network.Origin.Height == 0 {
+		return nil
+	}
+	return check(replica.File{Kind: replica.InheritedList}, func(from record.Source) error {
+		list, err := histories.ReadInheritance(from, network.Genesis.Predecessor.History)
+		for kind, files := range map[replica.FileKind]*histories.Inherited{replica.InheritedOutcomes: list.Outcomes, replica.InheritedBatches: list.Batches} {
+			for _, last := range slices.Sorted(maps.Keys(maps.Collect(files.Listed()))) {
+				if err == nil {
+					err = check(replica.File{Kind: kind, Height: last}, func(from record.Source) error { return files.Check(last, from) })
+				}
+			}
+		}
+		return err
+	})
+}
+
+// days returns those of the newest checkpoint that can tell.
+func (i *Inspector) days() (days history.Days, _ error) {
+	heights, err := i.reader.manifests()
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range heights {
+		manifest, _, err := i.reader.readManifest(height)
+		if err == nil {
+			days, err = manifest.Days(i.reader.readPiece)
+		}
+		if !isFalse(err) {
+			return days, err
+		}
+	}
+	return nil, fmt.Errorf("every checkpoint is missing or %w", vault.ErrDamaged)
 }

@@ -49,6 +49,8 @@ type Keeper struct {
 	// surveyed is set once all that the store's listing lacks has been noted. It is looked at again at surveyAt.
 	surveyed bool
 	surveyAt time.Time
+	// escrowLostAt is when the key's copy was found wrong, or zero.
+	escrowLostAt time.Time
 
 	mutex  sync.Mutex
 	status Status
@@ -72,6 +74,7 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 	k := &Keeper{reader: b.newReader(), config: config, lacks: map[replica.File]bool{}}
 	k.duties = []*duty{
 		{name: "reading its settings", step: k.connect, pause: time.Minute},
+		{name: "checking the key's copy", step: k.keepEscrow, pause: time.Minute},
 		{name: "listing its volumes", step: k.survey, pause: time.Second},
 		{name: "adding blocks", step: k.advance, pause: time.Second},
 		{name: "keeping books", step: k.keepFiles, pause: 2 * time.Second},
@@ -161,7 +164,7 @@ func (k *Keeper) rest(worked time.Duration) {
 
 // connect is repeated, so that a bucket which has been emptied or replaced stops all else, and the status shows an outage.
 func (k *Keeper) connect() (worked bool, err error) {
-	if k.limits, err = k.readLimits(true); err == nil {
+	if k.limits, err = k.keepSettings(); err == nil {
 		err = k.listFiles()
 	}
 	if err != nil {
@@ -177,7 +180,9 @@ func (k *Keeper) isOnOtherChain() bool {
 
 // extend says that the bucket has more.
 func (k *Keeper) extend(to extent) {
-	k.extent.Store(&to)
+	if from, last := k.extent.Swap(&to).height, min(to.height, k.config.Store.Offloaded()); from < last {
+		k.config.Store.ForgetGaps(store.Gap{First: from + 1, Last: last})
+	}
 	k.config.Replica.RelyOn(k.reader, to.height, to.heads)
 }
 

@@ -91,4 +91,12 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 		a.losePower()
 	}
 	w.expectSoundBucket()
+	for _, name := range w.lastOfEachKind() {
+		must.Succeed(t, first.inspect())
+		sound := w.get(name)
+		if harms["altered"](w, name, ""); first.inspect() == nil {
+			t.Errorf("a check passes with %s altered", name)
+		}
+		w.put(name, sound)
+	}
 }

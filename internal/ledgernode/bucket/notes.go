@@ -14,8 +14,10 @@ import (
 // notes are what a keeper remembers across a restart. If they are lost, it finds all of it out again from the bucket.
 type notes struct {
 	Bucket store.BucketID
-	Counts counts
-	Ending []byte
+	// Settings are those that were last read.
+	Settings settings
+	Counts   counts
+	Ending   []byte
 	// Lacking is the last height that was taken on the bucket's word, because the disk lacked it.
 	Lacking  uint64
 	Scrubbed uint64
@@ -36,7 +38,7 @@ func (k *Keeper) loadNotes() error {
 	if err != nil {
 		return err
 	}
-	read, err := readNotes(shelf)
+	read, err := readNotes(shelf.Open(notesName))
 	if err != nil && !store.IsGap(err) && !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
@@ -54,8 +56,7 @@ func (k *Keeper) loadNotes() error {
 	return k.saveNotes()
 }
 
-func readNotes(shelf store.Shelf) (read notes, _ error) {
-	file, err := shelf.Open(notesName)
+func readNotes(file *store.PagedFile, err error) (read notes, _ error) {
 	if err != nil {
 		return read, err
 	}

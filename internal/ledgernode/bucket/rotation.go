@@ -18,24 +18,32 @@ import (
 // Sealing the settings comes last. It stops the archives that have the old key, and lets those with the new one write. So whenever
 // Rotate is cut short, no object is under a secret that could be lost, and it can be called again.
 func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old vault.Key, save func(vault.Key) error, recipients ...age.Recipient) error {
-	if _, err := Open(ctx, in, network, old).Limits(); err != nil {
+	limits, err := Open(ctx, in, network, old).Limits()
+	if err != nil {
 		return err
 	}
-	key := old.Rotated()
-	if err := vault.Escrow(ctx, in, prefixOf(network), key, recipients...); err != nil {
+	return install(ctx, in, network, old.Rotated(), limits, save, recipients)
+}
+
+// install makes a key the bucket's.
+func install(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key, limits Limits, save func(vault.Key) error, recipients []age.Recipient) error {
+	escrow, err := key.Escrow(recipients...)
+	if err != nil {
+		return err
+	}
+	if err := vault.New(ctx, in, prefixOf(network), key).PutEscrow(escrow); err != nil {
 		return err
 	} else if err := save(key); err != nil {
 		return err
 	}
-	_, err := Open(ctx, in, network, key).vault.Reseal(settingsName)
-	return err
+	return Open(ctx, in, network, key).writeSettings(limits, escrow)
 }
 
 // Reencrypt writes every object that is under an older secret again. It tells of each that it has written, or found damaged, one at
 // a time. Archives may go on meanwhile.
 func (b *Bucket) Reencrypt(tell func(name string, damage error)) error {
 	const atOnce = 8
-	if _, err := b.readLimits(true); err != nil {
+	if _, err := b.readSettings(true); err != nil {
 		return err
 	}
 	var telling sync.Mutex

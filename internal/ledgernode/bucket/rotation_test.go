@@ -164,3 +164,17 @@ func TestAnObserverWhoseKeyIsRotatedWhileItFetchesACheckpointRemovesNoPiece(t *t
 		t.Errorf("%d objects have become %d, and the observer says %v", before, len(a.contents()), err)
 	}
 }
+
+func TestEveryRequestOfTheCommandsHasADeadline(t *testing.T) {
+	t.Parallel()
+	in, recovery := &link{Store: new(objects.Memory)}, must.Get(age.GenerateHybridIdentity())
+	in.intercept(func(ctx context.Context, method, name string) error {
+		if _, limited := ctx.Deadline(); !limited {
+			t.Errorf("it would wait for ever to %s %s", method, name)
+		}
+		return nil
+	})
+	w := newWorld(t, in, 4)
+	must.Do(w.rotate(in, recovery))
+	must.Get(Recover(t.Context(), in, w.Network.Network, recovery))
+}

@@ -1,8 +1,11 @@
 package bucket
 
 import (
+	"path"
 	"slices"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 )
 
 // An operator deletes other copies once an archive is healthy, and the scrub takes weeks to find a loss. So an archive is
@@ -17,10 +20,13 @@ func (r *reader) IsWhole() bool {
 }
 
 func (k *Keeper) noteUnchecked() {
-	k.unchecked.Store(k.notes.Unread > 0 || !k.surveyed && k.config.Store.Offloaded() > 0)
+	reached, offloaded := k.extent.Load().height, k.config.Store.Offloaded()
+	// Volumes that were taken over may be of another fork, until one of this node's own blocks has followed them.
+	isUnjoined := reached > k.network.Origin.Height && reached == k.notes.Lacking && k.made == nil && (k.packing == nil || k.packing.height == reached)
+	k.unchecked.Store(k.notes.Unread > 0 || isUnjoined || reached < offloaded || offloaded > 0 && (!k.surveyed || !k.escrowLostAt.IsZero() || k.isOnOtherChain()))
 }
 
-// survey notes as damaged the volumes and shards that the store doesn't list.
+// survey notes as damaged the volumes, shards and files that the store doesn't list.
 func (k *Keeper) survey() (worked bool, _ error) {
 	if k.surveyed && time.Now().Before(k.surveyAt) {
 		return false, nil
@@ -35,13 +41,33 @@ func (k *Keeper) survey() (worked bool, _ error) {
 		}
 		for number := range count {
 			s := shard{level, number}
-			if _, found := slices.BinarySearch(names, s.name()[len(folderOf(level))+1:]); !found {
+			if _, found := slices.BinarySearch(names, path.Base(s.name())); !found {
 				k.damage.add(s)
 			}
 		}
 	}
+	if err := k.surveyFiles(); err != nil {
+		return false, err
+	}
 	k.surveyed, k.surveyAt = k.damage.count() < maxDamaged, time.Now().Add(surveyPause)
 	return false, nil
+}
+
+func (k *Keeper) surveyFiles() error {
+	listed := map[replica.FileKind][]string{}
+	for _, file := range k.storedFiles() {
+		if _, asked := listed[file.Kind]; !asked {
+			names, err := k.vault.Names(file.Kind.String())
+			if err != nil {
+				return err
+			}
+			listed[file.Kind] = names
+		}
+		if _, found := slices.BinarySearch(listed[file.Kind], path.Base(nameOf(file))); !found {
+			k.noteFile(file, false)
+		}
+	}
+	return nil
 }
 
 // readUnread checks the newest volume that this node has never read.

@@ -57,6 +57,13 @@ func OpenInheritance(in *store.Store, hash merkle.Hash) (_ *Inheritance, err err
 	return i, err
 }
 
+// ReadInheritance returns an inheritance that has only its list. It can name files and check them, but not keep any.
+func ReadInheritance(list record.Source, hash merkle.Hash) (*Inheritance, error) {
+	i := &Inheritance{Outcomes: new(Inherited), Batches: new(Inherited), hash: hash}
+	_, err := i.readList(list)
+	return i, err
+}
+
 // OpenList opens the list's file.
 func (i *Inheritance) OpenList() (*store.PagedFile, error) { return i.shelf.Open(listName) }
 

@@ -5,9 +5,12 @@ import (
 	"io"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 )
 
@@ -172,3 +175,15 @@ func (r *Replica) ScrubFile(file File) error {
 
 // DropBooks removes a day's books from the disk, once the bucket has them.
 func (r *Replica) DropBooks(height uint64) error { return r.shelves.books.Remove(height) }
+
+// Days returns those whose books the chain had taken by a checkpoint. read must return a piece that it has checked.
+func (m *Manifest) Days(read func(hash chain.Hash, size int) ([]byte, error)) (history.Days, error) {
+	data, err := rowlog.Join(m.file.past, func(hash chain.Hash, _ []byte) ([]byte, error) {
+		return read(hash, m.Sizes[slices.Index(m.Pieces, hash)])
+	})
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(data)
+	return readPast(r).days, r.Finish()
+}

@@ -84,8 +84,11 @@ type PagedFile struct {
 	contents []byte // of the page last read, or nil
 }
 
-func (s *Store) openPaged(path string) (*PagedFile, error) {
-	file, err := s.fs.Open(path)
+func (s *Store) openPaged(path string) (*PagedFile, error) { return OpenPaged(s.fs, path) }
+
+// OpenPaged opens a shelf's file without the store, which another process may hold.
+func OpenPaged(files disk.FS, path string) (*PagedFile, error) {
+	file, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNotFound
 	} else if err != nil {

@@ -9,13 +9,16 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // Settings say where a bucket is. Nothing has a default that could lead anywhere else.
@@ -55,11 +58,15 @@ func NewS3(settings Settings) (*S3, error) {
 	if err := settings.Check(); err != nil {
 		return nil, err
 	}
+	var protocols http.Protocols // Over HTTP/2 all requests would share one connection, and a timeout would not close it.
+	protocols.SetHTTP1(true)
 	return &S3{bucket: &settings.Name, client: s3.New(s3.Options{
 		BaseEndpoint: &settings.Endpoint, UsePathStyle: true, Region: cmp.Or(settings.Region, "us-east-1"), DisableS3ExpressSessionAuth: new(true),
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return ReadCredentials(settings.Credentials) }),
 		HTTPClient: &http.Client{
-			Transport:     &http.Transport{MaxIdleConnsPerHost: maxConnections, MaxConnsPerHost: maxConnections, IdleConnTimeout: time.Minute},
+			Transport: &http.Transport{
+				MaxIdleConnsPerHost: maxConnections, MaxConnsPerHost: maxConnections, IdleConnTimeout: time.Minute, Protocols: &protocols,
+			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
@@ -85,6 +92,14 @@ func (s *S3) Get(ctx context.Context, name string, offset, size int64) ([]byte, 
 		return nil, s.explain(err)
 	}
 	defer object.Body.Close()
+	// HTTP lets a server ignore the range, and send the whole object.
+	if middleware.GetRawResponse(object.ResultMetadata).(*smithyhttp.Response).StatusCode == http.StatusOK && object.ContentRange == nil {
+		if _, err := io.CopyN(io.Discard, object.Body, offset); err != nil && err != io.EOF {
+			return nil, err
+		}
+	} else if object.ContentRange != nil && !strings.HasPrefix(*object.ContentRange, fmt.Sprintf("bytes %d-", offset)) {
+		return nil, fmt.Errorf("the store answers a request from byte %d with %q", offset, *object.ContentRange)
+	}
 	data := bytes.NewBuffer(make([]byte, 0, max(0, min(size, aws.ToInt64(object.ContentLength)))+bytes.MinRead))
 	_, err = data.ReadFrom(io.LimitReader(object.Body, size))
 	return data.Bytes(), err

@@ -71,25 +71,32 @@ func derive(secret []byte, purpose string) []byte {
 // EscrowName is the object that has the key's file in the age format, so that the age tool can recover it too.
 const EscrowName = "key.age"
 
-// Escrow puts a key in the store, encrypted so that any one of the recipients can recover it.
-func Escrow(ctx context.Context, store objects.Store, prefix string, key Key, recipients ...age.Recipient) error {
-	encrypting, err := age.EncryptReader(bytes.NewReader(key.Text()), recipients...)
+// Escrow returns a key's file, encrypted so that any one of the recipients can recover it.
+func (k Key) Escrow(recipients ...age.Recipient) ([]byte, error) {
+	encrypting, err := age.EncryptReader(bytes.NewReader(k.Text()), recipients...)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	encrypted, err := io.ReadAll(encrypting)
-	if err != nil {
-		return err
-	}
-	return store.Put(ctx, prefix+EscrowName, encrypted)
+	return io.ReadAll(encrypting)
 }
 
-// Recover undoes Escrow.
+// Secrets returns how many secrets the key has.
+func (k Key) Secrets() int { return len(k.secrets) / secretSize }
+
+// PutEscrow writes what Key.Escrow returned, as Put does.
+func (v *Vault) PutEscrow(encrypted []byte) error { return v.put(EscrowName, encrypted) }
+
+// Escrow reads what PutEscrow wrote.
+func (v *Vault) Escrow() ([]byte, error) {
+	const most = 2 << 20
+	return v.get(EscrowName, 0, most)
+}
+
+// Recover returns the key that a store has in escrow.
 func Recover(ctx context.Context, store objects.Store, prefix string, identities ...age.Identity) (Key, error) {
-	const most = 1 << 20
-	encrypted, err := store.Get(ctx, prefix+EscrowName, 0, most)
+	encrypted, err := New(ctx, store, prefix, Key{}).Escrow()
 	if err != nil {
-		return Key{}, fmt.Errorf("%s: %w", prefix+EscrowName, err)
+		return Key{}, err
 	}
 	decrypting, err := age.Decrypt(bytes.NewReader(encrypted), identities...)
 	if _, other := errors.AsType[*age.NoIdentityMatchError](err); other {

@@ -94,18 +94,19 @@ func (v *Vault) get(name string, offset, size int64) (data []byte, _ error) {
 }
 
 // Put writes an object, and reads it back to see that the store has it.
-func (v *Vault) Put(o *Object) error {
-	if err := v.MayChange(o.name); err != nil {
+func (v *Vault) Put(o *Object) error { return v.put(o.Name(), o.layout.Load().held) }
+
+func (v *Vault) put(name string, data []byte) error {
+	if err := v.MayChange(name); err != nil {
 		return err
 	}
-	data := o.layout.Load().held
-	if err := v.request(o.name, int64(len(data)), func(ctx context.Context) error { return v.store.Put(ctx, v.prefix+o.name, data) }); err != nil {
+	if err := v.request(name, int64(len(data)), func(ctx context.Context) error { return v.store.Put(ctx, v.prefix+name, data) }); err != nil {
 		return err
 	}
 	v.written.Add(uint64(len(data)))
-	stored, err := v.get(o.name, 0, int64(len(data))+1)
+	stored, err := v.get(name, 0, int64(len(data))+1)
 	if err == nil && string(stored) != string(data) {
-		return fmt.Errorf("%s is %w: it does not read back as it was written", o.name, ErrDamaged)
+		return fmt.Errorf("%s is %w: it does not read back as it was written", name, ErrDamaged)
 	}
 	return err
 }

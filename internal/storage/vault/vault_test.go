@@ -93,7 +93,7 @@ func TestObjectsAreCountedPastHolesInAFewRequests(t *testing.T) {
 func TestOnlyARecoveryKeyRecoversTheKey(t *testing.T) {
 	store, key := new(objects.Memory), NewKey()
 	first, second, stranger := must.Get(age.GenerateHybridIdentity()), must.Get(age.GenerateHybridIdentity()), must.Get(age.GenerateHybridIdentity())
-	must.Do(Escrow(t.Context(), store, "chain/", key, first.Recipient(), second.Recipient()))
+	must.Do(New(t.Context(), store, "chain/", key).PutEscrow(must.Get(key.Escrow(first.Recipient(), second.Recipient()))))
 	for identity, may := range map[age.Identity]bool{first: true, second: true, stranger: false} {
 		if got, err := Recover(t.Context(), store, "chain/", identity); (got == key) != may || (err == nil) != may {
 			t.Errorf("a recovery that should be %v gives %v", may, err)

@@ -76,11 +76,14 @@ func (s *Server) Bucket(name string) objects.Settings {
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return objects.ReadCredentials(s.credentials) })})
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	for ; ; time.Sleep(100 * time.Millisecond) {
+	// A server that starts quickly may take one object, and then none for 15 s.
+	for taken := 0; ; time.Sleep(100 * time.Millisecond) {
 		_, _ = admin.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &name}) // The next request shows whether it is there.
 		err := bucket.Put(ctx, "probe", make([]byte, 64<<10))
 		if err == nil && bucket.Delete(ctx, "probe") == nil {
-			return settings
+			if taken++; taken == 3 {
+				return settings
+			}
 		} else if ctx.Err() != nil {
 			s.t.Fatalf("SeaweedFS has not started: %v", err)
 		}

@@ -1,0 +1,125 @@
+package bucket
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// inspect returns what `bucket check` finds in the archive's home.
+func (a *archive) inspect() (found error) {
+	inspector, err := Open(a.Context(), a.bucket, a.Network.Network, a.key).Inspect()
+	if err != nil {
+		return err
+	}
+	must.Get(inspector.Expect(a.files, a.directory))
+	var height uint64
+	for number := range inspector.Volumes() {
+		heights, err := inspector.Check(number)
+		height, found = max(height, heights.Last), errors.Join(found, err)
+	}
+	must.Do(inspector.CheckRest(height, func(damage error) { found = errors.Join(found, damage) }))
+	return found
+}
+
+// lastOfEachKind returns a name for each folder. Checkpoints are left out, since they are no part of the history.
+func (w *world) lastOfEachKind() map[string]string {
+	last, prefix := map[string]string{}, prefixOf(w.Network.Network)
+	for _, name := range must.Get(w.bucket.List(w.Context(), prefix, "", 1<<20)) {
+		if kind, _, _ := strings.Cut(name[len(prefix):], "/"); kind != manifestFolder && kind != pieceFolder {
+			last[kind] = name[len(prefix):]
+		}
+	}
+	return last
+}
+
+func TestTheLossOfAnyKindOfObjectIsFoundAndMended(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 70)
+	for _, name := range a.lastOfEachKind() {
+		for _, harm := range []string{"missing", "altered"} {
+			must.Succeed(t, a.inspect())
+			if harms[harm](a.world, name, ""); a.inspect() == nil {
+				t.Errorf("a check passes with %s %s", name, harm)
+			}
+			a.keeper.surveyAt = time.Time{}
+			a.keeper.forget()
+			for number := range a.keeper.Status().Volumes {
+				if harm == "altered" {
+					must.Do(a.keeper.scrubVolume(number))
+				}
+			}
+			if _ = a.keeper.Settle(); a.inspect() != nil && !a.DoubtsBucket() {
+				t.Errorf("the archive counts as whole with %s %s", name, harm)
+			}
+			a.keeper.escrowLostAt = time.Now().Add(-rotationTime)
+			a.heal()
+		}
+	}
+	must.Succeed(t, a.inspect())
+	a.expectAllAnswers()
+}
+
+func TestAStaleCopyOfTheKeyIsReplacedAndNeverTakenForTheNewest(t *testing.T) {
+	t.Parallel()
+	a, recovery := filled(t, new(objects.Memory), 8), must.Get(age.GenerateHybridIdentity())
+	old, stale, limits := a.keeper.Bucket, a.get(vault.EscrowName), must.Get(a.keeper.Limits())
+	must.Do(a.rotate(a.bucket, recovery))
+	a.put(vault.EscrowName, stale)
+	a.losePower()
+	a.world.grow(8, a)
+	if err := a.keeper.Settle(); !errors.Is(err, errEscrow) || old.MendSettings(limits) == nil {
+		t.Fatalf("the archive says %v, or the stale key has taken the bucket back", err)
+	}
+	a.keeper.escrowLostAt = time.Now().Add(-rotationTime)
+	if a.settle(); must.Get(Recover(t.Context(), a.bucket, a.Network.Network, recovery)) != a.key {
+		t.Error("the recovery key gives another key")
+	}
+	harms["altered"](a.world, settingsName, "")
+	must.Succeed(t, Open(t.Context(), a.bucket, a.Network.Network, a.key).MendSettings(limits))
+	must.Succeed(t, a.inspect())
+}
+
+func TestAnArchiveThatLosesItsNotesAndItsVolumesFetchesWhatItHadDropped(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 60)
+	for number := range a.keeper.Status().Volumes {
+		harms["missing"](a.world, shard{0, number}.name(), "")
+	}
+	must.Do(a.keeper.notes.shelf.Remove(notesName))
+	a.losePower()
+	if a.settle(); !a.DoubtsBucket() {
+		t.Fatal("it counts as whole")
+	}
+	for len(a.store.Gaps()) > 0 {
+		a.askPeers()
+		a.settle()
+	}
+	a.expectAllAnswers()
+}
+
+func TestAnArchiveOnTheBucketOfAnotherForkIsNeverWhole(t *testing.T) {
+	t.Parallel()
+	other := *filled(t, new(objects.Memory), 12).world
+	other.blocks, other.plain = nil, nil
+	other.plain = other.newArchive(nil)
+	other.grow(60)
+	a := other.newArchive(other.bucket)
+	a.skipToCheckpointOf(other.plain)
+	for range 3 {
+		for _ = a.keeper.Settle(); a.keeper.do(a.keeper.duties[len(a.keeper.duties)-1]); {
+		}
+		if a.askPeers(); !a.DoubtsBucket() {
+			t.Fatal("it counts as whole")
+		}
+	}
+}
