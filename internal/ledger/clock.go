@@ -109,7 +109,9 @@ func (x *execution) reach(e state.Event) {
 		}
 	case state.TradeDeferred:
 		x.SetClock(e.Value)
-		x.trading.TryDeferred(e.Subject, e.Value)
+		if !x.trading.TryDeferred(e.Subject, e.Value) {
+			return
+		}
 	case state.TradeFrozen:
 		x.SetClock(e.Value)
 		x.trading.ReviewOne(e.Subject)

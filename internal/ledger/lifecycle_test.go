@@ -195,8 +195,9 @@ func TestNothingSettlesWhoseDateMovesPastItsGiveUp(t *testing.T) {
 	d.expect("late lapsed, R lapsed", sale(instruction.DVP, "late", 0, 1, 10, 100_00, brief))
 }
 
+// The script dead-sides has this for later protocol versions.
 func TestInstructionsThatWaitForTheirEndingsHideNoMatch(t *testing.T) {
-	d := newDepository(t)
+	d := foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = genesis.OldestVersion })
 	var earlier []instruction.Instruction
 	for i := range 100 {
 		earlier = append(earlier, sale(instruction.Deliver, fmt.Sprint("earlier ", i), 0, 1, 1, 10_00, instruction.Schedule{}))

@@ -6,8 +6,9 @@
 
 **Cause.** A search ahead of the clock took overdue sides out of an index that isn't saved, though the clock had yet to reach their time.
 
-**Fix.** Those keys are set aside, and put back before the clock searches for their terms. That covers keys that were passed before an upgrade too. Never taking them out would have each search pay for all of them.
+**Fix.** A search no longer changes the index. An instruction whose best match is overdue or revoked ends that side and looks again. Ahead of the clock, an overdue one has it await its turn. The index is made afresh after an upgrade.
+We first put the passed keys back instead. That left [bug 537](bug-537-dead-sides-slowed-a-block.md).
 
-**Cost.** Protocol version 3. In a backlog a block may pass them again, if an instruction with those terms has had its turn since.
+**Cost.** Protocol version 3.
 
 **Test.** The ledger's script `bug-401`.

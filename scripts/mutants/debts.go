@@ -5,7 +5,11 @@ func init() { mutants = append(mutants, debtMutants...) }
 // debtMutants each lose a debt, or let a restart or a backlog change an ending.
 var debtMutants = []mutant{
 	{"debts: a passed side stays hidden from the clock", ledger + "/trades/matching.go",
-		`if x.OnClock && !x.OldRules {`, `if false {`, []string{ledger}},
+		`if x.queues.unmatched.hasPassed && !x.OldRules {`, `if false {`, []string{ledger}},
+	{"debts: a search ahead of the clock ends an overdue side", ledger + "/trades/dead_sides.go",
+		` || x.Overtaking && x.isOverdue(best)`, ``, []string{ledger}},
+	{"debts: a block ends any number of dead sides", ledger + "/trades/dead_sides.go",
+		`x.cleared == mostCleared || `, ``, []string{ledger}},
 	{"debts: what a position owes wraps", ledger + "/trades/debts.go",
 		`return capped(sum)`, `return sum.Low`, []string{ledger}},
 	{"debts: a trade takes any number of links", ledger + "/trades/links.go",

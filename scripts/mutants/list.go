@@ -625,7 +625,7 @@ var mutants = []mutant{
 	{"a replaced key still signs", ledger + "/state/members.go",
 		`version != uint64(len(signer.Keys)-1)`, `false`, []string{ledger}},
 	{"an expired instruction is still matched", ledger + "/trades/matching.go",
-		`key.number()); x.isLive(t) {`, `key.number()); t != nil {`, []string{ledger}},
+		`key.number()); x.isSought(t) {`, `key.number()); t != nil {`, []string{ledger}},
 	{"trades for different clients match", ledger + "/trades/matching_keys.go",
 		`combined ^= digest`, `combined ^= digest & 0`, []string{ledger}},
 	{"one side alone cancels a matched trade", ledger + "/trades/requests.go",

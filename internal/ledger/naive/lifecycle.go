@@ -122,6 +122,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 	if max(n.now, n.onBusinessDay(in.Schedule.Due)) > giveUpOf(in) {
 		return instruction.Lapsed
 	}
+	n.matchFor(in) // That ends the sides in its way which are overdue or revoked.
 	own, refusal := n.linksOf(in)
 	if refusal != 0 {
 		return refusal
@@ -235,12 +236,15 @@ func (n *Ledger) matchFor(in instruction.Instruction) (best *trade) {
 		if in.Kind.Receives() && w.Amount > tolerance.Threshold || !in.Kind.Receives() && in.Amount > tolerance.Threshold {
 			allowed = tolerance.Large
 		}
-		if t.step == instruction.Unmatched && side == in.Kind && !n.overdue(t) && t.revoked == 0 &&
+		if t.step == instruction.Unmatched && side == in.Kind && (!n.oldRules || !n.overdue(t) && t.revoked == 0) &&
 			w.From == in.From && w.To == in.To && w.ISIN == in.ISIN && w.Quantity == in.Quantity && w.Currency == in.Currency &&
 			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due && w.Schedule.Repo == in.Schedule.Repo && compatible(w.Schedule.Matching, in.Schedule.Matching) &&
 			(distance(t) == 0 || in.Schedule.Dated() && distance(t) <= allowed) && (best == nil || distance(t) < distance(best)) {
 			best = t
 		}
+	}
+	if best != nil && n.catchUp(best) {
+		return n.matchFor(in)
 	}
 	return best
 }

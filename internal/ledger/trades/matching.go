@@ -35,12 +35,12 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 
 // enter is the rest of Enter. If the instruction has awaited its turn, the trade takes the number and room of waiting.
 func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) instruction.Outcome {
+	other, mustWait := x.liveMatchFor(&p.Instruction, t)
+	if mustWait || x.Overtaking && (other != nil && x.isEntangled(other) || !p.Schedule.Hold && x.entryContests(t, other)) {
+		return x.enterLater(p, new(*t), lot)
+	}
 	if refusal := x.takeLinks(t, p, waiting); refusal != state.Unrefused {
 		return refusal
-	}
-	other := x.matchFor(&p.Instruction, t)
-	if x.Overtaking && (other != nil && x.isEntangled(other) || !p.Schedule.Hold && x.entryContests(t, other)) {
-		return x.enterLater(p, new(*t), lot)
 	}
 	if p.Schedule.Hold {
 		t.held |= t.sidesOf(t.sides[0].Sender)
@@ -115,18 +115,18 @@ func (x *Run) findRoom(t *trade) bool {
 }
 
 // matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the
-// nearest in amount, and then the oldest.
+// nearest in amount, and then the oldest. That may be dead: see liveMatchFor.
 func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 	side, oneSided := in.Kind.OtherSide()
 	if !oneSided {
 		return nil
 	}
 	first := own.matchKey(side)
-	if x.OnClock && !x.OldRules {
-		x.restorePassed(first)
+	if x.queues.unmatched.hasPassed && !x.OldRules {
+		x.restorePassed()
 	}
 	like := x.queues.unmatched.like(first)
-	if t := like.first; t != nil && t.hasTerms(own.wanted(first, t.optional.given())) && x.isLive(t) {
+	if t := like.first; t != nil && t.hasTerms(own.wanted(first, t.optional.given())) && x.isSought(t) {
 		best = x.ifTolerated(t, in)
 	}
 	for group := termSet(0); group <= allTerms && like.others > 0; group++ {
@@ -211,35 +211,23 @@ func (x *Run) firstLiveBelow(wanted matchKey) *trade {
 	return x.firstLive(wanted.with(newest.whole.Amount, 0))
 }
 
-// firstLiveAmong returns the first live trade that keys yields, if it has the wanted terms. After a stall, any number of
-// trades that only wait for their endings may come before it. Those can never match again, so the keys that it passes
-// are taken out of the queue, and no later search pays for them. But see restorePassed.
+// firstLiveAmong returns the first live trade that keys yields, if it has the wanted terms. Only in protocol
+// version 2 does it pass any: see isSought. It takes their keys out of the queue, so that no later search pays for them.
 func (x *Run) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey) (live *trade) {
 	before := len(x.log.passed)
 	for key := range keys {
 		if key.terms() != wanted.terms() {
 			break
 		}
-		if t := x.register.trade(key.number()); x.isLive(t) {
+		if t := x.register.trade(key.number()); x.isSought(t) {
 			live = t
 			break
 		}
 		x.log.passed = append(x.log.passed, key)
 	}
 	for _, key := range x.log.passed[before:] {
-		if x.queues.unmatched.change(key, x.queues.unmatched.others.Remove); x.Overtaking {
-			x.queues.unmatched.passed.Add(key)
-		}
+		x.queues.unmatched.change(key, x.queues.unmatched.others.Remove)
+		x.queues.unmatched.hasPassed = true
 	}
 	return live
-}
-
-// restorePassed puts back the keys with some mandatory terms that searches have passed ahead of the clock. A side that is
-// overdue by the block's time may yet match an instruction that awaits its turn.
-func (x *Run) restorePassed(first matchKey) {
-	u := &x.queues.unmatched
-	for key, found := u.passed.Seek(first); found && key.mandatory() == first.mandatory(); key, found = u.passed.Seek(first) {
-		u.passed.Remove(key)
-		u.change(key, u.others.Add)
-	}
 }

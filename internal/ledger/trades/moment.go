@@ -233,17 +233,19 @@ func (x *Run) answerNext() bool {
 	return true
 }
 
-// TryDeferred gives a trade the try or the turn that an instruction of some time has left to the clock.
-func (x *Run) TryDeferred(number uint64, time int64) {
+// TryDeferred gives a trade the try or the turn that an instruction of some time has left to the clock. It reports false
+// if it must be called again.
+func (x *Run) TryDeferred(number uint64, time int64) bool {
 	switch old := x.register.trade(number); {
 	case old == nil || old.deferredTo != time:
 	case old.awaitsTurn():
-		x.takeTurn(old)
+		return x.takeTurn(old)
 	case !x.stopUnlessLive(old):
 		t := *old
 		t.deferredTo, t.fresh = 0, true
 		x.tryInEarnest(old, &t)
 	}
+	return true
 }
 
 func (x *Run) tryInEarnest(old, t *trade) {

@@ -32,6 +32,8 @@ type Run struct {
 	signed instruction.Instruction
 	// some is memory for the trades of one step.
 	some []*trade
+	// cleared counts the dead sides that the block's instructions have ended.
+	cleared int
 }
 
 // A UndoLog is what it takes to undo one block's changes to the queues.

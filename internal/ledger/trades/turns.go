@@ -161,12 +161,14 @@ func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.
 	return state.Reported
 }
 
-// takeTurn carries out an instruction that has waited.
-func (x *Run) takeTurn(waiting *trade) {
+// takeTurn carries out an instruction that has waited. It reports false if it has only ended a side that was in the way.
+func (x *Run) takeTurn(waiting *trade) bool {
 	x.Charge(state.AdmitWork)
 	parsed := make([]state.Prepared, 1)
 	state.Prepare(parsed, [][]byte{waiting.sides[0].Body}, true)
-	x.Source = state.Earlier
+	if x.Source = state.Earlier; x.clearWayFor(&parsed[0].Instruction, waiting) {
+		return false
+	}
 	if outcome := x.carryOut(&parsed[0], waiting); outcome != state.Reported {
 		if x.register.trade(waiting.number) != nil {
 			x.replace(waiting, nil)
@@ -174,6 +176,7 @@ func (x *Run) takeTurn(waiting *trade) {
 		x.EmitFor(new(waiting.sides[0]), outcome, x.Said(instruction.Progress{}))
 		x.NoteEnding(parsed[0].OwnKey, false)
 	}
+	return true
 }
 
 func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {

@@ -12,8 +12,8 @@ import (
 type unmatched struct {
 	byTerms hashtable.Map[alike]
 	others  btree.Set[matchKey]
-	// passed are the keys that searches ahead of the clock have taken out of others: see restorePassed.
-	passed btree.Set[matchKey]
+	// hasPassed says that a search has taken keys out of others: see restorePassed.
+	hasPassed bool
 }
 
 // alike are the trades whose mandatory terms have one hash.
@@ -48,9 +48,8 @@ func (u *unmatched) remove(t *trade) {
 	if like.first == t {
 		u.byTerms.Set(hash, alike{nil, like.others})
 	}
-	if like.others > 0 || u.passed.Len() > 0 {
+	if like.others > 0 {
 		for key := range t.matchKeys {
-			u.passed.Remove(key)
 			u.change(key, u.others.Remove)
 		}
 	}
