@@ -488,12 +488,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | **open** |
 | [473](bugs/bug-473-operator-only-replaces-nothing.md) | `replace-key --operator-only` succeeded without replacing anything | mended |
 | [474](bugs/bug-474-void-stops-nothing.md) | `void` did not turn down what awaited approval | mended |
+| [475](bugs/bug-475-user-passes-its-limits.md) | a user passed its limits by a claim, and by a closing leg | mended |
 | [476](bugs/bug-476-observer-outlasts-its-right.md) | an observer outlasted its permit, and a ban | mended |
 | [477](bugs/bug-477-redirection-followed.md) | desks and observers followed redirections | mended |
-| [478](bugs/bug-478-three-leaks.md) | three leaks of what only a member may know | **open** |
+| [478](bugs/bug-478-three-leaks.md) | three leaks of what only a member may know | mended |
 | [480](bugs/bug-480-cosign-counts-worthless-signatures.md) | `cosign` counted worthless signatures | mended |
 | [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | **open** |
+| [526](bugs/bug-526-stake-for-another-newcomer.md) | a retraction gave a stake to another validator | mended |
 | [531](bugs/bug-531-void-of-an-opened-repo.md) | `void` gave status 0 for a repo that had opened | mended |
 | [529](bugs/bug-529-a-mistyped-claim-wedges-the-gateway.md) | a mistyped claim wedges the gateway | mended |
 | [530](bugs/bug-530-what-has-moved-is-said-not-to-have-settled.md) | what has moved is said not to have settled | mended |

@@ -15,4 +15,4 @@ and a user with only some accounts can't hold one. For the same reason a repo's 
 | Par, for all of a trade's claims together | **Chosen.** The quantity is what the seller's limit has counted. It costs one number in a trade that has had claims. |
 | Nothing: every claim starts on hold | Sound, but every ordinary coupon would need a person. |
 
-**What is left.** A user who may sell 100 bonds can cost its firm 100 in cash, though it has no limit for cash. [Bug 282](bugs/bug-282-link-to-a-ref-taken-first.md) mended par for the yen, and holds that let a debt lapse.
+**What that left.** A user who might sell 100 bonds could cost its firm 100 in cash, though it had no limit for cash. [Bug 475](bugs/bug-475-user-passes-its-limits.md) mended that. [Bug 282](bugs/bug-282-link-to-a-ref-taken-first.md) mended par for the yen, and holds that let a debt lapse.

@@ -16,6 +16,9 @@ func (r *registry) OpenTerms(key RefKey) []byte {
 	return nil
 }
 
+// HasLimits implements trades.Rest.
+func (r *registry) HasLimits(member, version uint64) bool { return r.users.HasLimits(member, version) }
+
 // CarryOut implements users.Rest.
 func (x *execution) CarryOut(body []byte) {
 	approved, approval := make([]state.Prepared, 1), x.Source

@@ -75,3 +75,30 @@ func (c *council) void(member, serial uint64) []instruction.Outcome {
 	void := instruction.Instruction{Kind: instruction.Void, By: member, Ref: fmt.Sprintf("AMEND-%013d-0123456789ab", serial), Expiry: math.MaxInt64}
 	return c.run(Block{Bodies: [][]byte{ledgertest.Body(void, c.versions)}})
 }
+
+// North would be validator 4, and South 5.
+func TestAStakeNeverGoesToAnotherValidatorThanWasMeant(t *testing.T) {
+	for _, way := range []struct{ isDraft, byRevoking bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		c := newCouncil(t, 4)
+		north := c.approved(&epoch.SetStakes{Newcomers: []epoch.Newcomer{c.newKey()}}, 0, 3)
+		undoing := retraction(c.serial)
+		c.expect(instruction.Settled, north)
+		c.expect(instruction.Settled, c.setStake(3, 33))
+		south := c.approved(&epoch.SetStakes{Newcomers: []epoch.Newcomer{c.newKey()}}, 0, 1)
+		c.expect(instruction.Settled, south)
+		forNorth := c.setStake(4, 999)
+		if !way.isDraft {
+			c.expect(instruction.Settled, forNorth)
+		}
+		if way.byRevoking {
+			undoing = keyChange(instruction.RevokeKey, 3)
+		}
+		c.expect(instruction.Settled, undoing)
+		c.expect(instruction.AmendmentRefused, south)
+		c.expect(instruction.AmendmentRefused, forNorth)
+		c.complete()
+		if table := c.Membership().Succession().Epoch.Validators; len(table) != 4 || table[3].Stake != 33 {
+			t.Errorf("%+v: the table is %v", way, table)
+		}
+	}
+}

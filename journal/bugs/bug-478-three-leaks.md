@@ -6,8 +6,8 @@
 
 **Cause.** The better error for an unknown key came from the whole check of authority. A pledge account was cut at its first sign, not its last. Every member has a stake in an `END_PLEDGE`.
 
-**Fix.** Before signatures are found right, a caller is told only who is no member. A pledge account is cut at its last sign. The third leak is still open.
+**Fix.** Before signatures are found right, a caller is told only who is no member. A pledge account is cut at its last sign. From version 3, only a taker's own request is judged by the `END_PLEDGE` that it names.
 
 **Cost.** Nothing.
 
-**Test.** `TestFalseSignaturesLearnNothingOfAUsersRights`, `TestAPledgeAccountGoesOnlyWithItsOwnSource`.
+**Test.** `TestFalseSignaturesLearnNothingOfAUsersRights`, `TestAPledgeAccountGoesOnlyWithItsOwnSource`, and the script `users-debts`.

@@ -33,6 +33,7 @@ func (a *Pending) setApprovals(amendment *epoch.Amendment, approvals []epoch.App
 	a.dropProposalWith(itself(amendment))
 	index := slices.Index(a.waiting, amendment)
 	if len(approvals) < a.thresholdAt(index) {
+		a.retractBuiltOn(itself(amendment)) // Those all come after it.
 		a.waiting = slices.Delete(a.waiting, index, index+1)
 		return
 	}
@@ -56,7 +57,7 @@ func (a *Pending) thresholdAt(index int) int {
 func (b *Block) strikeApprovals(struck func(member uint64) bool) {
 	isStruck := func(approval epoch.Approval) bool { return struck(approval.Member) }
 	for _, amendment := range slices.Clone(b.Pending.waiting) {
-		if trackOf(amendment) != ownTrack && slices.ContainsFunc(amendment.Approvals, isStruck) {
+		if trackOf(amendment) != ownTrack && slices.ContainsFunc(amendment.Approvals, isStruck) && slices.Contains(b.Pending.waiting, amendment) {
 			b.own().setApprovals(amendment, slices.DeleteFunc(slices.Clone(amendment.Approvals), isStruck))
 		}
 	}

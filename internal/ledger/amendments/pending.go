@@ -194,6 +194,7 @@ func (b *Block) withdraw(named func(*epoch.Amendment) bool) bool {
 		return false
 	}
 	own := b.own()
+	own.retractBuiltOn(named)
 	own.discard(named)
 	own.dropProposalWith(named)
 	return true
@@ -294,7 +295,8 @@ func (a *Pending) draft(scheme chain.Scheme) *epoch.Draft {
 			// since.
 			add = draft.Redo
 		}
-		if add(amendment) != nil {
+		if slices.Contains(a.waiting, amendment) && add(amendment) != nil {
+			a.retractBuiltOn(itself(amendment))
 			a.discard(itself(amendment))
 		}
 	}

@@ -1,6 +1,7 @@
 package naive
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -284,8 +285,32 @@ func (a *PendingAmendments) takeBack(named ...*epoch.Amendment) {
 	a.withdraw(named)
 }
 
+// meanings returns, for each waiting amendment, who is at each index that it names or fills.
+func (a *PendingAmendments) meanings() map[*epoch.Amendment]string {
+	meant, rows := map[*epoch.Amendment]string{}, map[int]string{}
+	for _, amendment := range a.Waiting {
+		if terms, is := amendment.Terms.(*epoch.SetStakes); is {
+			for _, set := range terms.Stakes {
+				meant[amendment] += rows[int(set.Validator)] + ";"
+			}
+			for range terms.Newcomers {
+				index := len(a.base().Validators) + len(rows)
+				rows[index] = fmt.Sprint(index, amendment.Serial)
+				meant[amendment] += rows[index] + ";"
+			}
+		}
+	}
+	return meant
+}
+
 func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {
+	before := a.meanings()
 	a.Waiting = without(a.Waiting, named)
+	for _, amendment := range a.inTrack(table) {
+		if a.Epoch.GuardsAmendments() && a.meanings()[amendment] != before[amendment] {
+			a.Waiting = without(a.Waiting, []*epoch.Amendment{amendment})
+		}
+	}
 	if len(without(a.change, named)) < len(a.change) {
 		a.Next, a.change = nil, nil
 	}
@@ -314,8 +339,8 @@ func (a *PendingAmendments) propose(now int64) {
 			if a.singly && a.track == own && draft.Len() > 0 {
 				break
 			}
-			if draft.Len() < 16 && draft.Add(amendment) != nil {
-				a.Waiting = without(a.Waiting, []*epoch.Amendment{amendment})
+			if draft.Len() < 16 && slices.Contains(a.Waiting, amendment) && draft.Add(amendment) != nil {
+				a.takeBack(amendment)
 			}
 		}
 		if change, next := draft.Finish(); draft.Len() > 0 {

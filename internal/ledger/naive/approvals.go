@@ -60,7 +60,7 @@ func (a *PendingAmendments) strike(struck func(member uint64) bool) {
 	for _, amendment := range a.ofOperators() {
 		left := slices.DeleteFunc(slices.Clone(amendment.Approvals), func(approval epoch.Approval) bool { return struck(approval.Member) })
 		switch {
-		case len(left) == len(amendment.Approvals):
+		case len(left) == len(amendment.Approvals), !slices.Contains(a.Waiting, amendment):
 		case len(left) >= int(a.thresholdFor(amendment)):
 			a.setApprovals(amendment, left)
 		default:

@@ -97,6 +97,13 @@ func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links)
 		t.progress.Held |= instruction.FromSide
 		t.inherited &^= instruction.FromSide
 	}
+	for _, side := range of.sides {
+		for _, k := range signersOf(side) {
+			if len(own.after) > 0 && k.member == claim.From.Member && !n.signsAsRoot(k) && !n.users[k].Unlimited && !n.oldRules {
+				t.progress.Held |= instruction.FromSide
+			}
+		}
+	}
 	n.trades = append(n.trades, t)
 	outcome, moved := n.advance(t, false)
 	n.report(t, outcome, moved)

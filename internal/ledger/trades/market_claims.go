@@ -92,7 +92,7 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 		t.ownExtras().inherited = inheritance{of.sides[0].Newest.Key, t.held, isReversed}
 	}
 	for _, l := range links {
-		if t.addLink(l); l.after && of.extra().claimed > of.whole.Quantity {
+		if t.addLink(l); l.after && (of.extra().claimed > of.whole.Quantity || x.isSignedWithinLimits(of, claim.From.Member)) {
 			t.held |= instruction.FromSide
 			t.disinherit(instruction.FromSide)
 		}
@@ -100,6 +100,17 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 	t.followed = t.isGrouped()
 	// Its day is before that of any trade which enters later, so it doesn't matter which of them has the lower number.
 	x.admit(&t, x.Calendar.DateAt(claim.Record)-1)
+}
+
+// isSignedWithinLimits reports whether a user with limits has signed a trade for a member. No limit has counted that
+// trade's claims, whose sums and currency the issuer chooses later, so each waits for a release.
+func (x *Run) isSignedWithinLimits(t *trade, member uint64) bool {
+	hasLimits := func(s instruction.Signature) bool {
+		return s.Member == member && x.rest.HasLimits(member, s.KeyVersion)
+	}
+	return !x.OldRules && slices.ContainsFunc(t.sides[:], func(side state.OpenInstruction) bool {
+		return side.Body != nil && x.signed.ParseBody(side.Body) == nil && slices.ContainsFunc(x.signed.Signatures, hasLimits)
+	})
 }
 
 // couponsUnreviewed returns those that a trade owes claims for, and whose record times the clock has yet to review.

@@ -13,6 +13,8 @@ import (
 type Rest interface {
 	// IsTaken reports whether a ref is known to be used, by anything but an instruction that awaits approval.
 	IsTaken(sender uint64, ref string) bool
+	// HasLimits reports whether a key is that of a user with limits.
+	HasLimits(member, version uint64) bool
 	// CouponsOf yields a bond's open coupons, oldest first.
 	CouponsOf(bond uint32) iter.Seq[*instruction.Instruction]
 	// UnreachedCouponsOf yields those of them that have no record time, and that the clock has yet to reach.

@@ -184,3 +184,12 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	}
 	return ownKeyOnly
 }
+
+// HasLimits reports whether a key is that of a user who may give only so much without approval.
+func (r *Register) HasLimits(member, version uint64) bool {
+	if version < instruction.FirstUser {
+		return false
+	}
+	user := r.Find(member, version)
+	return user != nil && user.Role != instruction.Root && !user.Unlimited
+}
