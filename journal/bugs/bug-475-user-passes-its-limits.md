@@ -6,7 +6,7 @@
 
 **Cause.** No limit counts a claim, whose sum and currency are chosen later. A release was judged by the repo's opening terms.
 
-**Fix.** From version 3, a coupon's claim starts on hold if a user with limits signed its payer's side, and releasing it needs approval as before. A repo's buyer gives both legs by a release, since a backlog may have yet to decide which one is open. Counting the claim against the day's total would have made it depend on when the clock raises it.
+**Fix.** From version 3, a coupon's claim starts on hold if a user with limits signed its payer's side, and releasing it needs approval as before. Nor does such a user's release of the trade lift the payer's hold. A repo's buyer gives both legs by a release, since a backlog may have yet to decide which one is open. Counting the claim against the day's total would have made it depend on when the clock raises it.
 
 **Cost.** Each such claim needs a release by a root or an unlimited user, or an approval. The user's rights are read as the claim is raised, so making it `unlimited` during a backlog can spare that release.
 

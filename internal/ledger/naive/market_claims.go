@@ -99,8 +99,9 @@ func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links)
 	}
 	for _, side := range of.sides {
 		for _, k := range signersOf(side) {
-			if len(own.after) > 0 && k.member == claim.From.Member && !n.signsAsRoot(k) && !n.users[k].Unlimited && !n.oldRules {
+			if len(own.after) > 0 && k.member == claim.From.Member && n.hasLimits(k) && !n.oldRules {
 				t.progress.Held |= instruction.FromSide
+				t.inherited &^= instruction.FromSide
 			}
 		}
 	}

@@ -42,11 +42,14 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	if in.Kind == instruction.Hold {
 		held |= sides
 	}
-	released := t.progress.Held &^ held
+	released, wasClosing := t.progress.Held&^held, t.progress.Closing
 	if t.inherited &^= sides; held != t.progress.Held {
 		t.progress.Held = held
 		outcome, moved := n.advance(t, true)
 		n.report(t, outcome, moved)
+	}
+	if n.hasLimits(signersOf(in)[0]) {
+		released &= map[bool]instruction.Sides{false: instruction.ToSide, true: instruction.FromSide}[wasClosing]
 	}
 	if released != 0 {
 		n.releaseClaimsOf(t, released)

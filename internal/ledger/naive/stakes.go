@@ -181,6 +181,8 @@ func (n *Ledger) signsAsRoot(k keyName) bool {
 	return !k.isUser() || n.users[k].Role == instruction.Root
 }
 
+func (n *Ledger) hasLimits(k keyName) bool { return !n.signsAsRoot(k) && !n.users[k].Unlimited }
+
 func (n *Ledger) giveWithinLimits(k keyName, s stake) bool {
 	given := maps.Clone(n.given)
 	for asset, amount := range s.gives {

@@ -56,7 +56,11 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	} else if marked != old.extra().marks || wasInherited {
 		x.replace(old, t)
 	}
-	if released := old.held &^ t.held; released != 0 {
+	released := old.held &^ t.held
+	if signer := p.Signatures[0]; x.rest.HasLimits(signer.Member, signer.KeyVersion) { // No limit has counted what the claims' payer owes.
+		released &^= reversedIf(old.closing, instruction.FromSide)
+	}
+	if released != 0 {
 		x.releaseHeirs(old, released)
 	}
 	return instruction.Settled
