@@ -9,6 +9,10 @@ demo:
 	go build -o bin/tidewater ./cmd/tidewater
 	@scripts/demo.sh bin/tidewater
 
+# Some tests need files that are not ours to publish. By default they are looked for beside the repository.
+export TIDEWATER_ISO20022_SCHEMAS ?= $(realpath ../shared/iso20022)
+export TIDEWATER_SOLANA_STAKE ?= $(realpath ../shared/stake/solana-mainnet-epoch780.txt)
+
 # These keep to one goroutine a test, and use no real clock. They run at the lowest priority, so that they can't starve
 # the real nodes of other tests.
 COMPUTING = ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/scenario ./internal/desk/iso20022 \
@@ -44,6 +48,8 @@ test-quick:
 	@$(GO_TEST) -short $(filter-out $(shell go list $(WHOLE_NETWORKS)),$(shell go list ./...))
 
 test-computing:
+	@test -n "$$TIDEWATER_ISO20022_SCHEMAS" || echo "SKIPPED: checking messages against ISO's schemas needs their directory in TIDEWATER_ISO20022_SCHEMAS."
+	@test -n "$$TIDEWATER_SOLANA_STAKE" || echo "SKIPPED: comparing with Solana's stakes in epoch 780 needs their file in TIDEWATER_SOLANA_STAKE."
 	nice -n 19 env $(GO_TEST) $(COMPUTING) ./internal/ledgernode/replica
 
 test-plain:

@@ -415,9 +415,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [287](bugs/bug-287-netting-waits-for-a-hostile-night.md) | a trade that needs netting waits for one member's hostile night | **open** |
 | [288](bugs/bug-288-held-back-for-an-empty-claim.md) | netting held a whole window back for a claim that could not settle | mended |
 | [289](bugs/bug-289-a-held-trades-claim-lapses.md) | a limited user's hold of a trade lets its firm's claim lapse | mended |
-| [290](bugs/bug-290-slow-disk-taken-for-a-hang.md) | a ledger node on the bench's slow disk was taken for hung | **open** |
-| [291](bugs/bug-291-relays-lack-one-receipt.md) | two simulated relays never gave one receipt | **open** |
+| [290](bugs/bug-290-slow-disk-taken-for-a-hang.md) | a ledger node on the bench's slow disk was taken for hung | mended |
+| [291](bugs/bug-291-relays-lack-one-receipt.md) | two simulated relays never gave one receipt | mended |
 | [292](bugs/bug-292-closing-leg-in-a-statement.md) | a statement gave a closing leg the opening leg's direction and date | mended |
+| [293](bugs/bug-293-old-key-changed-the-bucket.md) | a node with a bucket's old key removed and replaced what was under the new one | mended |
+| [294](bugs/bug-294-predecessor-kept-the-lock.md) | a restarted ledger node found its directory locked | mended |
 | [401](bugs/bug-401-search-dropped-a-live-side.md) | in a backlog, a restarted node matched what its peers did not | mended |
 | [402](bugs/bug-402-debts-wrapped.md) | one member's debts crashed every ledger node | mended |
 | [403](bugs/bug-403-cancelled-links-piled-up.md) | links and cancellations stopped the network | mended |
@@ -451,6 +453,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [432](bugs/bug-432-healthy-without-its-history.md) | an archive was `healthy` without its history | mended |
 | [433](bugs/bug-433-store-ignored-ranges.md) | a store that ignores `Range` served no history | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
+| [440](bugs/bug-440-observer-misses-a-fork.md) | one slow call made an observer miss a fork | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
 | [450](bugs/bug-450-a-hold-waits-for-another-trade.md) | a hold waits for another trade | mended |
@@ -500,6 +503,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [529](bugs/bug-529-a-mistyped-claim-wedges-the-gateway.md) | a mistyped claim wedges the gateway | mended |
 | [530](bugs/bug-530-what-has-moved-is-said-not-to-have-settled.md) | what has moved is said not to have settled | mended |
 | [537](bugs/bug-537-dead-sides-slowed-a-block.md) | one member's overdue sides made a block take 12 s | mended |
+| [469](bugs/bug-469-edited-statement-verifies.md) | anyone could edit a day's statement | mended |
+| [470](bugs/bug-470-retired-table-postdates.md) | a retired table could vouch for later dates | mended |
+| [520](bugs/bug-520-straggler-had-caught-up.md) | a validator that had caught up was judged a straggler | mended |
+| [521](bugs/bug-521-tests-on-busy-cores.md) | three tests failed on busy cores | mended |
 
 | What no design can mend | |
 |---|---|
@@ -514,10 +521,3 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [limit-started-with-a-wrong-date](limit-started-with-a-wrong-date.md) | Limit: a validator whose date goes wrong while the quorum needs it |
 | [limit-the-chains-time](limit-the-chains-time.md) | Limit: the chain's time can lag behind the clock |
 
-Also mended:
-
-- [Bug 293](bugs/bug-293-old-key-changed-the-bucket.md)
-- [Bug 294](bugs/bug-294-predecessor-kept-the-lock.md)
-- [Bug 469](bugs/bug-469-edited-statement-verifies.md)
-- [Bug 470](bugs/bug-470-retired-table-postdates.md)
-- [Bug 520](bugs/bug-520-straggler-had-caught-up.md)

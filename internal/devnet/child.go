@@ -127,7 +127,7 @@ func enter(dir string, control io.Reader, stop func(), rig Rig) (*world, node.Op
 }
 
 func (w *world) disk(notes string) (_ disk.FS, err error) {
-	slow := &slowDisk{FS: disk.OS{}, figures: func() workload.Grey { return w.current.Load().Disk }}
+	slow := newSlowDisk(func() workload.Grey { return w.current.Load().Disk })
 	if w.current.Load().MayLosePower {
 		slow.FS, err = disk.Track(notes)
 	}

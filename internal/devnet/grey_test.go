@@ -14,7 +14,7 @@ import (
 func TestASlowDisksSyncWaitsForAllThatWasWritten(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		slow := &slowDisk{FS: disk.OS{}, figures: func() workload.Grey { return workload.Grey{Sync: 250, WriteRate: 2} }}
+		slow := &slowDisk{FS: disk.OS{}, wait: time.Sleep, figures: func() workload.Grey { return workload.Grey{Sync: 250, WriteRate: 2} }}
 		large, small := must.Get(slow.Create(filepath.Join(dir, "large"))), must.Get(slow.Create(filepath.Join(dir, "small")))
 		defer large.Close()
 		defer small.Close()

@@ -126,7 +126,17 @@ func (v *Validator) install(fault workload.Fault, zero time.Time) error {
 	if !explained {
 		return nil
 	}
-	return os.RemoveAll(filepath.Join(v.home, config.Default().Ledger.Data, datadir.AlarmFile))
+	return os.RemoveAll(v.alarmFile())
+}
+
+func (v *Validator) alarmFile() string {
+	return filepath.Join(v.home, config.Default().Ledger.Data, datadir.AlarmFile)
+}
+
+// HasAlarm reports whether the validator's ledger node has raised an alarm that nobody has cleared.
+func (v *Validator) HasAlarm() bool {
+	_, err := os.Stat(v.alarmFile())
+	return err == nil
 }
 
 func (v *Validator) isFlawed() bool {

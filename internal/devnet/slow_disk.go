@@ -13,10 +13,15 @@ import (
 type slowDisk struct {
 	disk.FS
 	figures func() workload.Grey
+	wait    func(time.Duration)
 
 	mutex sync.Mutex
 	// busyUntil is when all that has been written will be on the disk.
 	busyUntil time.Time
+}
+
+func newSlowDisk(figures func() workload.Grey) *slowDisk {
+	return &slowDisk{FS: disk.OS{}, figures: figures, wait: waitAsForADisk}
 }
 
 type slowFile struct {
@@ -62,4 +67,4 @@ func (d *slowDisk) queue(bytes int) time.Duration {
 	return left
 }
 
-func (d *slowDisk) awaitSync() { time.Sleep(d.queue(0) + d.figures().Sync.Duration()) }
+func (d *slowDisk) awaitSync() { d.wait(d.queue(0) + d.figures().Sync.Duration()) }

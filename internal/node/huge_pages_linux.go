@@ -14,6 +14,8 @@ const hugeHeap = 4 << 30
 //
 // Go has no setting for this. But it keeps the addresses that it has once had, and uses the lowest first. So we have it
 // take some, which touches no memory, and mark those. The price is that freed memory goes back to the system less readily.
+//
+// Call it only as the process starts. If any of those addresses have been used before, Go clears all of them.
 func useHugePages() {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // Can't fail: the address is good.

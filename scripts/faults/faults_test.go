@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 const attackPackage = "github.com/tidewater-clearing/tidewater/internal/lab/adversary"
@@ -80,9 +82,21 @@ const withLeaves = "--parameter minimum_relays=8"
 // By default all are relays, and withLeaves leaves two out.
 func smallLaboratory(t *testing.T, program string) laboratory {
 	return laboratory{
-		program: program, out: t.TempDir(), untimed: true,
+		program: program, out: keptOnFailure(t), untimed: true,
 		size: "--validators 10 --stake equal --members 5 --accounts 50 --bonds 10 --rate 40 --duration 12s --fault-at 2s --fault-for 5s",
 	}
+}
+
+func keptOnFailure(t *testing.T) string {
+	dir := must.Get(os.MkdirTemp("", "trial-"))
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the trial's logs are in", dir)
+		} else {
+			must.Succeed(t, os.RemoveAll(dir))
+		}
+	})
+	return dir
 }
 
 func runSmall(t *testing.T, program string, trial trial) *result {
@@ -125,7 +139,7 @@ func TestSmallTrials(t *testing.T) {
 		)},
 		{name: "bad-upgrade", demands: []demand{haltsTheFlawed}, faults: schedule(
 			workload.Fault{At: 1000, Action: workload.Miscompute, Validators: liars},
-			workload.Fault{At: 8000, Action: workload.Downgrade, Validators: liars},
+			workload.Fault{At: 8000, Action: workload.Downgrade, Validators: liars, AfterAlarm: true},
 		)},
 		{name: "random", flags: "--scenario random --duration 34s"},
 	}

@@ -124,6 +124,8 @@ type Fault struct {
 	// about to collect, batch or propose. With a restart or a resume, it means the victims who were last chosen in that
 	// way.
 	RolesFirst bool `json:"roles_first,omitempty"`
+	// AfterAlarm puts this fault, and all later ones, off until a ledger node has raised its alarm, but for at most 30 s.
+	AfterAlarm bool `json:"after_alarm,omitempty"`
 }
 
 // maxMillis keeps every time well within a time.Duration.

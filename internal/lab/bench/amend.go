@@ -31,15 +31,19 @@ func (w *watcher) hasStake() bool {
 }
 
 // playAmendments plays the faults with these actions, each after the previous one has had its answer. Then it waits for
-// their changes to finish, until report.Grace after the last row or fault, so that the record shows whether they
-// happened.
+// their changes to finish, so that the record shows whether they happened. Changes take effect one after another, so it gives
+// up only after report.Grace in which none has, counted from the last row or fault at the earliest.
 func (r *run) playAmendments(ctx context.Context, play func(ctx context.Context, index int), actions ...workload.Action) {
 	joined, end := r.now(), r.lastRow
 	for _, fault := range r.workload.Faults {
 		end = max(end, fault.At)
 	}
-	ctx, stop := context.WithDeadline(ctx, r.timeOf(end+report.Grace))
+	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	go func() {
+		r.awaitSteadyTable(ctx, end)
+		stop()
+	}()
 	played := false
 	for index, fault := range r.workload.Faults {
 		if !slices.Contains(actions, fault.Action) || r.missed(index, fault.At, joined) || r.sleepUntil(ctx, fault.At) != nil {
@@ -51,6 +55,14 @@ func (r *run) playAmendments(ctx context.Context, play func(ctx context.Context,
 	}
 	if played {
 		governance.ReadUntil(ctx, r.client, func(s *governance.State) bool { return len(s.UnderWay()) == 0 })
+	}
+}
+
+// awaitSteadyTable returns once the same tables have voted for report.Grace since a time, or ctx has ended.
+func (r *run) awaitSteadyTable(ctx context.Context, since workload.Millis) {
+	var last *chain.Network
+	for ; r.sleepUntil(ctx, since) == nil && (last == nil || last.Electorate != r.inForce().Electorate); since += report.Grace {
+		last = r.inForce()
 	}
 }
 

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
 )
 
 // step is a fault, or the saving of the disks that a later fault goes back to.
@@ -57,12 +59,22 @@ func (r *run) playFaults(ctx context.Context) {
 			}
 			fault.Validators, event.Validators = chosenByRole, r.runningHere(chosenByRole)
 		}
+		if fault.AfterAlarm {
+			r.awaitAlarm(ctx, step.at+report.Grace)
+		}
 		wait := player.Play(fault)
 		playing.Go(func() {
 			if !r.failIf(step, wait()) {
 				r.notePlayed(event, fault)
 			}
 		})
+	}
+}
+
+// awaitAlarm returns once a ledger node of this machine has raised its alarm, or at a limit.
+func (r *run) awaitAlarm(ctx context.Context, limit workload.Millis) {
+	const interval = 100
+	for r.now() < limit && !slices.ContainsFunc(r.cluster.Validators, (*devnet.Validator).HasAlarm) && r.sleepUntil(ctx, r.now()+interval) == nil {
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
@@ -91,7 +92,7 @@ func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) 
 }
 
 func (w *world) askFor(p *process, o *order) error {
-	verdict := p.ledger.Replica().CheckRef(&o.Instruction)
+	verdict := p.ledger.Replica().CheckRef(w.retryOf(o))
 	_, err := p.ledger.Replica().Block(o.answers[0].Height)
 	switch {
 	case verdict.Answered:
@@ -105,6 +106,24 @@ func (w *world) askFor(p *process, o *order) error {
 		return nil
 	}
 	return err
+}
+
+// retryOf returns a confirmed order as its desk would send it again. That is as it was, unless a copy with other keys
+// was carried out, and every party has since replaced the key that signed this one. Such keys may have been stolen, so
+// they are shown nothing that they didn't sign, and the desk signs with its current ones.
+func (w *world) retryOf(o *order) *instruction.Instruction {
+	current := w.desks.keyVersions()
+	executed, err := instruction.DecodeBody([]byte(o.answers[0].leaf.Body))
+	if err != nil || o.MayRead(&executed) ||
+		slices.ContainsFunc(o.Signatures, func(s instruction.Signature) bool { return s.KeyVersion == current[s.Member] && o.Concerns(s.Member) }) {
+		return &o.Instruction
+	}
+	retry := o.Instruction
+	retry.Signatures = slices.Clone(o.Signatures)
+	for index, signature := range retry.Signatures {
+		retry.Signatures[index].KeyVersion = current[signature.Member]
+	}
+	return &retry
 }
 
 // checkAnswers requires that every receipt for an order is what the naive ledger gives, and that the order has at

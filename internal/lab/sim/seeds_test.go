@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
@@ -209,9 +208,6 @@ func TestAHundredValidatorsComeThroughAnOutage(t *testing.T) {
 }
 
 func TestEveryRelayGivesTheReceiptOfAnAnnouncedKey(t *testing.T) {
-	if openbug.Fails(t, 291, "has no receipt for ANNOUNCE_KEY") {
-		return
-	}
 	_, err := Options{Liars: true, Changes: true, Schedules: true}.Run(2014046)
 	must.Succeed(t, err)
 }

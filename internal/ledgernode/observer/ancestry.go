@@ -61,8 +61,8 @@ func (o *Observer) explainAncestry(ctx context.Context, source *relay, block *wh
 	_ = listProofs(asking, source.api, o.latestHandover().Seal.Height, 1, func(proof *chain.Finality) { // Its chain may be shorter.
 		others = append(others, chain.Lineage{Seal: proof.Seal, Headers: proof.Headers})
 	})
-	if fork := o.findFork(ctx, source.api, others...); fork != nil {
-		return fork // heedFork surveys the relays before it believes this.
+	if err := o.findFork(ctx, source.api, others...); err != nil {
+		return err // heedFork surveys the relays before it believes a fork.
 	}
 	return refusal
 }

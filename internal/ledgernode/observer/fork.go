@@ -37,15 +37,18 @@ func (o *Observer) heedFork(ctx context.Context, source *relay, ended error) err
 
 // findFork returns the proof, if any, that some lineages from an address are of another chain. It prefers one that rests on no
 // table which only the observer's chain has had, so that the other chain's relays can check it too.
-func (o *Observer) findFork(ctx context.Context, address string, others ...chain.Lineage) *chain.Fork {
+//
+// The proof is a *chain.Fork. Any other error says that the search was cut short, and so doesn't show that there is no fork.
+func (o *Observer) findFork(ctx context.Context, address string, others ...chain.Lineage) error {
 	holds := func(fork *chain.Fork) bool { return fork != nil && fork.Verify(o.history.First()) == nil }
 	for _, other := range others {
 		if fork := o.history.ForkPast(other.Seal); holds(fork) {
 			return fork
 		}
 	}
-	if fork := o.findRival(ctx, address); holds(fork) {
-		return fork
+	rival, cutShort := o.findRival(ctx, address)
+	if holds(rival) {
+		return rival
 	}
 	for _, own := range []chain.Lineage{o.replica.Final().Lineage(), o.latestHandover()} {
 		for _, other := range others {
@@ -54,7 +57,7 @@ func (o *Observer) findFork(ctx context.Context, address string, others ...chain
 			}
 		}
 	}
-	return nil
+	return cutShort
 }
 
 // latestHandover returns the seal and the header of the latest handover, or nothing in the first epoch.
@@ -67,12 +70,13 @@ func (o *Observer) latestHandover() chain.Lineage {
 	return chain.Lineage{Seal: handover.Seal, Headers: []chain.Header{handover.Header}}
 }
 
-// findRival returns the fork that the first rival handover at an address shows if its seal is true, or nil.
+// findRival returns the fork that the first rival handover at an address shows if its seal is true, or nil. It fails
+// if it runs out of time.
 //
 // Years of handovers would take too long to list. So it starts with the latest, and goes twice as far back each time, until
 // it comes to one that the two chains share. That may take a dozen calls, so it doesn't wait for one that is slow,
 // except before it asks for all handovers.
-func (o *Observer) findRival(ctx context.Context, address string) *chain.Fork {
+func (o *Observer) findRival(ctx context.Context, address string) (*chain.Fork, error) {
 	ctx, end := context.WithTimeout(ctx, handoverTime)
 	defer end()
 	var calls sync.WaitGroup
@@ -97,7 +101,10 @@ func (o *Observer) findRival(ctx context.Context, address string) *chain.Fork {
 		}
 	}
 	calls.Wait()
-	return rival.Load()
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return rival.Load(), fmt.Errorf("%w: %w", errUnvouched, ctx.Err())
+	}
+	return rival.Load(), nil
 }
 
 // rivalAfter returns the fork that the first rival among an address's handovers after an epoch shows, or nil if it has

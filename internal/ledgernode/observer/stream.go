@@ -159,8 +159,8 @@ func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block
 func (s *stream) explain(ctx context.Context, encoded []byte, refusal error) error {
 	r := wire.NewReader(encoded)
 	if block := chain.ReadFinalBlock(r); r.Finish() == nil {
-		if fork := s.findFork(ctx, s.relay.api, block.Lineage()); fork != nil {
-			return fork // heedFork surveys the relays before it believes this.
+		if err := s.findFork(ctx, s.relay.api, block.Lineage()); err != nil {
+			return err // heedFork surveys the relays before it believes a fork.
 		}
 	}
 	if errors.Is(refusal, chain.ErrUnknownElectorate) {

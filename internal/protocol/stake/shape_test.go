@@ -1,8 +1,6 @@
 package stake
 
 import (
-	"errors"
-	"io/fs"
 	"math"
 	"os"
 	"slices"
@@ -49,10 +47,12 @@ func TestShapes(t *testing.T) {
 }
 
 func TestTheSolanaShapeFitsTheRealTable(t *testing.T) {
-	file, err := os.Open("../../../../shared/stake/solana-mainnet-epoch780.txt")
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skip("skipped: the real stake table is not in ../shared, beside the repository")
-	} else if err != nil {
+	path := os.Getenv("TIDEWATER_SOLANA_STAKE")
+	if path == "" {
+		t.Skip("skipped: set TIDEWATER_SOLANA_STAKE to the absolute path of a file with Solana's stakes in epoch 780")
+	}
+	file, err := os.Open(path)
+	if err != nil {
 		t.Fatal(err)
 	}
 	defer file.Close()

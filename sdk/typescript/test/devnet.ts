@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Client, type Terms, parseGenesis, relayNodes, sign, signerFromFile } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
 import { inRepository, temporaryDirectory } from "./files.js";
@@ -49,6 +50,13 @@ export class Devnet {
 
   signUntil(expiry: bigint, terms: Terms, ...members: number[]) {
     return sign(this.genesis().chainId, { terms, expiry }, ...members.map(this.signer));
+  }
+
+  /** A quorum needs only some ledger nodes, and each answers private calls only once it has seen the chain move. */
+  async awaitCurrent(validator: number, signal: AbortSignal): Promise<void> {
+    const [post, url] = [pinnedPost(this.genesis()), `${this.nodes()[validator]}/tidewater.v1.DeskService/GetNetwork`];
+    const unlessStarting = (error: NodeJS.ErrnoException) => (error.code === "ECONNREFUSED" ? "{}" : Promise.reject(error));
+    while (!JSON.parse(await post(url, "{}", signal).catch(unlessStarting)).final) await setTimeout(50);
   }
 }
 

@@ -50,6 +50,7 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
 
   await t.test("the new chain proves who signed an old instruction", async () => {
     const { signed, file } = verifyAuthorisation(old, read("authorisation-group.json"));
+    await devnet.awaitCurrent(0, t.signal);
     const proof = await client.authorisation({ node: devnet.nodes()[0], validator: 0 }, devnet.signer(Number(file.sender)), { sender: BigInt(file.sender), ref: file.ref });
     assert.deepEqual(proof.signed, signed);
     verifyInGo(proof.file);

@@ -5,7 +5,6 @@ import { once, setMaxListeners } from "node:events";
 import { createServer, request } from "node:https";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import { Client, Invalid, type Terms, Verifier, signerFromFile, verifyAuthorisation } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
 import { fromBase64, join, sized, toBase64, varint } from "../src/wire.js";
@@ -45,10 +44,7 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
   const [desk, buyer, other] = [1, 2, 3].map((member) => signerFromFile(devnet.read(`members/${member}.key`)));
   const bearer = (member: bigint, node: string) => ({ Authorization: `Bearer ${devnet.run("token", "--key", `members/${member}.key`, "--node", node).trim()}` });
   await client.submit(await devnet.sign(trade("T-1", 1n), 1, 2));
-  const unlessStarting = (error: NodeJS.ErrnoException) => (error.code === "ECONNREFUSED" ? "{}" : Promise.reject(error)); // A quorum needs only some ledger nodes.
-  for (const validator of table.relays) { // A relay answers private calls only once it has seen the chain move.
-    while (!JSON.parse(await post(`${devnet.nodes()[validator]}/${service}/GetNetwork`, "{}", t.signal).catch(unlessStarting)).final) await setTimeout(50);
-  }
+  for (const validator of table.relays) await devnet.awaitCurrent(validator, t.signal);
 
   await t.test("a leaf or another relay that answers at a relay's address gets no token for that relay", async () => {
     for (const impostor of [leaf, table.relays[1]]) {

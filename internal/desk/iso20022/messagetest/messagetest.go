@@ -67,9 +67,9 @@ func Validate(t *testing.T, messages ...[]byte) {
 
 // Schemas returns the directory of ISO's schemas, or skips the test.
 func Schemas(t *testing.T) string {
-	schemas := InRepository("../shared/iso20022")
-	if _, err := os.Stat(schemas); err != nil {
-		t.Skip("skipped: ISO's schemas are not in ../shared/iso20022, beside the repository")
+	schemas := os.Getenv("TIDEWATER_ISO20022_SCHEMAS")
+	if schemas == "" {
+		t.Skip("skipped: set TIDEWATER_ISO20022_SCHEMAS to the absolute path of a directory with ISO's schemas")
 	}
 	return schemas
 }
