@@ -453,6 +453,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [432](bugs/bug-432-healthy-without-its-history.md) | an archive was `healthy` without its history | mended |
 | [433](bugs/bug-433-store-ignored-ranges.md) | a store that ignores `Range` served no history | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
+| [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
+| [437](bugs/bug-437-observer-answers-while-behind.md) | an observer that knew it was behind called a confirmed transfer unknown | mended |
 | [440](bugs/bug-440-observer-misses-a-fork.md) | one slow call made an observer miss a fork | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
@@ -505,8 +507,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [537](bugs/bug-537-dead-sides-slowed-a-block.md) | one member's overdue sides made a block take 12 s | mended |
 | [469](bugs/bug-469-edited-statement-verifies.md) | anyone could edit a day's statement | mended |
 | [470](bugs/bug-470-retired-table-postdates.md) | a retired table could vouch for later dates | mended |
+| [513](bugs/bug-513-standbys-never-link.md) | standbys that had taken over never linked to each other | mended |
+| [514](bugs/bug-514-takeover-strands-blocks.md) | a takeover stranded the newest blocks, or never came | mended |
+| [515](bugs/bug-515-standby-saves-no-checkpoint.md) | a standby never finished a large checkpoint | mended |
+| [516](bugs/bug-516-relink-takes-4-gib.md) | a remote ledger node took 4 GiB when its validator linked again | mended |
+| [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
 | [520](bugs/bug-520-straggler-had-caught-up.md) | a validator that had caught up was judged a straggler | mended |
 | [521](bugs/bug-521-tests-on-busy-cores.md) | three tests failed on busy cores | mended |
+| [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 
 | What no design can mend | |
 |---|---|

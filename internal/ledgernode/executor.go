@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
-	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -220,7 +219,7 @@ func (n *Node) applied(now time.Time, final Final) {
 	n.steps.Finish(n.config.Log, &final.Header, timeline.Stored, now)
 	n.setFinal(final.FinalBlock, final.Finality.Results())
 	n.pool.Final(now, final.Block)
-	n.report(link.Progress{Final: final.FinalBlock, Isolated: n.isIsolated(), Repairing: n.mayLackHistory()})
+	n.reportProgress()
 	n.reportExecuted(final.Hash())
 	n.publish()
 	final.Present = n.rollCall.Present

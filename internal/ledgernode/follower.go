@@ -80,6 +80,10 @@ func (n *Node) startFollowing() {
 	n.reportExecuted(n.final.Hash())
 }
 
+func (n *Node) reportProgress() {
+	n.report(link.Progress{Final: n.final, Isolated: n.isIsolated(), Repairing: n.mayLackHistory()})
+}
+
 func (n *Node) report(report link.Report) {
 	if n.relay && !n.halted() {
 		n.config.Report(report)

@@ -3,6 +3,7 @@ package ledgernode
 import (
 	"errors"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 )
 
@@ -21,7 +22,10 @@ func (n *Node) withTwin(directory peer.Directory) peer.Directory {
 	}
 	twin := peer.Peer{Keys: directory.Peers[n.self].Keys, Relay: true}
 	if n.standsBy() {
-		directory.Peers, twin.Addresses = make([]peer.Peer, len(directory.Peers)), []string{n.follows}
+		directory.Peers = make([]peer.Peer, len(directory.Peers))
+		if n.follows != link.NotListening {
+			twin.Addresses = []string{n.follows}
+		}
 	}
 	directory.Peers[n.self], directory.HasTwin = twin, true
 	return directory

@@ -165,6 +165,16 @@ func (n *Node) unreachedInStall() (u unreached) {
 	return u
 }
 
+// WithSilentValidator returns the status of a node that has not heard from its validator for too long. The chain may have gone
+// on, or stalled, and the node can't tell.
+func (s Status) WithSilentValidator() Status {
+	if s.Relay && !s.standsBy && s.Condition != condition.Halted {
+		s.Condition, s.Unsure, s.Fetched, s.lacking = condition.CatchingUp, true, false, store.Gap{}
+		s.Validator.Voting, s.Validator.Present, s.Validator.Reason = false, 0, "its validator has fallen silent, so this ledger node can't tell how far the chain is"
+	}
+	return s
+}
+
 // repairs says what an archive is fetching.
 func (s Status) repairs() string {
 	if s.becomesArchive {

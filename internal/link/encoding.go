@@ -44,6 +44,7 @@ const (
 	observerNonceKind
 	correctionKind
 	listeningKind
+	supportsKind
 )
 
 // These are far more than any reason or address takes.
@@ -148,6 +149,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return append(binary.AppendUvarint(append(out, observerNonceKind), r.Member), r.Nonce[:]...)
 	case Listening:
 		return wire.AppendBytes(append(out, listeningKind), r.Address)
+	case Supports:
+		return binary.BigEndian.AppendUint32(append(out, supportsKind), r.Version)
 	}
 	panic("a report has no encoding")
 }
@@ -176,6 +179,8 @@ func ReadReport(r *wire.Reader) Report {
 		return report
 	case listeningKind:
 		return Listening{Address: string(r.Bytes(maxAddressLength))}
+	case supportsKind:
+		return Supports{Version: r.Uint32()}
 	}
 	r.Fail("not a report")
 	return nil

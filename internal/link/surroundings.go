@@ -29,9 +29,12 @@ type Table struct {
 	Outgoing bool
 	// Proposed is the change that is under way, if there is one.
 	Proposed *epoch.Change
-	// Follows, unless it is empty, has the ledger node stand by, and is the address of the validator's active one.
+	// Follows, unless it is empty, has the ledger node stand by, and is the address of the validator's active one, or NotListening.
 	Follows string
 }
+
+// NotListening stands for the address of an active ledger node that has yet to open its ledger.
+const NotListening = "-"
 
 // Standing is the validator's view of itself and the chain.
 type Standing struct {

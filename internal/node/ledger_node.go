@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -136,6 +137,9 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 
 func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
 	l.link = socket.LedgerEnd(ctx, stream, l.network.ID, l.clock.Now)
+	if l.Home.Ledger.IsRemote() {
+		l.link.Send(link.Supports{Version: slices.Max(l.versions)})
+	}
 	notices, err := l.link.Receive()
 	if err != nil {
 		return err
@@ -203,6 +207,7 @@ func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, l.link.Close)()
 	for notices := l.early; err == nil; notices, err = l.link.Receive() {
 		l.loop.urgently(func(now time.Time) { l.node.Notify(now, notices...) })
+		l.heardAt.Store(new(time.Now()))
 	}
 	if status := l.node.Status(); ctx.Err() != nil || status.Alarm != "" && !status.AwaitsValidator() {
 		return nil // The node is ending for another reason, which is reported elsewhere.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -217,4 +218,47 @@ func TestALedgerNodeIsNotStartedUntilItsPredecessorHasGone(t *testing.T) {
 	if len(v.ledgerEnded) > 0 {
 		t.Errorf("it ended with: %v", <-v.ledgerEnded)
 	}
+}
+
+// A heldWriter passes nothing on while its lock is held.
+type heldWriter struct {
+	io.Writer
+	lock *sync.Mutex
+}
+
+func (w heldWriter) Write(data []byte) (int, error) {
+	w.lock.Lock()
+	defer w.lock.Unlock()
+	return w.Writer.Write(data)
+}
+
+func TestALedgerNodeWhoseValidatorIsSilentSaysNothingOfThePresent(t *testing.T) {
+	n := startNetwork(t, 4)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	proxy, silence := must.Get(net.Listen("tcp", "127.0.0.1:0")), new(sync.Mutex)
+	defer proxy.Close()
+	go func() {
+		for near, err := proxy.Accept(); err == nil; near, err = proxy.Accept() {
+			if far, err := net.Dial("tcp", machine.home.Ledger.Link); err == nil {
+				go io.Copy(near, far)
+				io.Copy(heldWriter{far, silence}, near)
+				far.Close()
+			}
+			near.Close()
+		}
+	}()
+	v.home.Ledger.Link = proxy.Addr().String()
+	v.start()
+	v.awaitVoting(n.transfer("before").Height)
+
+	silence.Lock()
+	status := v.await("in doubt", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "fallen silent") })
+	_, err := v.api.Positions(t.Context(), n.member)
+	silence.Unlock()
+	if status.Voting || status.Condition != v1.Condition_CONDITION_CATCHING_UP || connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("it answers %v, and its status is %v", err, status)
+	}
+	v.awaitVoting(n.transfer("after").Height)
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,8 @@ type ledgerProcess struct {
 	node      *ledgernode.Node
 	older     bucketLink
 	executing prometheus.Histogram
+	// heardAt is when its validator last said anything. An observer has none.
+	heardAt atomic.Pointer[time.Time]
 }
 
 // settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.

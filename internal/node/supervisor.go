@@ -116,6 +116,11 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	s.awaitTurn(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
+	beside.Go(func() {
+		for sleep(ctx, standingInterval) {
+			s.loop.inTurn(func(time.Time) { s.engine.RepeatStanding() })
+		}
+	})
 	if address := s.Home.Ledger.Standby; address != "" {
 		beside.Go(func() { s.reviewTwins(ctx) })
 		beside.Go(func() {

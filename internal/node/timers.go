@@ -18,6 +18,8 @@ const (
 	firstLinksLead = time.Second
 	// twinsReviewInterval is how often a validator with two ledger nodes looks whether the active one still does its work.
 	twinsReviewInterval = 250 * time.Millisecond
+	// A validator repeats its standing every standingInterval, and its ledger node relies on that for standingLife.
+	standingInterval, standingLife = time.Second, 4 * time.Second
 	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
 	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
 	longestDrought = 6 * time.Second

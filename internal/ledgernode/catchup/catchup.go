@@ -85,6 +85,9 @@ type Config struct {
 // Service does a ledger node's catching up, and serves that of its peers. Only the node's loop may call it.
 type Service struct {
 	Config
+	// noPieces is set while the store is known to keep no fetched pieces. Dropping those also drops the pieces of a
+	// checkpoint that is being saved.
+	noPieces   bool
 	fetcher    *fetcher
 	server     *server
 	repairs    repairs
@@ -283,9 +286,14 @@ func (s *syncSession) end(now time.Time) {
 	s.server.staged.Store(nil)
 	s.server.behind.Store(false)
 	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began), "replies", s.fetcher.replies)
+	noPieces := s.noPieces
+	s.noPieces = true
 	s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
 		// The store may be ahead of the ledger, with blocks that were in doubt before this session.
 		s.Store.MarkSigned(store.Gap{First: s.Store.Height() + 1, Last: store.EndOfTime})
+		if noPieces {
+			return nil
+		}
 		return s.Store.WantPieces(nil)
 	}})
 }

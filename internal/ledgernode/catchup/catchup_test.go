@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -613,4 +614,18 @@ func FuzzMessages(f *testing.F) {
 			t.Error("batches that match no digest were taken")
 		}
 	})
+}
+
+func TestCatchingUpOnBlocksLeavesACheckpointThatIsBeingSaved(t *testing.T) {
+	c := foundCluster(t, 4, keeping, never)
+	standby, piece := c.nodes[3], []byte("a piece that no checkpoint lists yet")
+	c.follow(2, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(standby))
+	c.runUntil(time.Second, func() bool { return false })
+	must.Succeed(t, standby.Store.PutPiece(sha256.Sum256(piece), piece))
+	c.follow(4, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(standby))
+	if c.runUntil(time.Second, func() bool { return !standby.Store.HasPiece(sha256.Sum256(piece)) }) {
+		t.Error("the piece has gone")
+	}
 }

@@ -240,6 +240,7 @@ func forBytes(bytes int, piece time.Duration) time.Duration {
 func (s *syncSession) findWantedPieces(snapshot *snapshotSync) {
 	var errand replica.Errand
 	whole := s.whole
+	s.noPieces = false
 	snapshot.underWay++
 	s.start(job.Ledger, answerCost, func() error {
 		err := s.Store.WantPieces(snapshot.manifest.Pieces)

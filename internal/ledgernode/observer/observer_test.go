@@ -455,3 +455,11 @@ func TestTwoBlocksWithLongProofsAreRepairedInTurn(t *testing.T) {
 		t.Errorf("%d blocks are still in doubt after eight streams each", len(waiting))
 	}
 }
+
+func TestAnObserverThatHadCaughtUpKnowsWhenItIsBehind(t *testing.T) {
+	w := newWorld(t, 2)
+	messages := append(w.makeChain(forgery{}), &v1.FollowResponse{FinalHeight: length + 4})
+	w.await(w.start(sending(messages...), sending(messages...)), func(status ledgernode.Status) bool {
+		return status.Final.Height == length && status.Validator.Final == length+4
+	})
+}

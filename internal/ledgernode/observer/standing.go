@@ -50,8 +50,8 @@ type state struct {
 	alarmReported bool
 }
 
-// noteRelayStatus takes what a relay says of its own height, and of the stake that is present. One
-// relay's word never makes the observer stop answering.
+// noteRelayStatus takes what a relay says of its own height, and of the stake that is present. The observer
+// says nothing about the present until it has that height. A relay that can't make its word good is soon replaced: see stream.
 func (o *Observer) noteRelayStatus(message *v1.FollowResponse, final chain.FinalBlock) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -138,7 +138,7 @@ func signersOf(final chain.FinalBlock) (rollCall link.RollCall) {
 
 func (o *Observer) standing() link.Standing {
 	final, parameters := o.proven, o.parameters()
-	s := link.Standing{Condition: condition.CatchingUp, Final: final.Height, NonceAt: o.freshAt, Electorate: o.history.Current().Electorate, Present: o.present}
+	s := link.Standing{Condition: condition.CatchingUp, Final: max(final.Height, o.target), NonceAt: o.freshAt, Electorate: o.history.Current().Electorate, Present: o.present}
 	switch stalled := time.Since(o.movedAt) > 2*parameters.BlockInterval.Duration()+stallMargin; {
 	// The chain may be going on without us, and may have suspended a member or replaced a key.
 	case stalled && o.relays.refusePermit():
@@ -146,7 +146,7 @@ func (o *Observer) standing() link.Standing {
 	case !o.heard:
 		s.Reason = "no relay has answered yet" + o.trouble
 	case !o.caughtUp:
-		s.Final, s.Reason = max(final.Height, o.target), fmt.Sprintf("checking the chain: at height %d of %d%s", final.Height, o.target, o.trouble)
+		s.Reason = fmt.Sprintf("checking the chain: at height %d of %d%s", final.Height, o.target, o.trouble)
 	case stalled:
 		s.Condition, s.Reason = condition.Stalled, fmt.Sprintf("no relay has sent block %d: the chain has stalled, or this observer is cut off%s", final.Height+1, o.trouble)
 	case parameters.SequentialIterations <= final.Iteration:

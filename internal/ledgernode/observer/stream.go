@@ -57,7 +57,8 @@ type wholeBlock struct {
 // A faulty relay could keep a stream busy with anything, so only proven blocks count as a sign of life. The stream
 // starts with some patience, usually a block interval plus 2 s, which runs down while the observer waits. Each block
 // restores as much patience as its time is later than the previous block's. So a relay that sends 2 s blocks every 2 s
-// keeps its stream, and one that is silent, or sends them every 3 s, is soon replaced.
+// keeps its stream, and one that is silent, or sends them every 3 s, is soon replaced. While a relay says that it has
+// newer blocks, half of that patience is held back. So one that only pretends to be ahead is replaced too.
 type stream struct {
 	*Observer
 	relay *relay
@@ -90,7 +91,7 @@ func (s *stream) run(observing context.Context, take func(*wholeBlock) error) er
 	}
 	defer messages.Close()
 	s.held = map[chain.Hash]heldBatch{}
-	patience, chainTime := s.firstPatience, s.replica.Final().Time
+	patience, heldBack, chainTime := s.firstPatience, time.Duration(0), s.replica.Final().Time
 	for waitingSince := time.Now(); messages.Receive(); waitingSince = time.Now() {
 		overdue.Stop()
 		patience -= time.Since(waitingSince)
@@ -98,7 +99,11 @@ func (s *stream) run(observing context.Context, take func(*wholeBlock) error) er
 		if block != nil {
 			err = take(block)
 			moved := time.Duration(max(block.Time, chainTime)-chainTime) * time.Millisecond
-			patience, chainTime = min(patience+min(moved, s.patience()), s.patience()), block.Time
+			earned := min(moved, s.patience()) / 2
+			if heldBack += earned; block.relayHeight <= block.Height {
+				earned, heldBack = earned+heldBack, 0
+			}
+			patience, chainTime = min(patience+earned, s.patience()), block.Time
 		}
 		if err != nil {
 			return err

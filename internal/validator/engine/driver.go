@@ -26,7 +26,7 @@ func (e *Engine) openConsensus(now time.Time) error {
 		c.Log.Warn("no usable signing record: not voting until the chain has moved on", "record", condition.String())
 	}
 	config := consensus.Config{
-		History: c.History, Self: e.self, Keyring: e.signers, Supports: c.Versions.Supports, Background: e.inBackground,
+		History: c.History, Self: e.self, Keyring: e.signers, Supports: c.Versions.Supports, LedgerSupports: e.twins.support, Background: e.inBackground,
 		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach, MachineTime: c.MachineTime,
 	}
 	e.final = newestFinal(e.network.Origin, records)

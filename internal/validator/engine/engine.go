@@ -101,6 +101,7 @@ type Engine struct {
 	alarm         alarm
 	// ledger is nil while there is no link to a ledger node, and standby while there is no second: see Twins.
 	ledger, standby *ledgerNode
+	twins           Twins
 	stagger         stagger
 	thaw            thaw
 	evidence        *evidence

@@ -187,6 +187,14 @@ func (e *Engine) tellStanding(status Status) {
 	}
 }
 
+// RepeatStanding shows the ledger node that its validator still runs. Without that it would not know whether its last
+// Standing still holds.
+func (e *Engine) RepeatStanding() {
+	if e.isFollowed() {
+		e.ledger.Send(e.ledger.standing)
+	}
+}
+
 func (e *Engine) standingOf(status Status) link.Standing {
 	return link.Standing{
 		Condition: status.Condition, Reason: status.Reason(), Connected: status.connected, Voting: status.Voting,

@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 )
 
@@ -12,12 +14,17 @@ import (
 // one lane, so only one of the two is active. The other stands by: it has its ledger open, and fetches each final block
 // from the active one. It takes over when that one's link ends, or when that one falls silent or behind. It then has
 // only to dial its peers, and fetch a block or two. The ledger node that it has replaced starts afresh, and stands by.
+//
+// Either may be stuck where the other would not be. Only the one that was active has the batches of the newest blocks, and
+// only the one at the published address can be called. So while the active one is stuck, they take ever longer turns.
 
 const (
 	// longestSilence is how long the active ledger node may say nothing, though it has been pinged.
 	longestSilence = 3 * time.Second
 	// mostLag is how many heights a ledger node may be behind, and still count as current.
 	mostLag = 8
+	// firstTurn is how long the active ledger node may be stuck. That doubles with each turn that doesn't help, at most mostDoublings times.
+	firstTurn, mostDoublings = 3 * time.Second, 5
 )
 
 // A Twin is the link to one of a validator's ledger nodes.
@@ -29,6 +36,8 @@ type Twin struct {
 	// address is where it listens for other ledger nodes, once it has said so.
 	address string
 	heardAt time.Time
+	// newestVersion is as in link.Supports, or 0 for a build that doesn't say.
+	newestVersion uint32
 	// final is its newest final height. wasCurrent is set once it has kept up with the chain as the active one.
 	final      uint64
 	wasCurrent bool
@@ -42,8 +51,21 @@ type seats interface {
 	Detach(time.Time)
 	Hear(time.Time, ...link.Report)
 	Ping() (unanswered bool)
+	ledgerState() ledgerState
 	attachStandby(now time.Time, to LedgerLink, follows string)
 	detachStandby()
+}
+
+// ledgerState is how the active ledger node fares.
+type ledgerState struct {
+	// executed is the height that it has executed, and ratified the height that it should.
+	executed, ratified uint64
+	// isolated is as in link.Progress.
+	isolated bool
+}
+
+func (e *Engine) ledgerState() ledgerState {
+	return ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified, isolated: e.ledger != nil && e.ledger.isolated}
 }
 
 // Twins says which of a validator's ledger nodes, of which there are at most two, is the active one. Only the engine's
@@ -52,10 +74,25 @@ type Twins struct {
 	seats           seats
 	log             *slog.Logger
 	active, standby *Twin
+	// executed is as of the last Review. fineAt and stuckAt are when the active one was last seen so.
+	executed        uint64
+	fineAt, stuckAt time.Time
+	// turns counts those that have ended since a ledger node was last fine for a whole one.
+	turns int
 }
 
 // Twins returns what attaches ledger nodes to the engine. Call it once.
-func (e *Engine) Twins() *Twins { return &Twins{seats: e, log: e.config.Log} }
+func (e *Engine) Twins() *Twins {
+	e.twins = Twins{seats: e, log: e.config.Log}
+	return &e.twins
+}
+
+// support reports whether all the ledger nodes that run on other machines can execute a protocol version.
+func (t *Twins) support(version uint32) bool {
+	return !slices.ContainsFunc([]*Twin{t.active, t.standby}, func(twin *Twin) bool {
+		return twin != nil && twin.address != "" && cmp.Or(twin.newestVersion, genesis.OldestVersion) < version
+	})
+}
 
 // Join takes a new link.
 func (t *Twins) Join(now time.Time, twin *Twin) {
@@ -68,13 +105,13 @@ func (t *Twins) Join(now time.Time, twin *Twin) {
 }
 
 func (t *Twins) activate(now time.Time, twin *Twin) {
-	t.active, twin.heardAt = twin, now
+	t.active, twin.heardAt, t.fineAt = twin, now, now
 	t.seats.Attach(now, twin.LedgerLink)
 }
 
 func (t *Twins) introduce(now time.Time) {
-	if t.standby != nil && t.active.address != "" {
-		t.seats.attachStandby(now, t.standby.LedgerLink, t.active.address)
+	if t.standby != nil {
+		t.seats.attachStandby(now, t.standby.LedgerLink, cmp.Or(t.active.address, link.NotListening))
 	}
 }
 
@@ -110,6 +147,9 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 				t.introduce(now)
 			}
 			return true
+		case link.Supports:
+			twin.newestVersion = report.Version
+			return true
 		}
 		return twin.takesOver
 	})
@@ -118,7 +158,7 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 	}
 }
 
-// Review replaces an active ledger node that is silent or has fallen behind the final height, unless the standby is
+// Review replaces an active ledger node that is silent or stuck, or has fallen behind the final height, unless the standby is
 // further behind still. One that has yet to catch up is left to do so, or the two would keep interrupting each other.
 // Call it several times a second.
 func (t *Twins) Review(now time.Time, final uint64) {
@@ -126,17 +166,39 @@ func (t *Twins) Review(now time.Time, final uint64) {
 	if active == nil {
 		return
 	}
-	if !t.seats.Ping() { // The silence counts from this ping, since the validator itself may have been frozen.
+	// The silence counts from this ping, since the validator itself may have been frozen. One that is opening its
+	// ledger answers none, so it gets as long as the standby has needed.
+	isOpen := active.address != ""
+	if !t.seats.Ping() || !isOpen && !t.HasStandby() {
 		active.heardAt = now
 	}
-	isBehind := active.final+mostLag < final
-	active.wasCurrent = active.wasCurrent || !isBehind
+	isBehind := isOpen && active.final+mostLag < final
+	active.wasCurrent = active.wasCurrent || isOpen && !isBehind
+	hadItsTurn := t.hasHadItsTurn(now, isBehind || !isOpen)
 	if !t.HasStandby() {
 		return
 	}
-	if now.Sub(active.heardAt) >= longestSilence || isBehind && (active.wasCurrent || active.final+mostLag < standby.final) {
+	if hadItsTurn {
+		t.turns++
+	}
+	if hadItsTurn || now.Sub(active.heardAt) >= longestSilence || isBehind && (active.wasCurrent || active.final+mostLag < standby.final) {
 		t.Leave(now, active)
 	}
+}
+
+// hasHadItsTurn reports whether the active ledger node has been isolated, or unable to execute the next block, for a whole turn.
+func (t *Twins) hasHadItsTurn(now time.Time, isExcused bool) bool {
+	state, turn := t.seats.ledgerState(), firstTurn<<min(t.turns, mostDoublings)
+	lacksBlock := state.executed < state.ratified && state.executed == t.executed
+	t.executed = state.executed
+	if !isExcused && (state.isolated || lacksBlock) {
+		t.stuckAt = now
+		return now.Sub(t.fineAt) >= turn
+	}
+	if t.fineAt = now; now.Sub(t.stuckAt) >= turn {
+		t.turns = 0
+	}
+	return false
 }
 
 // HasStandby reports whether a second ledger node is ready to take over.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,8 +23,10 @@ type testTwins struct {
 	attached, follows string
 	heard             []link.Report
 	unanswered        bool
+	state             ledgerState
 }
 
+func (t *testTwins) ledgerState() ledgerState                                { return t.state }
 func (t *testTwins) Attach(_ time.Time, to LedgerLink)                       { t.attached = to.(namedLink).name }
 func (t *testTwins) Detach(time.Time)                                        { t.attached = "" }
 func (t *testTwins) Hear(_ time.Time, reports ...link.Report)                { t.heard = reports }
@@ -83,5 +86,55 @@ func TestWhenTheActiveLedgerNodeIsReplaced(t *testing.T) {
 		if pair.twins.Review(pair.now.Add(c.after), c.chainLater); pair.attached != c.want {
 			t.Errorf("%s: the %s is active", name, pair.attached)
 		}
+	}
+}
+
+func (t *testTwins) reviewAfter(wait time.Duration) string {
+	t.now = t.now.Add(wait)
+	t.twins.Review(t.now, 10)
+	return t.attached
+}
+
+func TestLedgerNodesThatAreStuckTakeEverLongerTurns(t *testing.T) {
+	for _, state := range []ledgerState{{executed: 10, ratified: 12}, {executed: 12, ratified: 12, isolated: true}} {
+		pair := twinsAt(10, 10)
+		pair.state = state
+		pair.reviewAfter(0)
+		turns := []string{pair.reviewAfter(firstTurn - 1), pair.reviewAfter(1)}
+		pair.twins.Join(pair.now, pair.first)
+		pair.twins.Hear(pair.now, pair.second, progress(10, true))
+		turns = append(turns, pair.reviewAfter(2*firstTurn-1), pair.reviewAfter(1))
+		if !slices.Equal(turns, []string{"first", "second", "second", "first"}) {
+			t.Errorf("%+v: the active ones are %v", state, turns)
+		}
+	}
+}
+
+func TestAStandbyTakesOverFromALedgerNodeThatNeverOpens(t *testing.T) {
+	pair := twinsAt(10, 10)
+	pair.twins.Leave(pair.now, pair.second)
+	pair.twins.Leave(pair.now, pair.first)
+	standby := &Twin{LedgerLink: namedLink{name: "second"}}
+	pair.twins.Join(pair.now, &Twin{LedgerLink: namedLink{name: "first"}})
+	pair.twins.Join(pair.now, standby)
+	if pair.unanswered = true; pair.reviewAfter(time.Minute) != "first" || pair.follows != link.NotListening {
+		t.Fatalf("the standby is not told to open: %+v", pair)
+	}
+	pair.twins.Hear(pair.now, standby, progress(10, true), link.Listening{Address: "second:1"})
+	if pair.reviewAfter(longestSilence-1) != "first" || pair.reviewAfter(1) != "second" {
+		t.Errorf("once the standby is open: %+v", pair)
+	}
+}
+
+func TestAVersionIsSupportedOnlyIfBothLedgerNodesSaySo(t *testing.T) {
+	pair := twinsAt(10, 10)
+	for _, twin := range []*Twin{pair.first, pair.second} {
+		if !pair.twins.support(2) || pair.twins.support(3) {
+			t.Errorf("before %+v has said anything", twin)
+		}
+		pair.twins.Hear(pair.now, twin, link.Supports{Version: 3})
+	}
+	if !pair.twins.support(3) || pair.twins.support(4) {
+		t.Error("after both have")
 	}
 }

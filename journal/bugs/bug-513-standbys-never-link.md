@@ -1,0 +1,15 @@
+# Bug 513: standbys that had taken over never linked to each other
+
+**Found by** an independent model-run test of storage and catching up.
+
+**How it showed.** Three of four validators ran on their standbys, after clean restarts of the first machines. When the fourth died, no transfer confirmed.
+
+**Cause.** Peers dial only published addresses, so two standbys have no link. Nothing moved back, since the validator replaced a ledger node only for silence or for lag behind a moving chain. Bugs 514 and 532 share that cause.
+
+**Fix.** A ledger node that is isolated, or can't execute the next ratified block, gives way to its twin after 3 s. Each further turn is twice as long, up to 96 s, so slow work still ends. A remote ledger node reports isolation when a link changes, and not only with a block.
+
+**Not chosen.** Going back to the first machine whenever it is ready would cost a takeover in good times. Publishing two addresses would change the table's format.
+
+**Limit.** While both of their first machines are down, two standbys still have no link to each other.
+
+**Test.** `TestLedgerNodesThatAreStuckTakeEverLongerTurns`
