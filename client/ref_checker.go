@@ -149,11 +149,11 @@ func (r *refChecker) lookUp(ctx context.Context, signer instruction.Signer, ref 
 	return Use{q.found, q.checked}, nil
 }
 
-// needsHistory reports whether most relays say that they may have forgotten a use of the ref after its Checked.
+// needsHistory reports whether most relays say that the ledger may have forgotten a use of the ref after its Checked.
 func (r *refChecker) needsHistory(ctx context.Context, signer instruction.Signer, in *instruction.Instruction) bool {
 	votes := 0
 	r.network.askForStatuses(ctx, signer, []string{in.Ref}, func(said []nodeStatus) bool {
-		votes += vote(said[0].forgotten > in.Checked)
+		votes += vote(max(said[0].forgotten, said[0].leastChecked) > in.Checked)
 		return false
 	})
 	return votes >= 0

@@ -15,7 +15,7 @@ import (
 // These are why an inquiry got no further.
 var (
 	errNeedsKey     = errors.New("to look in the history takes the key of the sender, or of another party")
-	errNeedsSigners = errors.New("the ref is unused, but every signer must sign a new copy")
+	errNeedsSigners = errors.New("the ref is unused, but every signer must sign a new copy, which the sender drafts online")
 	errNeedsSender  = errors.New("your own history has no answer yet, and only the sender can look further")
 )
 

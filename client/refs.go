@@ -20,7 +20,7 @@ import (
 const randomBytes = 16
 
 // NewRef makes up a ref: ~, a final height, a dot and 22 random characters. No block up to that height can have used it,
-// and any client can tell that from the ref. So it goes through without the member's history, and never needs an archive.
+// and any client can tell that from the ref. So it goes through without the member's older history.
 // Keep the ref until you have its answer, to send it again. For a user, pass it through Signer.OwnRef.
 func (c *Client) NewRef(ctx context.Context) (string, error) {
 	height, err := c.recentHeight(ctx)

@@ -136,7 +136,9 @@ type nodeStatus struct {
 	Status
 	// forgotten is the height up to which the node may have forgotten a use of an unknown ref, or 0.
 	forgotten uint64
-	asOf      uint64 // the final height at which it was true
+	// leastChecked is what the ledger needs to take an unknown ref.
+	leastChecked uint64
+	asOf         uint64 // the final height at which it was true
 }
 
 // A statusTally adds up what nodes say of one ref.
@@ -257,7 +259,7 @@ func (n *Connection) statuses(ctx context.Context, signer instruction.Signer, re
 	}
 	said := make([]nodeStatus, len(refs))
 	for i, status := range response.Statuses {
-		said[i] = nodeStatus{Status{Stage: status.Stage, Height: status.Height}, status.ForgottenHeight, response.FinalHeight}
+		said[i] = nodeStatus{Status{Stage: status.Stage, Height: status.Height}, status.ForgottenHeight, status.LeastChecked, response.FinalHeight}
 		if proof := proofIn(status); len(proof) > 0 {
 			r, err := n.receiptOfRef(ctx, proof, signer.Member, refs[i])
 			if err != nil {

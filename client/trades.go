@@ -27,6 +27,8 @@ type OpenTrade struct {
 	Progress instruction.Progress
 	// Lapse is the last time at which the trade is open, in Unix milliseconds. A match may make that time later.
 	Lapse int64
+	// SellersAmount is what settles, if this is a buyer's side that was matched with another amount. Otherwise it is 0.
+	SellersAmount uint64
 }
 
 // OpenTrades returns the open trades that the signer is a party to, including those that it is
@@ -73,5 +75,5 @@ func readOpenTrade(t *v1.OpenTrade, member uint64) (OpenTrade, error) {
 	}
 	progress := instruction.Progress{Total: instruction.Movement{Quantity: t.SettledQuantity, Amount: t.SettledAmount},
 		Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy), Closing: t.Closing}
-	return OpenTrade{in, allSteps[step], progress, t.LapseMs}, nil
+	return OpenTrade{in, allSteps[step], progress, t.LapseMs, t.SellersAmount}, nil
 }

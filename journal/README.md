@@ -475,12 +475,23 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [484](bugs/bug-484-false-in-a-file-was-dropped.md) | a CSV file's `false` was dropped | mended |
 | [485](bugs/bug-485-t-plus-2-a-day-early.md) | `T+2` fell due a day early | mended |
 | [486](bugs/bug-486-stake-cut-at-its-comma.md) | a stake of `2,600` was set to 2 | mended |
+| [487](bugs/bug-487-receipt-replaced-a-key.md) | `--receipt` replaced a key file | mended |
 | [488](bugs/bug-488-settled-trade-shown-open.md) | a limited user was told that its settled trade was open | mended |
 | [489](bugs/bug-489-limited-user-panicked.md) | the Go client panicked for a limited user | mended |
+| [490](bugs/bug-490-short-answers-with-status-0.md) | answers were short or empty, with status 0 | mended |
 | [491](bugs/bug-491-limited-users-refs-stuck.md) | a limited user's refs got stuck | mended |
+| [492](bugs/bug-492-submit-hid-a-settled-part.md) | `submit` said "did not settle" of a trade that mostly did | mended |
+| [493](bugs/bug-493-wrong-figures-of-open-trades.md) | a rate was shown as a sum, and a buyer too little to fund | mended |
+| [494](bugs/bug-494-wrong-firm-blamed.md) | statements blamed the wrong firm | mended |
+| [495](bugs/bug-495-console-showed-the-wrong-leg.md) | the console showed the wrong leg, and old answers | mended |
+| [496](bugs/bug-496-receipts-doubled.md) | `submit --receipts` doubled every receipt | mended |
+| [497](bugs/bug-497-exit-statuses-misled.md) | exit statuses misled | mended |
 | [498](bugs/bug-498-client-gave-up-on-sound-relays.md) | a Go client gave up on sound relays for good | mended |
 | [499](bugs/bug-499-typescript-disagreed.md) | TypeScript gave the old cut-off, and an odd `APPROVE` stopped a feed | mended |
+| [500](bugs/bug-500-repeats-failed.md) | the same command, run again, failed | mended |
 | [502](bugs/bug-502-feed-ended-with-its-token.md) | a feed ended with its token, and one slip got a whole envelope rejected | mended |
+| [503](bugs/bug-503-account-names-as-formulas.md) | account names were written as formulas | mended |
+| [504](bugs/bug-504-ordinary-input-refused.md) | a profile broke `status`, and ordinary files were refused | mended |
 | [507](bugs/bug-507-held-envelopes-filled-every-relay.md) | one member's held-back envelopes filled every relay | mended |
 | [508](bugs/bug-508-staggered-deadlines-all-expired.md) | funded transfers with staggered deadlines all expired | mended |
 | [509](bugs/bug-509-suspended-members-cancellations-dropped.md) | a suspended member's cancellations were dropped in silence | mended |

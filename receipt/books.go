@@ -33,6 +33,25 @@ type OpenInstruction struct {
 	// Step is why it is open.
 	Step     instruction.Outcome
 	Progress instruction.Progress
+	// SellersAmount is what settles, if this is a buyer's side that was matched with another amount. Otherwise it is 0.
+	SellersAmount uint64
+}
+
+// TakeSellersAmount sets SellersAmount, if the leaf just before this one is its seller's side. In books and in a history, a
+// matched trade's two leaves follow each other. Step may be an ending too.
+func (o *OpenInstruction) TakeSellersAmount(before *OpenInstruction) {
+	buyer, seller := &o.Instruction, &before.Instruction
+	isMatched := !o.Step.Ended() || o.Progress.Total.Quantity > 0
+	switch o.Step {
+	case instruction.Unmatched, instruction.AwaitingApproval, instruction.AwaitingTurn:
+		isMatched = false
+	case instruction.ShortOfCash, instruction.ShortOfSecurities:
+		isMatched = true
+	}
+	if isMatched && before.Step == o.Step && buyer.Kind == instruction.Receive && seller.Kind == instruction.Deliver &&
+		seller.From == buyer.From && seller.To == buyer.To && seller.Amount != buyer.Amount {
+		o.SellersAmount = seller.Amount
+	}
 }
 
 // Parts returns what the books were verified from.
@@ -80,10 +99,16 @@ func (p *BooksProof) Open(contents []byte) (*Books, error) {
 	r := wire.NewReader(contents)
 	positions, err := decodeList(r.Bytes(len(contents)))
 	books := &Books{p.leaf.Member, p.leaf.Height, p.leaf.Time, p.leaf.Outcomes, positions, nil, p.Head, p.encoded, contents}
+	var before OpenInstruction
 	for err == nil && r.Remaining() > 0 {
 		var open OpenInstruction
 		open.Instruction, open.Step, open.Progress, err = instruction.DecodeLeaf(r.Bytes(instruction.MaxLeafSize))
-		books.Open = append(books.Open, open)
+		open.TakeSellersAmount(&before)
+		before = open
+		// Another member's side of a matched trade is there only for its amount.
+		if in := &open.Instruction; in.Kind != instruction.Deliver || in.Sender() == books.Member || open.Step == instruction.Unmatched {
+			books.Open = append(books.Open, open)
+		}
 	}
 	if err := errors.Join(err, r.Finish()); err != nil {
 		return nil, fmt.Errorf("books: %w", err)

@@ -144,8 +144,11 @@ func (r *Receipt) Compact() []byte {
 // LeafHash returns the hash that the outcome has in its block's tree, and in its parties' histories.
 func (r *Receipt) LeafHash() genesis.Hash {
 	_, inclusion := r.Parts()
-	return merkle.Leaf(leafIn(inclusion))
+	return UnverifiedLeafHash(inclusion)
 }
+
+// UnverifiedLeafHash is LeafHash for an inclusion that has not been verified.
+func UnverifiedLeafHash(inclusion []byte) genesis.Hash { return merkle.Leaf(leafIn(inclusion)) }
 
 // Parts returns the receipt's two parts.
 func (r *Receipt) Parts() (finality, inclusion []byte) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -64,7 +65,7 @@ func (a *approving) approve(command *cobra.Command, ref string) error {
 	case in.Ref != ref || in.Sender() != a.sender:
 		return fmt.Errorf("--step: the receipt is of member %d's ref %q", in.Sender(), in.Ref)
 	case step.Outcome != instruction.AwaitingApproval:
-		return fmt.Errorf("it awaits no approval: at height %d it is %q", step.Height, step.Outcome.String())
+		return a.showEarlierApproval(command, signer, step)
 	case in.IsSignedWith(signer.Member, signer.KeyVersion):
 		return errors.New("this key has instructed it, so another must approve it")
 	}
@@ -83,6 +84,34 @@ func (a *approving) approve(command *cobra.Command, ref string) error {
 		return err
 	}
 	return errors.Join(saveJSON(a.draft, draft), printDraft(command.OutOrStdout(), draft, a.json))
+}
+
+// showEarlierApproval gives a command that is run again its first receipt. newest is that of the instruction.
+func (a *approving) showEarlierApproval(command *cobra.Command, signer instruction.Signer, newest *receipt.Receipt) error {
+	in, hash := &newest.Instruction, newest.Instruction.HashTerms()
+	notAwaited := fmt.Errorf("it awaits no approval: at height %d it is %q", newest.Height, newest.Outcome.String())
+	if a.step != "" || a.draft != "" || a.terms != "" && !strings.EqualFold(a.terms, hex.EncodeToString(hash[:])) {
+		return notAwaited
+	}
+	return a.run(command, func(ctx context.Context, c *client.Client) error {
+		var approval *receipt.Receipt
+		since := in.Signatures[0].SignedAt - int64(c.Verifier().History().Latest().Parameters.ClockTolerance)
+		err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Time: uint64(max(since, 0))}, AllowWithheld: true}, func(page *receipt.FeedPage) error {
+			for _, o := range page.Outcomes {
+				if o.Receipt != nil && o.Outcome == instruction.Settled && o.Instruction.TermsHash == hash && o.Instruction.IsSignedWith(signer.Member, signer.KeyVersion) {
+					approval = o.Receipt
+				}
+			}
+			if approval != nil || page.Complete.Height >= newest.Height {
+				return notAwaited
+			}
+			return nil
+		})
+		if approval == nil {
+			return cmp.Or(err, notAwaited)
+		}
+		return a.show(command, c, approval)
+	})
 }
 
 // findStep returns the newest receipt of the instruction.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,7 +16,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -54,6 +57,34 @@ func (d *desk) calendars(command *cobra.Command, file *genesis.File) drafts.Cale
 		})
 		return calendar, err
 	})}
+}
+
+// meetEarlierSides applies drafts.Leeway.Meet to the sides whose dates an added holiday has moved.
+func meetEarlierSides(ctx context.Context, c *client.Client, signer instruction.Signer, lines []bulk.Line) error {
+	if !slices.ContainsFunc(lines, isPostponedSide) {
+		return nil
+	}
+	calendar, err := c.Calendar(ctx)
+	if err != nil {
+		return err
+	}
+	open, err := c.OpenTrades(ctx, signer, nil)
+	unmatched := nearmiss.NewIndex(c.Verifier().Genesis().Settlement)
+	for i, t := range open.Trades {
+		if t.Step == instruction.Unmatched {
+			unmatched.Add(&open.Trades[i].Instruction)
+		}
+	}
+	for i, line := range lines {
+		if isPostponedSide(line) {
+			line.Leeway.Meet(&lines[i].Instruction, unmatched, calendar)
+		}
+	}
+	return err
+}
+
+func isPostponedSide(line bulk.Line) bool {
+	return line.Instruction.Kind.OneSided() && line.Leeway.IsPostponed(&line.Instruction)
 }
 
 // currentCalendar adds the operators' holidays to the genesis file's calendar, or warns that no node is in reach.

@@ -64,6 +64,7 @@ func newWithdrawingCommand(kind instruction.Kind, help cobra.Command) *cobra.Com
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if !command.Flags().Changed("agent") {
 			in.To.Member, err = s.agentOf(command, in.Currency)
+			s.leeway.Agent = true
 		}
 		if s.noWait = s.noWait || kind == instruction.Sweep; err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -19,6 +20,7 @@ type delivery struct {
 	desk
 	receipt string
 	noWait  bool
+	leeway  drafts.Leeway
 }
 
 func (d *delivery) addFlags(command *cobra.Command) {
@@ -41,7 +43,8 @@ func (d *delivery) addNoWait(command *cobra.Command) {
 func (d *delivery) send(command *cobra.Command, in instruction.Instruction, signers ...instruction.Signer) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		again, err := "run the same command again", c.Ready(ctx)
-		if err == nil && in.Ref == "" {
+		makesUpRef := in.Ref == ""
+		if err == nil && makesUpRef {
 			in.Ref, err = c.NewRef(ctx)
 			in.Ref = signers[0].OwnRef(in.Ref)
 			again += fmt.Sprintf(" with --ref '%s'", in.Ref)
@@ -50,6 +53,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		r, err := c.Instruct(ctx, &in, signers...)
+		r, err = d.leeway.FirstAnswer(&in, r, err)
 		if err == nil && !r.Outcome.Ended() && !d.noWait {
 			if !command.Flags().Changed("timeout") {
 				ctx = command.Context()
@@ -58,6 +62,10 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		}
 		used, isUsed := errors.AsType[*client.RefUsedError](err)
 		switch {
+		case err == nil && makesUpRef && r.Outcome == instruction.NothingToCancel:
+			return d.concludeRepeat(command, c, r, signers[0], instruction.Cancelled)
+		case err == nil && makesUpRef && r.Outcome == instruction.NotOpen && in.Kind == instruction.Release:
+			return d.concludeRepeat(command, c, r, signers[0], instruction.Settled)
 		case err == nil:
 			return d.conclude(command, c, r)
 		case isUsed:
@@ -71,6 +79,18 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 	})
 }
 
+// concludeRepeat is for a request that has found its target gone. Each run makes up another ref, so an earlier one may have
+// done the work. It succeeds, with the target's receipt, if that has the ending that was wanted.
+func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *receipt.Receipt, signer instruction.Signer, wanted instruction.Outcome) error {
+	sender, ref := r.Instruction.TargetName()
+	target, err := d.newestReceipt(command, signer, sender, ref)
+	if err != nil || target.Outcome != wanted {
+		return errors.Join(d.conclude(command, c, r), err)
+	}
+	command.PrintErrf("%s was %v already. This is its receipt.\n", printable(ref), wanted)
+	return d.show(command, c, target)
+}
+
 // conclude prints and saves a receipt, and fails if it is of a refusal.
 func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
 	if err := d.show(command, c, r); err != nil || !r.Outcome.Refused() {
@@ -82,7 +102,7 @@ func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt
 	if in := &r.Instruction; instruction.IsClaimRef(in.Target) && in.TargetSender == nil && (r.Outcome == instruction.NotOpen || r.Outcome == instruction.NothingToCancel) {
 		return fmt.Errorf("refused: %v. If another member is to pay the claim, name it with --target-sender", r.Outcome)
 	}
-	return fmt.Errorf("refused: %v", r.Outcome)
+	return fmt.Errorf("refused: %v%s", r.Outcome, settledPart(r))
 }
 
 func (d *delivery) show(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {

@@ -66,6 +66,11 @@ func (d *desk) dispatchers() ([]instruction.Signer, error) {
 
 // run calls act with a client, and a context that ends at the timeout.
 func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Client) error) error {
+	if flag := command.Flag("receipt"); flag != nil { // Before anything is sent.
+		if err := checkReplaceable(flag.Value.String(), "receipt"); err != nil {
+			return fmt.Errorf("--receipt: %w", err)
+		}
+	}
 	file, err := d.loadGenesis()
 	if err != nil {
 		return err

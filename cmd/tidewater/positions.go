@@ -41,7 +41,9 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 					return err
 				}
 				if command.Flags().Changed("account") {
-					statement.Positions = slices.DeleteFunc(statement.Positions, func(p client.Position) bool { return p.Account != account })
+					if statement.Positions, err = inAccount(ctx, c, signer, statement.Positions, account); err != nil {
+						return fmt.Errorf("--account: %w", err)
+					}
 				}
 				if d.json {
 					return cli.PrintJSON(command.OutOrStdout(), statement)
@@ -51,7 +53,7 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 			})
 		},
 	}
-	command.Flags().StringVar(&account, "account", "", "list only this account")
+	command.Flags().StringVar(&account, "account", "", "list only this `ACCOUNT`, with or without MEMBER/")
 	command.Flags().BoolVar(&pledged, "pledged", false, "list what other members have pledged to you instead")
 	command.Flags().StringVar(&proof, "proof", "", "save a statement with its proof in this `FILE`")
 	// --latest saves the wait for the next checkpoint, which is up to 96 s. It is off by default, because the statement
@@ -60,6 +62,29 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 	d.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("account", "proof", "pledged")
 	return command
+}
+
+// inAccount keeps one account's positions. An identifier may itself have a slash, so 12/1 is member 12's account 1 unless
+// only an account of that very name holds anything.
+func inAccount(ctx context.Context, c *client.Client, signer instruction.Signer, all []client.Position, name string) ([]client.Position, error) {
+	of := func(id string) []client.Position {
+		return slices.DeleteFunc(slices.Clone(all), func(p client.Position) bool { return p.Account != id })
+	}
+	var full accountFlag
+	switch isFull := full.Set(name) == nil; {
+	case isFull && full.Member == signer.Member && (len(of(full.ID)) > 0 || len(of(name)) == 0):
+		name = full.ID
+	case isFull && len(of(name)) == 0:
+		return nil, fmt.Errorf("this key is member %d's, and can't read member %d's accounts", signer.Member, full.Member)
+	}
+	if err := instruction.CheckAccountID(name); err != nil || len(of(name)) > 0 || signer.KeyVersion < instruction.FirstUser {
+		return of(name), err
+	}
+	users, err := c.Users(ctx, signer)
+	if slices.ContainsFunc(users.Users, func(u client.User) bool { return u.Key == signer.Public() && !u.HasAccount(name) }) {
+		return nil, fmt.Errorf("this key may not read the account %q", name)
+	}
+	return of(name), err
 }
 
 // prove fetches a proven statement of positions, saves it at path, and prints it. It waits without limit unless

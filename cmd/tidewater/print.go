@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -50,18 +48,6 @@ func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {
 		return cli.PrintJSON(output, r)
 	}
 	return printFields(output, fieldsForPeople(r))
-}
-
-// saveJSON writes a value to a file as indented JSON. It does nothing if the path is empty.
-func saveJSON(path string, value any) error {
-	if path == "" {
-		return nil
-	}
-	text, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, append(text, '\n'))
 }
 
 // describeUnsettled lists an instruction's terms and expiry.

@@ -100,7 +100,8 @@ func (p profile) fillIn(command *cobra.Command) (err error) {
 			}
 		}
 	}
-	if command.Name() != "cosign" { // With a key, that signs what it would otherwise only show.
+	// With a key, cosign signs what it would otherwise only show. The network's status takes none.
+	if command.Name() != "cosign" && (command.Name() != "status" || flags.NArg() > 0) {
 		set("key", p.Key)
 	}
 	set("passphrase-file", p.PassphraseFile)

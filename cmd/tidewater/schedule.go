@@ -60,6 +60,7 @@ func (s *submission) readTimes(command *cobra.Command, in *instruction.Instructi
 	if err != nil {
 		return err
 	}
+	s.leeway = drafts.LeewayOf(s.schedule, file.Calendar())
 	if err := cmp.Or(drafts.ToMinorUnits(s.schedule, in.Currency), drafts.ResolveDates(s.schedule, s.calendars(command, file))); err != nil {
 		return err
 	}

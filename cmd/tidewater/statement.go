@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
-	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -101,7 +100,7 @@ func (r *statementRequest) saveProof(drawn *statement.AccountStatement) error {
 	} else if len(file) >= receipt.MaxStatementSize {
 		return errors.New("the file would be too large to verify: choose a shorter period")
 	}
-	return durable.WriteFile(r.proof, append(file, '\n'))
+	return save(r.proof, file)
 }
 
 func (r *statementRequest) draw(ctx context.Context, c *client.Client, signer instruction.Signer) (*statement.AccountStatement, error) {

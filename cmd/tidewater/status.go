@@ -46,13 +46,19 @@ long ago. Without one the command fails.`,
 				if len(arguments) == 0 {
 					return q.showNetwork(ctx, c, command.OutOrStdout())
 				}
+				if q.wait && !command.Flags().Changed("timeout") {
+					if err := c.Ready(ctx); err != nil {
+						return err
+					}
+					ctx = command.Context()
+				}
 				return q.showInstruction(ctx, c, arguments[0], command.OutOrStdout())
 			})
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&q.key, "key", "", "the key `FILE` of the member that sent the instruction")
-	flags.BoolVar(&q.wait, "wait", false, "wait until the instruction has its ending")
+	flags.BoolVar(&q.wait, "wait", false, "wait for the ending, without limit unless --timeout is given, and fail unless it has settled")
 	flags.StringVar(&q.receipt, "receipt", "", "if it is open or final, save the receipt in this `FILE`")
 	q.addFlags(command)
 	return command
@@ -73,7 +79,9 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 	if q.wait {
 		var ending *receipt.Ending
 		ending, err = c.Await(ctx, signer, ref)
-		status.Receipt = ending.AsReceipt()
+		if status.Receipt = ending.AsReceipt(); err != nil && ctx.Err() != nil {
+			return fmt.Errorf("no ending yet, and it may still settle (%w)", ctx.Err())
+		}
 	} else {
 		status, err = c.Status(ctx, signer, ref)
 	}
@@ -81,7 +89,10 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 		return err
 	}
 	if status.Receipt != nil {
-		return errors.Join(printReceipt(output, status.Receipt, q.json), saveJSON(q.receipt, status.Receipt))
+		if r := status.Receipt; q.wait && r.Outcome.Refused() {
+			err = fmt.Errorf("refused: %v%s", r.Outcome, settledPart(r))
+		}
+		return errors.Join(printReceipt(output, status.Receipt, q.json), saveJSON(q.receipt, status.Receipt), err)
 	}
 	stage := inWords(status.Stage, "STAGE_")
 	if q.json {

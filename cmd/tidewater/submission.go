@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 )
 
 // submission is the flags of every command that builds an instruction from its command line.
@@ -75,6 +76,12 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	if err := s.check(in, signers); err != nil {
 		return err
 	}
+	if lines := []bulk.Line{{Instruction: in, Leeway: s.leeway}}; isPostponedSide(lines[0]) {
+		err := s.desk.run(command, func(ctx context.Context, c *client.Client) error { return meetEarlierSides(ctx, c, signers[0], lines) })
+		if in = lines[0].Instruction; err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
 	if s.draft == "" && !s.signOnly {
 		return s.send(command, in, signers...)
 	}
@@ -130,6 +137,8 @@ func (s *submission) reserve(command *cobra.Command, in *instruction.Instruction
 	err := s.ifOnline(command, func(ctx context.Context, c *client.Client) error { return c.Reserve(ctx, signers[sender], in) })
 	if err != nil {
 		command.PrintErrf("warning: the ref may not be reserved (%s). If the draft is then turned away with CHECK_HISTORY, draft it again under the same ref.\n", printable(err.Error()))
+	} else if signers[sender].Member != in.Sender() && in.Checked == 0 {
+		command.PrintErrf("note: only member %d can check its own ref. Unless its refs rise, it must write this draft itself, or the draft is turned away with CHECK_HISTORY.\n", in.Sender())
 	}
 }
 

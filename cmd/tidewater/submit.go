@@ -31,7 +31,8 @@ verify each receipt.
 The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
   ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
 The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL, VOID,
-MODIFY, PAY, ISSUE, REDEEM, FUND, WITHDRAW, and the others of docs/specification/ledger.md.
+MODIFY, PAY, ISSUE, REDEEM, FUND, WITHDRAW, OPEN, PLEDGE, END_PLEDGE, COUPON, REPAY, SHARE_CASH,
+ASK_WITHDRAWAL and SWEEP. The others have only commands of their own.
 A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client,
   with,after,link_colleague,closing_date,closing_due,closing_amount,no_claims
@@ -66,7 +67,9 @@ type fileSubmission struct {
 	dryRun   bool
 	options  bulk.Options
 
-	tally tally
+	// signer has the first key.
+	signer instruction.Signer
+	tally  tally
 	// If receipts are kept, they go into either allReceipts or folder.
 	allReceipts *receiptfile.Writer
 	folder      *receiptfile.Folder
@@ -74,7 +77,9 @@ type fileSubmission struct {
 
 type tally struct {
 	fileTotals
-	Settled  int           `json:"settled"`
+	Settled int `json:"settled"`
+	// Partly counts the lines that have ended after a part, or a repo's opening leg, had settled.
+	Partly   int           `json:"partly_settled"`
 	Open     int           `json:"open"`
 	Refused  int           `json:"refused"`
 	Rejected int           `json:"rejected"`
@@ -90,6 +95,12 @@ type lineOutcome struct {
 	Outcome string `json:"outcome"`
 	Step    string `json:"step,omitempty"`
 	Height  uint64 `json:"height,omitempty"`
+	// SettledQuantity and SettledAmount are the parts that have settled of a line that has not in full. If RepoOpened, its
+	// opening leg has, and they are of its closing leg.
+	SettledQuantity uint64 `json:"settled_quantity,string,omitempty"`
+	SettledAmount   uint64 `json:"settled_amount,string,omitempty"`
+	RepoOpened      bool   `json:"repo_opened,omitempty"`
+	part            string
 	// Reason is the code for why relays would not take a line whose outcome is unknown.
 	Reason string `json:"reason,omitempty"`
 	// FirstOutcome is that of the other instruction that has used the line's ref.
@@ -125,6 +136,9 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if err := c.Ready(ctx); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
+		if err := meetEarlierSides(ctx, c, f.signer, lines); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
 		err := bulk.Send(command.Context(), c, lines, f.options, f.note)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
@@ -141,6 +155,7 @@ func (t *tally) shortfall() error {
 		fate  string
 	}{
 		{t.Refused - t.reused, "did not settle"},
+		{t.Partly, "settled only in part: instruct only the rest anew"},
 		{t.reused, "have a ref that other terms have used: see what became of those before you instruct anew"},
 		{t.Rejected, "were rejected"},
 		{t.Unknown, "are undecided, and may have settled: run the same command again to finish"},
@@ -157,6 +172,7 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 	if err != nil {
 		return nil, err
 	}
+	f.signer = signers[0]
 	network, err := f.loadGenesis()
 	if err != nil {
 		return nil, err
@@ -201,12 +217,17 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 func (t *tally) noteReceipt(line *lineOutcome, r *receipt.Receipt) {
 	line.Outcome, line.Height = r.Outcome.String(), r.Height
 	t.Unknown--
+	if line.part = settledPart(r); line.part != "" {
+		line.SettledQuantity, line.SettledAmount, line.RepoOpened = r.Progress.Total.Quantity, r.Progress.Total.Amount, r.Progress.Closing
+	}
 	switch {
-	case r.Outcome == instruction.Settled:
+	case r.Outcome == instruction.Settled || r.Instruction.Kind == instruction.Void && r.Outcome.Ended():
 		t.Settled++
 	case !r.Outcome.Ended():
 		line.Outcome, line.Step = "open", line.Outcome
 		t.Open++
+	case line.part != "":
+		t.Partly++
 	default:
 		t.Refused++
 	}
@@ -239,9 +260,13 @@ func (f *fileSubmission) print(command *cobra.Command) error {
 		if line.Error != "" {
 			fmt.Fprintf(output, "line %d (%s): %s: %s\n", line.Line, printable(line.Ref), line.Outcome, printable(line.Error))
 		} else if line.Height > 0 && line.Outcome != instruction.Settled.String() {
-			fmt.Fprintf(output, "line %d (%s): %s\n", line.Line, printable(line.Ref), cmp.Or(line.Step, line.Outcome))
+			fmt.Fprintf(output, "line %d (%s): %s%s\n", line.Line, printable(line.Ref), cmp.Or(line.Step, line.Outcome), line.part)
 		}
 	}
-	_, err := fmt.Fprintf(output, "%d settled, %d open, %d refused, %d rejected, %d unknown\n", t.Settled, t.Open, t.Refused, t.Rejected, t.Unknown)
+	summary := fmt.Sprintf("%d settled, %d open, %d refused, %d rejected, %d unknown", t.Settled, t.Open, t.Refused, t.Rejected, t.Unknown)
+	if t.Partly > 0 {
+		summary += fmt.Sprintf(", %d partly settled", t.Partly)
+	}
+	_, err := fmt.Fprintln(output, summary)
 	return err
 }

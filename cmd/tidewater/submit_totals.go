@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/totals"
@@ -14,19 +15,25 @@ type fileTotals struct {
 	Instructions int           `json:"instructions"`
 	Totals       totals.Totals `json:"totals"`
 	Closing      totals.Totals `json:"closing_amounts,omitempty"`
+	// Unsummed counts the payouts and sweeps, whose figures are a rate or what stays, and not what moves.
+	Unsummed int `json:"not_in_totals,omitempty"`
 }
 
 func totalsOf(lines []bulk.Line) fileTotals {
-	sums, closing := totals.Totals{}, totals.Totals{}
+	sums, closing, unsummed := totals.Totals{}, totals.Totals{}, 0
 	for i := range lines {
 		in := &lines[i].Instruction
+		if in.Kind.IsPayout() || in.Kind == instruction.Sweep {
+			unsummed++
+			continue
+		}
 		sums.Add(in.ISIN, in.Quantity)
 		sums.Add(in.Currency, in.Amount)
 		if amount := in.Schedule.Repo.Amount; amount > 0 {
 			closing.Add(in.Currency, amount)
 		}
 	}
-	return fileTotals{len(lines), sums, closing}
+	return fileTotals{len(lines), sums, closing, unsummed}
 }
 
 func (t fileTotals) print(output io.Writer, asJSON bool) error {
@@ -36,6 +43,9 @@ func (t fileTotals) print(output io.Writer, asJSON bool) error {
 	_, err := fmt.Fprintf(output, "The totals of %d lines:\n%v", t.Instructions, t.Totals)
 	if err == nil && len(t.Closing) > 0 {
 		_, err = fmt.Fprintf(output, "The repos among them close for:\n%v", t.Closing)
+	}
+	if err == nil && t.Unsummed > 0 {
+		_, err = fmt.Fprintf(output, "They leave out %d payouts and sweeps, since what those move depends on what is held.\n", t.Unsummed)
 	}
 	return err
 }

@@ -75,6 +75,9 @@ func describeTrades(open client.OpenTrades, misses []*nearmiss.Miss) map[string]
 	trades := []map[string]string{}
 	for i, t := range open.Trades {
 		standing := []receipt.Field{{Name: "step", Value: t.Step.String()}, {Name: "lapses", Value: formatTime(t.Lapse)}}
+		if t.SellersAmount > 0 {
+			standing = append(standing, receipt.Field{Name: "sellers_amount", Value: fmt.Sprint(t.SellersAmount)})
+		}
 		if miss := misses[i]; miss != nil {
 			standing = append(standing, receipt.Field{Name: "nearest", Value: miss.Ref}, receipt.Field{Name: "differs", Value: miss.Terms()})
 		}
@@ -90,7 +93,7 @@ func printTrades(output io.Writer, calendar genesis.Calendar, member uint64, ope
 		if i == 0 {
 			fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\tlapses")
 		}
-		leg := statement.AsLeg(&receipt.Receipt{Instruction: t.Instruction, Progress: t.Progress})
+		leg := statement.AsItSettles(receipt.OpenInstruction{Instruction: t.Instruction, Progress: t.Progress, SellersAmount: t.SellersAmount})
 		t.Instruction, t.Progress = leg.Instruction, leg.Progress
 		in, quantity, amount, lapses := t.Instruction, "", "", formatTime(t.Lapse)
 		if t.Lapse >= instruction.MaxTime {
@@ -101,6 +104,9 @@ func printTrades(output io.Writer, calendar genesis.Calendar, member uint64, ope
 		}
 		if in.Amount > 0 {
 			amount = instruction.FormatAmount(in.Currency, in.Amount)
+		}
+		if in.Kind.IsPayout() {
+			quantity, amount = "", amount+" per "+quantity
 		}
 		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(calendar, member, t), printable(in.Ref),
 			accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, lapses)
@@ -123,20 +129,16 @@ func accountIfAny(account instruction.Account) string {
 // awaited says what a trade waits for, and from whom. A repo comes as its present leg.
 func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text string) {
 	in := &t.Instruction
-	who := func(sides instruction.Sides) string {
-		named := in.To.Member
-		if sides == instruction.FromSide {
-			named = in.From.Member
-		}
+	name := func(members []uint64) string {
 		switch {
-		case sides == instruction.BothSides:
+		case len(members) != 1:
 			return "both"
-		case named == member:
+		case members[0] == member:
 			return "you"
 		}
-		return fmt.Sprint("member ", named)
+		return fmt.Sprint("member ", members[0])
 	}
-	seller, buyer, due := instruction.FromSide, instruction.ToSide, max(in.Schedule.Due, in.Record)
+	who, due := name(statement.Awaited(receipt.OpenInstruction{Instruction: *in, Step: t.Step, Progress: t.Progress})), max(in.Schedule.Due, in.Record)
 	switch {
 	case t.Step == instruction.AwaitingApproval:
 		text = fmt.Sprint("approval of this ", in.Kind)
@@ -146,9 +148,9 @@ func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text
 	case t.Step == instruction.AwaitingTurn:
 		text = fmt.Sprint("the settlement clock to reach this ", in.Kind)
 	case t.Step == instruction.Unmatched && in.Kind.Receives():
-		text = who(instruction.FromSide) + " to deliver"
+		text = who + " to deliver"
 	case t.Step == instruction.Unmatched:
-		text = who(instruction.ToSide) + " to receive"
+		text = who + " to receive"
 	case t.Step == instruction.AwaitingDate:
 		text = formatTime(due)
 		if due < time.Now().UnixMilli() {
@@ -157,9 +159,9 @@ func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text
 			text = calendar.DateAt(due).String()
 		}
 	case t.Step == instruction.OnHold:
-		text = who(t.Progress.Held) + " to release"
+		text = who + " to release"
 	case t.Step == instruction.AwaitingSecurities:
-		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who(seller))
+		text = fmt.Sprintf("%d securities from %s", in.Quantity-t.Progress.Total.Quantity, who)
 	case t.Step == instruction.AwaitingLink && in.Kind == instruction.Claim:
 		text = "the payout, to pass it on for " + printable(in.Target)
 	case t.Step == instruction.AwaitingLink:
@@ -170,16 +172,14 @@ func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text
 		text = fmt.Sprintf("the next business day (%v)", t.Step)
 	case t.Step == instruction.Paying:
 		text = "the last holder to be paid"
-	case in.Quantity == 0 || in.Kind.IsPayout() || in.Kind == instruction.Claim:
-		text = "cash from " + who(instruction.FromSide)
 	default:
-		text = "cash from " + who(buyer)
+		text = "cash from " + who
 	}
 	if t.Progress.Closing {
 		text += " (to close the repo)"
 	}
 	if t.Progress.Cancelling != 0 {
-		text += ", or " + who(instruction.BothSides&^t.Progress.Cancelling) + " to cancel too"
+		text += ", or " + name(statement.Acting(in, instruction.BothSides&^t.Progress.Cancelling)) + " to cancel too"
 	}
 	return text
 }

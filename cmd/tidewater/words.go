@@ -45,3 +45,21 @@ func nameCounterparties(output io.Writer, file *genesis.File, member uint64, ope
 		}
 	}
 }
+
+// settledPart is what to add to an outcome's name if the trade has not settled, but assets have moved under it.
+func settledPart(r *receipt.Receipt) (text string) {
+	in, total := &r.Instruction, r.Progress.Total
+	if !in.Kind.IsTrade() || r.Outcome == instruction.Settled || r.Outcome == instruction.RepoOpened {
+		return ""
+	}
+	if r.Progress.Closing {
+		text = " (the closing leg, since the repo has opened)"
+	}
+	if total.Quantity > 0 {
+		text += fmt.Sprintf("; a part has settled: %d of %d", total.Quantity, in.Quantity)
+		if total.Amount > 0 {
+			text += fmt.Sprintf(", for %s %s", in.Currency, instruction.FormatAmount(in.Currency, total.Amount))
+		}
+	}
+	return text
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
@@ -21,6 +22,10 @@ func (s *Snapshot) AppendBooks(out []byte, id uint64) []byte {
 	out, s.list = wire.AppendBytes(out, list), list
 
 	var leaf []byte
+	add := func(open *OpenTrade, body []byte) {
+		leaf = open.Progress.Append(instruction.AppendLeaf(leaf[:0], body, open.Step, instruction.Salt{}))
+		out = wire.AppendBytes(doubled(out), leaf)
+	}
 	var listed []OpenTrade
 	for start := new(bookmark); start != nil; { // A busy member's whole list would take 100 MB.
 		listed, start = s.at.listOpen(listed, Listing{Member: id, Limit: 128}, *start)
@@ -29,8 +34,10 @@ func (s *Snapshot) AppendBooks(out []byte, id uint64) []byte {
 		}
 		for i := range listed {
 			open := &listed[i]
-			leaf = open.Progress.Append(instruction.AppendLeaf(leaf[:0], open.Body, open.Step, instruction.Salt{}))
-			out = wire.AppendBytes(doubled(out), leaf)
+			if open.SellersBody != nil && instruction.SenderOf(open.SellersBody) != id && s.at.amendments.Epoch.Version > genesis.OldestVersion {
+				add(open, open.SellersBody)
+			}
+			add(open, open.Body)
 		}
 	}
 	return out

@@ -8,8 +8,8 @@
 
 **Fix.** The code that counts the days asks for the calendar, waits until `--timeout`, and fails without it.
 
-Still open: two sides that say `T+1`, one before and one after that day is made a holiday, sign different dates and don't match.
+Two sides that said `T+1`, one before and one after that day was made a holiday, signed different dates and didn't match. The later command now signs the waiting side's date, if that falls due on the same day. If the new holiday lies before the first side's date, the two really differ, and `trades` shows a near miss.
 
 **Cost.** A machine without the network must give the date itself.
 
-**Test.** `TestBusinessDaysAreCountedOnlyWithTheNetworksHolidays`.
+**Test.** `TestBusinessDaysAreCountedOnlyWithTheNetworksHolidays`, `TestEqualSidesMatchThoughTheirDayBecomesAHolidayBetweenThem`.

@@ -6,6 +6,10 @@ const keycache = "client/internal/keycache"
 
 // deskMutants each weaken one of the rules by which a desk uses a ref once, and gets its first answer.
 var deskMutants = []mutant{
+	{"desk: a buyer is shown its own amount", "internal/desk/statement/leg.go",
+		`cmp.Or(open.SellersAmount, `, `cmp.Or(0, `, []string{"internal/desk/statement"}},
+	{"desk: a receipt replaces a key", "cmd/tidewater/save.go",
+		`kindOfFile(file) != kind`, `kindOfFile(file) != kind && false`, []string{"cmd/tidewater"}},
 	{"desk: a limited user's first step passes for its newest", "client/inquiry.go",
 		`cmp.Or(s.scan(ctx, all, start, true), err)`, `nil`, []string{client}},
 	{"desk: a relay owes for good what a tail has taken over", "client/awaiting.go",

@@ -26,6 +26,7 @@ const maxFaults = 100
 type Line struct {
 	Number      int
 	Instruction instruction.Instruction
+	Leeway      drafts.Leeway
 	signers     []instruction.Signer
 }
 
@@ -122,6 +123,7 @@ func (r *reading) add(number int, fields map[string]string) error {
 	if ref := fields["ref"]; rounded.MatchString(ref) {
 		return fmt.Errorf("ref: %q is a number that a spreadsheet has rounded; import the column as text", ref)
 	}
+	leeway := drafts.LeewayOf(fields, r.calendar.Calendar)
 	if err := cmp.Or(drafts.ToMinorUnits(fields, fields["currency"]), drafts.ResolveDates(fields, r.calendar)); err != nil {
 		return err
 	}
@@ -130,7 +132,8 @@ func (r *reading) add(number int, fields map[string]string) error {
 	if err != nil {
 		return err
 	}
-	if in.Kind.ByOperators() || in.Kind == instruction.ReplaceKey || in.Kind >= instruction.Amend {
+	if isAboutCash := in.Kind == instruction.ShareCash || in.Kind == instruction.AskWithdrawal; !isAboutCash &&
+		(in.Kind.ByOperators() || in.Kind == instruction.ReplaceKey || in.Kind >= instruction.Amend) {
 		return fmt.Errorf("kind: a %v has a command of its own", in.Kind)
 	}
 	if earlier, used := r.refs[name{in.Sender(), in.Ref}]; used {
@@ -138,7 +141,7 @@ func (r *reading) add(number int, fields map[string]string) error {
 	}
 	r.refs[name{in.Sender(), in.Ref}] = number
 	signers, err := r.signersOf(&in)
-	r.lines = append(r.lines, Line{number, in, signers})
+	r.lines = append(r.lines, Line{Number: number, Instruction: in, Leeway: leeway, signers: signers})
 	return err
 }
 

@@ -63,7 +63,10 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 		for ; sent < min(answered+window, len(lines)); sent++ {
 			index, in := sent, lines[sent].Instruction
 			in.Expiry = time.Now().Add(options.Life).UnixMilli()
-			done := func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }
+			done := func(r *receipt.Receipt, err error) {
+				r, err = lines[index].Leeway.FirstAnswer(new(lines[index].Instruction), r, err)
+				answers <- Answer{index, r, err}
+			}
 			if err := c.SubmitForFirst(ctx, &in, done, sign(lines[index].signers...)); err != nil {
 				return err
 			}

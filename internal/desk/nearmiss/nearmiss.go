@@ -103,6 +103,20 @@ func (x *Index) Nearest(in *instruction.Instruction) (nearest *Miss) {
 	return nearest
 }
 
+// Take looks for another side that an instruction would match once adapt has changed it. It makes that change, and forgets
+// that side.
+func (x *Index) Take(in *instruction.Instruction, adapt func(other *instruction.Instruction) instruction.Instruction) {
+	for _, k := range keysOf(in, !in.Kind.Receives()) {
+		for _, other := range x.sides[k] {
+			if adapted := adapt(other); len(x.differences(&adapted, other)) == 0 {
+				*in = adapted
+				x.Remove(other)
+				return
+			}
+		}
+	}
+}
+
 func (m *Miss) isNearerThan(other *Miss) bool {
 	return other == nil || len(m.Differs) < len(other.Differs) || len(m.Differs) == len(other.Differs) && m.Ref < other.Ref
 }

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -92,7 +93,7 @@ func (w *Writer) note(name [sha256.Size]byte, length int) {
 }
 
 // nameOf returns a hash that identifies the receipt on a line, and whether the line is a receipt at all. The hash
-// leaves out the finality proof, since two nodes may prove one block with different signers.
+// leaves out the proofs, since one outcome has many: by other signers, and by history after a change of the table.
 func nameOf(line []byte) (name [sha256.Size]byte, isReceipt bool) {
 	var fields struct {
 		Height    string `json:"height"`
@@ -101,11 +102,12 @@ func nameOf(line []byte) (name [sha256.Size]byte, isReceipt bool) {
 	if json.Unmarshal(line, &fields) != nil || fields.Inclusion == "" {
 		return name, false
 	}
-	return nameBy(fields.Height, fields.Inclusion), true
+	inclusion, _ := hex.DecodeString(fields.Inclusion) // A damaged one gets a name that no receipt has.
+	return nameBy(fields.Height, receipt.UnverifiedLeafHash(inclusion)), true
 }
 
-func nameBy(height, inclusion string) [sha256.Size]byte {
-	return sha256.Sum256([]byte(height + " " + inclusion))
+func nameBy(height string, leaf genesis.Hash) [sha256.Size]byte {
+	return sha256.Sum256(append(leaf[:], height...))
 }
 
 // Add writes a receipt, unless the file has it.
@@ -114,8 +116,7 @@ func (w *Writer) Add(r *receipt.Receipt) error {
 	if err != nil {
 		return err
 	}
-	_, inclusion := r.Parts()
-	name := nameBy(strconv.FormatUint(r.Height, 10), hex.EncodeToString(inclusion))
+	name := nameBy(strconv.FormatUint(r.Height, 10), r.LeafHash())
 	return locked(w.file, func() error {
 		if err := w.readOn(); err != nil || w.held[name] {
 			return err

@@ -47,7 +47,7 @@ func (t *Table) write(first []string, terms *Terms) {
 	clear(t.row)
 	if rest := t.row[copy(t.row, first):]; terms != nil {
 		amount := ""
-		if terms.Currency != "" {
+		if terms.Currency != "" && terms.Rate == nil {
 			amount = instruction.FormatAmount(terms.Currency, terms.Amount)
 		}
 		copy(rest, []string{terms.Direction, terms.ISIN, terms.Currency, amount, formatDate(terms.TradeDate), formatDate(terms.SettlementDate),
@@ -67,7 +67,7 @@ func (t *Table) AddMovement(entry string, m *Movement) {
 	if w := &t.when; m.Time != w.time || m.Date != w.date {
 		w.time, w.date, w.timeText, w.dateText = m.Time, m.Date, formatTime(m.Time), formatDate(m.Date)
 	}
-	t.write([]string{entry, decimal(m.Height), m.Account, m.Asset, m.signedAmount(), m.Kind, harmless(m.Ref), decimal(m.Counterparty),
+	t.write([]string{entry, decimal(m.Height), harmless(m.Account), m.Asset, m.signedAmount(), m.Kind, harmless(m.Ref), decimal(m.Counterparty),
 		t.when.timeText, decimal(m.Sender), "", m.ID.String(), t.when.dateText, ""}, &m.Terms)
 }
 
@@ -104,13 +104,17 @@ func writeMovements(output io.Writer, all []Movement) error {
 
 func (t *Table) addPositions(entry string, height uint64, all []receipt.Position) {
 	for _, p := range all {
-		t.write([]string{entry, decimal(height), p.Account, p.Asset, instruction.FormatAmount(p.Asset, p.Quantity)}, nil)
+		t.write([]string{entry, decimal(height), harmless(p.Account), p.Asset, instruction.FormatAmount(p.Asset, p.Quantity)}, nil)
 	}
 }
 
 func (t *Table) addUnsettled(entry string, all []Unsettled) {
 	for _, u := range all {
-		t.write([]string{entry, decimal(u.Height), harmless(u.Account), u.Asset, instruction.FormatAmount(u.Asset, u.Quantity), u.Kind, harmless(u.Ref),
+		quantity := instruction.FormatAmount(u.Asset, u.Quantity)
+		if u.Rate != nil {
+			quantity = ""
+		}
+		t.write([]string{entry, decimal(u.Height), harmless(u.Account), u.Asset, quantity, u.Kind, harmless(u.Ref),
 			decimal(u.Counterparty), formatTime(u.Time), decimal(u.Sender), u.Reason, "", "", u.AtFault}, &u.Terms)
 	}
 }

@@ -30,11 +30,11 @@ type past struct {
 	client *client.Client
 }
 
-func newPast(t testing.TB) *past {
+func newPast(t testing.TB, adjustments ...func(*genesis.File)) *past {
 	began := time.Now().UTC().Truncate(day).Add(-30 * day)
-	return &past{t: t, began: began, Chain: apitest.StartWithArchives(t, 1, 1, func(file *genesis.File) {
+	return &past{t: t, began: began, Chain: apitest.StartWithArchives(t, 1, 1, append(adjustments, func(file *genesis.File) {
 		file.Time, file.Parameters.CheckpointInterval = uint64(began.UnixMilli()), 8
-	})}
+	})...)}
 }
 
 // stepAt makes so many blocks, dated so long after the chain began.
@@ -222,7 +222,7 @@ func TestAPeriodThatHasNotEndedCannotPassForClosed(t *testing.T) {
 		t.Fatalf("it is not provisional: %v", err)
 	}
 	s.Period.LastHeight = 0
-	if _, err := s.proof.draw(p.client.Verifier(), s.Member, s.Period); err == nil {
+	if _, err := s.proof.draw(p.client.Verifier(), s.Member, s.Period, false); err == nil {
 		t.Error("its pages prove the whole period")
 	}
 }
@@ -281,7 +281,7 @@ func TestTrueProofsProveNoPeriodThatMixesDatesAndHeights(t *testing.T) {
 		"a day up to an earlier height": {From: p.began.Add(2 * day), LastHeight: 1},
 		"a part of a millisecond":       {From: p.began.Add(time.Microsecond), Until: p.began.Add(day)},
 	} {
-		if _, err := whole.proof.draw(p.client.Verifier(), 1, period); err == nil {
+		if _, err := whole.proof.draw(p.client.Verifier(), 1, period, false); err == nil {
 			t.Errorf("%s is proven", name)
 		}
 	}

@@ -1,6 +1,9 @@
 package statement
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -26,4 +29,56 @@ func WithSidesSwapped(p instruction.Progress) instruction.Progress {
 	swap := func(s instruction.Sides) instruction.Sides { return s>>1 | s&instruction.FromSide<<1 }
 	p.Held, p.Cancelling = swap(p.Held), swap(p.Cancelling)
 	return p
+}
+
+// AsItSettles returns an open instruction as its present leg, and with the amount that settles.
+func AsItSettles(open receipt.OpenInstruction) receipt.OpenInstruction {
+	open.Instruction.Amount = cmp.Or(open.SellersAmount, open.Instruction.Amount)
+	leg := AsLeg(&receipt.Receipt{Instruction: open.Instruction, Progress: open.Progress})
+	return receipt.OpenInstruction{Instruction: leg.Instruction, Step: open.Step, Progress: leg.Progress}
+}
+
+// Awaited returns the members that lack something, hold a trade, or have yet to send their side. It takes what
+// AsItSettles gives.
+func Awaited(open receipt.OpenInstruction) []uint64 {
+	sides, areHolders := awaitedSides(open)
+	if areHolders {
+		return Acting(&open.Instruction, sides)
+	}
+	return pick(sides, open.Instruction.From.Member, open.Instruction.To.Member)
+}
+
+// Acting returns the members that a Progress means by some sides. Those of a pledge go by its sender, and not its accounts.
+func Acting(in *instruction.Instruction, sides instruction.Sides) []uint64 {
+	if in.Kind == instruction.Pledge || in.Kind == instruction.EndPledge {
+		return pick(sides, in.Sender(), otherInPledge(in, in.Sender()))
+	}
+	return pick(sides, in.From.Member, in.To.Member)
+}
+
+func pick(sides instruction.Sides, from, to uint64) (members []uint64) {
+	if sides&instruction.FromSide != 0 {
+		members = append(members, from)
+	}
+	if sides&instruction.ToSide != 0 {
+		members = append(members, to)
+	}
+	return slices.Compact(members)
+}
+
+func awaitedSides(open receipt.OpenInstruction) (_ instruction.Sides, areHolders bool) {
+	switch in := &open.Instruction; open.Step {
+	case instruction.Unmatched:
+		return instruction.BothSides ^ sideOf(in, in.Sender()), false
+	case instruction.OnHold, instruction.Failing:
+		return open.Progress.Held, true
+	case instruction.AwaitingSecurities, instruction.ShortOfSecurities, instruction.FailingForSecurities:
+		return instruction.FromSide, false
+	case instruction.AwaitingCash, instruction.ShortOfCash, instruction.FailingForCash:
+		if movesOnlyCash(in) {
+			return instruction.FromSide, false
+		}
+		return instruction.ToSide, false
+	}
+	return 0, false
 }

@@ -89,17 +89,22 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 	if chain := verifier.History().First().ID; file.ChainID != chain {
 		return nil, fmt.Errorf("chain_id: the statement is from another chain than %v", chain)
 	}
-	s, err := file.Proof.draw(verifier, file.Member, file.Period)
-	if err != nil {
-		return nil, err
+	var s *AccountStatement
+	for _, asAtFirst := range []bool{false, true} {
+		var err error
+		s, err = file.Proof.draw(verifier, file.Member, file.Period, asAtFirst)
+		if err != nil {
+			return nil, err
+		}
+		if proven, err := s.MarshalProven(); err == nil && strictjson.Same(data, proven) {
+			s.HasOldFaults = asAtFirst
+			return s, nil
+		}
 	}
-	if proven, err := s.MarshalProven(); err != nil || !strictjson.Same(data, proven) {
-		return nil, fmt.Errorf("the file says other things than its proof, which is of member %d", s.Member)
-	}
-	return s, nil
+	return nil, fmt.Errorf("the file says other things than its proof, which is of member %d", s.Member)
 }
 
-func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period) (*AccountStatement, error) {
+func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period, asAtFirst bool) (*AccountStatement, error) {
 	if err := period.check(); err != nil {
 		return nil, fmt.Errorf("period: %w", err)
 	}
@@ -108,6 +113,9 @@ func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period) (
 		return nil, err
 	}
 	t := newTally(verifier.Genesis().Calendar(), period, books)
+	if asAtFirst {
+		t.describe = unsettledAsAtFirst
+	}
 	for _, saved := range p.Pages {
 		page, err := verifier.OpenFeed(saved.Finality, saved.Page, t.next, receipt.Outcomes)
 		if err != nil {

@@ -34,6 +34,8 @@ type AccountStatement struct {
 	WaitingHeight uint64      `json:"waiting_height"`
 	// Open has the instructions behind Waiting, in the same order.
 	Open []receipt.OpenInstruction `json:"-"`
+	// HasOldFaults says that an earlier program drew up a file, and got a row of Failed or Waiting wrong.
+	HasOldFaults bool `json:"-"`
 
 	proof proof
 }

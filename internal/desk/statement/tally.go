@@ -30,6 +30,9 @@ type tally struct {
 	// heightBefore is that of the last outcome that came before any of the period's.
 	heightBefore uint64
 	hasStarted   bool
+	// previous is the last outcome, which may be the seller's side of the next.
+	previous receipt.OpenInstruction
+	describe func(open receipt.OpenInstruction, member uint64, _ genesis.Calendar) Unsettled
 }
 
 type instructionName struct {
@@ -44,7 +47,7 @@ type openSince struct {
 }
 
 func newTally(calendar genesis.Calendar, period Period, books *receipt.Books) *tally {
-	t := &tally{calendar: calendar, bounds: period.bounds(), books: books, opening: positions{}, open: map[instructionName]openSince{}}
+	t := &tally{calendar: calendar, bounds: period.bounds(), books: books, opening: positions{}, open: map[instructionName]openSince{}, describe: unsettled}
 	t.statement = &AccountStatement{Member: books.Member, Period: period, Movements: []Movement{}, Supply: []Movement{}, Failed: []Unsettled{}, Waiting: []Unsettled{}}
 	t.statement.proof.setBooks(books)
 	for _, p := range books.Positions {
@@ -82,6 +85,9 @@ func (t *tally) note(o receipt.FeedOutcome) {
 	s := t.statement
 	inBooks, early, late := o.Number < t.books.Outcomes, t.startAfter(o.Height, o.AsOf()), t.endBefore(o.Height, o.AsOf())
 	moved, supplied := Describe(o, s.Member, t.calendar)
+	present := receipt.OpenInstruction{Instruction: o.Instruction, Step: o.Outcome, Progress: o.Progress}
+	present.TakeSellersAmount(&t.previous)
+	t.previous = present
 	if inBooks && !early {
 		t.opening.move(moved, -1)
 	} else if !inBooks && early {
@@ -91,7 +97,7 @@ func (t *tally) note(o receipt.FeedOutcome) {
 		return
 	}
 	if s.ToHeight = o.Height; !inBooks || t.areBooksLater() {
-		t.follow(o)
+		t.follow(o, present.SellersAmount)
 	}
 	if t.hasStarted = t.hasStarted || !early; !t.hasStarted {
 		t.heightBefore = o.Height
@@ -104,7 +110,7 @@ func (t *tally) note(o receipt.FeedOutcome) {
 	}
 	s.Movements, s.Supply, t.heightBefore = append(s.Movements, moved...), append(s.Supply, supplied...), min(t.heightBefore, o.Height-1)
 	if in := &o.Instruction; o.Outcome.Refused() && !isOthersSide(in, s.Member) && in.Kind != instruction.Void {
-		failed := unsettled(receipt.OpenInstruction{Instruction: *in, Step: o.Outcome, Progress: o.Progress}, s.Member, t.calendar)
+		failed := t.describe(present, s.Member, t.calendar)
 		failed.Height, failed.Time = o.Height, timeAt(o.AsOf())
 		s.Failed = append(s.Failed, failed)
 	}
@@ -117,7 +123,7 @@ func isOthersSide(in *instruction.Instruction, member uint64) bool {
 }
 
 // follow keeps the open instructions as the ledger would list them.
-func (t *tally) follow(o receipt.FeedOutcome) {
+func (t *tally) follow(o receipt.FeedOutcome, sellersAmount uint64) {
 	in := &o.Instruction
 	if in.Kind.IsProceeds() { // Proceeds have the name of their payout.
 		return
@@ -127,6 +133,7 @@ func (t *tally) follow(o receipt.FeedOutcome) {
 	if !wasOpen {
 		open.order = uint64(len(t.books.Open)) + o.Number
 	}
+	open.SellersAmount = cmp.Or(sellersAmount, open.SellersAmount)
 	switch open.Instruction, open.Progress = *in, o.Progress; o.Outcome {
 	case instruction.CancellationRequested: // It waits for the same reason as before.
 	case instruction.RepoOpened:
@@ -166,10 +173,8 @@ func (t *tally) finish() (_ *AccountStatement, err error) {
 	s.FromHeight, s.ToHeight = cmp.Or(s.Period.FirstHeight, t.heightBefore+1), cmp.Or(s.Period.LastHeight, s.ToHeight)
 	s.WaitingHeight, s.Provisional = s.ToHeight, s.Period.isProvisional()
 	for _, open := range slices.SortedFunc(maps.Values(t.open), func(a, b openSince) int { return cmp.Compare(a.order, b.order) }) {
-		waiting := unsettled(open.OpenInstruction, s.Member, t.calendar)
-		if waiting.Height = s.ToHeight; open.Instruction.Schedule.GiveUp != 0 {
-			waiting.Time = timeAt(uint64(open.Instruction.Schedule.GiveUp))
-		}
+		waiting := t.describe(open.OpenInstruction, s.Member, t.calendar)
+		waiting.Height = s.ToHeight
 		s.Open, s.Waiting = append(s.Open, open.OpenInstruction), append(s.Waiting, waiting)
 	}
 	if s.Opening, err = t.opening.list(); err != nil {

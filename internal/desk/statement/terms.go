@@ -15,6 +15,8 @@ type Terms struct {
 	// Amount is the cash that a movement's outcome moved, or that an unsettled instruction has yet to.
 	Currency string `json:"currency,omitempty"`
 	Amount   uint64 `json:"amount,string,omitempty"`
+	// Rate takes the place of the amount for a payout that has not been paid. Its sum depends on what is held.
+	Rate *Rate `json:"rate,omitempty"`
 
 	TradeDate      instruction.Date `json:"trade_date,omitzero"`
 	SettlementDate instruction.Date `json:"settlement_date,omitzero"`
@@ -23,6 +25,12 @@ type Terms struct {
 	Client              string `json:"client,omitempty"`
 	CounterpartyAccount string `json:"counterparty_account,omitempty"`
 	CounterpartyClient  string `json:"counterparty_client,omitempty"`
+}
+
+// A Rate is so many minor units for so many bonds.
+type Rate struct {
+	Amount uint64 `json:"amount,string"`
+	Per    uint64 `json:"per,string"`
 }
 
 // termsOf leaves the settlement date to setDate, since that takes a calendar. side may be neither.

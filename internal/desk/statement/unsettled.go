@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -34,8 +35,7 @@ type Unsettled struct {
 func unsettled(open receipt.OpenInstruction, member uint64, calendar genesis.Calendar) Unsettled {
 	sender := open.Instruction.Sender()
 	u := Unsettled{Kind: open.Instruction.Kind.String(), Ref: open.Instruction.Ref, Reason: open.Step.String(), Counterparty: sender}
-	leg := AsLeg(&receipt.Receipt{Instruction: open.Instruction, Progress: open.Progress})
-	open.Instruction, open.Progress = leg.Instruction, leg.Progress
+	open = AsItSettles(open)
 	in, settled := &open.Instruction, open.Progress.Total
 	if in.Kind == instruction.Sweep { // Its amount is what stays.
 		in.Amount = 0
@@ -53,8 +53,21 @@ func unsettled(open receipt.OpenInstruction, member uint64, calendar genesis.Cal
 	if in.Kind.HasFrom() && in.Kind.HasTo() {
 		u.Counterparty = other.Member
 	}
-	u.AtFault = map[instruction.Sides]string{side: "us", instruction.BothSides ^ side: "counterparty", instruction.BothSides: "both", 0: ""}[atFault(open)]
-	u.Terms = termsOf(in, side, in.Amount-min(settled.Amount, in.Amount)) // The seller's amount may be the larger.
+	switch awaited := Awaited(open); {
+	case len(awaited) > 1:
+		u.AtFault = "both"
+	case slices.Contains(awaited, member):
+		u.AtFault = "us"
+	case len(awaited) == 1:
+		u.AtFault = "counterparty"
+	}
+	u.Terms = termsOf(in, side, in.Amount-min(settled.Amount, in.Amount))
+	if in.Kind.IsPayout() {
+		u.Quantity, u.Amount, u.Rate = 0, 0, &Rate{in.Amount, in.Quantity}
+	}
+	if in.Schedule.GiveUp != 0 {
+		u.Time = timeAt(uint64(in.Schedule.GiveUp))
+	}
 	u.Sender = sender
 	u.setDate(in, calendar)
 	return u
@@ -75,21 +88,4 @@ func sideOf(in *instruction.Instruction, member uint64) instruction.Sides {
 		return 0
 	}
 	return instruction.ToSide
-}
-
-func atFault(open receipt.OpenInstruction) instruction.Sides {
-	switch in := &open.Instruction; open.Step {
-	case instruction.Unmatched:
-		return instruction.BothSides ^ sideOf(in, in.Sender())
-	case instruction.OnHold, instruction.Failing:
-		return open.Progress.Held
-	case instruction.AwaitingSecurities, instruction.ShortOfSecurities, instruction.FailingForSecurities:
-		return instruction.FromSide
-	case instruction.AwaitingCash, instruction.ShortOfCash, instruction.FailingForCash:
-		if movesOnlyCash(in) {
-			return instruction.FromSide
-		}
-		return instruction.ToSide
-	}
-	return 0
 }

@@ -376,10 +376,11 @@ func (n *Ledger) step(t *trade, outcome instruction.Outcome) {
 
 // An OpenTrade is an open instruction as the real ledger lists it.
 type OpenTrade struct {
-	Body     []byte
-	Step     instruction.Outcome
-	Progress instruction.Progress
-	Lapse    int64
+	Body        []byte
+	Step        instruction.Outcome
+	Progress    instruction.Progress
+	Lapse       int64
+	SellersBody []byte
 }
 
 // OpenTrades returns those that concern a member, oldest first.
@@ -387,7 +388,11 @@ func (n *Ledger) OpenTrades(member uint64) (listed []OpenTrade) {
 	for _, t := range n.trades {
 		for _, in := range t.sides {
 			if in.Sender() == member || len(t.sides) == 1 && in.Concerns(member) {
-				listed = append(listed, OpenTrade{in.AppendBody(nil), cmp.Or(t.failing, t.step), t.progress, n.lapse(t)})
+				var seller []byte
+				if in.Kind == instruction.Receive && !t.progress.Closing && t.sides[0].Amount != in.Amount {
+					seller = t.sides[0].AppendBody(nil)
+				}
+				listed = append(listed, OpenTrade{in.AppendBody(nil), cmp.Or(t.failing, t.step), t.progress, n.lapse(t), seller})
 			}
 		}
 	}

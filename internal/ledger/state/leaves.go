@@ -116,6 +116,8 @@ type OpenTrade struct {
 	Progress instruction.Progress
 	// Lapse is the last block time at which the trade is open. It may change if an unmatched trade is matched.
 	Lapse int64
+	// SellersBody is the other side of a buyer's instruction that was matched with another amount, while that is to settle.
+	SellersBody []byte
 }
 
 // An Origin is the state from which a chain continues another, while its open instructions are being added.

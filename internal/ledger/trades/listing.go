@@ -9,10 +9,18 @@ func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.Ope
 	isShared := !t.matched && (!t.awaitsTurn() || !t.kind.OneSided())
 	for _, open := range t.instructions() {
 		if (open.Sender == member || isShared) && t.kind != instruction.Cancel {
-			items = append(items, state.OpenTrade{Body: open.Body, Step: t.shownStep(), Progress: t.progress(), Lapse: t.lapse})
+			items = append(items, state.OpenTrade{Body: open.Body, Step: t.shownStep(), Progress: t.progress(), Lapse: t.lapse, SellersBody: t.sellersBodyFor(open.Body)})
 		}
 	}
 	return items
+}
+
+func (t *trade) sellersBodyFor(body []byte) []byte {
+	var buyer instruction.Instruction
+	if !t.matched || t.closing || instruction.Kind(body[0]) != instruction.Receive || buyer.ParseBody(body) != nil || buyer.Amount == t.whole.Amount {
+		return nil
+	}
+	return t.sides[0].Body
 }
 
 // List goes through a member's trades from a number on, for at most limit instructions or one trade, and appends those

@@ -87,8 +87,12 @@ func (s *Server) ListOpenTrades(ctx context.Context, request *v1.ListOpenTradesR
 			if !view.ShowsBody(open.Body) {
 				continue
 			}
+			var seller instruction.Instruction
+			if open.SellersBody != nil {
+				_ = seller.ParseBody(open.SellersBody) // The ledger has parsed it before.
+			}
 			response.Trades = append(response.Trades, &v1.OpenTrade{
-				Body: open.Body, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
+				Body: open.Body, SellersAmount: seller.Amount, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
 				HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse, Closing: open.Progress.Closing,
 			})
 		}

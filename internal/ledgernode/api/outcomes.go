@@ -69,7 +69,7 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) *v1.InstructionStat
 	use := find(of.keyed())
 	switch {
 	case !use.Used:
-		status.ForgottenHeight = use.Forgotten
+		status.ForgottenHeight, status.LeastChecked = use.Forgotten, s.backend.Ledger.FinalRefs().Bar(of.keyed())
 		return status
 	case use.Height == 0:
 		return &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_FINAL}

@@ -30,6 +30,12 @@ func Publish(path string, data []byte) error { return replace(path, 0o644, writi
 // What is no file, such as a pipe, is only written to, and so is a file that the program was given open for output.
 func Replace(path string, write func(io.Writer) error) error { return replace(path, 0o600, write) }
 
+// IsOutput reports whether a file is one that the program was given open for output, and so is never replaced.
+func IsOutput(path string, file fs.FileInfo) bool {
+	output, _ := borrowOutput(path, file)
+	return output != nil && output.Close() == nil
+}
+
 func replace(path string, modeIfNew fs.FileMode, write func(io.Writer) error) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {

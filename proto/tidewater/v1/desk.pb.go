@@ -13,11 +13,12 @@
 package tidewaterv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -415,6 +416,9 @@ type InstructionStatus struct {
 	// From GetStatus, if unknown: any use that this node has forgotten was at this height or below. At 0 it
 	// has forgotten none.
 	ForgottenHeight uint64 `protobuf:"varint,11,opt,name=forgotten_height,json=forgottenHeight,proto3" json:"forgotten_height,omitempty"`
+	// From GetStatus, if unknown: the least "checked" with which the ledger takes the ref. An archive forgets
+	// nothing, but the ledger does.
+	LeastChecked uint64 `protobuf:"varint,12,opt,name=least_checked,json=leastChecked,proto3" json:"least_checked,omitempty"`
 	// With either receipt: what it says of the instruction and its outcome, such as "kind", "isin" and
 	// "quantity". The names and values are those of a receipt's file. They are unproven until it is verified.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -518,6 +522,13 @@ func (x *InstructionStatus) GetFirstUse() []byte {
 func (x *InstructionStatus) GetForgottenHeight() uint64 {
 	if x != nil {
 		return x.ForgottenHeight
+	}
+	return 0
+}
+
+func (x *InstructionStatus) GetLeastChecked() uint64 {
+	if x != nil {
+		return x.LeastChecked
 	}
 	return 0
 }
@@ -2905,6 +2916,8 @@ type OpenTrade struct {
 	LapseMs int64 `protobuf:"varint,7,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
 	// It is a repo that has opened, so this is about its closing leg.
 	Closing bool `protobuf:"varint,8,opt,name=closing,proto3" json:"closing,omitempty"`
+	// What settles, if this is a buyer's side that was matched with another amount. Otherwise 0.
+	SellersAmount uint64 `protobuf:"varint,9,opt,name=sellers_amount,json=sellersAmount,proto3" json:"sellers_amount,omitempty"`
 	// The terms that the body holds, named as in InstructionStatus.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2995,6 +3008,13 @@ func (x *OpenTrade) GetClosing() bool {
 		return x.Closing
 	}
 	return false
+}
+
+func (x *OpenTrade) GetSellersAmount() uint64 {
+	if x != nil {
+		return x.SellersAmount
+	}
+	return 0
 }
 
 func (x *OpenTrade) GetFields() map[string]string {
@@ -4054,7 +4074,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
 	"\titeration\x18\x03 \x01(\rR\titeration\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\tR\x04hash\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xd9\x03\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xfe\x03\n" +
 	"\x11InstructionStatus\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12)\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x126\n" +
@@ -4066,7 +4086,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\fstep_receipt\x18\b \x01(\fR\vstepReceipt\x12\x1b\n" +
 	"\tfirst_use\x18\n" +
 	" \x01(\fR\bfirstUse\x12)\n" +
-	"\x10forgotten_height\x18\v \x01(\x04R\x0fforgottenHeight\x12C\n" +
+	"\x10forgotten_height\x18\v \x01(\x04R\x0fforgottenHeight\x12#\n" +
+	"\rleast_checked\x18\f \x01(\x04R\fleastChecked\x12C\n" +
 	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.InstructionStatus.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4280,7 +4301,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12/\n" +
 	"\x06trades\x18\x03 \x03(\v2\x17.tidewater.v1.OpenTradeR\x06trades\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\xb1\x03\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\xd8\x03\n" +
 	"\tOpenTrade\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12)\n" +
@@ -4289,7 +4310,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\aheld_by\x18\x05 \x01(\x0e2\x13.tidewater.v1.SidesR\x06heldBy\x12O\n" +
 	"\x19cancellation_requested_by\x18\x06 \x01(\x0e2\x13.tidewater.v1.SidesR\x17cancellationRequestedBy\x12\x19\n" +
 	"\blapse_ms\x18\a \x01(\x03R\alapseMs\x12\x18\n" +
-	"\aclosing\x18\b \x01(\bR\aclosing\x12;\n" +
+	"\aclosing\x18\b \x01(\bR\aclosing\x12%\n" +
+	"\x0esellers_amount\x18\t \x01(\x04R\rsellersAmount\x12;\n" +
 	"\x06fields\x18\x0f \x03(\v2#.tidewater.v1.OpenTrade.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

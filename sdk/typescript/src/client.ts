@@ -116,7 +116,7 @@ export class Client {
     }
   }
 
-  /** newRef makes up a ref that never needs an archive: ~, a final height, a dot and 22 random characters. Keep it until you have its answer.
+  /** newRef makes up a ref that needs no older history: ~, a final height, a dot and 22 random characters. Keep it until you have its answer.
    * A user that is held to a prefix must give its signer, since its made-up refs end in its number. */
   async newRef(signal = AbortSignal.timeout(defaultWaitMs), user?: Signer): Promise<string> {
     const number = user?.keyVersion.toString(16).padStart(6, "0") ?? "";

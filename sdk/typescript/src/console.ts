@@ -5,3 +5,4 @@ export { calendarOf, parseGenesis } from "./genesis.js";
 export { Verifier, moved } from "./receipt.js";
 export { verifyStatement } from "./statement.js";
 export { textOf, toHex } from "./wire.js";
+export { epochOf } from "./history.js";

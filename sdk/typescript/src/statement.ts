@@ -66,6 +66,7 @@ export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8
 export function verifyStatement(verifier: Verifier, text: string): Statement {
   const { positions, ...claims } = parseObject(text, "the statement");
   verifier.checkLabel(claims.format, "statement");
+  check(claims.chain_id === toHex(verifier.genesis.chainId), "the statement is of another network");
   check(Array.isArray(positions), "the statement has no positions");
   const statement = openStatement(verifier, fromHex(claims.proof, "proof"), encodeList(positions));
   const { positions: proven, ...others } = statement.file;

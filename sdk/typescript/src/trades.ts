@@ -17,6 +17,8 @@ export interface OpenTrade {
   cancellationRequestedBy: Sides;
   /** It lapses after this time. A match may put that off. */
   lapseMs: bigint;
+  /** What settles, if this is a buyer's side that was matched with another amount. */
+  sellersAmount?: bigint;
 }
 
 const sidesOf = (name?: string): Sides => (({ SIDES_FROM: "from", SIDES_TO: "to", SIDES_BOTH: "both" }) as Record<string, Sides>)[name ?? ""] ?? "neither";
@@ -29,4 +31,5 @@ export const parseOpenTrade = (listed: Record<string, any>): OpenTrade => ({
   heldBy: sidesOf(listed.heldBy),
   cancellationRequestedBy: sidesOf(listed.cancellationRequestedBy),
   lapseMs: BigInt(listed.lapseMs),
+  ...(listed.sellersAmount > 0 && { sellersAmount: BigInt(listed.sellersAmount) }),
 });

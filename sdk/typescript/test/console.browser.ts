@@ -172,6 +172,24 @@ test("the console", { timeout: 600_000 }, async (t) => {
     }
   });
 
+  await step("shows a repo's present leg and a taker's hold, and a ref's newest answer", async () => {
+    const as = (member: number, line: string) => devnet.run(...line.split(" "), "--key", `members/${member}.key`);
+    const repo = "--ref 901 --from 1/1 --to 4/1 --isin XS0000000017 --quantity 10 --currency USD --amount 99.00 --closing-amount 99.55 --closing-date 2099-01-05 --no-wait";
+    const find = () => page.fill("#ref", "901").then(() => page.press("#ref", "Enter"));
+    as(1, `deliver ${repo}`);
+    await search(page, "901");
+    await page.click("text=find the ref 901");
+    await shows(page, "#page .banner", "unmatched");
+    as(4, `receive ${repo}`);
+    while (!(await page.innerText("#page .banner")).includes("repo opened")) await find().then(() => page.waitForResponse("**/GetStatus", { timeout: 500 }).catch(() => t.signal.throwIfAborted()));
+    as(4, "pledge --ref P-1 --from 4/1 --taker 1 --isin XS0000000017 --quantity 10");
+    as(1, "take --ref P-2 --from 4/1 --to 1/1 --isin XS0000000017 --quantity 10 --hold --no-wait");
+    as(1, "void --ref P-3"); // By then the console's node has the block before.
+    await page.click("header >> text=Desk");
+    await shows(page, ".listing tr", /^901DELIVERfrom .+ \(4\), account 1to your account 1.*99.55 USDdue 2099-01-05never lapsesClosing leg/);
+    await shows(page, ".listing tr", /^P-2.*held by you$/);
+  });
+
   const [client, seller, buyer] = [devnet.client(), devnet.signer(3), devnet.signer(4)];
   const [from, to, archive] = [{ member: 3n, account: "1" }, { member: 4n, account: "1" }, { node: devnet.nodes()[0], validator: 0 }];
   const verdictOn = ({ file }: { file: object }) => drop(page, JSON.stringify(file));
@@ -302,7 +320,11 @@ test("the console", { timeout: 600_000 }, async (t) => {
     devnet.obey(`kill ${watched}`);
     await shows(page, "#verdict", "Node unreachable");
     await shows(list, ".listing tr", /^validator0relayunknown/);
+    await search(list, settledIn.height);
+    await shows(list, "#page", "This node is not answering");
+    await shows(list, "#trouble", "Node unreachable");
     devnet.obey("restart");
+    await shows(list, "#page h2", `Height ${settledIn.height}final`);
     await shows(page, "#verdict", "Healthy");
     await advances(page);
   });
@@ -316,7 +338,8 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "#stake-share", "100.0%");
     const ending = await client.transfer(trade("after the change", 1n), [devnet.signer(1), devnet.signer(2)]);
     assert.ok(ending.block.electorate > 0);
-    assert.match(await verdictOn(ending), /^Verified: settled/);
+    assert.match(await verdictOn(ending), /^Verified: settled(?![^]*has retired)/);
+    assert.match(await verdictOn({ file: settledIn }), /^Verified: settled[^]*has retired/);
   });
 
   await step("fails on an error in the worker", async () => {

@@ -11,6 +11,8 @@ function announce(condition, reason) {
   document.title = `${verdicts[condition]} · Tidewater`;
   say("verdict", verdicts[condition]);
   say("reason", reason);
+  say("trouble", `${verdicts[condition]}. ${reason}`);
+  byId("trouble").hidden = !byId("overview").hidden || ["healthy", "at_risk"].includes(condition);
 }
 
 export function drawUnreachable() {

@@ -1,8 +1,8 @@
 // A member's own view: its positions, its trades that have not ended, and what has become of a ref.
 
-import { amount, blockLink, card, count, html, keepsLedger, note, sentence, table, utc, whyNoLedger } from "./elements.js";
+import { amount, blockLink, card, count, go, html, keepsLedger, note, sentence, table, utc, whyNoLedger } from "./elements.js";
 import { firm, learnNames } from "./members.js";
-import { call } from "./node.js";
+import { NoAnswer, call } from "./node.js";
 import { verdictOn } from "./receipt.js";
 
 const maxRows = 500;
@@ -14,6 +14,12 @@ let token = "";
 function memberOf(token) {
   const claims = Uint8Array.from(atob(token.replaceAll("-", "+").replaceAll("_", "/")), (letter) => letter.charCodeAt(0));
   return String(new DataView(claims.buffer).getBigUint64(0));
+}
+
+/** ifRefusal lets an outage end the drawing of the page, which is then tried again. */
+function ifRefusal(error) {
+  if (error instanceof NoAnswer) throw error;
+  return error;
 }
 
 /** list reads pages until it has enough rows to show. */
@@ -44,7 +50,9 @@ async function positions(network, me, filter) {
 /** whyOpen says in words what a trade waits for, and from whom. */
 function whyOpen({ step, fields, closing, heldBy, cancellationRequestedBy }, me) {
   const who = (member) => (member === me ? "you" : firm(member));
-  const sides = (which) => ({ SIDES_FROM: who(fields.from_member), SIDES_TO: who(fields.to_member), SIDES_BOTH: "both sides" })[which];
+  // A pledge's sides go by its sender, and not by its accounts.
+  const [first, second] = { PLEDGE: [fields.sender, fields.subject], END_PLEDGE: [fields.sender, fields.from_member] }[fields.kind] ?? [fields.from_member, fields.to_member];
+  const sides = (which) => ({ SIDES_FROM: who(first), SIDES_TO: who(second), SIDES_BOTH: "both sides" })[which];
   const [seller, buyer] = closing ? [fields.to_member, fields.from_member] : [fields.from_member, fields.to_member];
   const payer = fields.isin && !["CLAIM", "COUPON", "REPAY"].includes(fields.kind) ? buyer : seller;
   const other = fields.sender === fields.from_member ? fields.to_member : fields.from_member;
@@ -86,23 +94,38 @@ function nearMiss({ step, fields: ours }, all) {
 /** when gives a business date for the start of one, and otherwise the time. */
 const when = (calendar, ms) => (calendar.start(calendar.dateAt(BigInt(ms))) === BigInt(ms) ? calendar.dateAt(BigInt(ms)) : utc(ms));
 
+/** asItSettles gives the fields of a trade's present leg, with the amount that settles. */
+function asItSettles({ fields, closing, sellersAmount }) {
+  if (!closing) return sellersAmount > 0 ? { ...fields, amount: sellersAmount } : fields;
+  const { from_member, from_account, to_member, to_account, closing_amount, closing_due, ...rest } = fields;
+  return { ...rest, from_member: to_member, from_account: to_account, to_member: from_member, to_account: from_account, amount: closing_amount, due: closing_due };
+}
+
+function figuresOf(network, { kind, isin, quantity, currency, amount: units = 0 }) {
+  const [bonds, cash] = [isin && `${amount(network, quantity, isin)} ${isin}`, currency && `${amount(network, units, currency)} ${currency}`];
+  if (kind === "SWEEP") return [`all but ${cash}`];
+  return ["COUPON", "REPAY"].includes(kind) ? [`${cash} for every ${bonds}`] : [bonds, units > 0 && cash];
+}
+
 function tradeRow({ network, calendar }, trade, me, all) {
-  const { ref, sender, kind, isin, quantity, currency, due, ...rest } = trade.fields;
+  const leg = asItSettles(trade);
+  const { ref, sender, kind, due, ...rest } = leg;
   const account = (member, id) => (member === me ? `your account ${id}` : `${firm(member)}, account ${id}`);
   const lines = (...texts) => texts.filter(Boolean).map((text) => html("div", {}, text));
   return [
     lines(sender === me ? html("a", { href: addressOfRef(ref) }, ref) : ref, `${kind}${sender === me ? "" : ` by ${firm(sender)}`}`),
-    lines(`from ${account(rest.from_member, rest.from_account)}`, rest.to_member && `to ${account(rest.to_member, rest.to_account)}`),
-    lines(isin && `${amount(network, quantity, isin)} ${isin}`, currency && `${amount(network, rest.amount, currency)} ${currency}`,
+    lines(rest.from_member && `from ${account(rest.from_member, rest.from_account)}`, rest.to_member && `to ${account(rest.to_member, rest.to_account)}`),
+    lines(...figuresOf(network, leg),
       trade.settledQuantity > 0 && `${count(BigInt(trade.settledQuantity))} settled so far`),
-    lines(rest.trade_date && `traded ${rest.trade_date}`, due && `due ${when(calendar, Date.parse(due))}`, rest.closing_due && `closes ${when(calendar, Date.parse(rest.closing_due))}`, `lapses ${utc(trade.lapseMs)}`),
+    lines(rest.trade_date && `traded ${rest.trade_date}`, due && `due ${when(calendar, Date.parse(due))}`, rest.closing_due && `closes ${when(calendar, Date.parse(rest.closing_due))}`,
+      utc(trade.lapseMs).startsWith("9999") ? "never lapses" : `lapses ${utc(trade.lapseMs)}`),
     lines(whyOpen(trade, me), nearMiss(trade, all)),
   ];
 }
 
 function openTrades(view, me, trades) {
   const columns = ["Ref", "Accounts", "Terms", "Dates", "Why it is open"];
-  return listingCard("Open trades, in all accounts", trades, columns, (trade) => tradeRow(view, trade, me, trades.rows.slice(0, maxRows)), "tidewater trades");
+  return listingCard("Open trades, in every account that your key reads", trades, columns, (trade) => tradeRow(view, trade, me, trades.rows.slice(0, maxRows)), "tidewater trades");
 }
 
 function form(field, label, action) {
@@ -135,19 +158,19 @@ function signIn(problem) {
     note("The page forgets the token when you close or reload it. Never paste a key here."))];
 }
 
-const findRef = (value) => form({ id: "ref", placeholder: "One of your refs", value }, "Find", (ref) => ref && (location.hash = addressOfRef(ref)));
+const findRef = (value) => form({ id: "ref", placeholder: "One of your refs", value }, "Find", (ref) => ref && go(addressOfRef(ref)));
 
 function withoutReceipt({ stage, forgottenHeight }) {
   if (stage === "STAGE_PENDING" || stage === "STAGE_ATTESTED") return "It is on its way, and has no outcome yet.";
-  const mayBeUsed = forgottenHeight > 0 || stage === "STAGE_FINAL" || stage === "STAGE_OPEN";
-  return mayBeUsed ? "This node has no receipt for it, but has forgotten some. Ask tidewater status, which reads your history." : "This node knows no instruction of yours with this ref.";
+  if (stage === "STAGE_FINAL" || stage === "STAGE_OPEN") return "The ref is used. Either your key may not read its instruction, or this node has pruned the receipt. Ask tidewater status.";
+  return forgottenHeight > 0 ? "This node has no receipt for it, but has forgotten some. Ask tidewater status, which reads your history." : "This node knows no instruction of yours with this ref.";
 }
 
 /** refPage shows the newest receipt of one of the member's refs, once that has been verified. */
 export async function refPage(view, ref) {
   if (!keepsLedger(view.overview)) throw new Error(`no validator is called “${ref}”, and it is neither a height nor a hash. If it is a ref: ${whyNoLedger(view.overview)}`);
   if (!token) return signIn(`to look for the ref “${ref}”, give your token`);
-  const { statuses: [status] = [], message } = await call("GetStatus", token, { refs: [ref] }).catch((error) => error);
+  const { statuses: [status] = [], message } = await call("GetStatus", token, { refs: [ref] }).catch(ifRefusal);
   if (!status) return signIn(message);
   const proof = status.receipt || status.stepReceipt;
   const found = proof ? await verdictOn(view, "this node’s answer", Uint8Array.from(atob(proof), (letter) => letter.charCodeAt(0))) : [html("p", {}, withoutReceipt(status))];
@@ -162,14 +185,14 @@ export async function deskPage(view, account) {
     const trades = await list("ListOpenTrades", "trades"); // The node checks the token before it is read here.
     const me = memberOf(token);
     await learnNames();
-    const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(error.message)));
+    const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(ifRefusal(error).message)));
     const cards = [openTrades(view, me, trades), await positions(network, me, account).catch(refusal)];
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [
-      html("h2", {}, sentence(firm(me)).slice(0, -1), html("nav", {}, findRef(""), form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),
+      html("h2", {}, firm(me).replace(/^member /, "Member "), html("nav", {}, findRef(""), form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),
       ...cards,
     ];
   } catch (error) {
-    return signIn(error.message);
+    return signIn(ifRefusal(error).message);
   }
 }

@@ -79,3 +79,10 @@ export function table(columns, rows) {
     html("thead", {}, html("tr", {}, ...columns.map((column) => cell("th", column, column.replace("#", ""))))),
     html("tbody", {}, ...rows.map((row) => html("tr", {}, ...row.map((content, i) => cell("td", columns[i], content))))));
 }
+
+/** go draws a page afresh, although its address may be the present one. */
+export function go(address) {
+  const before = location.hash;
+  location.hash = address;
+  if (location.hash === before) dispatchEvent(new Event("hashchange"));
+}

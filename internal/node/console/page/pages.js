@@ -2,7 +2,8 @@
 
 import { blockPage } from "./block-page.js";
 import { addressOfRef, deskPage, refPage } from "./desk-page.js";
-import { byId, card, html, redraw, sentence } from "./elements.js";
+import { byId, card, go, html, note, redraw, sentence } from "./elements.js";
+import { NoAnswer } from "./node.js";
 import { validatorPage, validatorsPage } from "./validator-pages.js";
 
 /** Each page takes the view and the rest of its address, and returns its elements. */
@@ -34,13 +35,19 @@ function find({ network, final }, query) {
   return isHash ? `#/hash/${query}` : addressOfRef(query);
 }
 
+/** searched is the last query, until its page is shown. awaitsNode says that the page on show is to be tried again. */
+let [searched, awaitsNode] = ["", false];
+
 async function show(view, drawOverview) {
   const [address, wanted] = [location.hash, route()];
   const section = { validator: "#/validators", validators: "#/validators", desk: "#/desk", ref: "#/desk" }[wanted?.name] ?? "#/";
   for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === section ? "page" : null;
   const draw = async () => pages[wanted.name](view, decodeURIComponent(wanted.argument));
-  const elements = wanted ? await draw().catch((error) => [card("Nothing to show", html("p", {}, sentence(error.message)))]) : [];
+  let failure;
+  const elements = wanted ? await draw().catch((error) => [card("Nothing to show", html("p", {}, sentence((failure = error).message)))]) : [];
   if (location.hash !== address) return;
+  if (searched && ["block", "hash"].includes(wanted?.name)) elements.unshift(note("Or ", html("a", { href: addressOfRef(searched) }, `find the ref ${searched}`), "."));
+  [searched, awaitsNode] = ["", failure instanceof NoAnswer];
   byId("page").replaceChildren(...elements);
   byId("page").hidden = !wanted;
   byId("overview").hidden = Boolean(wanted);
@@ -49,9 +56,10 @@ async function show(view, drawOverview) {
   else scrollTo(0, 0);
 }
 
-/** refreshPage draws a page that shows presence again. */
+/** refreshPage draws a page that shows presence again, or one that an outage has spoilt. */
 export async function refreshPage(view) {
   const [address, wanted] = [location.hash, route()];
+  if (awaitsNode && !view.unreachable) return dispatchEvent(new Event("hashchange"));
   if (!livePages.includes(wanted?.name)) return;
   const elements = await pages[wanted.name](view, wanted.argument).catch(() => {}); // Then it stays as it is.
   if (elements && location.hash === address) redraw(byId("page"), elements);
@@ -62,7 +70,7 @@ export function startPages(view, drawOverview) {
   byId("search").onsubmit = (event) => {
     event.preventDefault();
     const query = event.target.query.value.trim();
-    if (query) location.hash = find(view, query);
+    if (query) go(find(view, (searched = query)));
   };
   show(view, drawOverview);
 }

@@ -50,7 +50,8 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
 export function describeReceipt(network, receipt, signers = []) {
   const { file, block, progress } = receipt;
   const account = (member, number) => member && `${network.firm(member)}, account ${number}`;
-  return [headline(receipt), facts([
+  const warning = "The validators’ table that signed it has retired, so it is only as good as those old keys are secret. A party to it can get a fresh proof with tidewater status.";
+  return [headline(receipt), receipt.isByRetiredTable ? html("p", { class: "problem" }, warning) : "", facts([
     ["Instruction", `${file.kind} “${file.ref}” by ${network.firm(file.sender)}`],
     ["From", account(file.from_member, file.from_account)],
     ["To", account(file.to_member, file.to_account)],

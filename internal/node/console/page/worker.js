@@ -1,6 +1,6 @@
 // Verifies off the page's thread: the first receipt of a large network takes seconds.
 
-import { Verifier, moved, parseGenesis, textOf, toHex, verifyAuthorisation, verifyStatement } from "./verifier.js";
+import { Verifier, epochOf, moved, parseGenesis, textOf, toHex, verifyAuthorisation, verifyStatement } from "./verifier.js";
 
 let verifier;
 
@@ -22,7 +22,7 @@ async function fetchHandovers() {
   await verifier.history.fetch("this node", list, signal).catch(() => {}); // Then a proof that needs one says so.
 }
 
-const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt) });
+const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), isByRetiredTable: epochOf(receipt.block.electorate) < verifier.history.latest.epoch });
 
 async function examine(bytes) {
   const label = labelOf(bytes);

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged(t *testing.T) {
+	chain, expect := openDesk(t)
+	const operators = " --key 3.key --key 0.key"
+	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("transfer --key anna.key --ref A --from 1/0 --to 2/0 --no-wait"+bonds+"1", "awaiting approval", "")
+	expect("transfer --key 1.key --ref C --from 1/0 --to 2/0 --hold --no-wait"+bonds+"1", "on hold", "")
+	expect("transfer --key 1.key --ref R --from 1/0 --to 2/0 --hold --no-wait"+bonds+"1", "on hold", "")
+	expect("fund --key 2.key --ref F --to 1/0 --currency USD --amount 9.00", "settled", "")
+	clitest.WriteText(t, ".", "sale.csv", fmt.Sprintf("ref,kind,from_member,from_account,to_member,to_account,isin,quantity,trade_date,settlement_date\nL,FOP,1,0,2,0,%s,1,%v,T+2\n", apitest.Bond, traded))
+	sale := fmt.Sprint("deliver --key 1.key --ref S --no-wait --trade-date ", traded, trade, " --settlement-date ")
+	runAll := func() {
+		expect("approve A --key 1.key", "kind APPROVE", "")
+		expect("cancel --key 1.key --target C", "cancelled", "")
+		expect("release --key 1.key --target R", "status final", "")
+		expect("ask-withdrawal --key 1.key --ref W --from 1/0 --currency USD --amount 2.00", "outcome settled", "")
+		expect(sale+"T+2", fmt.Sprint("due ", traded+2), "")
+		expect("submit sale.csv --key 1.key", "1 open", "")
+	}
+	runAll()
+	expect(fmt.Sprint("add-holiday --ref H --date ", traded+1, operators), "settled", "")
+	expect("appoint --ref I --member 3 --role cash-agent"+operators, "settled", "")
+	expect("assign --ref J --member 3 --asset USD"+operators, "settled", "")
+	runAll()
+	expect(sale+"T+3", "ref already used", "refused")
+	expect("cancel --key 1.key --target R", "", "nothing to cancel")
+}
+
+func TestEqualSidesMatchThoughTheirDayBecomesAHolidayBetweenThem(t *testing.T) {
+	chain, expect := openDesk(t)
+	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	terms := fmt.Sprint(" --ref T --no-wait --settlement-date T+1 --trade-date ", traded, trade)
+	expect("deliver --key 1.key"+terms, "unmatched", "")
+	expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H --date ", traded+1), "settled", "")
+	for range 2 {
+		expect("receive --key 2.key"+terms, "awaiting date", "")
+	}
+}
+
+func TestReceiptsAreNotDoubledAfterAChangeOfTheTable(t *testing.T) {
+	chain, expect := openDesk(t)
+	clitest.WriteText(t, ".", "sale.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\nL,FOP,1,0,2,0,"+apitest.Bond+",1\n")
+	submit := func() {
+		expect("submit sale.csv --key 1.key --receipts all.jsonl", "1 settled", "")
+		expect("submit sale.csv --key 1.key --receipts each", "1 settled", "")
+	}
+	submit()
+	chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 2}}}))
+	for !t.Failed() && !strings.Contains(expect("handovers", "", ""), "reaches epoch 1") {
+	}
+	submit()
+	if lines, files := bytes.Count(must.Get(os.ReadFile("all.jsonl")), []byte("\n")), must.Get(os.ReadDir("each")); lines != 1 || len(files) != 1 {
+		t.Errorf("one transfer has %d lines and %d files", lines, len(files))
+	}
+}

@@ -1,0 +1,27 @@
+package statement
+
+import (
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A statement's file is verified by drawing it up again. The first programs of format 2 had faults in the rows of what
+// failed or waited, so their files verify only if those are drawn as they were.
+
+// unsettledAsAtFirst is unsettled, with those faults.
+func unsettledAsAtFirst(open receipt.OpenInstruction, member uint64, calendar genesis.Calendar) Unsettled {
+	open.SellersAmount = 0
+	u := unsettled(open, member, calendar)
+	if u.Rate != nil {
+		u.Quantity, u.Amount, u.Rate = u.Rate.Amount, u.Rate.Amount, nil
+	}
+	if giveUp := open.Instruction.Schedule.GiveUp; giveUp != 0 {
+		u.Time = timeAt(uint64(giveUp))
+	}
+	open = AsItSettles(open)
+	side := sideOf(&open.Instruction, member)
+	blamed, _ := awaitedSides(open)
+	u.AtFault = map[instruction.Sides]string{side: "us", instruction.BothSides ^ side: "counterparty", instruction.BothSides: "both", 0: ""}[blamed]
+	return u
+}
