@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -34,9 +35,14 @@ func TestALimitedUserGetsTheEndingOfAForgottenTrade(t *testing.T) {
 		user, add := limitedUser(chain)
 		sale, cover := fromUsersAccount(chain, "R-1"), chain.Transfer("T-2", 5)
 		sale.Schedule.Wait, cover.To = true, sale.From
-		for _, in := range []*instruction.Instruction{add, signedBy(chain, sale, user), chain.Transfer("T-1", 1), signedBy(chain, cover, payer)} {
-			settleDirectly(chain, in)
+		settleDirectly(chain, add)
+		settleDirectly(chain, signedBy(chain, sale, user))
+		for i := range 20_000 { // Over a page of the feed.
+			if chain.Offer(chain.Transfer(fmt.Sprintf("S-%05d", i), 1).Encode()); i%2000 == 0 {
+				settleDirectly(chain)
+			}
 		}
+		settleDirectly(chain, signedBy(chain, cover, payer))
 		chain.Run(testInterval / 2)
 		c := warmClient(t, chain, []Node{startPruned(t, chain, 0, nil), startPruned(t, chain, 1, nil), startPruned(t, chain, 2, nil)})
 		if status, err := c.Status(testContext(t), user, "R-1"); err != nil || status.Receipt.Outcome != instruction.Settled {

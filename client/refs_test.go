@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -426,6 +427,36 @@ func TestNoClientLetsATradeSettleAfterItsGiveUpTime(t *testing.T) {
 		}
 		if r, err := c.Transfer(testContext(t), late, payer); err != nil || r.Outcome != instruction.Expired {
 			t.Errorf("signed by the client: %+v, %v", r, err)
+		}
+	})
+}
+
+func TestADraftThatIsReservedAtAnArchiveVouchesForItsRef(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChainWithArchives(t, 1, 1, keeping(0))
+		settleDirectly(chain, chain.Transfer("old", 5))
+		chain.Run(testInterval / 2)
+		c, draft := warmClient(t, chain, nodesOf(chain)), chain.Transfer("new", 5)
+		eventually(t, "the archive has indexed it", func() bool { return chain.Nodes[0].Ledger().FindUse(refs.NameOf(1, "new")).Forgotten == 0 })
+		if err := c.Reserve(testContext(t), payer, draft); err != nil || draft.Checked == 0 {
+			t.Errorf("it is checked up to %d: %v", draft.Checked, err)
+		}
+	})
+}
+
+func TestAMadeUpRefNeedsNoArchiveHoweverLongItIsKept(t *testing.T) {
+	if openbug.Fails(t, 505, "CHECK_HISTORY") {
+		return
+	}
+	bubble.Run(t, func(t *testing.T) {
+		chain, nodes := startForgetful(t)
+		c, ctx := warmClient(t, chain, nodes[1:]), testContext(t)
+		kept := must.Get(c.NewRef(ctx))
+		must.Get(c.Transfer(ctx, chain.Transfer("ole", 1), payer))
+		must.Get(c.Transfer(ctx, chain.Transfer(must.Get(c.NewRef(ctx)), 1), payer))
+		eventually(t, "the later ref is forgotten", func() bool { return chain.Nodes[1].Ledger().FinalRefs().Bar(refs.NameOf(1, kept)) > MadeUpAt(kept) })
+		if _, err := c.Transfer(ctx, chain.Transfer(kept, 1), payer); err != nil {
+			t.Error(err)
 		}
 	})
 }

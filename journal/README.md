@@ -260,7 +260,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [109](bugs/bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
 | [110](bugs/bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | mended |
 | [111](bugs/bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
-| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | mended, but for a limit |
+| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
 | [113](bugs/bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | mended |
 | [114](bugs/bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
 | [115](bugs/bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | mended |
@@ -512,6 +512,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | **open** |
 | [526](bugs/bug-526-stake-for-another-newcomer.md) | a retraction gave a stake to another validator | mended |
+| [501](bugs/bug-501-drafts-dead-from-the-start.md) | drafts were dead from the start | mended |
+| [505](bugs/bug-505-made-up-ref-needs-an-archive.md) | a made-up ref can need an archive | **open** |
+| [506](bugs/bug-506-console-hid-a-stall.md) | the console hid a stall on most pages | mended |
+| [510](bugs/bug-510-lanes-shut-or-starved.md) | one request shut the bulk lanes, and a large envelope starved | mended |
+| [512](bugs/bug-512-weights-hardly-counted.md) | a member's weight hardly counts | **open** |
 | [531](bugs/bug-531-void-of-an-opened-repo.md) | `void` gave status 0 for a repo that had opened | mended |
 | [529](bugs/bug-529-a-mistyped-claim-wedges-the-gateway.md) | a mistyped claim wedges the gateway | mended |
 | [530](bugs/bug-530-what-has-moved-is-said-not-to-have-settled.md) | what has moved is said not to have settled | mended |

@@ -39,6 +39,8 @@ func (d *delivery) addNoWait(command *cobra.Command) {
 	command.Flags().BoolVar(&d.noWait, "no-wait", false, "if it stays open, print the receipt that says so and stop")
 }
 
+var errUndecided = errors.New("no proof")
+
 // send submits an instruction with the keys at hand, and prints its receipt. It makes up a ref if there is none.
 func (d *delivery) send(command *cobra.Command, in instruction.Instruction, signers ...instruction.Signer) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
@@ -73,7 +75,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		case ctx.Err() != nil:
 			return fmt.Errorf("no ending yet, and it may still settle: %s to find out (%w)", again, ctx.Err())
 		case client.IsUndecided(err):
-			return fmt.Errorf("%s. That has no proof, so keep the ref: %s once that is mended, or void it", printable(err.Error()), again)
+			return fmt.Errorf("%s. That has %w, so keep the ref: %s once that is mended, or void it", printable(err.Error()), errUndecided, again)
 		}
 		return err
 	})

@@ -96,7 +96,7 @@ func TestAMemberCanObjectToANewKeyAndCancelWhatAThiefLeft(t *testing.T) {
 
 	expect("receive --key 2.key --ref T --no-wait"+trade, "unmatched", "")
 	expect("replace-key --key 2.key --new-key new.key --ref K --cancel-waiting", "outcome settled kind REVOKE_KEY", "")
-	expect("status T --key new.key --wait", "outcome cancelled", "")
+	expect("status T --key new.key --wait", "outcome cancelled", "refused: cancelled")
 }
 
 func TestAnOperatorHandsInAValidatorsNewKeys(t *testing.T) {

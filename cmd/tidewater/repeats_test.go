@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,5 +68,34 @@ func TestReceiptsAreNotDoubledAfterAChangeOfTheTable(t *testing.T) {
 	submit()
 	if lines, files := bytes.Count(must.Get(os.ReadFile("all.jsonl")), []byte("\n")), must.Get(os.ReadDir("each")); lines != 1 || len(files) != 1 {
 		t.Errorf("one transfer has %d lines and %d files", lines, len(files))
+	}
+}
+
+func TestAKeysReplacementNeedsNoLaterBlockAndIsFoundAgainAfterAChangeOfTheTable(t *testing.T) {
+	chain := apitest.Start(t, 2)
+	t.Chdir(t.TempDir())
+	writeDeskFiles(t, chain, ".")
+	must.Get(runLine(t.Context(), "keygen member --plain --member 2 --version 1 --out new.key"))
+	const replace = "replace-key --key 2.key --new-key new.key --ref K"
+	var stepping sync.WaitGroup
+	stepping.Go(func() {
+		for ticks := time.Tick(50 * time.Millisecond); t.Context().Err() == nil; <-ticks {
+			if member, _ := chain.Nodes[0].Ledger().Member(2); member.KeyVersion == 1 {
+				return
+			}
+			chain.Step()
+		}
+	})
+	t.Cleanup(stepping.Wait)
+	_, err := runLine(t.Context(), replace)
+	must.Succeed(t, err)
+
+	stepping.Wait()
+	chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 2}}}))
+	chain.Run(50 * time.Millisecond)
+	for !strings.Contains(must.Get(runLine(t.Context(), "handovers")), "reaches epoch 1") {
+	}
+	if printed, err := runLine(t.Context(), replace); err != nil || !strings.Contains(printed, "settled") {
+		t.Errorf("run again, it gives %v: %s", err, printed)
 	}
 }

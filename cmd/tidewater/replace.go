@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -60,7 +61,7 @@ func (r *replacement) replace(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	old, next := signers[0], signers[1]
+	old, next, started := signers[0], signers[1], time.Now()
 	// The table may be several keys behind, if the member has replaced its key again before the second step.
 	if next.Member != old.Member || next.KeyVersion <= old.KeyVersion || next.KeyVersion > old.KeyVersion+1 && !r.operatorOnly {
 		return fmt.Errorf("--new-key: make it with `tidewater keygen member --member %d --version %d`", old.Member, old.KeyVersion+1)
@@ -70,7 +71,13 @@ func (r *replacement) replace(command *cobra.Command) error {
 		in.Kind = instruction.RevokeKey
 	}
 	if !r.operatorOnly {
-		if err := r.run(command, in); err != nil || r.draft != "" || r.signOnly {
+		err := r.run(command, in)
+		if errors.Is(err, errUndecided) { // A repeat's receipt may take the history, which only the new key can read.
+			if first, _ := r.newestReceipt(command, next, next.Member, r.ref); first != nil && first.Instruction.Kind == in.Kind && first.Instruction.Key == in.Key {
+				err = r.desk.run(command, func(_ context.Context, c *client.Client) error { return r.conclude(command, c, first) })
+			}
+		}
+		if err != nil || r.draft != "" || r.signOnly {
 			return err
 		}
 	}
@@ -80,7 +87,7 @@ func (r *replacement) replace(command *cobra.Command) error {
 				return fmt.Errorf("the key may not have been replaced, so keep the old key, and run this again without --operator-only: the new one can't read: %w", err)
 			}
 		}
-		if err := replaceInTable(ctx, command, c, old, next); err != nil {
+		if err := replaceInTable(ctx, command, c, old, next, started); err != nil {
 			return fmt.Errorf("unless the member is sure that it is no operator and is not being made one, keep the old key, and run this again with --operator-only: %w", err)
 		}
 		return nil
@@ -88,9 +95,10 @@ func (r *replacement) replace(command *cobra.Command) error {
 }
 
 // replaceInTable sees to it that a member which has replaced its key is no operator, or one with the new key in force.
-func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Client, old, next instruction.Signer) error {
-	// A node that is behind may not know that the member has been appointed.
-	if _, err := governance.ReadPresent(ctx, c); err != nil {
+func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Client, old, next instruction.Signer, started time.Time) error {
+	// A node that is behind may not know that the member has been appointed. The replacement's own block will do, and may be
+	// the last that an observer gets with the old key's permit.
+	if _, err := governance.ReadSince(ctx, c, started); err != nil {
 		return err
 	}
 	operator, err := awaitSettledKey(ctx, c, old)

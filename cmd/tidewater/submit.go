@@ -77,14 +77,14 @@ type fileSubmission struct {
 
 type tally struct {
 	fileTotals
-	Settled int `json:"settled"`
+	Settled  int `json:"settled"`
+	Open     int `json:"open"`
+	Refused  int `json:"refused"`
+	Rejected int `json:"rejected"`
+	Unknown  int `json:"unknown"`
 	// Partly counts the lines that have ended after a part, or a repo's opening leg, had settled.
-	Partly   int           `json:"partly_settled"`
-	Open     int           `json:"open"`
-	Refused  int           `json:"refused"`
-	Rejected int           `json:"rejected"`
-	Unknown  int           `json:"unknown"`
-	Lines    []lineOutcome `json:"lines"`
+	Partly int           `json:"partly_settled"`
+	Lines  []lineOutcome `json:"lines"`
 	// reused counts those of the refused whose ref other terms have used.
 	reused int
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"os"
 	"strings"
@@ -9,7 +10,11 @@ import (
 	"time"
 	"unicode/utf16"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -46,4 +51,37 @@ func TestASuspendedMembersLargeFileIsAnswered(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect("submit cancels.csv --key 1.key", "3000 refused, 0 rejected, 0 unknown", "did not settle")
+}
+
+func TestALineAndTheSameFlagsSignTheSameTerms(t *testing.T) {
+	chain, expect := openDesk(t)
+	calendars := drafts.Calendars{Calendar: chain.Genesis.Calendar()}
+	const accounts, cash = " --from 1/0 --to 2/0", " --currency USD --amount 0.70"
+	for kind, command := range map[string]string{
+		"FOP": "transfer --key 1.key" + accounts + bonds + "5", "DVP": "transfer --key 1.key --key 2.key" + trade, "PAY": "pay --key 1.key" + accounts + cash,
+		"DELIVER": "deliver --key 1.key" + trade, "DELIVER_FREE": "deliver --free --key 1.key" + accounts + bonds + "5",
+		"RECEIVE": "receive --key 2.key" + trade, "RECEIVE_FREE": "receive --free --key 2.key" + accounts + bonds + "5",
+	} {
+		header, line := "ref,kind,from_member,from_account,to_member,to_account,settlement_date", "R,"+kind+",1,0,2,0,2099-01-05"
+		switches := map[string]string{"wait": "wait-if-short", "hold": "hold"}
+		if strings.Contains(command, bonds) {
+			header, line = header+",isin,quantity", line+","+apitest.Bond+",5"
+			if switches["partial"] = "partial"; strings.Contains(command, cash) {
+				switches["no_claims"] = "no-claims"
+			}
+		}
+		if strings.Contains(command, cash) {
+			header, line = header+",currency,amount", line+",USD,0.70"
+		}
+		for column, flag := range switches {
+			for value, given := range map[string]string{"": "", "true": " --" + flag, "false": " --" + flag + "=false"} {
+				var request struct{ Instructions [][]byte }
+				must.Succeed(t, json.Unmarshal([]byte(expect(command+" --ref R --sign-only --settlement-date 2099-01-05"+given, "", "")), &request))
+				lines, err := bulk.Read(strings.NewReader(header+","+column+"\n"+line+","+value+"\n"), []instruction.Signer{{Member: 1}, {Member: 2}}, calendars)
+				if signed := must.Get(instruction.Decode(request.Instructions[0])); err != nil || !signed.SameTerms(&lines[0].Instruction) {
+					t.Errorf("a %s with %s=%s differs: %v", kind, column, value, err)
+				}
+			}
+		}
+	}
 }

@@ -2,12 +2,12 @@
 
 **Found by.** An independent model-run test of a desk's commands.
 
-**How it showed.** `cancel` said "nothing to cancel", and `approve` that nothing awaits it. `deliver` with `T+2` after `add-holiday`, and a withdrawal after `assign`, got `ref already used`.
+**How it showed.** `cancel` said "nothing to cancel", and `approve` that nothing awaits it. `deliver` with `T+2` after `add-holiday`, and a withdrawal after `assign`, got `ref already used`. An operator's `replace-key` was undecided, and failed at the member's own observer even at first.
 
-**Cause.** Each worked its ref or its terms out from the present ledger.
+**Cause.** Each worked its ref or its terms out from the present ledger. `replace-key` read the history with the old key, and waited for a block that the observer no longer gets.
 
-**Fix.** `drafts.Leeway` records which terms came from the ledger, and a first use that differs only so is the answer. `cancel` and `release` give their target's receipt if that has the wanted ending. `approve` finds its receipt in the feed.
+**Fix.** `drafts.Leeway` records which terms came from the ledger, and a first use that differs only so is the answer. `cancel` and `release` give their target's receipt if that has the wanted ending. `approve` finds its receipt in the feed. `replace-key` asks with the new key, and makes do with its own block.
 
 **Cost.** Under a used ref, `T+2` after a new holiday is taken for a repeat of an earlier `T+3` for the same day.
 
-**Test.** `TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged`.
+**Test.** `TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged`, `TestAKeysReplacementNeedsNoLaterBlockAndIsFoundAgainAfterAChangeOfTheTable`.

@@ -55,3 +55,5 @@ Clients would then have called all 198 relays at once, 12,000 calls from each ma
 
 The next time should tell. A client's warning says what is wrong with each relay of its pool, and also comes if blocks arrive but no receipts. The bench records those, and saves all its stacks after 10 s without an answer.
 We wrote no random test of proofs' shapes, since the timing rules them out.
+
+[Bug 498](bug-498-client-gave-up-on-sound-relays.md) had this symptom, but hardly this cause, since a client with 16 relays replaces those that seem stuck. Sixty desks that were cut off for a minute in a peak all recovered.

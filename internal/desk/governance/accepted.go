@@ -14,7 +14,12 @@ import (
 // ReadPresent is Read once the client has seen a final block that is dated now or later. That state, and any that the
 // client reads after it, has all that has happened so far, however far behind its own node was.
 func ReadPresent(ctx context.Context, c *client.Client) (*State, error) {
-	since := uint64(time.Now().UnixMilli())
+	return ReadSince(ctx, c, time.Now())
+}
+
+// ReadSince is ReadPresent for an earlier moment.
+func ReadSince(ctx context.Context, c *client.Client, moment time.Time) (*State, error) {
+	since := uint64(moment.UnixMilli())
 	const askAgain = 100 * time.Millisecond
 	for {
 		newest, err := c.Final(ctx)

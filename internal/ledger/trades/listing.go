@@ -17,7 +17,7 @@ func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.Ope
 
 func (t *trade) sellersBodyFor(body []byte) []byte {
 	var buyer instruction.Instruction
-	if !t.matched || t.closing || instruction.Kind(body[0]) != instruction.Receive || buyer.ParseBody(body) != nil || buyer.Amount == t.whole.Amount {
+	if !t.matched || t.closing || buyer.ParseBody(body) != nil || buyer.Kind != instruction.Receive || buyer.Amount == t.whole.Amount {
 		return nil
 	}
 	return t.sides[0].Body

@@ -69,5 +69,5 @@ func (p *Pool) outrunsLinks(payer uint64) bool {
 		return true
 	}
 	queued := &p.submissions.queued
-	return queued.byPayer[payer]/p.weight(payer) >= p.pace.room(p.now)-queued.total
+	return queued.byPayer[payer]/p.weight(payer) >= p.pace.room(p.now)-min(queued.total, p.submissions.queuedForBulk+p.limits.express)
 }

@@ -50,15 +50,16 @@ func (p *Pool) cut() {
 		made = append(made, p.makeBatch(p.lanes.freeSlot(laneID{p.Self, false}, p.limits), express))
 	}
 	var bulk []*submission
+	spent := map[key]bool{} // A key of small order can sign one dispatch for many envelopes.
 	for _, s := range rest {
 		switch {
 		case s.batch != nil: // It is in another relay's.
-		case p.dispatches.isUnspent(s.Sealed):
-			bulk = append(bulk, s)
+		case p.dispatches.isUnspent(s.Sealed) && !spent[keyOf(s.Dispatch)]:
+			bulk, spent[keyOf(s.Dispatch)] = append(bulk, s), true
 		case !p.dispatches.isLive(s.Sealed) && ExpressForm(s.Envelope).Load() > MaxExpressLoad(p.Network): // Its desk will send it again.
 			p.submissions.drop(s)
 		default: // A dispatch that is spent comes back once a final block has left its batch out for good.
-			p.submissions.enqueue(s)
+			p.enqueue(s)
 		}
 	}
 	made = append(made, p.cutBulk(bulk)...)
@@ -103,10 +104,14 @@ func (p *Pool) pickExpress(queue []*submission) (express, rest []*submission) {
 	length := func(payer uint64) int { return (queued.byPayer[payer] + p.batched.byPayer[payer]) / p.weight(payer) }
 	payers := slices.SortedFunc(maps.Keys(byPayer), func(a, b uint64) int { return cmp.Or(cmp.Compare(length(a), length(b)), cmp.Compare(a, b)) })
 	room, picked := p.expressRoom(), map[*submission]bool{}
+	if s := p.firstOverdue(payers, byPayer); s != nil && room > 0 {
+		load := ExpressForm(s.Envelope).Load() + framingLoad
+		picked[s], room = true, min((p.limits.express-p.ownLane(false).due.load-load)/2, MaxSize-load)-headerRoom
+	}
 	for _, payer := range payers {
 		isWhole := queued.byPayer[payer] <= room
 		for _, s := range byPayer[payer] {
-			if load := ExpressForm(s.Envelope).Load() + framingLoad; load <= room && (isWhole || s.batch == nil && !p.dispatches.isUnspent(s.Sealed)) {
+			if load := ExpressForm(s.Envelope).Load() + framingLoad; load <= room && !picked[s] && (isWhole || s.batch == nil && !p.dispatches.isUnspent(s.Sealed)) {
 				picked[s], room = true, room-load
 			}
 		}
@@ -119,6 +124,21 @@ func (p *Pool) pickExpress(queue []*submission) (express, rest []*submission) {
 		}
 	}
 	return express, rest
+}
+
+// firstOverdue returns an envelope that has no other lane and has waited for a block interval, or nil. A large one never fits
+// behind shorter lines, so it goes ahead of them, if it leaves a quarter of the lane's credit free.
+func (p *Pool) firstOverdue(payers []uint64, byPayer map[uint64][]*submission) *submission {
+	for _, payer := range payers {
+		for _, s := range byPayer[payer] {
+			if p.now.Sub(s.arrivedAt) > p.limits.interval && s.batch == nil && !p.dispatches.isUnspent(s.Sealed) {
+				if load := ExpressForm(s.Envelope).Load(); load <= MaxExpressLoad(p.Network) && p.ownLane(false).due.load+load <= p.limits.express*3/4 {
+					return s
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // cutBulk batches as much as the bulk lane has credit for, and queues the rest again.
@@ -135,7 +155,7 @@ func (p *Pool) cutBulk(queue []*submission) (made []*heldBatch) {
 		made, queue, p.lastBulk = append(made, h), queue[count:], p.lastBulk+h.Load
 	}
 	for _, s := range queue {
-		p.submissions.enqueue(s)
+		p.enqueue(s)
 	}
 	return made
 }

@@ -158,6 +158,8 @@ type Pool struct {
 
 	submissions submissions
 	weights     map[uint64]uint32
+	// refusedAt has the members with more than the least weight that have lately found no room in the bulk lane.
+	refusedAt map[uint64]time.Time
 	// batched is what waits in this relay's own batches, and lastBulk what its last cut put in the bulk lane.
 	batched   lines
 	lastBulk  int
@@ -192,6 +194,7 @@ func New(config Config, now time.Time) *Pool {
 		faults:      faults{map[chain.Hash]error{}, map[chain.Hash]bool{}, map[stake.Index]uint64{}},
 		submissions: submissions{byKey: map[key]*submission{}},
 		weights:     map[uint64]uint32{},
+		refusedAt:   map[uint64]time.Time{},
 		timetable:   timetable{surroundings: s, opening: now, proposer: config.Self, closingTook: 2 * longestRoundTrip},
 		routes:      routes{surroundings: s, excusedUntil: map[stake.Index]time.Time{}},
 		pulls:       map[Slot]pull{},

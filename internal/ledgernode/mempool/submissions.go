@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -27,8 +28,10 @@ type submission struct {
 	// lateUntil if it came after a deadline. heldLoad is what it counts for in submissions.held meanwhile.
 	heldUntil, lateUntil int64
 	heldLoad             int
-	isQueued, isEnded    bool
-	waiters              []*waiter
+	// arrivedAt is when the relay took it.
+	arrivedAt         time.Time
+	isQueued, isEnded bool
+	waiters           []*waiter
 }
 
 // petitioners is the one payer of all petitions, since anyone can sign any number.
@@ -85,14 +88,16 @@ type submissions struct {
 	// queue is those that wait for the next cut, and queued is their load.
 	queue  []*submission
 	queued lines
+	// queuedForBulk is the part of that load which may go in the bulk lane. The rest takes none of its room.
+	queuedForBulk int
 }
 
 // enter returns the submission that has an envelope, which is new unless the same contents are outstanding already. One
 // that has yet to be batched takes the newer dispatch.
-func (all *submissions) enter(e *instruction.Envelope, k key, lateUntil int64) *submission {
+func (all *submissions) enter(e *instruction.Envelope, k key, now time.Time, lateUntil int64) *submission {
 	s := all.byKey[k]
 	if s == nil {
-		s = &submission{Envelope: e, key: k, payer: payerOf(e.Sender()), load: e.Load() + framingLoad, cost: memoryFor(e.Sealed), lateUntil: lateUntil}
+		s = &submission{Envelope: e, key: k, payer: payerOf(e.Sender()), load: e.Load() + framingLoad, cost: memoryFor(e.Sealed), arrivedAt: now, lateUntil: lateUntil}
 		all.byKey[k], all.inOrder = s, append(all.inOrder, s)
 		all.memory.add(s.payer, s.cost)
 		all.instructions += len(e.Bodies)
@@ -120,8 +125,11 @@ func (all *submissions) countAsHeld(s *submission, load int) {
 	}
 }
 
-func (all *submissions) enqueue(s *submission) {
+func (all *submissions) enqueue(s *submission, isForBulk bool) {
 	if !s.isQueued {
+		if isForBulk {
+			all.queuedForBulk += s.load
+		}
 		s.isQueued, all.queue = true, append(all.queue, s)
 		all.queued.add(s.payer, s.load)
 	}
@@ -129,6 +137,7 @@ func (all *submissions) enqueue(s *submission) {
 
 // takeQueue empties the queue.
 func (all *submissions) takeQueue() []*submission {
+	all.queuedForBulk = 0
 	queue := slices.DeleteFunc(all.queue, func(s *submission) bool { return s.isEnded })
 	for _, s := range queue {
 		s.isQueued = false

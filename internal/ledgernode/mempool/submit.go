@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 		if h := p.shelf.byEnvelope[k]; h != nil && p.chain.retired[h.Digest] > 0 {
 			continue
 		}
-		s := p.submissions.enter(e, k, p.lateUntil(e))
+		s := p.submissions.enter(e, k, now, p.lateUntil(e))
 		if replicated != nil {
 			p.submissions.await(s, w)
 		}
@@ -129,14 +130,28 @@ func (p *Pool) fitsExpress(payer uint64, more int) bool {
 
 // fitsBulk reports whether a payer may add to the bulk lane. It may have its weight times what is free: in the window, in the
 // lane, and in the cut. So n that flood get 1/(n+1) each, and the last part stays free for anyone else.
+//
+// Room that fills from empty would go to whoever comes first. So what is due to a heavier payer that has lately been
+// refused doesn't count as free.
 func (p *Pool) fitsBulk(payer uint64) bool {
-	queued, lane, window := p.submissions.queued, p.ownLane(true).due, p.window()
-	fits := func(used, room, queues int) bool {
-		return used+queues*queued.byPayer[payer] < p.weight(payer)*(room-queues*queued.total)
+	queued, lane, window, weight := p.submissions.queued, p.ownLane(true).due, p.window(), p.weight(payer)
+	maps.DeleteFunc(p.refusedAt, func(_ uint64, at time.Time) bool { return p.now.Sub(at) > p.limits.interval })
+	fits := func(waiting map[uint64]int, room, queues int) bool {
+		used := func(payer uint64) int { return waiting[payer] + queues*queued.byPayer[payer] }
+		for other := range p.refusedAt {
+			if p.weight(other) > weight {
+				room -= max(0, used(payer)*p.weight(other)/weight-used(other))
+			}
+		}
+		return used(payer) < weight*(room-queues*p.submissions.queuedForBulk)
 	}
-	return fits(p.lanes.byPayer[payer], window-p.lanes.load, min(len(p.others)+1, deskRelays)) &&
-		fits(p.batched.byPayer[payer], p.limits.bulk-lane.load, 1) &&
-		fits(0, min(max(firstBulk, 3*p.lastBulk, 2*window/(len(p.others)+1)), (p.limits.slots-lane.count)*MaxSize), 1)
+	hasRoom := fits(p.lanes.byPayer, window-p.lanes.load, min(len(p.others)+1, deskRelays)) &&
+		fits(p.batched.byPayer, p.limits.bulk-lane.load, 1) &&
+		fits(nil, min(max(firstBulk, 3*p.lastBulk, 2*window/(len(p.others)+1)), (p.limits.slots-lane.count)*MaxSize), 1)
+	if !hasRoom && weight > 1 {
+		p.refusedAt[payer] = p.now
+	}
+	return hasRoom
 }
 
 func (p *Pool) weight(payer uint64) int { return int(max(p.weights[payer], 1)) }
@@ -164,10 +179,12 @@ func (p *Pool) review(s *submission) {
 		if s.batch = nil; p.isHeldBack(s) {
 			p.submissions.countAsHeld(s, s.load)
 		} else {
-			p.submissions.enqueue(s)
+			p.enqueue(s)
 		}
 	}
 }
+
+func (p *Pool) enqueue(s *submission) { p.submissions.enqueue(s, p.dispatches.isUnspent(s.Sealed)) }
 
 func (p *Pool) isAnswered(s *submission) bool {
 	var in instruction.Instruction
@@ -190,7 +207,7 @@ func (p *Pool) reviewSubmissions() {
 func (p *Pool) rescue() {
 	for _, s := range p.submissions.outstanding() {
 		if h := s.batch; h != nil && h.own == nil && p.lanes.holds(h) && (!h.isChecked() || p.now.Sub(h.checkedAt) > p.limits.interval/2 || !p.lanes.isDue(h.slot)) {
-			p.submissions.enqueue(s)
+			p.enqueue(s)
 		}
 	}
 }

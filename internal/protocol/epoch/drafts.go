@@ -18,13 +18,14 @@ const ApprovalLife = 24 * time.Hour
 func (e *Epoch) GuardsAmendments() bool { return e.Version > genesis.OldestVersion }
 
 // DraftRef returns the ref under which the operators' amendment is sent, with the approvals that it has so far. It rises
-// with the serial, so that it needs no history. Its hash is shorter than that, or could become its stem.
+// with the serial, so that it needs no history. Its hash is shorter than that, or could become its stem. It has not the
+// 32 bytes of a UUID, since those may have taken all stems of that length.
 func (a *Amendment) DraftRef() string {
 	hash := sha256.Sum256(a.Append(nil))
-	return fmt.Sprintf("AMEND-%013d-%x", a.Serial, hash[:6])
+	return fmt.Sprintf("AMEND-%013d-%x", a.Serial, hash[:5])
 }
 
-var draftRef = regexp.MustCompile(`^AMEND-([0-9]{13})-[0-9a-f]{12}$`)
+var draftRef = regexp.MustCompile(`^AMEND-([0-9]{13})-[0-9a-f]{10,12}$`)
 
 // SerialOfDraft returns the serial in a ref that DraftRef has made.
 func SerialOfDraft(ref string) (serial uint64, isDraft bool) {

@@ -1,0 +1,99 @@
+package mempool
+
+import (
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+// expectSharesByWeight floods for 6 s after some time, and counts only those.
+func expectSharesByWeight(t *testing.T, after time.Duration) {
+	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[len(f.Members)-9].Weight = 3 })
+	for range 24 { // Each offers more than any can have.
+		w.flood(flooders[:2], 400, after+6*second, w.relays...)
+	}
+	w.run(after)
+	plain, heavy := w.countOrdered(flooders[0]), w.countOrdered(flooders[1])
+	w.run(6 * second)
+	plain, heavy = w.countOrdered(flooders[0])-plain, w.countOrdered(flooders[1])-heavy
+	if ratio := float64(heavy) / float64(plain); ratio < 2.4 || ratio > 3.6 {
+		t.Errorf("weights of 3 and 1 had %d and %d ordered", heavy, plain)
+	}
+}
+
+func TestInALastingBacklogMembersShareBlocksByWeight(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	expectSharesByWeight(t, 6*second)
+}
+
+func TestFromTheStartOfABacklogMembersShareBlocksByWeight(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	if openbug.Fails(t, 512, "weights of 3 and 1 had") {
+		return
+	}
+	expectSharesByWeight(t, 0)
+}
+
+// submitBare hands a relay envelopes with no dispatch, in one request.
+func (n *node) submitBare(all ...*transfer) {
+	var encoded [][]byte
+	for _, t := range all {
+		encoded = append(encoded, t.encoded)
+	}
+	n.do(func() { must.Do(n.pool.Submit(n.now, ledgertest.Envelopes(encoded...), nil)) })
+}
+
+// largestBare returns an envelope that is about as large as one with no dispatch may be.
+func (w *world) largestBare(member uint64) *transfer {
+	all := w.makeUpMany(member, 4000)
+	count := sort.Search(len(all)-2, func(count int) bool {
+		return ledgertest.Envelopes(w.enclose(all[:count+2]...).encoded)[0].Load() > MaxExpressLoad(w.network)
+	})
+	return w.enclose(all[:count+1]...)
+}
+
+func TestEnvelopesWithNoDispatchTakeNoRoomInTheBulkLane(t *testing.T) {
+	w := newStalledWorld(t, 12, smallBlocks)
+	n := w.relays[0]
+	var flood []*transfer
+	for range 120 {
+		flood = append(flood, w.enclose(w.makeUpMany(1, 300)...))
+	}
+	n.submitBare(flood...)
+	if !n.pool.Room(2, MaxSize) {
+		t.Errorf("another member is refused, with %d queued", n.pool.submissions.queued.total)
+	}
+}
+
+func TestALargeEnvelopeWithNoDispatchGetsPastLightTraffic(t *testing.T) {
+	w := newWorld(t, 12, smallBlocks)
+	w.load(40, 20*second, w.relays[0])
+	w.run(2 * second)
+	w.relays[0].submitBare(w.largestBare(flooders[0]))
+	if w.run(4 * w.interval()); w.countOrdered(flooders[0]) == 0 {
+		t.Error("it starves")
+	}
+}
+
+func TestOneDispatchOnTwoEnvelopesSpoilsNoBatch(t *testing.T) {
+	w := newStalledWorld(t, 12, smallBlocks)
+	n := w.relays[0]
+	var all []*instruction.Envelope
+	for range 3 {
+		all = append(all, ledgertest.Envelopes(w.dispatched(w.largestBare(1), n.index))...)
+		all[len(all)-1].Dispatch = all[0].Dispatch
+	}
+	n.do(func() { must.Do(n.pool.Submit(w.now, all, nil)) })
+	if w.run(2 * w.interval()); n.pool.lanes.load == 0 || w.relays[1].pool.lanes.load != n.pool.lanes.load {
+		t.Errorf("of the %d that it has batched, another relay takes %d", n.pool.lanes.load, w.relays[1].pool.lanes.load)
+	}
+}
