@@ -155,3 +155,16 @@ func TestAFaultyInstructionSpoilsNoOtherOfItsEnvelope(t *testing.T) {
 		}))
 	}
 }
+
+func TestTermsCountAsTheyWereAtTheCall(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 3)
+		c, signed := warmClient(t, chain, nodesOf(chain)), make(chan bool, 1)
+		chain.Run(testInterval)
+		in := &instruction.Instruction{Kind: instruction.Modify, Ref: "M", By: 1, Target: "T", Change: instruction.Change{Partial: new(false)}}
+		must.Succeed(t, c.Submit(testContext(t), in, func(r *receipt.Ending, err error) { signed <- err != nil || *r.Instruction.Change.Partial }, SignWith(payer)))
+		if *in.Change.Partial = true; <-signed {
+			t.Error("a later change was signed")
+		}
+	})
+}

@@ -53,10 +53,24 @@ func areMixed(items []*item) bool {
 // spareInstructions are for drafts. An Instruction is five times the size of its body, which is all that is kept of it.
 var spareInstructions = sync.Pool{New: func() any { return new(instruction.Instruction) }}
 
+// copyForDraft shares nothing with the caller, who may change its instruction before this is signed.
 func copyForDraft(in *instruction.Instruction) *instruction.Instruction {
 	spare := spareInstructions.Get().(*instruction.Instruction)
 	*spare = *in
+	spare.TargetSender, spare.BondTerms, spare.Rights = copyOf(in.TargetSender), copyOf(in.BondTerms), copyOf(in.Rights)
+	spare.Change.Priority, spare.Change.Partial = copyOf(in.Change.Priority), copyOf(in.Change.Partial)
+	spare.OtherOperators, spare.Signatures = slices.Clone(in.OtherOperators), slices.Clone(in.Signatures)
+	if in.Rights != nil {
+		spare.Rights.Accounts, spare.Rights.Limits = slices.Clone(in.Rights.Accounts), slices.Clone(in.Rights.Limits)
+	}
 	return spare
+}
+
+func copyOf[Value any](value *Value) *Value {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
 }
 
 // A class says which of a gathering's instructions may share an envelope. An envelope is taken or held back as a whole,

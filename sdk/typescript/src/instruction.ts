@@ -355,9 +355,16 @@ export function madeUpAt(ref: string): bigint {
 /** A Draft is an instruction that may lack signatures. It expires after a day, unless it says otherwise. */
 export type Draft = Pick<Instruction, "terms"> & Partial<Instruction>;
 
+/** copyOf lets a caller use its objects again before they are signed. structuredClone would refuse a proxy, as some frameworks make. */
+function copyOf<Value>(value: Value): Value {
+  if (typeof value !== "object" || value === null) return value;
+  if (ArrayBuffer.isView(value)) return new Uint8Array(value as unknown as Uint8Array) as Value;
+  return (Array.isArray(value) ? value.map(copyOf) : Object.fromEntries(Object.entries(value).map(([name, each]) => [name, copyOf(each)]))) as Value;
+}
+
 /** complete fills in what a draft leaves out. The ledger gives a trade one try however late it enters, so the expiry is brought forward to the give-up time. */
 export function complete(draft: Draft): Instruction {
-  const { terms: { stamp: _stamp, ...terms }, checked = madeUpAt(terms.ref), expiry = BigInt(Date.now() + defaultLifeMs), signatures = [] } = draft;
+  const { terms: { stamp: _stamp, ...terms }, checked = madeUpAt(terms.ref), expiry = BigInt(Date.now() + defaultLifeMs), signatures = [] } = copyOf(draft);
   return { terms, checked, expiry: signatures.length === 0 && outlivesGiveUp({ terms, expiry }) ? terms.schedule!.giveUp! : expiry, signatures };
 }
 

@@ -23,6 +23,15 @@ test("a client gets past what is no refusal", { timeout: 180_000 }, async (t) =>
     assert.equal((await client.transfer(open(kept, "C2"), [user])).outcome, "settled");
   });
 
+  await t.test("terms count as they were at the call, though their objects are used again", async () => {
+    const securities = { isin: "XS0000000017", quantity: 0n };
+    const endings = [1n, 10n, 500n].map((quantity, i) => {
+      securities.quantity = quantity;
+      return client.transfer({ kind: "FOP", ref: `Q-${i}`, from: { member: 2n, account: "1" }, to: { member: 3n, account: "1" }, securities }, root);
+    });
+    assert.deepEqual((await Promise.all(endings)).map(({ file }) => file.quantity), ["1", "10", "500"]);
+  });
+
   await t.test("a feed outlives its token", async (t) => {
     const { now } = Date;
     const slowClock = t.mock.method(Date, "now", () => now() - 295_000);
