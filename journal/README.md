@@ -532,6 +532,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [521](bugs/bug-521-tests-on-busy-cores.md) | three tests failed on busy cores | mended |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 | [540](bugs/bug-540-terms-changed-after-the-call.md) | the clients signed terms that were changed after the call | mended |
+| [539](bugs/bug-539-retired-books-in-a-later-statement.md) | a retired table's false books verified in a later day's statement | mended |
 
 | What no design can mend | |
 |---|---|

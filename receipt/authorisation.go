@@ -31,6 +31,8 @@ type Authorisation struct {
 	Names []string
 	// Approvals prove who has approved the instruction, if it awaited that. Nothing proves that none is left out.
 	Approvals []*Authorisation
+	// Epoch is that of the oldest stake table on whose word any part of it rests.
+	Epoch uint32
 
 	compact []byte
 }
@@ -101,8 +103,9 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 	if len(keyReceipts) != len(a.Receipt.Instruction.Signatures) {
 		return nil, errSignersDiffer
 	}
+	a.Epoch = a.Receipt.Electorate.Epoch()
 	for i, signer := range a.Receipt.Instruction.Signatures {
-		key, name, err := v.proveKey(signer, keyReceipts[i], a.Receipt.Height)
+		key, name, err := v.proveKey(signer, keyReceipts[i], a)
 		if err != nil {
 			return nil, fmt.Errorf("version %d of member %d's key: %w", signer.KeyVersion, signer.Member, err)
 		}
@@ -113,6 +116,9 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 	}
 	if a.Approvals, err = v.verifyApprovals(&a.Receipt.Instruction, approvals); err != nil {
 		return nil, err
+	}
+	for _, approval := range a.Approvals {
+		a.Epoch = min(a.Epoch, approval.Epoch)
 	}
 	return a, nil
 }
@@ -131,10 +137,10 @@ func (v *Verifier) verifySignatures(r *Receipt, signatures []byte, keys []instru
 }
 
 // proveKey returns the key of exactly the version that a signer names, and checks that the ledger gave the member that
-// key at or before the given height. Accepting another version would let whoever stole an old key, or holds a later
+// key at or before the outcome. Accepting another version would let whoever stole an old key, or holds a later
 // key, sign in that key's place. A founder's first key is always taken from the genesis file, and never from a receipt,
 // since the validators of a retired stake table could sign a false admission for that member.
-func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, height uint64) (_ instruction.Key, user string, _ error) {
+func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, of *Authorisation) (_ instruction.Key, user string, _ error) {
 	switch key, inGenesis := v.network.Genesis.MemberKey(signer.Member, signer.KeyVersion); {
 	case inGenesis && len(keyReceipt) == 0:
 		return instruction.Key(key), "", nil
@@ -150,7 +156,7 @@ func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, hei
 	if r.Outcome != instruction.Settled || !bringsIn(&r.Instruction, signer) {
 		return instruction.Key{}, "", errors.New("its receipt did not bring it in")
 	}
-	if r.Height > height {
+	if of.Epoch = min(of.Epoch, r.Electorate.Epoch()); r.Height > of.Receipt.Height {
 		return instruction.Key{}, "", errors.New("it came in after the instruction had its outcome")
 	}
 	if rights := r.Instruction.Rights; rights != nil {

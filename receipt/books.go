@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -25,6 +26,8 @@ type Books struct {
 	Head *Block
 
 	proof, contents []byte
+	// days is the root over the books of every day.
+	days genesis.Hash
 }
 
 // An OpenInstruction has had a step, and no ending.
@@ -68,6 +71,7 @@ type BooksProof struct {
 
 	leaf    history.BooksLeaf
 	encoded []byte
+	days    genesis.Hash
 }
 
 // VerifyBooks checks the proof of a member's books.
@@ -88,7 +92,7 @@ func (v *Verifier) VerifyBooks(finality, proof []byte) (*BooksProof, error) {
 	if read.Leaf.Height > 0 && head.precedes(read.Leaf.Height, read.Leaf.Time) {
 		return nil, errors.New("books: they are dated after the block that proves them")
 	}
-	return &BooksProof{read.Leaf.Size, head, read.Leaf, proof}, nil
+	return &BooksProof{read.Leaf.Size, head, read.Leaf, proof, read.State.Days}, nil
 }
 
 // Open checks the contents, and returns the books. The caller must check their Member.
@@ -98,7 +102,7 @@ func (p *BooksProof) Open(contents []byte) (*Books, error) {
 	}
 	r := wire.NewReader(contents)
 	positions, err := decodeList(r.Bytes(len(contents)))
-	books := &Books{p.leaf.Member, p.leaf.Height, p.leaf.Time, p.leaf.Outcomes, positions, nil, p.Head, p.encoded, contents}
+	books := &Books{p.leaf.Member, p.leaf.Height, p.leaf.Time, p.leaf.Outcomes, positions, nil, p.Head, p.encoded, contents, p.days}
 	var before OpenInstruction
 	for err == nil && r.Remaining() > 0 {
 		var open OpenInstruction

@@ -48,6 +48,9 @@ type FeedPage struct {
 	PreviousHeight uint64
 
 	encoded []byte
+	// start and end are the history's marks before and after the page. days is the root over the books of every day.
+	start, end history.Mark
+	days       genesis.Hash
 }
 
 // Completeness says which outcomes can't come after a page. Times are in Unix milliseconds.
@@ -78,6 +81,14 @@ type FeedOutcome struct {
 // Parts returns what OpenFeed was given, so that the page can be saved and verified again.
 func (p *FeedPage) Parts() (finality, page []byte) { return p.Head.finality, p.encoded }
 
+// Follows reports whether the page goes on from an earlier one, so that its Head proves that one too.
+func (p *FeedPage) Follows(earlier *FeedPage) bool {
+	return p.Before == earlier.After && p.start == earlier.end
+}
+
+// Proves reports whether the page's Head proves some books too. It can't show that if later books have been taken between the two proofs.
+func (p *FeedPage) Proves(books *Books) bool { return p.days == books.days }
+
 // CheckWhole fails unless the page is of this member, and gives none of its outcomes only as a hash.
 func (p *FeedPage) CheckWhole(member uint64) error {
 	if p.Member != member {
@@ -103,10 +114,11 @@ func (v *Verifier) OpenFeed(finality, page []byte, from Cursor, detail Detail) (
 		return nil, errors.New("page: it does not start at the cursor")
 	}
 	opened := &FeedPage{Member: proven.Member, Head: head, AtHead: proven.End() == proven.Size, Next: from, PreviousHeight: proven.Start().Height,
-		Before: proven.Before.Root(), After: proven.Through(nil).Root(), encoded: page}
+		Before: proven.Before.Root(), After: proven.Through(nil).Root(), encoded: page, start: proven.Start(), end: proven.Start(), days: proven.State.Days}
 	opened.Next.Number = max(from.Number, proven.Start().Outcomes)
 	for i := range proven.Entries {
 		entry := &proven.Entries[i]
+		opened.end = entry.To
 		opened.Next.Number, opened.Complete = entry.To.Outcomes, Completeness{entry.To.Height - 1, entry.To.Time, entry.Clock}
 		if entry.Detail != detail && (entry.Detail != Outcomes || detail != Receipts) {
 			return nil, errors.New("page: an entry lacks the detail that was asked for")

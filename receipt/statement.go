@@ -42,6 +42,8 @@ type Statement struct {
 	Time uint64
 	// Positions are in the order in which their accounts were opened, and then their assets created. None is zero.
 	Positions []Position
+	// Epoch is that of the stake table which vouches for it.
+	Epoch uint32
 
 	proof     []byte
 	isFormat1 bool
@@ -98,7 +100,7 @@ func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, e
 	if witness.precedes(leaf.Height, leaf.Time) {
 		return nil, errors.New("proof: the positions are dated after the block that proves them")
 	}
-	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, bytes.Clone(proof), witness.isFormat1}, nil
+	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, witness.Electorate.Epoch(), bytes.Clone(proof), witness.isFormat1}, nil
 }
 
 func decodeList(list []byte) ([]Position, error) {

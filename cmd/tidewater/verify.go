@@ -148,7 +148,7 @@ func (v *verification) verifyFile(command *cobra.Command, path string) error {
 }
 
 // verify returns what a proof proves.
-func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
+func (v *verification) verify(data []byte) ([]receipt.Field, error) {
 	mayBeOther := !receiptfile.OpensAsReceipt(data) // Each test for another kind parses all of it.
 	if mayBeOther && receipt.IsStatement(data) {
 		return v.verifyStatement(data)
@@ -156,22 +156,28 @@ func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
 	if mayBeOther && statement.IsProven(data) {
 		return v.verifyPeriod(data)
 	}
-	var proof interface{ Fields() []receipt.Field }
 	if mayBeOther && receipt.IsAuthorisation(data) {
-		proof, err = v.verifier.VerifyAuthorisation(data)
-	} else {
-		proof, err = v.verifier.Verify(data)
+		a, err := v.verifier.VerifyAuthorisation(data)
+		if err != nil {
+			return nil, err
+		}
+		return v.warnIfRetired(a.Fields(), a.Epoch), nil
 	}
+	r, err := v.verifier.Verify(data)
 	if err != nil {
 		return nil, err
 	}
-	if r, isReceipt := proof.(*receipt.Receipt); isReceipt && r.Electorate.Epoch() < v.verifier.Epoch() {
-		return append(r.Fields(), receipt.Field{Name: "warning", Value: retiredWarning}), nil
-	}
-	return proof.Fields(), nil
+	return v.warnIfRetired(r.Fields(), r.Electorate.Epoch()), nil
 }
 
-const retiredWarning = "the validators' table that signed it has retired, so it is only as good as those old keys are secret; " +
+func (v *verification) warnIfRetired(fields []receipt.Field, epoch uint32) []receipt.Field {
+	if epoch < v.verifier.Epoch() {
+		return append(fields, receipt.Field{Name: "warning", Value: retiredWarning})
+	}
+	return fields
+}
+
+const retiredWarning = "the validators' table that signed it, or a part of it, has retired, so it is only as good as those old keys are secret; " +
 	"a party to it can get a fresh proof from its history"
 
 // verifyPeriod checks what "tidewater statement --proof" saves. The file has the rows, so they are only counted here.
@@ -199,7 +205,7 @@ func (v *verification) verifyPeriod(data []byte) ([]receipt.Field, error) {
 	add(true, "supply", len(s.Supply))
 	add(true, "failed", len(s.Failed))
 	add(true, "waiting", len(s.Waiting))
-	return fields, nil
+	return v.warnIfRetired(fields, s.Epoch), nil
 }
 
 func (v *verification) verifyStatement(data []byte) ([]receipt.Field, error) {
@@ -213,7 +219,7 @@ func (v *verification) verifyStatement(data []byte) ([]receipt.Field, error) {
 			fields = append(fields, receipt.Field{Name: fmt.Sprint("position_", i+1), Value: fmt.Sprint(instruction.FormatAmount(p.Asset, p.Quantity), " ", p.Asset, " in account ", p.Account)})
 		}
 	}
-	return fields, nil
+	return v.warnIfRetired(fields, statement.Epoch), nil
 }
 
 func printVerdict(output io.Writer, path string, fields []receipt.Field, fault error, asJSON bool) error {

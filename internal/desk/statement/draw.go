@@ -36,7 +36,16 @@ func DrawBetween(ctx context.Context, c *client.Client, signer instruction.Signe
 	return s, err
 }
 
+// draw starts again if the stake table has changed meanwhile.
 func draw(ctx context.Context, c *client.Client, signer instruction.Signer, period Period) (*AccountStatement, error) {
+	for {
+		if s, err := drawOnce(ctx, c, signer, period); !errors.Is(err, errOlderTable) {
+			return s, err
+		}
+	}
+}
+
+func drawOnce(ctx context.Context, c *client.Client, signer instruction.Signer, period Period) (*AccountStatement, error) {
 	books, err := c.Books(ctx, signer, period.bounds().last, period.bounds().until)
 	if errors.Is(err, client.ErrPruned) {
 		books, err = c.Books(ctx, signer, unbounded, unbounded)

@@ -36,6 +36,8 @@ type AccountStatement struct {
 	Open []receipt.OpenInstruction `json:"-"`
 	// HasOldFaults says that an earlier program drew up a file, and got a row of Failed or Waiting wrong.
 	HasOldFaults bool `json:"-"`
+	// Epoch is that of the stake table which vouches for it.
+	Epoch uint32 `json:"-"`
 
 	proof proof
 }

@@ -20,7 +20,8 @@ type tally struct {
 	statement *AccountStatement
 	calendar  genesis.Calendar
 	bounds
-	books *receipt.Books
+	books    *receipt.Books
+	vouching vouching
 
 	// next is where the next page must start, and complete how far the last one went.
 	next     receipt.Cursor
@@ -75,6 +76,7 @@ func (t *tally) add(page *receipt.FeedPage) {
 		t.heightBefore, t.statement.ToHeight = page.PreviousHeight, page.PreviousHeight
 	}
 	t.statement.proof.addPage(page)
+	t.vouching.add(page)
 	t.next, t.complete = page.Next, page.Complete
 	for _, outcome := range page.Outcomes {
 		t.note(outcome)
@@ -169,7 +171,11 @@ func (t *tally) endHere() {
 }
 
 func (t *tally) finish() (_ *AccountStatement, err error) {
+	if err := t.vouching.check(t.books); err != nil {
+		return nil, err
+	}
 	s := t.statement
+	s.Epoch = t.vouching.epoch()
 	s.FromHeight, s.ToHeight = cmp.Or(s.Period.FirstHeight, t.heightBefore+1), cmp.Or(s.Period.LastHeight, s.ToHeight)
 	s.WaitingHeight, s.Provisional = s.ToHeight, s.Period.isProvisional()
 	for _, open := range slices.SortedFunc(maps.Values(t.open), func(a, b openSince) int { return cmp.Compare(a.order, b.order) }) {

@@ -17,6 +17,6 @@ func Same(claimed, sound []byte) bool {
 		return false
 	}
 	given, err := parse(claimed)
-	wanted, _ := parse(sound)
-	return err == nil && reflect.DeepEqual(given, wanted)
+	wanted, unsound := parse(sound)
+	return err == nil && unsound == nil && reflect.DeepEqual(given, wanted)
 }

@@ -16,3 +16,9 @@ func TestTextsThatOnlyDecodeAlikeAreNotTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsTheSameAsAnUnsoundText(t *testing.T) {
+	if Same([]byte("null"), []byte(`{"a":1,"a":2}`)) {
+		t.Error("null is the same as a text that doesn't parse")
+	}
+}
