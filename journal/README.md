@@ -533,6 +533,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 | [540](bugs/bug-540-terms-changed-after-the-call.md) | the clients signed terms that were changed after the call | mended |
 | [539](bugs/bug-539-retired-books-in-a-later-statement.md) | a retired table's false books verified in a later day's statement | mended |
+| [547](bugs/bug-547-revoked-user-ended-a-repo.md) | revoking a user ended a custodian's repo | mended |
+| [548](bugs/bug-548-late-cancel-hit-the-closing-leg.md) | late cancellations made a repo a sale | mended |
+| [549](bugs/bug-549-stall-left-a-coupon-unpaid.md) | a stall made a trade that a coupon covered miss its cut-off | mended |
+| [550](bugs/bug-550-covered-trade-lapsed-in-a-stall.md) | after a stall, trades lapsed though their cover came in time | mended |
 
 | What no design can mend | |
 |---|---|

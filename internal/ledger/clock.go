@@ -100,9 +100,7 @@ func (x *execution) reach(e state.Event) {
 		x.beginMoment(e.Value, trades.NoCycle)
 	case state.ClosingTick:
 		x.beginMoment(e.Value, x.register.CycleAt(e.Value))
-		if repayments := x.paying.SweepHolders(); repayments != nil {
-			x.register.BeginReview(repayments)
-		}
+		x.payHolders()
 	case state.Changed:
 		if x.Charge(state.EventWork); e.IsCredit() {
 			x.trading.Credited(e.Place())
@@ -168,4 +166,17 @@ func (x *execution) beginMoment(time int64, cycle trades.CycleKind) {
 	x.SetClock(time)
 	x.paying.TryDue(cycle == trades.LastCall)
 	x.trading.BeginMoment(cycle)
+	if x.OldRules || cycle != trades.LastCall && cycle != trades.BeforeCutOff {
+		return
+	}
+	// A stall has no closing blocks to pay holders in. But to find them is dear, so not every last call does.
+	if (x.trading.NoteLastCall() || cycle == trades.BeforeCutOff) && x.payouts.IsPaying() {
+		x.payHolders()
+	}
+}
+
+func (x *execution) payHolders() {
+	if repayments := x.paying.SweepHolders(); repayments != nil {
+		x.register.BeginReview(repayments)
+	}
 }

@@ -78,9 +78,14 @@ func parseOpening(input string) (holdings []Holding, accounts []Account) {
 func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 	in := instruction.Instruction{Ref: words[0], Kind: must.Get(instruction.ParseKind(words[1])), Expiry: now + 60_000}
 	var keys [2]uint64
+	var signedAt int64
 	for _, word := range words[2:] {
 		if from, to, isRoute := strings.Cut(word, ">"); isRoute {
 			setRoute(&in, from, to)
+		} else if at, isSigning := strings.CutPrefix(word, "signed="); isSigning {
+			signedAt = parseTime(at)
+		} else if word == "sent-later" {
+			signedAt = instruction.SentLater
 		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) && !setRareField(&in, name, value) {
 			setField(&in, name, value)
 		}
@@ -95,7 +100,12 @@ func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 	if in.Kind == instruction.Repay {
 		return ledgertest.Body(in, versions, 0, 3)
 	}
-	return ledgertest.Body(in, versions)
+	if signedAt == 0 {
+		return ledgertest.Body(in, versions)
+	}
+	in = must.Get(instruction.DecodeBody(ledgertest.Body(in, versions)))
+	in.Signatures[0].SignedAt = signedAt
+	return in.AppendBody(nil)
 }
 
 func setRoute(in *instruction.Instruction, from, to string) {

@@ -695,7 +695,7 @@ var mutants = []mutant{
 	{"a sweep passes a part that has become cheaper", ledger + "/trades/retries.go",
 		`case price < t.need:`, `case false:`, []string{ledger}},
 	{"an agreed trade is cancelled when both sides revoke their keys at once", ledger + "/trades/requests.go",
-		`if !old.isAgreedByTwo() && !x.outlastsObstacles(old) {`, `if revoked == old.agreed {`, []string{ledger}},
+		`if !old.isAgreedByTwo() && !x.outlastsObstacles(old) && (!old.matched || x.OldRules) {`, `if revoked == old.agreed {`, []string{ledger}},
 	{"a custodian's release lifts the hold of its other instruction", ledger + "/trades/requests.go",
 		`if sides == instruction.BothSides && t.matched {`, `if false {`, []string{ledger}},
 	{"a trade falls due after its give-up time", ledger + "/trades/matching.go",

@@ -12,7 +12,7 @@ import (
 
 // cycles is what one cycle leaves to the next.
 type cycles struct {
-	lastRegular int64
+	lastRegular, lastCall int64
 	// judged is the last due time whose funded trades have settled.
 	judged int64
 	// missed and placed count each member's misses and sure places since the last regular cycle began.
@@ -51,7 +51,10 @@ func (n *Ledger) lastCalls(parentTime int64) {
 			break
 		}
 		n.lastCallsBefore(cutOff-1, cutOff-1)
-		n.moment(occasion{isCycle: true})
+		if !n.oldRules {
+			n.lastCall = n.now
+		}
+		n.moment(occasion{isCycle: true, paysHolders: !n.oldRules})
 		n.now = cutOff
 		n.moment(occasion{isCutOff: true})
 	}
@@ -59,8 +62,13 @@ func (n *Ledger) lastCalls(parentTime int64) {
 }
 
 func (n *Ledger) isLastCall() bool {
-	return slices.ContainsFunc(n.trades, func(t *trade) bool { return t.step == instruction.AwaitingDate && n.lapse(t) == n.now }) ||
+	return slices.ContainsFunc(n.trades, func(t *trade) bool { return n.getsLastCall(t, n.now) && n.lapse(t) == n.now }) ||
 		slices.ContainsFunc(n.payouts, func(p *payout) bool { return p.step == instruction.AwaitingDate && p.lapse == n.now })
+}
+
+func (n *Ledger) getsLastCall(t *trade, reached int64) bool {
+	waits := t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash || t.step == instruction.AwaitingLink
+	return t.step == instruction.AwaitingDate || waits && n.lapse(t) > n.lastCall && n.lapse(t) >= reached && !n.oldRules
 }
 
 // lastCallsBefore moves the time on to an end. On the way it sees to the due times up to lastDue.
@@ -68,7 +76,7 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 	for {
 		reached := n.now
 		n.now = end
-		for _, t := range n.where(func(t *trade) bool { return t.step == instruction.AwaitingDate }) {
+		for _, t := range n.where(func(t *trade) bool { return n.getsLastCall(t, reached) }) {
 			n.now = min(n.now, n.lapse(t))
 		}
 		for _, p := range n.payouts {
@@ -107,6 +115,9 @@ func (n *Ledger) endBlock(isEmpty bool) {
 
 func (n *Ledger) moment(at occasion) {
 	before := len(n.Leaves)
+	if at.isLastCall && !n.oldRules {
+		at.paysHolders, n.lastCall = n.lastCall/1000 != n.now/1000, n.now
+	}
 	if !at.isCutOff {
 		n.attendToPayouts(at.paysHolders, at.isLastCall)
 	}

@@ -172,7 +172,7 @@ func (n *Ledger) catchUp(t *trade) bool {
 	switch {
 	case n.overdue(t):
 		n.step(t, instruction.Lapsed)
-	case t.revoked != 0 && t.isOneMembers() && !n.isDebt(t):
+	case t.revoked != 0 && t.isOneMembers() && !n.isDebt(t) && (len(t.sides) == 1 || n.oldRules):
 		n.step(t, instruction.Cancelled)
 	case t.revoked != 0:
 		t.inherited &^= t.revoked

@@ -80,6 +80,9 @@ func (all *Register) dueBy(waiting []*payout, time int64) (due []*payout) {
 // NextLastCall returns the earliest last moment of any payout that awaits its date, or math.MaxInt64.
 func (all *Register) NextLastCall() int64 { return all.look().lastCall }
 
+// IsPaying reports whether any payout has taken its cash.
+func (all *Register) IsPaying() bool { return len(all.look().unpaid) < len(all.byKey) }
+
 // NextRepayment returns the first due time of an open repayment, or math.MaxInt64.
 func (all *Register) NextRepayment() int64 { return all.look().repayment }
 

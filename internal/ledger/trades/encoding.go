@@ -39,7 +39,10 @@ func (r *Register) Changed(since *Register) rowlog.Rows {
 
 func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
-	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling))
+	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling, r.called != 0))
+	if r.called != 0 {
+		e.Numbers(uint64(r.called))
+	}
 	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:], r.judged[:])...)
 	e.Numbers(uint64(r.noCallBefore), uint64(len(r.funded)))
 	for _, entry := range r.funded {
@@ -119,7 +122,10 @@ func (d *registerDecoder) register() *Register {
 func (d *registerDecoder) clock(r *Register) {
 	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number()), reviewing: d.Number()}
 	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.Number()), int64(d.Number()), int(d.Number()), int(d.Number())
-	d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling)
+	var hasCalled bool
+	if d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling, &hasCalled); hasCalled {
+		r.called = int64(d.Number())
+	}
 	d.Words(r.pass.next[:])
 	d.Words(r.admitted[:])
 	d.Words(r.swept[:])

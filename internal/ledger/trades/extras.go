@@ -14,6 +14,8 @@ type extras struct {
 	repo  instruction.Repo
 	// repoTimes is a repo's matchedTimes.
 	repoTimes int64
+	// openedIn is the time of the block that told of a repo's opening, or zero in protocol version 2.
+	openedIn int64
 	// claims are the latest market claims that it has raised. Some may have ended. See exemptFromUnreached too.
 	claims []instruction.RefKey
 	// claimed is how much of its quantity, at par, all its claims have come to. It stops at one more than there is.
@@ -73,7 +75,7 @@ func (t *trade) keepTo(lot state.Lot) {
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	hasClaims := x.claimed > 0 || len(x.claims) > 0
-	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0))
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0, x.openedIn != 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches))
@@ -97,6 +99,9 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	for _, key := range x.claims {
 		e.Write(key[:])
 	}
+	if x.openedIn != 0 {
+		e.Numbers(uint64(x.openedIn))
+	}
 	if x.inherited.sides != 0 {
 		e.Write(x.inherited.trade[:])
 		e.Numbers(uint64(x.inherited.sides), codec.PackFlags(x.inherited.isReversed))
@@ -104,8 +109,8 @@ func encodeExtras(e codec.Encoder, t *trade) {
 }
 
 func decodeExtras(d *registerDecoder, t *trade) {
-	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits)
+	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn)
 	asked := d.Number()
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
 	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
@@ -143,6 +148,9 @@ func decodeExtras(d *registerDecoder, t *trade) {
 		for range d.Count(maxClaims) {
 			own.claims = append(own.claims, instruction.RefKey(d.Take(len(instruction.RefKey{}))))
 		}
+	}
+	if hasOpenedIn {
+		t.ownExtras().openedIn = int64(d.Number())
 	}
 	if inherits {
 		t.ownExtras().inherited = inheritance{instruction.RefKey(d.Take(len(instruction.RefKey{}))), instruction.Sides(d.Number()), d.Number() != 0}

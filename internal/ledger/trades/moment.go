@@ -30,7 +30,7 @@ type CycleKind uint8
 const (
 	NoCycle CycleKind = iota
 	RegularCycle
-	// A LastCall is a cycle between two blocks, for a trade that would otherwise be past its time before its first try.
+	// A LastCall is a cycle between two blocks, for a trade that would otherwise be past its time before its next try.
 	// Members can cause many, so it has only the work that its own trades pay for.
 	LastCall
 	// BeforeCutOff is the last call a millisecond before a cut-off. The moment of the cut-off follows by itself.
@@ -68,9 +68,12 @@ func (x *Run) BeginMoment(cycle CycleKind) {
 	}
 }
 
-// NextLastCall returns the earliest last moment of any trade that awaits its date, but at most some time. If NextDue
+// NextLastCall returns the earliest last moment of any trade that may yet settle, but at most some time. If NextDue
 // is no later, it may return that instead, which spares each due time a search through the trades of the earlier ones.
 func (x *Run) NextLastCall(latest int64) int64 {
+	if next, found := x.queues.lastMoments.Seek(alarmKey{uint64(max(x.register.called+1, x.Clock))}); found && !x.OldRules {
+		latest = min(latest, next.time())
+	}
 	if due := x.NextDue(); due <= min(latest, x.register.noCallBefore) {
 		return due
 	}
@@ -83,6 +86,12 @@ func (x *Run) NextLastCall(latest int64) int64 {
 	}
 	x.register.noCallBefore = latest
 	return latest
+}
+
+// NoteLastCall notes that the moment in hand is one, and reports whether it is the first of its second.
+func (x *Run) NoteLastCall() (isFirst bool) {
+	isFirst, x.register.called = x.register.called/1000 != x.Now/1000, x.Now
+	return isFirst
 }
 
 func (r *Register) CycleAt(time int64) CycleKind {

@@ -53,6 +53,14 @@ type alarmKey [2]uint64
 func (k alarmKey) time() int64    { return int64(k[0]) }
 func (k alarmKey) number() uint64 { return k[1] }
 
+// lastMomentKey is zero unless a trade is due, and waits for cover or for a link. The trade may be nil.
+func (t *trade) lastMomentKey() alarmKey {
+	if t == nil || t.step != instruction.AwaitingSecurities && t.step != instruction.AwaitingCash && t.step != instruction.AwaitingLink {
+		return alarmKey{}
+	}
+	return alarmKey{uint64(t.lapse), t.number}
+}
+
 // A freshKey is a trade's bond and seniority.
 type freshKey [2]uint64
 

@@ -44,6 +44,8 @@ type Queues struct {
 	untried btree.Set[[1]uint64]
 	// owing has the trades that may owe their bonds' coupons.
 	owing btree.Set[owingKey]
+	// lastMoments has the trades that wait for cover or for a link, by their last moments.
+	lastMoments btree.Set[alarmKey]
 	// heirs has the claims that have inherited a hold.
 	heirs btree.Set[heirKey]
 	// restingDebts counts the closing legs and claims that have a time to wake.
@@ -178,6 +180,7 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	q.debts.replace(old.trade, next.trade)
 	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)
 	rekey(&q.owing, old.owingKey(), next.owingKey())
+	rekey(&q.lastMoments, old.lastMomentKey(), next.lastMomentKey())
 	rekey(&q.heirs, old.heirKey(), next.heirKey())
 	q.links.replace(old.trade, next.trade)
 	q.count(old.trade, was.short, -1)

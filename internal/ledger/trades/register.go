@@ -39,6 +39,8 @@ type Register struct {
 	// before noCallBefore.
 	judged       datedKey
 	noCallBefore int64
+	// called is the time of the latest last call, or zero in protocol version 2.
+	called int64
 	// lastCycle is the time of the last regular cycle. nextSweep is the earliest time for the next sweep, and swept is
 	// where that goes on.
 	lastCycle, nextSweep int64

@@ -42,7 +42,9 @@ func (t *trade) turnRound() {
 // open has a repo await its closing leg, now that its opening leg has settled.
 func (x *Run) open(t *trade) {
 	t.turnRound()
-	t.since = x.Now
+	if t.since = x.Now; !x.OldRules {
+		t.ownExtras().openedIn = x.Time
+	}
 	t.total, t.standing, t.cancelling, t.due = instruction.Movement{}, standing{}, 0, state.OnBusinessDay(t.extras.repo.Due, x.Calendar)
 	if t.hasLinks() {
 		t.ownExtras().links = nil
@@ -53,6 +55,13 @@ func (x *Run) open(t *trade) {
 	if x.Overtaking {
 		x.exemptFromUnreached(t)
 	}
+}
+
+// isTooLateFor reports whether a request was to stop a repo's opening, since its signer can't have known of that. To cancel
+// the closing leg instead would make the loan a sale.
+func (x *Run) isTooLateFor(t *trade, request *instruction.Instruction) bool {
+	stops, signed := request.Kind == instruction.Cancel || request.Kind == instruction.Hold, request.SignedAt()
+	return t.closing && stops && signed > instruction.SentLater && signed < max(t.since, t.extra().openedIn) && !x.OldRules
 }
 
 // closeInCash follows the ending of a closing leg whose bond has been repaid. Its two claims settle together.

@@ -13,7 +13,7 @@ func (x *Run) target(p *state.Prepared) (*trade, instruction.Sides) {
 	key := instruction.KeyOfRef(p.TargetName())
 	sender, _ := x.Members.Index(p.By) // The sender has signed, so it is a member.
 	t, open := x.register.findEntered(key)
-	if t == nil || t.sidesOf(sender) == 0 || open == t.request {
+	if t == nil || t.sidesOf(sender) == 0 || open == t.request || x.isTooLateFor(t, &p.Instruction) {
 		return nil, 0
 	}
 	if x.Overtaking && x.isOverdue(t) {
@@ -106,11 +106,12 @@ func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
 }
 
 // disown applies revocations to one trade. If only one member had agreed to the trade, the trade is
-// cancelled, unless it is a debt. If two had, the trade is put on hold, since cancelling would let a member out of any trade that it
+// cancelled, unless it is a debt or matched.
+// Otherwise it is put on hold, since cancelling would let a member out of any trade that it
 // had come to regret. Any Cancel from the revoking side is withdrawn: the thief may have sent it, and the other side
 // could still agree to it.
 func (x *Run) disown(old *trade, revoked instruction.Sides) {
-	if !old.isAgreedByTwo() && !x.outlastsObstacles(old) {
+	if !old.isAgreedByTwo() && !x.outlastsObstacles(old) && (!old.matched || x.OldRules) {
 		x.end(old, instruction.Cancelled)
 		return
 	}
