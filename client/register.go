@@ -112,6 +112,9 @@ func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 	return c.Verifier().Genesis().Calendar().With(added).WithCutOffs(changes), err
 }
 
+// Parameters returns the network's, as the newest handover that the client knows has left them.
+func (c *Client) Parameters() genesis.Parameters { return c.Verifier().History().Latest().Parameters }
+
 // agreedPage returns a page of a list that seldom changes. It clears the page's height, so that nodes at different
 // heights can agree.
 func agreedPage[Page interface {

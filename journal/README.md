@@ -459,18 +459,21 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
 | [450](bugs/bug-450-a-hold-waits-for-another-trade.md) | a hold waits for another trade | mended |
-| [451](bugs/bug-451-queries-delay-a-hold.md) | queries delay a hold | **open** |
+| [451](bugs/bug-451-queries-delay-a-hold.md) | queries delay a hold | mended |
 | [452](bugs/bug-452-a-hold-is-never-sent.md) | a hold is never sent | mended |
 | [453](bugs/bug-453-an-open-trade-is-denied-after-a-replay.md) | an open trade is denied after a replay | mended |
-| [454](bugs/bug-454-good-instructions-are-rejected.md) | good instructions are rejected | **open** |
+| [454](bugs/bug-454-good-instructions-are-rejected.md) | good instructions are rejected | mended |
 | [455](bugs/bug-455-true-requests-are-called-contradictory.md) | true requests are called contradictory | mended |
 | [456](bugs/bug-456-a-pledge-goes-to-the-wrong-member.md) | a pledge goes to the wrong member | mended |
 | [457](bugs/bug-457-a-ref-is-trimmed.md) | a ref is trimmed | mended |
+| [458](bugs/bug-458-cash-leaves-another-account.md) | cash leaves another account | mended |
 | [459](bugs/bug-459-a-fixed-trade-is-cancelled-by-its-other-side.md) | a fixed trade is cancelled by its other side | mended |
 | [460](bugs/bug-460-cash-is-in-no-statement.md) | cash is in no statement | mended |
 | [461](bugs/bug-461-settlements-are-confirmed-twice.md) | settlements are confirmed twice | mended |
 | [462](bugs/bug-462-cosigned-trades-and-allegements-are-left-out.md) | cosigned trades and allegements are left out | mended |
+| [463](bugs/bug-463-replies-say-what-is-not-so.md) | replies say what is not so | mended |
 | [464](bugs/bug-464-a-denied-release-blocks-the-true-one.md) | a denied release blocks the true one | mended |
+| [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
 | [484](bugs/bug-484-false-in-a-file-was-dropped.md) | a CSV file's `false` was dropped | mended |
 | [485](bugs/bug-485-t-plus-2-a-day-early.md) | `T+2` fell due a day early | mended |

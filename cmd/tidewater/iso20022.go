@@ -44,7 +44,7 @@ func addStandingData(command *cobra.Command, settings *iso20022.Settings) {
 		return instruction.CheckAccountID(account)
 	})
 	settings.SharedCash = map[string]string{}
-	add("shares-cash", "an account whose cash moves in another, as `ACCOUNT=CASH_ACCOUNT`, if your messages name that", func(account, cash string) error {
+	add("shares-cash", "an account whose cash moves in another, as `ACCOUNT=CASH_ACCOUNT`, for check, which can't ask the nodes", func(account, cash string) error {
 		settings.SharedCash[account] = cash
 		return instruction.CheckAccountID(cash)
 	})

@@ -35,11 +35,13 @@ func TestTheTutorialsDayInISO20022(t *testing.T) {
 	run(12, "open --ref open-1 --account 12/CLIENT")
 	run(12, "open --ref open-2 --account 12/CASH")
 	run(12, "share-cash --ref share-1 --account 12/CLIENT --cash-account 12/CASH")
-	alder, birch := openCustodian(t, dir, "alder", 11, ""), openCustodian(t, dir, "birch", 12, "--shares-cash CLIENT=CASH")
+	alder, birch := openCustodian(t, dir, "alder", 11, ""), openCustodian(t, dir, "birch", 12, "")
 	for c, account := range map[*custodian]string{alder: "1", birch: "CLIENT"} { // A gateway reports from its first start on.
 		c.send("query.semt.021.xml", "<Id>1</Id>", "<Id>"+account+"</Id>")
 		c.expect("semt.002", "ADHO")
 	}
+	birch.send("deliver.sese.023.xml", "<Id>1</Id>", "<Id>CLIENT</Id>", "</QtyAndAcctDtls>", "<CshAcct><Prtry>CLIENT</Prtry></CshAcct>$0")
+	birch.expect("sese.024", "The cash moves in the account CASH")
 	run(1, "register --ref bond-1 --currency USD --minimum 100 --multiple 100"+bond)
 	run(1, "issue --ref issue-1 --to 11/1 --quantity 10000"+bond)
 	run(1, "fund --ref fund-1 --to 12/CASH --currency USD --amount 1000000.00")

@@ -18,4 +18,12 @@ var gatewayMutants = []mutant{
 		`status, _ = g.Network.Status`, `status, err = g.Network.Status`, []string{gateway}},
 	{"gateway: a repo that opened has ended without settling", iso20022 + "/standing.go",
 		` || progress.Closing`, ``, []string{gateway}},
+	{"gateway: a flag says where the cash moves", iso20022 + "/parties.go",
+		`r.CashAccountOf == nil`, `true`, []string{gateway}},
+	{"gateway: a confirmation copies the message's cash account", iso20022 + "/status.go",
+		`!t.isNameOf(name, used)`, `false`, []string{gateway}},
+	{"gateway: a turn takes any number of messages before a hold", gateway + "/intake.go",
+		`t.tries[c]++`, ``, []string{gateway}},
+	{"gateway: the ledger forgets an old trade as it settles", ledger + "/trades/recent.go",
+		`since = x.Now`, ``, []string{gateway}},
 }

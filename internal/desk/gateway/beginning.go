@@ -45,7 +45,7 @@ func (g *Gateway) begin(ctx context.Context) (trouble error) {
 	switch {
 	case !isNew && (p.ReplayedFrom == 0 || p.ReplayEnd != 0):
 		return nil
-	case isNew && dated < g.opened.UnixMilli()-startIntervals*int64(g.Genesis.Parameters.BlockInterval):
+	case isNew && dated < g.opened.UnixMilli()-startIntervals*int64(g.Network.Parameters().BlockInterval):
 		return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339))
 	}
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)

@@ -150,7 +150,7 @@ func (f folders) sync(names ...string) error {
 }
 
 // claim renames messages in the inbox with the numbers after last, and returns their new names, less the prefix. A file
-// is renamed before it is read, so the back office can use the same name again at any moment.
+// is renamed before it is read, so the back office can use the same name again at any moment. The caller syncs.
 func (f folders) claim(names []string, last uint64) (claimed []string, _ error) {
 	for i, name := range names {
 		renamed := numbered(last+1+uint64(i), strings.TrimSuffix(name, filepath.Ext(name))) + messageSuffix
@@ -160,10 +160,7 @@ func (f folders) claim(names []string, last uint64) (claimed []string, _ error) 
 			return nil, err
 		}
 	}
-	if len(claimed) == 0 {
-		return nil, nil
-	}
-	return claimed, f.sync(inboxFolder)
+	return claimed, nil
 }
 
 // arrived returns the first messages in the inbox, in order, with none missing that came before one of them.

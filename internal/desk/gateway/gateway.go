@@ -56,8 +56,8 @@ const (
 	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further ones wait in the
 	// inbox.
 	maxUnanswered = 4096
-	// claimSize bounds the messages that one turn claims, and so those that the next looks through.
-	claimSize = 8192
+	// claimSize bounds the messages that one turn claims and looks through.
+	claimSize = 32768
 	// maxAnswered bounds the queries that one turn answers, since each goes through all of the day's postings.
 	maxAnswered = 4
 	// maxNoted bounds the outcomes that one turn takes, and pagesAhead the pages of them that wait for a turn.
@@ -71,12 +71,13 @@ const (
 type Network interface {
 	Final(context.Context) (*receipt.Block, error)
 	Feed(context.Context, instruction.Signer, client.FeedRequest, func(*receipt.FeedPage) error) error
-	Books(ctx context.Context, signer instruction.Signer, maxHeight, before uint64) (*receipt.Books, error)
+	CashAccount(ctx context.Context, signer instruction.Signer, account string) (string, error)
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
 	Status(ctx context.Context, signer instruction.Signer, ref string) (client.Status, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
 	OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (client.OpenTrades, error)
 	Calendar(context.Context) (genesis.Calendar, error)
+	Parameters() genesis.Parameters
 	Users(ctx context.Context, signer instruction.Signer) (client.Users, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)
 	AdmissionOfBIC(ctx context.Context, signer instruction.Signer, bic string) (*receipt.Receipt, error)
@@ -110,18 +111,18 @@ type Gateway struct {
 	opened time.Time
 
 	// listed are the messages that have been seen in the inbox, and queue those that have been claimed.
-	listed       []string
-	queue        []*queued
-	sinceListing int
+	listed              []string
+	queue               []*queued
+	turns, sinceListing int
 
 	// running ends with the gateway, and patience when this turn has waited long enough. hasAsked says that this turn
 	// has posed a question.
 	running, patience context.Context
 	hasAsked          bool
-	statuses          questions[string, client.Status]
+	// statuses are asked for instructions, and targets for requests, so that the first can't crowd out the second.
+	statuses, targets statuses
 	admissions        questions[iso20022.Party, *receipt.Receipt]
-	openings          questions[string, bool]
-	accounts          openedAccounts
+	cashAccounts      facts[string, string]
 	hours             hours
 
 	// unanswered are the entries that have no receipt yet, oldest first.
@@ -146,8 +147,8 @@ func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}
 func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err error) {
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now}
 	g.start = g.workers.Go
-	g.statuses, g.admissions, g.openings = questions[string, client.Status]{}, questions[iso20022.Party, *receipt.Receipt]{}, questions[string, bool]{}
-	g.hours.asked = questions[instruction.Date, genesis.Calendar]{}
+	g.statuses, g.targets, g.admissions = statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
+	g.cashAccounts, g.hours.facts = newFacts[string, string](), newFacts[struct{}, genesis.Calendar]()
 	if g.lock, err = g.folders.prepare(); err != nil {
 		return nil, err
 	}
@@ -256,7 +257,8 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	g.running, g.patience, g.hasAsked = ctx, patience, false
 	defer g.statuses.endTurn()
 	defer g.admissions.endTurn()
-	defer g.openings.endTurn()
+	defer g.targets.endTurn()
+	defer g.cashAccounts.asked.endTurn()
 	defer g.hours.asked.endTurn()
 	if trouble := g.introduce(); trouble != nil {
 		return trouble, nil

@@ -447,14 +447,19 @@ func TestAMemberWhoseAdmissionIsPrunedIsNotTakenForItsOwnClient(t *testing.T) {
 	o.gateway = must.Get(open(options, o.fs, time.Now))
 	o.gateway.now, o.gateway.start = old.now, old.start
 	sale := o.sale("S", "</DlvrgSttlmPties>", "<Pty2><Id><AnyBIC>CLNTZZ22XXX</AnyBIC></Id></Pty2>$0", "M001", "NEWC")
-	o.sendAndSettle("bic", sale)
-	o.sendAndSettle("number", messagetest.Change(t, sale, "<AnyBIC>NEWCZZ22XXX</AnyBIC>", "<PrtryId><Id>9</Id><Issr>TDWR</Issr></PrtryId>"))
-	if named := o.gateway.Entries.rows["S"].instruction().Schedule.Matching.FromClient; named != "CLNTZZ22XXX" {
-		t.Errorf("the message's client is CLNTZZ22XXX, and the ledger is told %s", named)
+	o.send("bic", sale)
+	o.send("number", messagetest.Change(t, sale, ">S<", ">N<", "<AnyBIC>NEWCZZ22XXX</AnyBIC>", "<PrtryId><Id>9</Id><Issr>TDWR</Issr></PrtryId>"))
+	o.run(4)
+	o.gateway.Network = o.network
+	o.settle()
+	for _, id := range []string{"N", "S"} {
+		if named := o.gateway.Entries.rows[id].instruction().Schedule.Matching.FromClient; named != "CLNTZZ22XXX" {
+			t.Errorf("the message's client is CLNTZZ22XXX, and the ledger is told %s", named)
+		}
 	}
 	o.expect(`
-		sese.024.bic ICAG
-		sese.024.number CMIS`)
+		sese.024.number CMIS
+		sese.024.bic CMIS`)
 }
 
 func TestARepeatedReleaseUndoesNoHoldOfATradeFromBeforeTheFirstStart(t *testing.T) {

@@ -28,7 +28,7 @@ func (g *Gateway) noteCondition(trouble error) {
 		waiting: len(g.queue) + len(g.listed), unanswered: g.withoutReceipt(), entries: len(g.Entries.rows)}
 	if g.final != nil {
 		c.heightsBehind = max(0, int(g.final.Height+1)-int(g.Progress.Cursor.Height))
-		if age := c.at.Sub(time.UnixMilli(int64(g.final.Time))); age > maxSilence+g.Genesis.Parameters.BlockInterval.Duration() {
+		if age := c.at.Sub(time.UnixMilli(int64(g.final.Time))); age > maxSilence+g.Network.Parameters().BlockInterval.Duration() {
 			c.trouble = cmp.Or(trouble, fmt.Errorf("the newest final block is %v old", age.Round(time.Second)))
 		}
 	}

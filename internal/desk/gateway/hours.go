@@ -13,13 +13,21 @@ import (
 // hoursRetry is the pause after nodes have failed to give the calendar.
 const hoursRetry = time.Minute
 
-// hours keeps the desk's calendar up to date. The operators can change only the dates that have yet to begin, so once a day
-// is enough.
+// hours keeps the desk's calendar up to date.
 type hours struct {
-	asked questions[instruction.Date, genesis.Calendar]
-	// through is the last date for which the desk has the calendar.
+	facts[struct{}, genesis.Calendar]
+	// through is the last date that had begun when the calendar was read. The operators can change only later ones.
 	through instruction.Date
 	retryAt time.Time
+}
+
+// readHours gives the desk the calendar as of the final block.
+func (g *Gateway) readHours() (trouble error) {
+	calendar, trouble := g.hours.answer(g, struct{}{}, func(ctx context.Context, _ struct{}) (genesis.Calendar, error) { return g.Network.Calendar(ctx) })
+	if trouble == nil {
+		g.desk.Hours = &calendar
+	}
+	return trouble
 }
 
 // knowsHoursOf reports whether an outcome can be reported yet. Only the status of a dated trade needs the calendar, to say
@@ -29,19 +37,14 @@ func (g *Gateway) knowsHoursOf(r *receipt.Receipt) bool {
 	if date <= h.through || r.Outcome.Ended() || !r.Instruction.Scheduled() || g.now().Before(h.retryAt) {
 		return true
 	}
-	calendar, err := h.asked.answer(g, date, func(ctx context.Context, _ instruction.Date) (genesis.Calendar, error) {
-		ctx, cancel := context.WithTimeout(ctx, networkTimeout)
-		defer cancel()
-		return g.Network.Calendar(ctx)
-	})
-	switch {
+	switch err := g.readHours(); {
 	case errors.Is(err, errWait):
 		return false
 	case err != nil:
 		g.Log.Warn("statuses go by the cut-offs and holidays that were last known", "error", err)
 		h.retryAt = g.now().Add(hoursRetry)
 	default:
-		h.through, g.desk.Hours = date, &calendar
+		h.through = date
 	}
 	return true
 }

@@ -26,9 +26,7 @@ func (g *Gateway) introduce() (trouble error) {
 	if err != nil {
 		return fmt.Errorf("looking for the admission of member %d: %w", g.Signer.Member, err)
 	}
-	_, notFounder := iso20022.Founders(g.Genesis)(owner)
-	unproven := notFounder != nil && g.Admitted.rows[owner.Member] == nil
-	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, OwnerUnproven: unproven, Find: g.find, Unmatched: g.indexUnmatched(), Settings: g.Settings}
+	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, Find: g.find, CashAccountOf: g.cashAccountOf, Unmatched: g.indexUnmatched(), Settings: g.Settings}
 	return nil
 }
 
@@ -61,15 +59,15 @@ func (g *Gateway) find(sought iso20022.Party) (iso20022.Party, error) {
 	admission, err := g.admissions.answer(g, sought, g.admissionOf)
 	switch {
 	case err == nil:
-		g.Admitted.set(admission.Instruction.Subject, &admission.Instruction.BIC)
-		return iso20022.Party{Member: admission.Instruction.Subject, BIC: admission.Instruction.BIC}, nil
+		admitted := iso20022.Party{Member: admission.Instruction.Subject, BIC: admission.Instruction.BIC}
+		if g.Admitted.set(admitted.Member, new(admitted.BIC)); g.desk != nil && admitted.Member == g.Signer.Member {
+			g.desk.Owner = admitted // No archive was in reach at the start.
+		}
+		return admitted, nil
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		// The receipt of the admission has been pruned. A number names a member without it, and a BIC needs an archive.
 		if sought.BIC == "" {
 			return sought, nil
-		}
-		if g.desk.OwnerUnproven { // The BIC may be the member's own, and the desk asks for its number instead.
-			return sought, iso20022.ErrNoSuchParty
 		}
 		return sought, fmt.Errorf("the admission of %s needs an archive in reach: %w", sought.BIC, client.ErrPruned)
 	case errors.Is(err, client.ErrNotAdmitted):
@@ -79,8 +77,6 @@ func (g *Gateway) find(sought iso20022.Party) (iso20022.Party, error) {
 }
 
 func (g *Gateway) admissionOf(ctx context.Context, sought iso20022.Party) (*receipt.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
-	defer cancel()
 	if sought.BIC != "" {
 		return g.Network.AdmissionOfBIC(ctx, g.Signer, sought.BIC)
 	}

@@ -21,13 +21,6 @@ func faultOf(code, sentence string) iso20022.Faults {
 // take acts on one message, but for what is under a TxId that is held up. If it returns trouble, a later turn can take
 // the rest.
 func (g *Gateway) take(q *queued, heldUp map[string]bool) (trouble error) {
-	canGoOn := len(q.about) == 0
-	for _, s := range g.untaken(q) {
-		canGoOn = canGoOn || !heldUp[s.txID]
-	}
-	if !canGoOn {
-		return errWait
-	}
 	a := *g.parse(q)
 	switch q.parsed = nil; {
 	case a.Kind.IsInstruction():
@@ -63,7 +56,7 @@ func (g *Gateway) takeInstruction(a arrival, about *subject, heldUp map[string]b
 		return trouble
 	case faults != nil:
 		return g.rejectInstruction(a, faults)
-	case heldUp[in.Schedule.Links.After], g.mayBeAboutToSettle(in.Schedule.Links.After, a.number):
+	case g.isUndecided(in.Schedule.Links.After, a.number, heldUp):
 		return errWait
 	}
 	if trouble := g.dropSettledLink(&in.Schedule.Links, in.SendingUser()); trouble != nil {
@@ -80,18 +73,18 @@ func (g *Gateway) dropSettledLink(links *instruction.Links, user uint64) (troubl
 	if links.After == "" {
 		return nil
 	}
-	r, trouble := g.newestReceipt(links.After)
+	r, trouble := g.newestReceipt(g.statuses, links.After)
 	if r != nil && r.Outcome == instruction.Settled && r.Instruction.Kind.IsTrade() && r.Instruction.SendingUser() == user {
 		links.After = ""
 	}
 	return trouble
 }
 
-// mayBeAboutToSettle reports whether a message before some number has had no outcome yet, and is about a trade, its other
+// isUndecided reports whether a message before some number has had no outcome yet, and is about a trade, its other
 // side, or one that it is linked to.
-func (g *Gateway) mayBeAboutToSettle(id string, before uint64) bool {
+func (g *Gateway) isUndecided(id string, before uint64, heldUp map[string]bool) bool {
 	trade := g.Entries.rows[id]
-	return trade != nil && slices.ContainsFunc(g.unanswered, func(e *entry) bool {
+	return heldUp[id] || trade != nil && slices.ContainsFunc(g.unanswered, func(e *entry) bool {
 		about, links := g.subjectOf(e).txID, g.linked[id]
 		return !e.answered() && e.Number < before && (slices.Contains([]string{id, trade.MatchedWith, links.With, links.After}, about) ||
 			g.linked[about].With == id || trade.Outcome == instruction.Unmatched && sideOf(e.instruction()) == sideOf(trade.instruction()).other())
@@ -102,7 +95,7 @@ func (g *Gateway) mayBeAboutToSettle(id string, before uint64) bool {
 // moved, and this message may be a spoilt copy of one that has settled.
 func (g *Gateway) rejectInstruction(a arrival, faults iso20022.Faults) (trouble error) {
 	if id := a.TransactionID(); id != "" {
-		switch first, err := g.newestReceipt(id); {
+		switch first, err := g.newestReceipt(g.statuses, id); {
 		case errors.Is(err, errWait):
 			return err
 		case err != nil:
@@ -115,13 +108,11 @@ func (g *Gateway) rejectInstruction(a arrival, faults iso20022.Faults) (trouble 
 	return nil
 }
 
+type statuses = questions[string, client.Status]
+
 // newestReceipt asks the nodes about one of the member's refs. It returns nil if nothing has used that.
-func (g *Gateway) newestReceipt(ref string) (*receipt.Receipt, error) {
-	status, err := g.statuses.answer(g, ref, func(ctx context.Context, ref string) (client.Status, error) {
-		ctx, cancel := context.WithTimeout(ctx, networkTimeout)
-		defer cancel()
-		return g.lookUp(ctx, ref)
-	})
+func (g *Gateway) newestReceipt(asked statuses, ref string) (*receipt.Receipt, error) {
+	status, err := asked.answer(g, ref, g.lookUp)
 	return status.Receipt, err
 }
 

@@ -149,9 +149,21 @@ func (n *network) Feed(_ context.Context, signer instruction.Signer, request cli
 		Complete: receipt.Completeness{Height: head.Height, Time: head.Time, Clock: head.Time}})
 }
 
-func (n *network) Books(context.Context, instruction.Signer, uint64, uint64) (*receipt.Books, error) {
-	return &receipt.Books{Positions: []receipt.Position{{Account: "1", Asset: bond, Quantity: 1000}}}, nil
+func (n *network) CashAccount(_ context.Context, signer instruction.Signer, id string) (string, error) {
+	account := instruction.Account{Member: signer.Member, ID: id}
+	if r := n.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.ShareCash && in.From == account }); r != nil {
+		return r.Instruction.To.ID, nil
+	}
+	opens := func(in *instruction.Instruction) bool {
+		return in.To == account && (in.Kind == instruction.Open || in.Kind == instruction.Pledge)
+	}
+	if id != "1" && n.newest(opens) == nil {
+		return "", nil
+	}
+	return id, nil
 }
+
+func (n *network) Parameters() genesis.Parameters { return n.file.Parameters }
 
 func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
 	if n.turnAway != nil {
@@ -217,5 +229,9 @@ func (n *network) Calendar(context.Context) (genesis.Calendar, error) {
 	if r := n.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.SetCutOffs }); r != nil {
 		changes = append(changes, genesis.CutOffChange{Date: r.Instruction.Date, CutOffs: r.Instruction.CutOffs})
 	}
-	return n.file.Calendar().WithCutOffs(changes), nil
+	var added []instruction.Date
+	if r := n.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.AddHoliday }); r != nil {
+		added = append(added, r.Instruction.Date)
+	}
+	return n.file.Calendar().With(added).WithCutOffs(changes), nil
 }

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -227,4 +229,62 @@ func TestAnInstructionMayComeAfterATradeThatHasJustBeenReleased(t *testing.T) {
 	o.needArchive = nil
 	o.settle()
 	o.expectOnLedger("B", instruction.Settled)
+}
+
+func TestAnInstructionMayComeAfterATradeThatSettlesWhileItIsOnItsWay(t *testing.T) {
+	o := inMemory(t)
+	o.offer(o.purchase("P", 1200))
+	o.sendAndSettle("a", o.sale("A", "500.00", "1200"))
+	o.now, o.needArchive = o.now.Add(time.Hour), []string{"B"}
+	o.send("b", messagetest.Change(t, o.delivery("B"), linked("AFTE", "A")...))
+	o.run(2)
+	o.offer(o.gift("G", 300))
+	o.run(2)
+	o.expectOnLedger("A", instruction.Settled)
+	o.needArchive = nil
+	o.settle()
+	o.expectOnLedger("B", instruction.Settled)
+}
+
+// A countedReads is a disk that counts the files that are opened.
+type countedReads struct {
+	disk.FS
+	opened int
+}
+
+func (c *countedReads) Open(path string) (disk.File, error) {
+	c.opened++
+	return c.FS.Open(path)
+}
+
+func TestNoKindOfBacklogMakesATurnLong(t *testing.T) {
+	const backlog = 8 * turnSize
+	for name, message := range map[string]func(o *office, id string) []byte{
+		"that is stuck":      func(o *office, id string) []byte { return o.sale(id, "M002", "NEWC") },
+		"of releases":        func(o *office, id string) []byte { return o.release(id) },
+		"that is no message": func(*office, string) []byte { return []byte("?") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := &countedReads{FS: disk.NewMemory()}
+			o := newOffice(t, files, "gateway")
+			o.sendAndSettle("a", o.sale("S"))
+			o.gateway.Network = slowDirectory{o.network}
+			form := string(message(o, "EACH"))
+			for i := range backlog {
+				o.send(fmt.Sprint("m", i), []byte(strings.Replace(form, "EACH", fmt.Sprint(i), 1)))
+			}
+			o.send("repeat", o.sale("S"))
+			o.send("stop", o.request(hold, "S"))
+			o.run(3)
+			if held := o.useOf(1, "S").Progress.Held; held == 0 || len(o.received) > backlog/2 {
+				t.Errorf("after %d replies the trade is held by %v", len(o.received), held)
+			}
+			for range 12 {
+				files.opened = 0
+				if o.run(1); files.opened > backlog/2 {
+					t.Fatalf("one turn read %d messages", files.opened)
+				}
+			}
+		})
+	}
 }

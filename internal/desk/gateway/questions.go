@@ -32,6 +32,8 @@ func (all questions[Key, Answer]) pose(g *Gateway, key Key, ask func(context.Con
 	all[key], g.hasAsked = q, true
 	g.start(func() {
 		defer close(q.done)
+		ctx, cancel := context.WithTimeout(ctx, networkTimeout)
+		defer cancel()
 		q.answer, q.err = ask(ctx, key)
 	})
 }
@@ -72,4 +74,29 @@ func (all questions[Key, Answer]) endTurn() {
 	for _, q := range all {
 		q.wasRead = q.isDone()
 	}
+}
+
+// facts are questions about the ledger's state, whose answers are kept until another block is final.
+type facts[Key comparable, Answer any] struct {
+	asked  questions[Key, Answer]
+	known  map[Key]Answer
+	height uint64
+}
+
+func newFacts[Key comparable, Answer any]() facts[Key, Answer] {
+	return facts[Key, Answer]{asked: questions[Key, Answer]{}, known: map[Key]Answer{}}
+}
+
+func (f *facts[Key, Answer]) answer(g *Gateway, key Key, ask func(context.Context, Key) (Answer, error)) (_ Answer, err error) {
+	if f.height != g.final.Height {
+		f.height = g.final.Height
+		clear(f.known)
+	}
+	answer, isKnown := f.known[key]
+	if !isKnown {
+		if answer, err = f.asked.answer(g, key, ask); err == nil {
+			f.known[key] = answer
+		}
+	}
+	return answer, err
 }

@@ -1,10 +1,9 @@
 package gateway
 
 import (
-	"cmp"
-	"errors"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 )
@@ -20,6 +19,9 @@ type queued struct {
 	isInstruction bool
 	// parsed is set if the message has been read ahead.
 	parsed *arrival
+	// hindrance is why the last try could not take it all. After a failure of the network, the next is not before the turn retryAt.
+	hindrance error
+	retryAt   int
 }
 
 // An arrival is a message from the inbox.
@@ -30,44 +32,6 @@ type arrival struct {
 	data   []byte
 	// faults are why the message can't be parsed.
 	faults iso20022.Faults
-}
-
-// readMessages acts on a turn's worth of the queue, in order. A message may have to wait: for an answer from the network,
-// or for room among the instructions that are on their way. It then holds up only later messages under its own TxId.
-// So the gateway reads on through any backlog, to find the holds and cancellations behind it. Whether what it has read may
-// be sent yet is for precedence to say.
-func (g *Gateway) readMessages() (trouble error) {
-	room := min(maxUnanswered-g.withoutReceipt(), turnSize)
-	if len(g.listed) > 0 { // There may be a hold among those.
-		room = 0
-	}
-	g.readAhead(room)
-	var lastEntered uint64 // What has been passed needs no room, since all that fills the room may be waiting for it.
-	for _, e := range g.unanswered {
-		if e.Target == "" {
-			lastEntered = max(lastEntered, e.Number)
-		}
-	}
-	heldUp := map[string]bool{}
-	g.queue = slices.DeleteFunc(g.queue, func(q *queued) (isDone bool) {
-		err := errWait
-		if room > 0 || !q.isInstruction || q.number < lastEntered {
-			err = g.take(q, heldUp)
-		}
-		if err == nil {
-			g.Waiting.set(q.number, nil)
-			g.read, room = append(g.read, q.name), room-1
-			return true
-		}
-		if !errors.Is(err, errWait) {
-			trouble = cmp.Or(trouble, err)
-		}
-		for _, s := range g.untaken(q) {
-			heldUp[s.txID] = s.txID != ""
-		}
-		return false
-	})
-	return trouble
 }
 
 // untaken gives the subjects in a message that have yet to be acted on, by their places in it.
@@ -85,7 +49,8 @@ func (g *Gateway) untaken(q *queued) iter.Seq2[int, subject] {
 func (g *Gateway) readAhead(first int) {
 	var due []func()
 	for i, q := range g.queue {
-		if g.Progress.Read = max(g.Progress.Read, q.number); !q.seen && g.Waiting.rows[q.number] == nil {
+		if q.number > g.Progress.Read {
+			g.Progress.Read = q.number
 			g.Waiting.set(q.number, &waiting{})
 		}
 		if i < first {
@@ -162,10 +127,30 @@ func (g *Gateway) claim() (err error) {
 		newest, _ := splitName(g.queue[len(g.queue)-1].name)
 		last = max(last, newest)
 	}
-	claimed, err := g.folders.claim(g.listed[:count], last)
+	if count == 0 {
+		return nil
+	}
+	// A directory takes one rename at a time. Meanwhile other cores look among the renamed files for holds.
+	var glancing sync.WaitGroup
+	defer glancing.Wait()
+	for names := range slices.Chunk(g.listed[:count], turnSize) {
+		claimed, err := g.folders.claim(names, last)
+		if err != nil {
+			return err
+		}
+		last += uint64(len(names))
+		g.enqueue(claimed)
+		fresh := g.queue[len(g.queue)-len(claimed):]
+		glancing.Add(1)
+		g.start(func() {
+			defer glancing.Done()
+			for _, q := range fresh {
+				g.glance(q)
+			}
+		})
+	}
 	g.listed = g.listed[count:]
-	g.enqueue(claimed)
-	return err
+	return g.folders.sync(inboxFolder)
 }
 
 func (g *Gateway) enqueue(names []string) {

@@ -88,7 +88,7 @@ func (g *Gateway) findTarget(request *instruction.Instruction) (_ target, troubl
 	} else if e != nil {
 		return target{e.instruction(), e.source(), e.Standing, e.Released || e.Message == nil}, nil
 	}
-	switch r, err := g.newestReceipt(request.Target); {
+	switch r, err := g.newestReceipt(g.targets, request.Target); {
 	case r != nil && r.Outcome.Ended():
 		return target{standing: standingBy(r)}, nil
 	case r != nil:

@@ -123,7 +123,7 @@ func (g *Gateway) hasArrived(e *entry) bool {
 		return s.answer.Load().receipt.Height >= g.Progress.Cursor.Height
 	}
 	if s != nil && !e.isOpen && g.requested[g.nameOf(in.Ref)] > 0 && g.now().Sub(s.sought).Abs() >= receiptPatience {
-		r, err := g.newestReceipt(in.Ref)
+		r, err := g.newestReceipt(g.targets, in.Ref)
 		if e.isOpen = r != nil && !r.Outcome.Ended() && r.Height >= g.Progress.Cursor.Height && in.SameTerms(&r.Instruction); !errors.Is(err, errWait) {
 			s.sought = g.now()
 		}

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/client"
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -168,9 +167,15 @@ func (g *Gateway) answerQueries(proven *receipt.Statement) (finished bool) {
 		case owed.Message == nil:
 			g.closeDays(owed.Clock, proven)
 			g.drawing.period = nil
-		case !g.answerQuery(owed, proven):
-			finished = false
-			continue
+		default:
+			if err := g.answerQuery(owed, proven); errors.Is(err, errWait) {
+				finished = false
+				continue
+			} else if err != nil { // It goes to the end of the line, and waits for the next checkpoint.
+				g.Log.Warn("the nodes can't say whether an account exists", "file", owed.Label, "error", err)
+				owed.AtLeast = g.final.Height + 1
+				g.Queries.set(g.nextSerial(), owed)
+			}
 		}
 		answered++
 		g.Queries.set(serial, nil)
@@ -210,8 +215,8 @@ func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) 
 	return period
 }
 
-// answerQuery reports false if it has yet to learn whether the account exists.
-func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) bool {
+// answerQuery fails if it has yet to learn whether the account exists.
+func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) (trouble error) {
 	source, _ := iso20022.Parse(owed.Message)
 	wanted, _, _ := g.desk.ReadQuery(source)
 	d := &g.drawing
@@ -223,18 +228,13 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) bool {
 	}
 	period, exists, err := d.period, d.shown[wanted.Account], error(nil)
 	if !exists && wanted.Account != "" {
-		exists, err = g.openings.answer(g, wanted.Account, func(ctx context.Context, account string) (bool, error) {
-			ctx, cancel := context.WithTimeout(ctx, maxSilence) // Other statements wait. A later query reads on from here.
-			defer cancel()
-			isFounder := slices.ContainsFunc(g.Genesis.Members, func(m genesis.Member) bool { return m.ID == g.Signer.Member })
-			return g.accounts.has(ctx, g.Network, g.Signer, isFounder, account)
-		})
+		var cashAccount string
+		cashAccount, err = g.cashAccountOf(wanted.Account)
+		exists = cashAccount != ""
 	}
 	switch a := (arrival{Message: source, label: owed.Label}); {
-	case errors.Is(err, errWait):
-		return false
 	case err != nil:
-		g.reject(a, 0, faultOf("SAFE", "You hold nothing in an account of that name, and the history that would show whether there is one is out of reach."))
+		return err
 	case !exists && wanted.Account == "":
 		g.reject(a, 0, faultOf("SAFE", "You hold nothing in any account. Name one to get its empty statement."))
 	case !exists:
@@ -243,7 +243,7 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) bool {
 		g.reply(owed.Label, g.desk.Statements(wanted, source, period)...)
 		g.keepProof(owed.Label, wanted.Report, proven)
 	}
-	return true
+	return nil
 }
 
 // closeDays writes the statements of each day that had ended by the settlement clock. The positions are from

@@ -45,7 +45,7 @@ type Settings struct {
 	TheirAccounts map[string]string
 	// CashAccounts gives the account that each of the back office's names for cash stands for, such as an IBAN.
 	CashAccounts map[string]string
-	// SharedCash gives the account in which a securities account pays and is paid, as its SHARE_CASH has set.
+	// SharedCash gives the account in which a securities account pays and is paid, for a desk that can't ask the ledger.
 	SharedCash map[string]string
 	// FaceDecimals says, by ISIN, how many decimals of face amount the ledger's unit of a bond stands for.
 	// It is 0 for a bond that is not listed.
@@ -63,13 +63,16 @@ type Desk struct {
 	// Hours, unless it is nil, is the network's calendar with the operators' holidays and cut-offs.
 	Hours *genesis.Calendar
 	Owner Party
-	// OwnerUnproven means that the owner may have a BIC, of which no proof can be had.
-	OwnerUnproven bool
-	Find          Directory
+	Find  Directory
+	// CashAccountOf, unless it is nil, asks the ledger in which account one of the owner's pays and is paid.
+	CashAccountOf func(account string) (string, error)
 	// Unmatched, unless it is nil, has the sides that wait for a match: the owner's, and others' against it.
 	Unmatched *nearmiss.Index
 	Settings
 }
+
+// calendar has the operators' holidays and cut-offs, if they are known.
+func (d *Desk) calendar() genesis.Calendar { return *cmp.Or(d.Hours, new(d.Network.Calendar())) }
 
 // Is reports whether this is the party that a Directory is asked for.
 func (p Party) Is(sought Party) bool {

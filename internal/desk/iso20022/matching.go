@@ -29,9 +29,6 @@ func (r *reader) readClient(of side, isOwn bool) string {
 	// The owner's own chain may leave the owner out, and start with its client.
 	if first := r.body.at(of.chain + "/Pty1"); isOwn && bicOf(first) != "" && !sameInstitution(bicOf(first), r.Owner.BIC) {
 		client = first
-		if r.OwnerUnproven {
-			r.fail("ICAG", "The gateway can't tell whether %.11s in %s/Pty1 is you or your client, since the nodes have pruned your admission. Name yourself there by number.", bicOf(first), of.chain)
-		}
 	}
 	name := clientName(client)
 	if len(name) > instruction.MaxClientSize {

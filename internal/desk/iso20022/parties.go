@@ -26,7 +26,7 @@ func (r *reader) readParties() {
 	r.checkDepository(r.body.at(other.chain))
 	*ownAccount, *otherAccount = r.readOwnAccount(r.body.at(own.chain+"/Pty1")), r.readOtherAccount(other)
 	if !r.free {
-		r.checkCashAccounts(own, cmp.Or(r.SharedCash[ownAccount.ID], ownAccount.ID))
+		r.checkCashAccounts(own, ownAccount.ID)
 		r.checkCashParties(own, r.Owner.Member)
 		r.checkCashParties(other, otherAccount.Member)
 	}
@@ -116,12 +116,33 @@ func (r *reader) readOtherAccount(other side) instruction.Account {
 	return instruction.Account{Member: party.Member, ID: id}
 }
 
-// checkCashAccounts refuses a message that names a cash account other than the one in which
-// the owner's cash will in fact move. A name that Settings.CashAccounts maps to that account is accepted.
-func (r *reader) checkCashAccounts(own side, account string) {
+func cashAccountIn(holder *element) string {
+	return holder.textAt("CshAcct/IBAN", "CshAcct/Prtry", "CshAcct/BlckChainCshWllt/Id")
+}
+
+func (s *Settings) isNameOf(name, account string) bool {
+	return name == account || s.CashAccounts[name] == account
+}
+
+// cashAccountOf returns the account in which another pays and is paid. If the ledger can't be asked, it sets r.err.
+func (r *reader) cashAccountOf(account string) string {
+	if r.CashAccountOf == nil {
+		return cmp.Or(r.SharedCash[account], account)
+	}
+	found, err := r.CashAccountOf(account)
+	r.err = cmp.Or(r.err, err)
+	return cmp.Or(found, account)
+}
+
+// checkCashAccounts refuses a message that names a cash account other than the one in which the cash of its securities
+// account will in fact move.
+func (r *reader) checkCashAccounts(own side, securities string) {
 	for _, holder := range []*element{r.body.at("QtyAndAcctDtls"), r.body.at("CshPties/" + own.cashParty)} {
-		name := holder.textAt("CshAcct/IBAN", "CshAcct/Prtry", "CshAcct/BlckChainCshWllt/Id")
-		if name != "" && name != account && r.CashAccounts[name] != account {
+		name := cashAccountIn(holder)
+		if name == "" || instruction.CheckAccountID(securities) != nil {
+			continue
+		}
+		if account := r.cashAccountOf(securities); !r.isNameOf(name, account) {
 			r.fail("CASH", "The cash moves in the account %.35s, and the gateway has not been told that %.35s is a name for it.", account, name)
 			return
 		}

@@ -191,7 +191,7 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 
 // endOfSettlementDate returns the cut-off of the date on which the trade is due, or else that date's end.
 func (t *trade) endOfSettlementDate(due int64) int64 {
-	calendar, withCash := *cmp.Or(t.Hours, new(t.Network.Calendar())), t.in.Amount > 0
+	calendar, withCash := t.calendar(), t.in.Amount > 0
 	date := calendar.AddBusinessDays(t.dateAt(due), 0)
 	if calendar = calendar.AsOf(calendar.Start(date)); calendar.HasCutOff(withCash) {
 		return max(due, calendar.CutOff(date, withCash))
@@ -263,12 +263,23 @@ func (t *trade) confirm(r *receipt.Receipt) Reply {
 			list(t.tradeDate(), t.settlementDate(int64(r.Time)), t.effectiveDate("FctvSttlmDt/Dt", r)),
 			t.returned("TradDtls", dealPrice, daysAccrued, tradeCondition, narrative))...),
 		t.instrument(),
-		group("QtyAndAcctDtls", join(quantities, t.account(), t.returned("QtyAndAcctDtls", cashAccount))...),
+		group("QtyAndAcctDtls", join(quantities, t.account(), list(t.cashAccountUsed(r)))...),
 		group("SttlmParams", join(t.unlessModified(priority), list(t.transactionType()), t.returned("SttlmParams", condition), t.unlessModified(partial))...),
 		t.chain(deliverers), t.chain(receivers), t.amount("SttldAmt", moved.Amount),
 		// The other amounts are those of the whole trade, and would mislead beside a part.
 		when(partialCode == nil, otherAmounts.first(t.source.body, t.restricted)),
 		businessParties.first(t.source.body, t.restricted))
+}
+
+// cashAccountUsed repeats the message's cash account, unless the cash has moved in another. It does if the owner has shared
+// the account's cash between the message and the match.
+func (t *trade) cashAccountUsed(r *receipt.Receipt) *element {
+	details := t.source.body.at("QtyAndAcctDtls")
+	used := pick(t.receives, cmp.Or(r.Progress.ToCash, t.in.To.ID), cmp.Or(r.Progress.FromCash, t.in.From.ID))
+	if name := cashAccountIn(details); name != "" && t.in.Amount > 0 && !t.isNameOf(name, used) {
+		details = group("QtyAndAcctDtls", leaf("CshAcct/Prtry", used))
+	}
+	return cashAccount.first(details, t.restricted)
 }
 
 // OfOutcome gives a confirmation the number of its outcome in the owner's history, as its AcctSvcrTxId. Any gateway gives

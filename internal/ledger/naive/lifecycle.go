@@ -351,7 +351,7 @@ func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instru
 	for _, in := range t.sides {
 		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), map[bool]instruction.Outcome{false: outcome, true: instruction.RepoOpened}[opens], progress})
 		if outcome == instruction.Settled && !opens {
-			n.settled[sending{nameOf(in), userOf(in)}] = t.since
+			n.settled[sending{nameOf(in), userOf(in)}] = map[bool]int64{false: n.now, true: t.since}[n.oldRules]
 		}
 		if outcome.Ended() {
 			n.giveNotice(in, outcome == instruction.Settled)

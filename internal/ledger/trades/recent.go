@@ -12,7 +12,7 @@ import (
 // The ledger remembers that a ref was used, but not how it ended. A desk that sends a trade and one that is to come after
 // it can't know which will enter first. So a trade that settles is remembered for a little while.
 
-// recentTime is how many milliseconds after its entry or match a trade is remembered. It is the longest wait of a transfer.
+// recentTime is how many milliseconds after it settles a trade is remembered. It is the longest wait of a transfer.
 const recentTime = 10_000
 
 // A settlement has the first word of a ref's key, plus its sending user, so that only that user's links find it. To collide
@@ -52,6 +52,9 @@ func (x *Run) notePlain(p *state.Prepared, outcome instruction.Outcome) instruct
 }
 
 func (x *Run) noteSettlement(key instruction.RefKey, user uint64, since int64) {
+	if !x.OldRules { // Those went by the trade's entry or match, so an old trade was forgotten as it settled.
+		since = x.Now
+	}
 	if r := &x.register.recent; x.Now-since <= recentTime {
 		r.settlements = append(withRoom(r.settlements), settlement{wordOf(key) + user, since})
 	}

@@ -50,6 +50,9 @@ func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsReq
 		}
 		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Token: request.PageToken, Limit: positionsPerPage})
 		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
+		if request.Account != "" {
+			response.CashAccount = new(s.backend.Ledger.CashAccountOf(instruction.Account{Member: member, ID: request.Account}))
+		}
 		for _, holding := range page.Items {
 			if !view.ShowsAccount(holding.Account) {
 				continue

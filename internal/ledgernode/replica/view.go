@@ -131,6 +131,11 @@ func (r *Replica) ListOpenTrades(listing ledger.Listing) (ledger.Page[ledger.Ope
 	return r.view.Load().ledger.ListOpenTrades(listing)
 }
 
+// CashAccountOf is the ledger's.
+func (r *Replica) CashAccountOf(account instruction.Account) string {
+	return r.view.Load().ledger.CashAccountOf(account)
+}
+
 // ListPledged lists what is pledged to a member.
 func (r *Replica) ListPledged(listing ledger.Listing) (ledger.Page[ledger.Holding], error) {
 	return r.view.Load().ledger.ListPledged(listing)

@@ -2310,6 +2310,9 @@ type ListPositionsResponse struct {
 	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Empty on the last page. Any page may be short, even empty.
 	NextPageToken []byte `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Only if the request names an account: the one in which that now pays and is paid, which is itself unless it shares
+	// another's cash. It is empty if the account has not been opened.
+	CashAccount   *string `protobuf:"bytes,5,opt,name=cash_account,json=cashAccount,proto3,oneof" json:"cash_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2370,6 +2373,13 @@ func (x *ListPositionsResponse) GetNextPageToken() []byte {
 		return x.NextPageToken
 	}
 	return nil
+}
+
+func (x *ListPositionsResponse) GetCashAccount() string {
+	if x != nil && x.CashAccount != nil {
+		return *x.CashAccount
+	}
+	return ""
 }
 
 type GetStatementRequest struct {
@@ -4253,12 +4263,14 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x18\n" +
-	"\apledged\x18\x03 \x01(\bR\apledged\"\xb8\x01\n" +
+	"\apledged\x18\x03 \x01(\bR\apledged\"\xf1\x01\n" +
 	"\x15ListPositionsResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tpositions\x18\x03 \x03(\v2\x16.tidewater.v1.PositionR\tpositions\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"A\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x12&\n" +
+	"\fcash_account\x18\x05 \x01(\tH\x00R\vcashAccount\x88\x01\x01B\x0f\n" +
+	"\r_cash_account\"A\n" +
 	"\x13GetStatementRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\"\x7f\n" +
@@ -4666,6 +4678,7 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Busy)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[26].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[29].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[33].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[45].OneofWrappers = []any{}

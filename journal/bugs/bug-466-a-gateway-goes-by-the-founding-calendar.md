@@ -1,0 +1,11 @@
+# Bug 466: a gateway goes by the founding calendar
+
+An independent model-run test of the desks' commands found it. A settlement date on an added holiday was accepted. After an upgrade to blocks of 40 s, `/health` failed on a healthy network.
+
+**Cause.** Both were read from the genesis file.
+
+**Fix.** Instructions are checked against the nodes' calendar, and wait for it. The interval comes from the newest handover.
+
+**Cost.** One question in each block in which instructions are read.
+
+**Test.** `TestAHolidayThatWasAddedTodayIsNoSettlementDate`, `TestHealthGoesByThePresentBlockInterval`.
