@@ -17,6 +17,8 @@ type Token struct {
 	Config string
 	// PINFile holds the PIN.
 	PINFile string
+	// Directory holds the token itself.
+	Directory string
 }
 
 var module = cmp.Or(os.Getenv("SOFTHSM2_MODULE"), "/usr/lib/softhsm/libsofthsm2.so")
@@ -27,8 +29,8 @@ func New(t testing.TB) Token {
 		t.Skip("needs SoftHSM2")
 	}
 	dir := t.TempDir()
-	token := Token{Config: filepath.Join(dir, "softhsm2.conf"), PINFile: filepath.Join(dir, "pin")}
-	must.Succeed(t, os.WriteFile(token.Config, []byte("directories.tokendir = "+t.TempDir()+"\nlog.level = ERROR\n"), 0o600))
+	token := Token{Config: filepath.Join(dir, "softhsm2.conf"), PINFile: filepath.Join(dir, "pin"), Directory: t.TempDir()}
+	must.Succeed(t, os.WriteFile(token.Config, []byte("directories.tokendir = "+token.Directory+"\nlog.level = ERROR\n"), 0o600))
 	must.Succeed(t, os.WriteFile(token.PINFile, []byte("246810\n"), 0o600))
 	command := exec.Command("softhsm2-util", "--init-token", "--free", "--label", "desk", "--pin", "246810", "--so-pin", "13579135")
 	command.Env = append(os.Environ(), "SOFTHSM2_CONF="+token.Config)

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/miekg/pkcs11"
 	pkcs11uri "github.com/stefanberger/go-pkcs11uri"
@@ -35,7 +34,6 @@ type key struct {
 	module *pkcs11.Ctx
 	public ed25519.PublicKey
 
-	mutex   sync.Mutex
 	session pkcs11.SessionHandle // zero if there is none
 	private pkcs11.ObjectHandle
 	pin     string
@@ -43,11 +41,8 @@ type key struct {
 	wrongPIN error
 }
 
-// opened has every key by its URI, so that none takes a second session. Its lock also covers the loading of modules.
-var opened = struct {
-	sync.Mutex
-	signers map[string]instruction.Signer
-}{signers: map[string]instruction.Signer{}}
+// opened has every key by its URI, so that none takes a second session.
+var opened = map[string]instruction.Signer{}
 
 // Open finds the key that a URI names.
 func Open(text string) (instruction.Signer, error) { return open(text, false) }
@@ -55,16 +50,20 @@ func Open(text string) (instruction.Signer, error) { return open(text, false) }
 // Generate makes the key that a URI names, unless there is one.
 func Generate(text string) (instruction.Signer, error) { return open(text, true) }
 
-func open(text string, generate bool) (signer instruction.Signer, err error) {
-	opened.Lock()
-	defer opened.Unlock()
-	if signer, found := opened.signers[text]; found && !generate {
-		return signer, nil
-	}
-	if signer, err = new(key).open(text, generate); err != nil {
+func open(text string, generate bool) (instruction.Signer, error) {
+	signer, err := inTurn(func() (instruction.Signer, error) {
+		if signer, found := opened[text]; found && !generate {
+			return signer, nil
+		}
+		signer, err := new(key).open(text, generate)
+		if err == nil {
+			opened[text] = signer
+		}
+		return signer, err
+	})
+	if err != nil {
 		return signer, fmt.Errorf("the HSM: %w", err)
 	}
-	opened.signers[text] = signer
 	return signer, nil
 }
 
@@ -116,17 +115,22 @@ func (k *key) loadModule() error {
 }
 
 func (k *key) logIn() error {
-	if k.wrongPIN != nil {
+	if k.wrongPIN != nil && !k.hasNewPIN() {
 		return k.wrongPIN
 	}
 	slot, token, err := k.uri.findToken(k.module)
 	if err != nil {
 		return err
 	}
-	if hasOwnKeypad := token.Flags&pkcs11.CKF_PROTECTED_AUTHENTICATION_PATH != 0; k.pin == "" && !hasOwnKeypad {
+	if hasOwnKeypad := token.Flags&pkcs11.CKF_PROTECTED_AUTHENTICATION_PATH != 0; hasOwnKeypad {
+		stopClock()
+		defer startClock()
+	} else if k.pin == "" {
+		stopClock()
 		if k.pin, err = k.uri.pin(token.Label); err != nil {
 			return err
 		}
+		startClock()
 	}
 	flags := uint(pkcs11.CKF_SERIAL_SESSION)
 	if token.Flags&pkcs11.CKF_WRITE_PROTECTED == 0 {
@@ -143,6 +147,16 @@ func (k *key) logIn() error {
 		return k.wrongPIN
 	}
 	return err
+}
+
+// hasNewPIN reads the PIN's file again, and reports whether that has changed.
+func (k *key) hasNewPIN() bool {
+	if _, isInFile := k.uri.GetQueryAttribute("pin-source", false); isInFile {
+		if pin, err := k.uri.pin(""); err == nil && pin != "" && pin != k.pin {
+			k.pin, k.wrongPIN = pin, nil
+		}
+	}
+	return k.wrongPIN == nil
 }
 
 func (k *key) endSession() {
@@ -204,13 +218,26 @@ func (k *key) readPublic() error {
 
 func (k *key) Public() crypto.PublicKey { return k.public }
 
-// Sign tries once more in a new session, since an HSM forgets its sessions when it restarts or fails over.
-func (k *key) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) (signature []byte, err error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if signature, err = k.sign(message); err == nil {
-		return signature, nil
-	}
+// Sign tries again in a new session, since an HSM forgets its sessions when it restarts or fails over. Then it restarts the
+// module, which need not notice otherwise that a token has returned.
+func (k *key) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	message = bytes.Clone(message) // The call may outlive its caller.
+	return inTurn(func() ([]byte, error) {
+		signature, err := k.sign(message)
+		if err != nil {
+			signature, err = k.signInNewSession(message)
+		}
+		if err == nil || k.wrongPIN != nil {
+			return signature, err
+		}
+		if err := k.restartModule(); err != nil {
+			return nil, err
+		}
+		return k.signInNewSession(message)
+	})
+}
+
+func (k *key) signInNewSession(message []byte) (_ []byte, err error) {
 	k.endSession()
 	if err := k.logIn(); err != nil {
 		return nil, err
@@ -219,6 +246,15 @@ func (k *key) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) (signature 
 		return nil, err
 	}
 	return k.sign(message)
+}
+
+// restartModule first ends every key's session, since the module will give their numbers to new ones.
+func (k *key) restartModule() error {
+	for _, signer := range opened {
+		signer.Secret.(*key).endSession()
+	}
+	_ = k.module.Finalize() // The last restart may have failed after this.
+	return k.module.Initialize()
 }
 
 // sign checks each signature, since a relay would take a wrong one for a forgery, and turn the desk away.

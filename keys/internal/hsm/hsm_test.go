@@ -4,8 +4,11 @@ package hsm
 
 import (
 	"crypto/ed25519"
+	"errors"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/miekg/pkcs11"
 
@@ -47,4 +50,55 @@ func TestAKeyStaysInTheHSMAndOutlivesItsSession(t *testing.T) {
 		}
 		must.Succeed(t, k.module.CloseAllSessions(slot))
 	}
+}
+
+// newKey returns a key in a new token, and that token's directory.
+func newKey(t *testing.T) (*key, string) {
+	token := softhsm.New(t)
+	t.Setenv("SOFTHSM2_CONF", token.Config)
+	k := must.Get(Generate(token.URI("desk", "x-member=7&x-version=2"))).Secret.(*key)
+	t.Cleanup(func() { k.module.Finalize() })
+	return k, token.Directory
+}
+
+func (k *key) try() error {
+	_, err := k.Sign(nil, []byte("terms"), nil)
+	return err
+}
+
+func TestAKeySignsAgainOnceItsTokenHasReturned(t *testing.T) {
+	k, directory := newKey(t)
+	must.Succeed(t, os.Rename(directory, directory+".away"))
+	if k.try() == nil {
+		t.Error("it signs without its token")
+	}
+	must.Succeed(t, os.Rename(directory+".away", directory))
+	must.Succeed(t, k.try())
+}
+
+func TestAChangedPINIsReadFromItsFile(t *testing.T) {
+	k, _ := newKey(t)
+	must.Succeed(t, k.module.SetPIN(k.session, k.pin, "another"))
+	if k.endSession(); k.try() == nil {
+		t.Error("it signs with the old PIN")
+	}
+	source, _ := k.uri.GetQueryAttribute("pin-source", false)
+	must.Succeed(t, os.WriteFile(strings.TrimPrefix(source, "file:"), []byte("another"), 0o600))
+	must.Succeed(t, k.try())
+}
+
+func TestNobodyWaitsForATokenThatIsSilent(t *testing.T) {
+	k, _ := newKey(t)
+	answer := make(chan error)
+	_, err := inTurn(func() (int, error) {
+		deadline.Store(new(time.Now()))
+		return 0, <-answer
+	})
+	if behind := k.try(); !errors.Is(err, errSilent) || !errors.Is(behind, errSilent) {
+		t.Errorf("the call got %v, and the next %v", err, behind)
+	}
+	close(answer)
+	turn <- struct{}{}
+	<-turn
+	must.Succeed(t, k.try())
 }
