@@ -46,7 +46,7 @@ func TestEveryMovementOfCashIsNotifiedAndIsInItsDaysStatement(t *testing.T) {
 		messagetest.Lacks(o.cash[5].data, "<FaceAmt>1000<.*"+bond); lacks != "" {
 		t.Errorf("there is no %s", lacks)
 	}
-	if proofs := strings.Join(must.Get(o.fs.List("gateway/receipts")), " "); strings.Count(proofs, "camt.054") != 7 || strings.Count(proofs, "camt.053") != 2 {
+	if proofs := strings.Join(must.Get(o.fs.List("gateway/receipts")), " "); strings.Count(proofs, "camt.054") != 7 || strings.Count(proofs, "camt.053") != 4 {
 		t.Errorf("it has kept %s", proofs)
 	}
 	o.validate()

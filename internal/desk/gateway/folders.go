@@ -47,6 +47,8 @@ type folders struct {
 type output struct {
 	name   string
 	encode func() []byte
+	// aliases are further names for the same file.
+	aliases []string
 }
 
 var unusualCharacters = regexp.MustCompile(`[^A-Za-z0-9_.-]`)
@@ -204,10 +206,34 @@ func (f folders) stage(files []output, start func(func())) error {
 			return err
 		}
 	}
+	for _, file := range files {
+		if err := f.addAliases(file, start); err != nil {
+			return err
+		}
+	}
 	if len(files) == 0 {
 		return nil
 	}
 	return f.sync(stagedFolder)
+}
+
+// A linker is a file system with hard links.
+type linker interface{ Link(from, to string) error }
+
+// addAliases links to a staged file, since a day's statements may be thousands, and their one proof megabytes. Where the
+// file system has no links, or no more for that file, it writes the file again.
+func (f folders) addAliases(file output, start func(func())) error {
+	links, canLink := f.fs.(linker)
+	for _, alias := range file.aliases {
+		if canLink && links.Link(f.path(stagedFolder, file.name), f.path(stagedFolder, alias)) == nil {
+			continue
+		}
+		file.name = alias
+		if err := f.writeAll([]output{file}, start); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeAll syncs no file until it has written them all, so that the file system commits them together.
@@ -263,6 +289,8 @@ func (d sharedDisk) Create(path string) (disk.File, error) {
 	}
 	return created, os.Chmod(path, 0o644)
 }
+
+func (sharedDisk) Link(from, to string) error { return os.Link(from, to) }
 
 // Open opens a message only for reading. It follows no link, which might lead to the
 // member's key, and waits on no pipe.

@@ -46,6 +46,8 @@ const (
 	// statementRetry is the pause after nodes have failed to give a statement. Each request makes a node list the
 	// member's positions, so it is not repeated at every turn.
 	statementRetry = 5 * time.Second
+	// checkpointPatience is how long a day's statements wait for a later checkpoint: one and a half intervals, by default.
+	checkpointPatience = 25 * time.Second
 	// instructionLife is the time to an instruction's expiry. It outlasts any stall, since an expiry would use up the TxId.
 	instructionLife = 32 * 24 * time.Hour
 )
@@ -132,6 +134,7 @@ type Gateway struct {
 	replies []output
 	read    []string
 	drawing drawing
+	lateDay *lateDay
 
 	rejections int
 	condition  atomic.Pointer[condition]
@@ -292,7 +295,7 @@ func (g *Gateway) commit() error {
 	}
 	var written []string
 	for _, staged := range g.replies {
-		written = append(written, staged.name)
+		written = append(append(written, staged.name), staged.aliases...)
 	}
 	read := g.read
 	g.replies, g.read = nil, nil
@@ -306,6 +309,6 @@ func (g *Gateway) reply(label string, replies ...iso20022.Reply) {
 		id := fmt.Sprintf("%s%06d", g.Progress.ID[:6], g.Progress.Written)
 		name := numbered(g.Progress.Written, string(reply.Kind), label) + messageSuffix
 		now := g.now()
-		g.replies = append(g.replies, output{name, func() []byte { return g.desk.Encode(reply, id, now) }})
+		g.replies = append(g.replies, output{name: name, encode: func() []byte { return g.desk.Encode(reply, id, now) }})
 	}
 }

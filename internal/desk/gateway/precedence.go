@@ -55,8 +55,9 @@ type precedence struct {
 	// ahead are those that have something on its way which a hold or a cancellation may not pass.
 	ahead map[string]bool
 	// frees gives the trades that links may let settle when one does, and tied has the linked ones whose pairing is open.
-	frees map[string][]string
-	tied  map[side][]string
+	// needs is the reverse of frees.
+	frees, needs map[string][]string
+	tied         map[side][]string
 	// Of the trades whose pairing is open, these have their instruction on its way, or a request other than a release.
 	entering, restricting sides
 	// queued has the terms of the instructions in the queue, where they are known.
@@ -65,7 +66,7 @@ type precedence struct {
 
 func newPrecedence(s *state) *precedence {
 	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{},
-		frees: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{}}
+		frees: map[string][]string{}, needs: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{}}
 	for id, links := range s.linked {
 		p.link(id, links)
 	}
@@ -91,10 +92,12 @@ func (p *precedence) link(id string, links instruction.Links) {
 		if from == "" || to == "" {
 			continue
 		}
-		if pair := p.pairingOf(from); pair.isOpen && pair.side != (side{}) && p.frees[from] == nil {
-			p.tied[pair.side] = append(p.tied[pair.side], from)
+		for _, end := range tie {
+			if pair := p.pairingOf(end); pair.isOpen && pair.side != (side{}) && p.frees[end] == nil && p.needs[end] == nil {
+				p.tied[pair.side] = append(p.tied[pair.side], end)
+			}
 		}
-		p.frees[from] = append(p.frees[from], to)
+		p.frees[from], p.needs[to] = append(p.frees[from], to), append(p.needs[to], from)
 	}
 }
 
@@ -130,6 +133,13 @@ func (p *precedence) othersHoldUp(s subject) bool {
 		pair := p.pairingOf(s.txID)
 		return s.kind == instruction.Cancel && pair.isOpen && !pair.isMatched && pair.side != (side{}) && p.entering.mayMatch(pair.side)
 	}
+	// A trade that joins another is refused if that has settled. So it also waits for all that could bring that about.
+	joins := !isRequest(s.kind) && p.state.linked[s.txID].With != ""
+	return p.meetsEarlier(s, p.frees) || joins && p.meetsEarlier(s, p.needs)
+}
+
+// meetsEarlier follows links and pairings from s, and reports whether they lead to something that it must wait for.
+func (p *precedence) meetsEarlier(s subject, links map[string][]string) bool {
 	seen := map[string]bool{"": true}
 	for next := []string{s.txID}; len(next) > 0; next = next[1:] {
 		id := next[0]
@@ -142,7 +152,7 @@ func (p *precedence) othersHoldUp(s subject) bool {
 			return true
 		}
 		pair := p.pairingOf(id)
-		if next = append(append(next, pair.with), p.frees[id]...); !pair.isOpen || id != s.txID && pair.side == (side{}) {
+		if next = append(append(next, pair.with), links[id]...); !pair.isOpen || id != s.txID && pair.side == (side{}) {
 			continue
 		}
 		if p.restricting.mayMatch(pair.side) || (id != s.txID || isRequest(s.kind)) && p.entering.mayMatch(pair.side) {

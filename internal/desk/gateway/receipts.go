@@ -126,12 +126,30 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 
 // keepProof files a proof under the name of the last reply.
 func (g *Gateway) keepProof(label string, kind iso20022.Kind, proof json.Marshaler) {
-	name := numbered(g.Progress.Written, string(kind), label) + receiptSuffix
-	g.replies = append(g.replies, output{name, func() []byte {
+	name := g.nameOfProof(label, kind)
+	g.replies = append(g.replies, output{name: name, encode: func() []byte {
 		var text bytes.Buffer // MarshalIndent would first scan it all once more.
 		err := json.Indent(&text, encoded(proof.MarshalJSON()), "", "  ")
 		return append(encoded(text.Bytes(), err), '\n')
 	}})
+}
+
+// replyWithProof adds statements for the outbox, and files their one proof under the name of each.
+func (g *Gateway) replyWithProof(label string, replies []iso20022.Reply, proof json.Marshaler) {
+	if len(replies) == 0 {
+		return
+	}
+	g.reply(label, replies[0])
+	g.keepProof(label, replies[0].Kind, proof)
+	kept := len(g.replies) - 1
+	for _, reply := range replies[1:] {
+		g.reply(label, reply)
+		g.replies[kept].aliases = append(g.replies[kept].aliases, g.nameOfProof(label, reply.Kind))
+	}
+}
+
+func (g *Gateway) nameOfProof(label string, kind iso20022.Kind) string {
+	return numbered(g.Progress.Written, string(kind), label) + receiptSuffix
 }
 
 // encoded returns the text of an encoded proof, and panics on an error. The proof has been verified, so only a bug can

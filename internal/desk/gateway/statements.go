@@ -142,6 +142,7 @@ func (g *Gateway) postOldCash(outcomes []receipt.FeedOutcome) {
 // receipts have been read up to the positions' height, so that the postings and the positions describe the same moment.
 func (g *Gateway) writeStatements() {
 	g.noteEndOfDay()
+	defer g.closeLateDay()
 	result := g.drawing.result.Load()
 	if result == nil || result.err == nil && result.statement.Height >= g.Progress.Cursor.Height {
 		return
@@ -165,8 +166,7 @@ func (g *Gateway) answerQueries(proven *receipt.Statement) (finished bool) {
 		case answered == maxAnswered || answered > 0 && len(g.replies) >= turnSize:
 			return false
 		case owed.Message == nil:
-			g.closeDays(owed.Clock, proven)
-			g.drawing.period = nil
+			g.closeDays(owed.Clock, proven, proven)
 		default:
 			if err := g.answerQuery(owed, proven); errors.Is(err, errWait) {
 				finished = false
@@ -190,10 +190,19 @@ func (g *Gateway) dayToClose() (_ instruction.Date, end int64) {
 	return day, calendar.Start(day + 1)
 }
 
+// owedDay returns the serial of the query for a day's statements, or 0 if none are owed.
+func (g *Gateway) owedDay() uint64 {
+	for serial, owed := range g.Queries.rows {
+		if owed.Message == nil {
+			return serial
+		}
+	}
+	return 0
+}
+
 func (g *Gateway) noteEndOfDay() {
 	_, end := g.dayToClose()
-	owed := slices.ContainsFunc(g.Queries.keys(), func(serial uint64) bool { return g.Queries.rows[serial].Message == nil })
-	if g.reading.clock >= end && !owed {
+	if g.reading.clock >= end && g.owedDay() == 0 {
 		g.Queries.set(g.nextSerial(), &query{AtLeast: max(g.final.Height, g.Progress.Cursor.Height-1), Clock: g.reading.clock})
 	}
 }
@@ -240,8 +249,7 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) (trouble e
 	case !exists:
 		g.reject(a, 0, faultOf("SAFE", "You have no safekeeping account named "+wanted.Account+"."))
 	default:
-		g.reply(owed.Label, g.desk.Statements(wanted, source, period)...)
-		g.keepProof(owed.Label, wanted.Report, proven)
+		g.replyWithProof(owed.Label, g.desk.Statements(wanted, source, period), proven)
 	}
 	return nil
 }
@@ -249,21 +257,18 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) (trouble e
 // closeDays writes the statements of each day that had ended by the settlement clock. The positions are from
 // after the day's end, perhaps by a week if the gateway was down. So a day's balances are worked back from the
 // positions, by undoing the postings since the day's end.
-func (g *Gateway) closeDays(clock int64, proven *receipt.Statement) {
+func (g *Gateway) closeDays(clock int64, positions, proof *receipt.Statement) {
+	g.drawing.period = nil
 	for day, end := g.dayToClose(); end <= clock; day, end = g.dayToClose() {
-		period := g.periodUntil(end-1, day.String(), proven)
+		period := g.periodUntil(end-1, day.String(), positions)
 		statements := func(kind iso20022.Kind) []iso20022.Reply {
 			return g.desk.Statements(iso20022.Query{Report: kind}, new(iso20022.Message), period)
 		}
 		if replies := append(statements(iso20022.PostingReport), statements(iso20022.HoldingsReport)...); len(replies) > 0 {
-			g.reply("", replies...)
-			g.keepProof("", iso20022.HoldingsReport, proven)
+			g.replyWithProof("", replies, proof)
 			g.keepPostingsReceipts()
 		}
-		if replies := g.desk.CashStatements(period); len(replies) > 0 {
-			g.reply("", replies...)
-			g.keepProof("", iso20022.CashStatement, proven)
-		}
+		g.replyWithProof("", g.desk.CashStatements(period), proof)
 		g.startPeriod(end)
 	}
 }

@@ -72,7 +72,7 @@ func TestABondThatIsIssuedAfterMidnightIsInNoStatementOfTheDayBeforeAndItsReceip
 	o.expect(`
 		semt.017
 		semt.002 1000`)
-	if kept := strings.Join(must.Get(o.fs.List("gateway/receipts")), " "); kept != "000000000002.posting.1.json 000000000002.semt.002.json 000000000003.camt.053.json" {
+	if kept := strings.Join(must.Get(o.fs.List("gateway/receipts")), " "); kept != "000000000001.semt.017.json 000000000002.posting.1.json 000000000002.semt.002.json 000000000003.camt.053.json" {
 		t.Errorf("it has kept %s", kept)
 	}
 }

@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func TestEachOfADaysStatementsHasTheOneProofUnderItsNumber(t *testing.T) {
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	o.now = midnight
+	o.settle()
+	o.expect("semt.017\nsemt.002 1000")
+	var proofs []os.FileInfo
+	for _, statement := range append(o.received, o.cash[0]) {
+		proofs = append(proofs, must.Get(os.Stat(o.root+"/receipts/"+strings.Replace(statement.name, messageSuffix, receiptSuffix, 1))))
+	}
+	if !os.SameFile(proofs[0], proofs[1]) {
+		t.Error("each proof takes room of its own")
+	}
+}
+
+// A seldomProven is a network that has only one old proof of the member's positions.
+type seldomProven struct {
+	*network
+	last *receipt.Statement
+}
+
+func (n seldomProven) Statement(context.Context, instruction.Signer, uint64) (*receipt.Statement, error) {
+	return n.last, nil
+}
+
+func TestADaysStatementsDoNotWaitAMinuteForACheckpoint(t *testing.T) {
+	o := inMemory(t)
+	old := must.Get(o.Statement(t.Context(), o.gateway.Signer, 0))
+	o.offerAndSettle(o.gift("BEFORE", 1))
+	o.loseState()
+	o.gateway.Network = seldomProven{o.network, old}
+	o.settle()
+	o.offerAndSettle(o.gift("G", 20))
+	o.settleAt(midnight, o.gift("AFTER", 300))
+	o.run(int(time.Minute / time.Second))
+	o.expectLast("semt.017 1001 1021 20\nsemt.002 1021")
+}
