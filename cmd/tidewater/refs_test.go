@@ -96,7 +96,9 @@ func TestASenderIsNotTrickedIntoUsingItsRefTwice(t *testing.T) {
 	chain, expect := openForgetfulDesk(t)
 	expect("transfer --key 2.key --ref M --draft M.draft"+trade, "checked 0", "")
 	claim := fmt.Appendf(nil, `"checked": "%d"`, chain.Nodes[0].Ledger().Final().Height)
-	must.Do(os.WriteFile("M.draft", bytes.Replace(must.Get(os.ReadFile("M.draft")), []byte(`"checked": "0"`), claim, 1), 0o600))
+	unsigned, _, _ := bytes.Cut(must.Get(os.ReadFile("M.draft")), []byte(`"signatures"`))
+	must.Do(os.WriteFile("M.draft", append(bytes.Replace(unsigned, []byte(`"checked": "0"`), claim, 1), `"signatures": []}`...), 0o600))
+	expect("cosign M.draft --key 2.key", "signed_by 2", "")
 	expect("cosign M.draft --key 1.key", "", "nothing was signed")
 	expect("cosign M.draft", "yet_to_sign member 1", "")
 }
