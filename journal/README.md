@@ -452,10 +452,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [431](bugs/bug-431-bucket-check-missed-losses.md) | `bucket check` passed with volumes, books or the old history gone | mended |
 | [432](bugs/bug-432-healthy-without-its-history.md) | an archive was `healthy` without its history | mended |
 | [433](bugs/bug-433-store-ignored-ranges.md) | a store that ignores `Range` served no history | mended |
+| [435](bugs/bug-435-old-gap-stopped-the-ref-index.md) | one old gap stopped an archive from indexing any later ref | mended |
+| [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
+| [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
 | [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
 | [437](bugs/bug-437-observer-answers-while-behind.md) | an observer that knew it was behind called a confirmed transfer unknown | mended |
 | [440](bugs/bug-440-observer-misses-a-fork.md) | one slow call made an observer miss a fork | mended |
+| [445](bugs/bug-445-repaired-never-pruned.md) | a running relay never pruned `repaired/` | mended |
+| [446](bugs/bug-446-observer-crawled-through-damage.md) | an observer crawled through damage at one height a second | mended |
+| [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
 | [450](bugs/bug-450-a-hold-waits-for-another-trade.md) | a hold waits for another trade | mended |

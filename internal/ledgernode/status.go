@@ -38,10 +38,10 @@ type Status struct {
 	Electorate *chain.Network
 
 	// These are for Reason.
-	gap, unsigned, lacking           store.Gap
-	doubtsBucket, becomesArchive     bool
-	seated, lacksInherited, standsBy bool
-	unreached                        unreached
+	gap, unsigned, lacking                    store.Gap
+	doubtsBucket, doubtsFiles, becomesArchive bool
+	seated, lacksInherited, standsBy          bool
+	unreached                                 unreached
 }
 
 // unreached counts the relays that answered the last roll call, but whose ledger nodes are out of reach.
@@ -111,7 +111,7 @@ func (n *Node) assess() Status {
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
-	status.becomesArchive = n.becomesArchive
+	status.becomesArchive, status.doubtsFiles = n.becomesArchive, n.catchUp.MayLackFiles()
 	status.lacksInherited, status.doubtsBucket = n.replica.LacksInherited(), n.replica.DoubtsBucket()
 	switch {
 	case n.halted():
@@ -137,7 +137,8 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
-	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited() || n.replica.DoubtsBucket())
+	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited() ||
+		n.replica.DoubtsBucket() || n.catchUp.MayLackFiles())
 }
 
 // lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or
@@ -175,6 +176,9 @@ func (s Status) WithSilentValidator() Status {
 	return s
 }
 
+// StandsBy reports whether the node only follows its twin.
+func (s Status) StandsBy() bool { return s.standsBy }
+
 // repairs says what an archive is fetching.
 func (s Status) repairs() string {
 	if s.becomesArchive {
@@ -187,6 +191,8 @@ func (s Status) repairs() string {
 		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 	} else if s.doubtsBucket {
 		return "the archive has yet to check or mend its bucket"
+	} else if s.doubtsFiles && s.unsigned == (store.Gap{}) {
+		return "the archive is checking its days' books and other files, and asking its peers for any that it lacks"
 	} else if s.unsigned == (store.Gap{}) {
 		return "the archive is indexing the refs of its blocks"
 	}

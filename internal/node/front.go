@@ -49,6 +49,9 @@ type front struct {
 	network    *chain.Network
 	networkKey func() ed25519.PrivateKey
 
+	// standsBy is nil in a validator.
+	standsBy func() bool
+
 	status  func() api.Status
 	api     *api.Server
 	console *console.Console

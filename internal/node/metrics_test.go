@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -19,5 +20,15 @@ func TestTradesThatSettleInAClosingBlockAreCounted(t *testing.T) {
 	registry.MustRegister(m.outcomes.WithLabelValues("settled"))
 	if settled := must.Get(registry.Gather())[0].GetMetric()[0].GetCounter().GetValue(); settled != 3 {
 		t.Errorf("it counted %v", settled)
+	}
+}
+
+func TestTheFinalHeightIsLeftOutWhileItMayHaveFallen(t *testing.T) {
+	status, registry := api.Status{Unsure: true}, prometheus.NewRegistry()
+	registry.MustRegister(finalHeight(func() api.Status { return status }, nil))
+	for _, status.Unsure = range []bool{true, false} {
+		if given := len(must.Get(registry.Gather())) > 0; given == status.Unsure {
+			t.Errorf("while unsure is %t, it is given: %t", status.Unsure, given)
+		}
 	}
 }

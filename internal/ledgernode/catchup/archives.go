@@ -51,6 +51,9 @@ func (s *Service) inquiry(theirs holdings) message {
 	if !s.Archive {
 		return query
 	}
+	if s.inventory.lacks {
+		query.count = 1
+	}
 	needed := s.repairs.lacking
 	if s.session != nil {
 		needed = append(slices.Clip(needed), store.Gap{First: s.session.from + 1, Last: store.EndOfTime})
@@ -67,7 +70,9 @@ func (a *archives) hear(now time.Time, from stake.Index, request message) {
 	if request.kind != askHoldings || !request.patient || !a.MayRead(from) || from == a.Self {
 		return
 	}
-	a.challenger.audit.Claimed(now, from, request.bucket)
+	if a.challenger.audit.Claimed(now, from, request.bucket); request.count > 0 {
+		a.challenger.audit.Disclaimed(from)
+	}
 	if request.height > 0 {
 		a.claims[from] = claim{request.height, now}
 		a.spare(now)

@@ -22,6 +22,7 @@
 //	archives          making archives known, and sparing what they have yet to fetch
 //	challenge         checking that archives have the history
 //	files             fetching days' books and the history from before a migration, for an archive
+//	inventory         checking those files, and taking them from a backup
 //	server, answers   serving others fairly, within a budget
 package catchup
 
@@ -95,6 +96,7 @@ type Service struct {
 	archives   archives
 	challenger challenger
 	collector  collector
+	inventory  inventory
 	// stored is the height up to which the store may have blocks that the replica has yet to replay, after damage.
 	stored uint64
 	// interval is the number of heights between checkpoints.
@@ -140,6 +142,7 @@ func New(config Config) *Service {
 	s.archives = newArchives(s)
 	s.challenger = challenger{Service: s, audit: custody.NewAudit()}
 	s.collector = collector{Service: s}
+	s.inventory = newInventory(s)
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1, budget: newBudget(gapRate, scrubInterval)}
 	return s
 }
@@ -235,6 +238,7 @@ func (s *Service) Tick(now time.Time) {
 	s.repairs.advance(now)
 	s.mender.advance(now)
 	s.archives.advance(now)
+	s.inventory.advance(now)
 	s.collector.advance(now)
 	s.fetcher.dispatch(now)
 	s.server.serveNext(now)

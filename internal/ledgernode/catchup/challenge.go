@@ -51,7 +51,7 @@ func (c *challenger) advance(now time.Time) {
 		return
 	}
 	var own custody.Copy
-	if c.Archive && len(c.repairs.lacking) == 0 {
+	if c.Archive && len(c.repairs.lacking) == 0 && !c.inventory.lacks {
 		own = custody.Copy{Stake: table.Of(c.Self), Bucket: c.Store.Bucket()}
 	}
 	needed := custody.Needed(table)

@@ -20,7 +20,7 @@ import (
 
 const (
 	filePieceSize = 1 << 20
-	// filePause is the pause after a peer has failed to give a file, and fileRest that after all have failed at all files.
+	// filePause is the pause after a peer has failed to give a file, and fileRest the longest after all have failed at all files.
 	filePause, fileRest = time.Second, time.Minute
 	// fileTries is how often in a row a peer may be busy or silent.
 	fileTries = 5
@@ -39,6 +39,8 @@ type collector struct {
 	fileTurn, peerTurn int
 	// hasAsked says that some peer has failed since the last rest.
 	hasAsked bool
+	// failures counts the rounds in a row that have left a file wanted.
+	failures int
 }
 
 // A collection is one try at one file. Its pieces wait on a shelf.
@@ -70,7 +72,7 @@ func (c *collector) choose(now time.Time) bool {
 	for c.nextAt = now.Add(repairRest); c.fileTurn < len(wanted); c.fileTurn, c.peerTurn = c.fileTurn+1, 0 {
 		file := wanted[c.fileTurn]
 		from := max(file.Height, c.Network.Origin.Height) + 1
-		holders := slices.DeleteFunc(slices.Clone(c.fetcher.all), func(s *source) bool {
+		holders := slices.DeleteFunc(slices.Concat(c.fetcher.all, c.fetcher.guests), func(s *source) bool {
 			return s.holdings.oldest == 0 || s.holdings.oldest > from || c.Health.State(s.peer, now) >= health.Broken
 		})
 		if c.peerTurn < len(holders) {
@@ -79,8 +81,10 @@ func (c *collector) choose(now time.Time) bool {
 			return true
 		}
 	}
-	if c.fileTurn = 0; len(wanted) > 0 && c.hasAsked {
-		c.nextAt, c.hasAsked = now.Add(fileRest), false
+	if c.fileTurn, c.failures = 0, c.failures+1; len(wanted) == 0 {
+		c.failures = 0
+	} else if c.hasAsked { // The first rests are short, since retired archives are called only now.
+		c.nextAt, c.hasAsked = now.Add(min(time.Duration(c.failures)*repairRest, fileRest)), false
 	}
 	return false
 }

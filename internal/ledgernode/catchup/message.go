@@ -17,6 +17,7 @@ type kind byte
 const (
 	// askHoldings asks what the peer can serve. Its answer has only the holdings, which every other answer carries too.
 	// An archive marks it as patient, and gives the lowest height that it needs of that peer, if any: see archives.
+	// Its count is 1 if it lacks some file.
 	askHoldings kind = iota + 1
 	// askBlocks is answered with up to count final blocks and their summaries, from height on.
 	askBlocks

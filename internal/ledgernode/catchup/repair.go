@@ -142,8 +142,11 @@ func (r *repairs) look(now time.Time) {
 		}
 		r.dropOffloaded()
 		if idle && !now.Before(r.passAt) {
+			if r.failed || len(gaps) == 0 {
+				r.Replica.IndexAround(gaps)
+			}
 			r.plan(slices.DeleteFunc(gaps, r.Replica.IsComingFromBucket), unsigned, backedUp)
-			r.widenSearch(r.failed && len(r.stretches) > 0)
+			r.widenSearch(r.failed && len(r.stretches) > 0 || r.collector.failures > 0)
 			r.failed = false
 		}
 	})

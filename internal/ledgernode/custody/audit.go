@@ -72,6 +72,9 @@ func (a *Audit) Claimed(now time.Time, peer stake.Index, bucket [16]byte) {
 	a.claimants[peer].claimedAt, a.claimants[peer].bucket = now, bucket
 }
 
+// Disclaimed notes that a claimant says it lacks a part of the history that is in no block. It counts again once it claims anew.
+func (a *Audit) Disclaimed(peer stake.Index) { a.claimants[peer].claimedAt = time.Time{} }
+
 func (c *claimant) isPresent(now time.Time) bool { return now.Sub(c.claimedAt) < ClaimLife }
 
 // Next returns whom to ask now, and for which height. The height is 0 if nobody need be asked. Only the largest

@@ -1,9 +1,11 @@
 package observer
 
 import (
+	"context"
 	"errors"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -23,3 +25,6 @@ func (o *Observer) Restore(final chain.FinalBlock) bool {
 	}
 	return errors.Is(o.restore(block), errRepaired)
 }
+
+// Repair makes one try at a gap.
+func (o *Observer) Repair(ctx context.Context, gap store.Gap) { o.repair(ctx, gap) }

@@ -27,6 +27,11 @@ var errRepaired = errors.New("the block is repaired")
 // signed since. So it works from the top of the gap down, and takes a block only if the stored block above it names it
 // as its parent.
 func (o *Observer) repair(ctx context.Context, gap store.Gap) {
+	for ; gap.Last < o.node.Store().Height(); gap.Last++ { // The damage may go on above what has been asked for.
+		if _, err := o.replica.Block(gap.Last + 1); !store.IsGap(err) {
+			break
+		}
+	}
 	source := o.relays.any()
 	for height := gap.Last; height >= gap.First && source != nil; height-- {
 		child, err := o.replica.Block(height + 1)

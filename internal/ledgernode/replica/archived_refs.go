@@ -40,6 +40,11 @@ type archiveProgress struct {
 	// readAt is what the final height was when old blocks were last read.
 	readAt    atomic.Uint64
 	isCrowded atomic.Bool
+	// These are for skipped_refs.go. lost is nil until repairs have said, and isRemade means that the index has gone back.
+	lost     atomic.Pointer[losses]
+	skipped  atomic.Pointer[skip]
+	shelf    store.Shelf
+	isRemade bool
 	// working says that a job is running. Only the node's loop may use it.
 	working bool
 }
@@ -48,6 +53,8 @@ func (r *Replica) resumeArchiving() error {
 	index := r.store.ArchivedRefs()
 	if index == nil {
 		return nil
+	} else if err := r.loadSkip(); err != nil {
+		return err
 	}
 	// An index that doesn't begin with the entry 0 lacks the oldest refs. It is made again, if the disk has their blocks.
 	// One that begins with the entry 1 lacks only those from before a migration.
@@ -88,16 +95,33 @@ func (r *Replica) startArchiving(jobs job.Runner) {
 		return
 	}
 	work := index.Compact
-	if !index.CompactionDue() {
+	if store.IsGap(index.Err()) {
+		work = r.mendIndex
+	} else if !index.CompactionDue() {
 		if work = r.archiveSomeRefs; !r.archivingDue() {
 			return
 		}
 	}
 	progress.working = true
-	jobs.Start(job.Job{Lane: job.Index, Cost: compactionCost, Work: work, Done: func(time.Time) {
+	jobs.Start(job.Job{Lane: job.Index, Cost: compactionCost, Work: func() error {
+		if err := work(); !store.IsGap(r.store.ArchivedRefs().Err()) {
+			return err
+		}
+		return r.store.Err() // The next job mends it.
+	}, Done: func(time.Time) {
 		progress.working = false
 		r.startArchiving(jobs)
 	}})
+}
+
+// mendIndex follows a read that has found the index damaged. What is lost is made again from the blocks.
+func (r *Replica) mendIndex() error {
+	r.archived.height.Store(0)
+	r.archived.last, r.archived.isRemade = Place{}, true
+	if err := r.store.ReopenArchivedRefs(); err != nil {
+		return err
+	}
+	return r.resumeArchiving()
 }
 
 func (r *Replica) archivingDue() bool {
@@ -112,12 +136,18 @@ func (r *Replica) archivingDue() bool {
 // archiveSomeRefs adds the refs of the next few final blocks to the archive's index.
 func (r *Replica) archiveSomeRefs() error {
 	view, progress := r.view.Load(), &r.archived
+	r.returnToSkipped()
 	r.alignArchiving()
 	var entries []refindex.Entry
 	height := progress.height.Load()
 	for end := min(height+blocksPerStep, view.final.Height); height < end && len(entries) < entriesPerStep; height++ {
 		refs, err := r.refsAt(height + 1)
 		if isAbsent(err) {
+			if passes, err := r.passOver(height+1, r.store.ArchivedRefs().Len()+uint64(len(entries))); err != nil {
+				return err
+			} else if passes {
+				continue
+			}
 			progress.heldUpAt.Store(view.final.Height) // The block is being repaired.
 			break
 		} else if err != nil {
@@ -130,8 +160,10 @@ func (r *Replica) archiveSomeRefs() error {
 			return err
 		}
 	}
-	progress.height.Store(height)
-	return nil
+	if progress.height.Store(height); height < view.final.Height {
+		return nil
+	}
+	return r.settleIndex()
 }
 
 // alignArchiving skips the heights that the disk won't have, and starts again once it has got the oldest after all.
@@ -142,6 +174,8 @@ func (r *Replica) alignArchiving() {
 		progress.height.Store(0)
 		progress.last = Place{}
 		progress.isPartial.Store(false)
+		progress.skipped.Store(new(skip))
+		progress.isRemade = true
 		index.Seek(0)
 	case progress.height.Load()+1 >= oldest:
 	default:
@@ -203,8 +237,10 @@ func refOf(entry refindex.Entry) ledger.Ref {
 // archivedHeight returns the height up to which the archive's index finds every ref of this chain, or 0. A bucket
 // can't prove that it lacks a ref, so it doesn't count.
 func (r *Replica) archivedHeight() uint64 {
-	if index := r.store.ArchivedRefs(); index == nil || index.IsRebuilding() || r.store.Offloaded() > 0 {
+	if index := r.store.ArchivedRefs(); index == nil || index.IsRebuilding() || index.Err() != nil || r.store.Offloaded() > 0 {
 		return 0
+	} else if skipped := r.archived.skipped.Load().Height; skipped > 0 {
+		return min(r.archived.height.Load(), skipped-1)
 	}
 	return r.archived.height.Load()
 }
@@ -212,5 +248,5 @@ func (r *Replica) archivedHeight() uint64 {
 // IsIndexing reports whether an archive has blocks whose refs it can't find yet, as it does just after a repair.
 func (r *Replica) IsIndexing() bool {
 	index := r.store.ArchivedRefs()
-	return index != nil && (index.IsRebuilding() || r.view.Load().places.unread.Load() > r.archived.height.Load())
+	return index != nil && (index.IsRebuilding() || index.Err() != nil || r.archived.skipped.Load().Height > 0 || r.view.Load().places.unread.Load() > r.archived.height.Load())
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,5 +62,27 @@ func TestACrowdedArchiveReadsOldBlocksForItsIndexOnlyNowAndThen(t *testing.T) {
 	}
 	if v.lead(1); v.archivedHeight() == 0 {
 		t.Error("it never reads any")
+	}
+}
+
+// indexes reports whether the index has the first ref of one of the leader's blocks.
+func (v *validator) indexes(leader *validator, height uint64) bool {
+	ref := refsIn(must.Get(leader.readOutcomes(height)))[0]
+	return slices.Contains(v.archivedPlaces(ref.Key), placeOf(ref))
+}
+
+func TestADamagedIndexIsMadeAgainWhileTheArchiveRuns(t *testing.T) {
+	v := newWorld(t).validatorWith(store.Options{Archive: true, RefTableEntries: 32})
+	v.lead(3 * testInterval)
+	must.Do(v.store.ArchivedRefs().Sync())
+	v.disk.Damage("data/archived-refs/log-0", 0)
+	if v.indexes(v, 1) || v.store.Err() != nil || v.archivedHeight() > 0 || !v.IsIndexing() {
+		t.Fatalf("after the damage it vouches for %d heights, and its store says %v", v.archivedHeight(), v.store.Err())
+	}
+	if v.lead(1); !v.indexes(v, 1) || v.IsIndexing() {
+		t.Errorf("it has only got to height %d", v.archivedHeight())
+	}
+	if names := must.Get(v.disk.List("data/archived-refs")); strings.Contains(fmt.Sprint(names), "aside") {
+		t.Errorf("it keeps %v", names)
 	}
 }

@@ -43,11 +43,11 @@ func (f File) String() string { return fmt.Sprintf("%v %d", f.Kind, f.Height) }
 // FileTail is how much of a file's end CheckFileSize may read.
 const FileTail = 8 << 20
 
-func (r *Replica) inheritedOf(kind FileKind) *histories.Inherited {
+func (s shelves) inheritedOf(kind FileKind) *histories.Inherited {
 	if kind == InheritedBatches {
-		return r.shelves.inherited.Batches
+		return s.inherited.Batches
 	}
-	return r.shelves.inherited.Outcomes
+	return s.inherited.Outcomes
 }
 
 // Files returns the files that are on this disk, and those that should be on an archive's and are not, the most needed
@@ -64,7 +64,7 @@ func (r *Replica) Files() (held, wanted []File) {
 		note(File{Kind: InheritedList}, r.shelves.inherited.HasList())
 	}
 	for _, kind := range []FileKind{InheritedOutcomes, InheritedBatches} {
-		for last, isHeld := range r.inheritedOf(kind).Listed() {
+		for last, isHeld := range r.shelves.inheritedOf(kind).Listed() {
 			note(File{kind, last}, isHeld)
 		}
 	}
@@ -91,19 +91,24 @@ func (r *Replica) IsFileInBucket(file File) bool {
 
 // OpenFile opens a file on the disk or in the bucket. It doesn't check the contents against the chain.
 func (r *Replica) OpenFile(file File) (OpenFile, error) {
-	switch {
-	case r.IsFileInBucket(file):
+	if r.IsFileInBucket(file) {
 		source, err := r.older.Load().OpenBooks(file.Height)
 		return struct {
 			record.Source
 			io.Closer
 		}{source, io.NopCloser(nil)}, err
+	}
+	return r.shelves.open(file)
+}
+
+func (s shelves) open(file File) (OpenFile, error) {
+	switch {
 	case file.Kind == DaysBooks:
-		return r.shelves.books.Open(file.Height)
+		return s.books.Open(file.Height)
 	case file.Kind == InheritedList:
-		return r.shelves.inherited.OpenList()
+		return s.inherited.OpenList()
 	case file.Kind < FileKinds:
-		return r.inheritedOf(file.Kind).Open(file.Height)
+		return s.inheritedOf(file.Kind).Open(file.Height)
 	}
 	return nil, store.ErrNotFound
 }
@@ -125,7 +130,7 @@ func (r *Replica) CheckFileSize(file File, from record.Source) error {
 	case InheritedList:
 		return histories.CheckListSize(from.Size())
 	}
-	return r.inheritedOf(file.Kind).CheckSize(file.Height, from.Size())
+	return r.shelves.inheritedOf(file.Kind).CheckSize(file.Height, from.Size())
 }
 
 // CheckFile returns store.ErrCorrupt unless a source has what the chain commits to.
@@ -137,7 +142,7 @@ func (r *Replica) CheckFile(file File, from record.Source) (err error) {
 		_, err = r.shelves.inherited.CheckList(from)
 		return err
 	}
-	return r.inheritedOf(file.Kind).Check(file.Height, from)
+	return r.shelves.inheritedOf(file.Kind).Check(file.Height, from)
 }
 
 // TakeFile keeps a file that is wanted, if it passes CheckFile.
@@ -148,10 +153,24 @@ func (r *Replica) TakeFile(file File, from record.Source) error {
 	case InheritedList:
 		return r.shelves.inherited.TakeList(from)
 	}
-	if err := r.inheritedOf(file.Kind).Take(file.Height, from); err != nil {
+	if err := r.shelves.inheritedOf(file.Kind).Take(file.Height, from); err != nil {
 		return err
 	}
 	return r.shelves.entries.Prune() // The log can now make its oldest segments, and must look for holes again.
+}
+
+// TakeFileFrom is TakeFile for a file of another archive's store.
+func (r *Replica) TakeFileFrom(backup *store.Store, file File) error {
+	theirs, err := openFileShelves(backup, r.network.Genesis)
+	if err != nil {
+		return err
+	}
+	opened, err := theirs.open(file)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	return r.TakeFile(file, opened)
 }
 
 // ScrubFile reads a file on the disk. If it is damaged, it is wanted from then on.
@@ -168,7 +187,7 @@ func (r *Replica) ScrubFile(file File) error {
 	case file.Kind == InheritedList:
 		r.shelves.inherited.ForgetList()
 	default:
-		r.inheritedOf(file.Kind).Forget(file.Height)
+		r.shelves.inheritedOf(file.Kind).Forget(file.Height)
 	}
 	return err
 }

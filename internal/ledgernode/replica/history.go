@@ -82,14 +82,7 @@ type shelves struct {
 
 // openShelves takes a function that reads a block of this chain from the store.
 func openShelves(in *store.Store, file *genesis.File, origin uint64, stored func(height uint64) (histories.Block, error)) (s shelves, err error) {
-	var inheritance chain.Hash
-	if file.Predecessor != nil {
-		inheritance = file.Predecessor.History
-	}
-	if s.inherited, err = histories.OpenInheritance(in, inheritance); err != nil {
-		return s, err
-	}
-	if s.books, err = histories.OpenBooksShelf(in); err != nil {
+	if s, err = openFileShelves(in, file); err != nil {
 		return s, err
 	}
 	config := histories.Config{Store: in, Founders: histories.Founders(file)}
@@ -107,6 +100,19 @@ func openShelves(in *store.Store, file *genesis.File, origin uint64, stored func
 		return 1
 	}
 	s.entries, err = histories.Open(config)
+	return s, err
+}
+
+// openFileShelves opens all but the entries.
+func openFileShelves(in *store.Store, file *genesis.File) (s shelves, err error) {
+	var inheritance chain.Hash
+	if file.Predecessor != nil {
+		inheritance = file.Predecessor.History
+	}
+	if s.inherited, err = histories.OpenInheritance(in, inheritance); err != nil {
+		return s, err
+	}
+	s.books, err = histories.OpenBooksShelf(in)
 	return s, err
 }
 

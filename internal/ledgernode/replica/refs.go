@@ -46,14 +46,14 @@ func (r *Replica) FindRecentUse(name refs.Name) Use { return r.findUse(name, fal
 
 func (r *Replica) findUse(name refs.Name, askBucket bool) Use {
 	view := r.view.Load()
-	archived := r.archivedHeight() // Read first, so that the search covers at least this much.
+	index, archived := r.store.ArchivedRefs(), r.archivedHeight() // Read first, so that the search covers at least this much.
 	for place := range r.newestLeaves(view, name, askBucket) {
 		return Use{Used: true, Place: place}
 	}
 	switch bar := view.refs.Bar(name); {
 	case view.refs.IsUsed(name):
 		return Use{Used: true}
-	case bar <= archived && len(slices.Collect(r.allPlaces(view, name, false))) == 0 && r.store.Err() == nil:
+	case bar <= archived && len(slices.Collect(r.allPlaces(view, name, false))) == 0 && r.store.Err() == nil && (index == nil || index.Err() == nil):
 		return Use{Forgotten: min(bar, r.network.Origin.Height)} // The index begins with this chain.
 	default:
 		return Use{Forgotten: bar}
@@ -136,7 +136,7 @@ func placesOf(refs []ledger.Ref) (places []Place) {
 
 func (r *Replica) archivedPlaces(key ledger.RefKey) (found []Place) {
 	if index := r.store.ArchivedRefs(); index != nil {
-		entries, _ := index.Lookup(key, index.First(), index.Len()) // The store reports a failing disk, and the node then stops.
+		entries, _ := index.Lookup(key, index.First(), index.Len()) // The index keeps the error.
 		for _, entry := range entries {
 			found = append(found, placeOf(refOf(entry)))
 		}

@@ -196,7 +196,7 @@ func (r *segmentReader) open(segment uint64) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrCorrupt
 	} else if err != nil {
-		return err
+		return record.AsUnreadable(err)
 	}
 	r.segment, r.file = segment, file
 	return nil

@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -18,6 +20,15 @@ import (
 
 const identityFile = "identity"
 
+// unreadFile is there from then until the files that are no blocks have been read too.
+const unreadFile = "unread"
+
+// IsUnreadCopy reports whether an archive's shelves were such a copy when it was opened.
+func (s *Store) IsUnreadCopy() bool { return s.isUnreadCopy }
+
+// MarkRead says that all their files have been checked.
+func (s *Store) MarkRead() error { return s.removeFile(unreadFile) }
+
 // doubtIfCopied drops an archive's list of unsigned heights unless the directory is the one that was last opened. It writes
 // the identity last, so that a crash can't lose the doubt, and at every start, so that an older file which is written over this
 // one doesn't match.
@@ -32,6 +43,14 @@ func (s *Store) doubtIfCopied() error {
 			return err
 		}
 	}
+	unread := filepath.Join(s.directory, unreadFile)
+	if !original && Exists(s.fs, s.directory) {
+		if err := disk.WriteFile(s.fs, unread, nil); err != nil {
+			return err
+		}
+	}
+	_, err = disk.ReadFile(s.fs, unread)
+	s.isUnreadCopy = !errors.Is(err, fs.ErrNotExist)
 	return disk.Replace(s.fs, path, func(w io.Writer) error {
 		identity, err := s.fs.Identify(path + disk.UnfinishedSuffix)
 		if err == nil {

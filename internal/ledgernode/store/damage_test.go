@@ -628,3 +628,42 @@ func TestASegmentThatWasSetAsideCanBePutBack(t *testing.T) {
 	expectGaps(t, scrub(s))
 	checkAll(t, s)
 }
+
+// A badInode is a disk on which one file can't be opened.
+type badInode struct {
+	*disk.Memory
+	path string
+}
+
+func (d *badInode) Open(path string) (disk.File, error) {
+	if path == d.path {
+		return nil, syscall.EIO
+	}
+	return d.Memory.Open(path)
+}
+
+func TestASegmentThatCannotBeOpenedIsAGap(t *testing.T) {
+	files := &badInode{Memory: disk.NewMemory()}
+	s := open(t, files, archive)
+	must.Succeed(t, grow(s, 60))
+	files.path = s.path(segmentFolder, 1)
+	if err := check(s, 1); !IsGap(err) {
+		t.Fatalf("its first block gives %v", err)
+	}
+	for _, gap := range scrub(s) {
+		for height := gap.First; height <= gap.Last; height++ {
+			must.Succeed(t, s.Repair(sample(height)))
+		}
+	}
+	must.Succeed(t, s.Close())
+	checkAll(t, open(t, files, archive))
+}
+
+func TestRepairedBlocksArePrunedWithTheOthers(t *testing.T) {
+	files := disk.NewMemory()
+	s := open(t, files, Options{KeepHeights: 20, SegmentSize: 8 << 10})
+	must.Succeed(t, errors.Join(s.LeaveGapTo(1), s.Repair(sample(1)), grow(s, 400), checkpoint(s, 390, nil)))
+	if left := must.Get(files.List("data/repaired")); len(left) > 0 {
+		t.Errorf("its history begins at %d, and it keeps %v", s.Oldest(), left)
+	}
+}

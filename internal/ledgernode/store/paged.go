@@ -92,7 +92,7 @@ func OpenPaged(files disk.FS, path string) (*PagedFile, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNotFound
 	} else if err != nil {
-		return nil, err
+		return nil, record.AsUnreadable(err)
 	}
 	size, err := readTrailer(file)
 	if err != nil {

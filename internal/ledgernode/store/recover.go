@@ -185,7 +185,7 @@ func (s *Store) scanSegment(segment uint64) (*tail, error) {
 	t := &tail{segment: segment, held: map[chain.Hash]heldBatch{}}
 	path := s.path(segmentFolder, segment)
 	file, err := s.fs.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if t.unreadable = errors.Is(record.AsUnreadable(err), ErrUnreadable); t.unreadable || errors.Is(err, fs.ErrNotExist) {
 		return t, nil
 	} else if err != nil {
 		return nil, err

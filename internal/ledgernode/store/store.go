@@ -82,7 +82,8 @@ type Store struct {
 	directory    string
 	options      Options
 	lock         io.Closer
-	archivedRefs *refindex.Index // nil unless this is an archive
+	archivedRefs atomic.Pointer[refindex.Index] // nil unless this is an archive
+	isUnreadCopy bool
 	gaps         gapList
 	// unsigned are the heights that an archive may have stored without desks' signatures, or has not read since it was copied.
 	unsigned gapList
@@ -164,7 +165,7 @@ func (s *Store) open() (err error) {
 	}
 	// An archive's repaired blocks may be the only copy of what its bucket has lost: see DropRepaired.
 	if _, err = s.prepare(repairedFolder); err == nil {
-		s.archivedRefs, err = s.openIndex("archived-refs")
+		err = s.openArchivedRefs()
 	}
 	return err
 }
@@ -173,8 +174,30 @@ func (s *Store) openIndex(name string) (*refindex.Index, error) {
 	return refindex.Open(s.fs, filepath.Join(s.directory, name), refindex.Options{
 		Random:       rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		TableEntries: s.options.RefTableEntries,
-		OnFailure:    func(err error) { s.fail(err) },
+		OnFailure: func(err error) {
+			if !errors.Is(err, ErrCorrupt) {
+				s.fail(err)
+			}
+		},
 	})
+}
+
+// ReopenArchivedRefs replaces an index that has found itself damaged. The new one lacks what was lost.
+func (s *Store) ReopenArchivedRefs() error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.fail(errors.Join(s.ArchivedRefs().Close(), s.openArchivedRefs()))
+}
+
+func (s *Store) openArchivedRefs() error {
+	index, err := s.openIndex("archived-refs")
+	if err == nil {
+		s.archivedRefs.Store(index)
+	}
+	return err
 }
 
 // Close releases the directory. It doesn't sync.
@@ -186,8 +209,8 @@ func (s *Store) Close() (err error) {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	defer s.lockAll()()
-	if s.archivedRefs != nil {
-		err = s.archivedRefs.Close()
+	if index := s.ArchivedRefs(); index != nil {
+		err = index.Close()
 	}
 	if s.tail != nil {
 		err = errors.Join(err, s.tail.file.Close())
@@ -208,7 +231,7 @@ func (s *Store) lockAll() (unlock func()) {
 }
 
 // ArchivedRefs returns an archive's index of every ref since the chain began. It is nil on other nodes.
-func (s *Store) ArchivedRefs() *refindex.Index { return s.archivedRefs }
+func (s *Store) ArchivedRefs() *refindex.Index { return s.archivedRefs.Load() }
 
 // Err returns why the store has failed or is closed, or nil if it can be used.
 func (s *Store) Err() error {

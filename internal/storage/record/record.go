@@ -132,7 +132,13 @@ func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return ErrCorrupt
-	case errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG):
+	}
+	return AsUnreadable(err)
+}
+
+// AsUnreadable makes ErrUnreadable of the errors that a bad sector gives, and returns any other as it is.
+func AsUnreadable(err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return err

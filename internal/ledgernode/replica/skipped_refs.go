@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+)
+
+// The index of refs is in the chain's order, so it waits for a block that is being repaired. But a block that nobody has
+// must not cost all later refs their places. So the index then passes over what is missing, and goes back once some of
+// that has come. A note on disk says where, since an index with a hole must never show a ref to be unused.
+
+const skipShelf, skipName = "archived-refs-skipped", "from"
+
+// A skip is where the index first passed over a block. It is zero for none.
+type skip struct {
+	// Entries is the index's length before Height. Lost is how many blocks could not be had then.
+	Height, Entries, Lost uint64
+}
+
+// losses are the blocks that repairs have failed to get: how many, and the last one's height.
+type losses struct{ count, last uint64 }
+
+// IndexAround says which gaps are left after all peers have been asked. It never waits.
+func (r *Replica) IndexAround(gaps []store.Gap) {
+	var lost losses
+	for _, gap := range gaps {
+		lost = losses{lost.count + gap.Last - gap.First + 1, gap.Last}
+	}
+	r.archived.lost.Store(&lost)
+}
+
+func (r *Replica) loadSkip() (err error) {
+	progress := &r.archived
+	if progress.shelf, _, err = r.store.OpenShelf(skipShelf); err != nil {
+		return err
+	}
+	var noted skip
+	file, err := progress.shelf.Open(skipName)
+	if err == nil {
+		defer file.Close()
+		err = binary.Read(io.NewSectionReader(file, 0, file.Size()), binary.BigEndian, &noted)
+	}
+	if store.IsGap(err) {
+		noted = skip{Height: 1, Lost: store.EndOfTime}
+	} else if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	progress.skipped.Store(&noted)
+	return nil
+}
+
+// passOver reports whether the index may go on without a block. So many entries come before it.
+func (r *Replica) passOver(height, entries uint64) (bool, error) {
+	progress := &r.archived
+	lost := progress.lost.Load()
+	if lost == nil || height > lost.last {
+		return false, nil
+	} else if progress.skipped.Load().Height > 0 {
+		return true, nil
+	}
+	noted := &skip{height, entries, lost.count}
+	progress.skipped.Store(noted)
+	if err := r.store.ArchivedRefs().Sync(); err != nil { // It may replace the note of an earlier hole.
+		return false, err
+	}
+	return true, progress.shelf.Write(skipName, func(to io.Writer) error { return binary.Write(to, binary.BigEndian, noted) })
+}
+
+// returnToSkipped takes the index back, if a block that it passed over may have come.
+func (r *Replica) returnToSkipped() {
+	progress := &r.archived
+	switch noted, lost := *progress.skipped.Load(), progress.lost.Load(); {
+	case noted.Height == 0:
+		return
+	case noted.Height > progress.height.Load()+1: // It has lost its end, or begun again.
+	case lost == nil:
+		return
+	case lost.count >= noted.Lost:
+		noted.Lost = lost.count
+		progress.skipped.Store(&noted)
+		return
+	default:
+		progress.height.Store(noted.Height - 1)
+		progress.last = Place{}
+		r.store.ArchivedRefs().Seek(noted.Entries)
+	}
+	progress.skipped.Store(new(skip))
+	progress.isRemade = true
+}
+
+// settleIndex removes the note, and what was cut off the index, once the index has been made again without a hole.
+func (r *Replica) settleIndex() error {
+	index, progress := r.store.ArchivedRefs(), &r.archived
+	if !progress.isRemade || progress.skipped.Load().Height > 0 {
+		return nil
+	} else if err := index.Sync(); err != nil {
+		return err
+	}
+	progress.isRemade = false
+	return progress.shelf.Remove(skipName)
+}

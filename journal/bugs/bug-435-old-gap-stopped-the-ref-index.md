@@ -1,0 +1,11 @@
+# Bug 435: one old gap stopped an archive from indexing any later ref
+
+**How it showed.** An independent model-run test of storage found it. An archive that lacked its first blocks could not prove who had signed a later transfer, once that had left its memory.
+
+**The cause.** The index is in the chain's order, and waited for ever at the first missing block.
+
+**The fix.** Once a pass of repairs has failed, the index passes over what is missing, and notes on disk where. It shows no ref to be unused beyond that. When some of those blocks come, it goes back.
+
+**The cost.** Going back indexes every later block again.
+
+`TestABlockThatNobodyHasKeepsNoLaterRefOutOfTheIndex`.
