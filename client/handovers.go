@@ -149,6 +149,8 @@ func proven[Proof any](ctx context.Context, n *Connection, verify func([]byte) (
 		case err == nil:
 			n.client.noteProof(proof)
 			return proof, nil
+		case !isMissing && known > 0 && n.client.options.Handovers != "":
+			return proof, fmt.Errorf("%w: %w (by the handovers in %s, which must be removed if the operators have given up their fork)", ErrForged, err, n.client.options.Handovers)
 		case !isMissing:
 			return proof, fmt.Errorf("%w: %w", ErrForged, err)
 		}

@@ -47,7 +47,9 @@ type refChecker struct {
 	directory string
 	// migratedAt is the last height of the chain that this one continues, or 0.
 	migratedAt uint64
-	searches   *semaphore.Weighted
+	// givenUpBefore is the first height whose history that migration kept, or 0 if it kept all.
+	givenUpBefore uint64
+	searches      *semaphore.Weighted
 
 	mutex sync.Mutex
 	keys  map[uint64]*usedKeys
@@ -62,6 +64,9 @@ func newRefChecker(c *Client) *refChecker {
 	r := &refChecker{
 		network: c, migratedAt: migratedAt, searches: semaphore.NewWeighted(maxSearches),
 		keys: map[uint64]*usedKeys{}, gathered: map[keyName][]*inquiry{},
+	}
+	if old := c.options.Genesis.Predecessor; old != nil {
+		r.givenUpBefore = old.RefsSince
 	}
 	if c.options.Cache != "" {
 		r.directory = filepath.Join(c.options.Cache, c.ChainID().String())

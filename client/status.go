@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,8 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 		}
 		status, err := tally.result()
 		if err == errAskHistory || status.ended() && status.Height <= c.refs.migratedAt {
-			return c.statusInHistory(ctx, signer, ref)
+			status, err = c.statusInHistory(ctx, signer, ref)
+			err = cmp.Or(err, tally.checkNotGivenUp(status))
 		}
 		return status, err
 	})
@@ -180,6 +182,15 @@ func (t *statusTally) hear(from stake.Index, said nodeStatus) need {
 		return needWitnesses
 	}
 	return needConnected
+}
+
+// checkNotGivenUp fails if the history lacks a ref that credible nodes say is used, and a migration has given up some of it.
+func (t *statusTally) checkNotGivenUp(inHistory Status) error {
+	before := t.client.refs.givenUpBefore
+	if inHistory.Receipt != nil || before == 0 || !t.client.believes(t.reached[v1.Stage_STAGE_FINAL]) {
+		return nil
+	}
+	return fmt.Errorf("the ref is used, but a migration gave up the receipts from before height %d: look among the open trades and payouts", before)
 }
 
 // result returns the furthest stage that has a receipt, or that credible nodes say the instruction has reached.

@@ -443,6 +443,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [421](bugs/bug-421-migration-took-heights-back.md) | a migration lowered the final height | mended |
 | [422](bugs/bug-422-given-up-history-counted-as-empty.md) | after `--refs-since`, the history that was given up counted as empty | mended |
 | [423](bugs/bug-423-migration-dropped-an-amendment.md) | a migration dropped an accepted change of stakes | mended |
+| [424](bugs/bug-424-no-way-back-from-a-refused-bundle.md) | homes that were converted had no way back when another refused the bundle | mended |
 | [425](bugs/bug-425-restart-pruned-spared-blocks.md) | after a restart, relays pruned blocks that the archive had yet to fetch | mended |
 | [426](bugs/bug-426-healthy-before-the-bucket-was-mended.md) | an archive was `healthy` before its bucket was mended, and a restart deleted the only copy | mended |
 | [427](bugs/bug-427-keys-only-backup-spoilt.md) | nothing noticed a lost or stale `key.age` | mended |
@@ -452,9 +453,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [431](bugs/bug-431-bucket-check-missed-losses.md) | `bucket check` passed with volumes, books or the old history gone | mended |
 | [432](bugs/bug-432-healthy-without-its-history.md) | an archive was `healthy` without its history | mended |
 | [433](bugs/bug-433-store-ignored-ranges.md) | a store that ignores `Range` served no history | mended |
+| [434](bugs/bug-434-files-were-no-part-of-the-history.md) | old books, and the history from before a migration, were not handed on, restored, checked or counted | mended |
 | [435](bugs/bug-435-old-gap-stopped-the-ref-index.md) | one old gap stopped an archive from indexing any later ref | mended |
 | [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
 | [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
+| [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed, and the shorter chain still cannot be kept | **open** |
+| [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omits settlements | **open** |
+| [443](bugs/bug-443-afresh-after-a-bad-upgrade.md) | after the second way back from a bad upgrade, a fresh ledger never started | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
 | [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
 | [437](bugs/bug-437-observer-answers-while-behind.md) | an observer that knew it was behind called a confirmed transfer unknown | mended |

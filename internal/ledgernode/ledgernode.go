@@ -216,6 +216,13 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	n.replica, err = replica.Open(settings)
+	// A ledger that is started afresh needn't replay old blocks, and can't if the network has since left a faulty build behind.
+	isAfresh := len(n.store.Checkpoints()) == 0 && n.store.Height() > n.network.Origin.Height+2*uint64(n.network.Parameters.CheckpointInterval)
+	if errors.Is(err, replica.ErrDiverged) && isAfresh && !c.Observer {
+		c.Log.Error("this build can't replay the stored blocks, so it waits for a checkpoint", "error", err)
+		settings.Opening = nil
+		n.replica, err = replica.Open(settings)
+	}
 	return err
 }
 

@@ -26,14 +26,15 @@ import (
 // A testNode is a whole ledger node at the origin, which has no peers. The test plays its validator.
 type testNode struct {
 	*Node
-	now time.Time
+	now   time.Time
+	chain *chaintest.Network
 }
 
 func newTestNode(t *testing.T) testNode {
-	file, files := new(genesis.File), disk.NewMemory()
-	*file = *chaintest.New(t, []uint64{1, 1, 1, 1}).Genesis
+	files := disk.NewMemory()
 	var opening bytes.Buffer
-	file.Opening = must.Get(ledger.WriteOpening(&opening, nil))
+	network := chaintest.New(t, []uint64{1, 1, 1, 1}, func(file *genesis.File) { file.Opening = must.Get(ledger.WriteOpening(&opening, nil)) })
+	file := network.Genesis
 	must.Succeed(t, disk.WriteFile(files, "/opening", opening.Bytes()))
 	now := time.UnixMilli(int64(file.Time))
 	node, err := Open(Config{
@@ -41,7 +42,7 @@ func newTestNode(t *testing.T) testNode {
 		Report: func(link.Report) {}, Transport: NoPeers{}, Jobs: idle{}, Log: slog.New(slog.DiscardHandler),
 	}, func() time.Time { return now })
 	must.Succeed(t, err)
-	return testNode{node, now}
+	return testNode{node, now, network}
 }
 
 // at returns the status with the ledger at one height, once a healthy validator has said that another is final.

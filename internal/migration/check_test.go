@@ -52,3 +52,27 @@ func TestABackupFromBeforeTheMigrationGetsNoFreshSigningRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestAConvertedHomeGoesBackAsTheManualSays(t *testing.T) {
+	home, bundle := onItsOwn(recordedDevnet(t), "validators/0"), t.TempDir()
+	before := contents(home)
+	for range 2 {
+		must.Get(MakeBundle(t.Context(), home, bundle, Options{}))
+		if report := must.Get(Run(t.Context(), home, bundle, Options{})); report.Homes != 1 || len(report.LostRecords) > 0 {
+			t.Fatalf("%+v", report)
+		}
+		for _, path := range []string{home + "/data", home + "/ledger"} {
+			must.Do(errors.Join(os.Rename(path, path+".new"), os.Rename(path+".new/"+KeptDirectory, path), os.RemoveAll(path+".new")))
+		}
+		for _, path := range must.Get(filepath.Glob(filepath.Join(home, KeptDirectory, "*"))) {
+			must.Do(os.Rename(path, filepath.Join(home, filepath.Base(path))))
+		}
+		must.Do(os.Remove(filepath.Join(home, KeptDirectory)))
+		after := contents(home)
+		for path, hash := range before {
+			if after[path] != hash && filepath.Base(path) != lockFile {
+				t.Errorf("%s is not as it was", path)
+			}
+		}
+	}
+}

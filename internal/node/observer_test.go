@@ -189,6 +189,22 @@ func TestAnObserversArchiveIsRepaired(t *testing.T) {
 	}
 }
 
+func TestAnObserversArchiveFetchesTheFilesThatItLacks(t *testing.T) {
+	n := startNetwork(t, 1)
+	observer, _ := n.startObserver()
+	observer.await("past some checkpoints", func(*v1.GetNetworkResponse) bool {
+		saved, _ := os.ReadDir(filepath.Join(observer.home.Paths.Data, "checkpoints"))
+		return len(saved) > 2
+	})
+	observer.stop()
+	books := filepath.Join(observer.home.Paths.Data, "books", "0000000000000000")
+	n.check(os.Remove(books))
+	observer.start()
+	observer.await("healthy", func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_HEALTHY })
+	_, err := os.Stat(books)
+	n.check(err)
+}
+
 func TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey(t *testing.T) {
 	n := startNetwork(t, 1)
 	observer, desk := n.startObserver()

@@ -3,12 +3,14 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -47,6 +49,8 @@ func actsIn(page *receipt.FeedPage) map[act]bool {
 	return acts
 }
 
+var errOtherHistory = errors.New(`the member's history is not the one that this gateway has reported, as after a fork: see "An alarm" in docs/recovery.md`)
+
 // findFinal learns the newest final block.
 func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
 	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
@@ -70,7 +74,14 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 	}
 	for noted, reported := 0, 0; noted < maxNoted && reported < turnSize && r.hasPage(g.now()); noted++ {
 		cursor := &g.Progress.Cursor
+		reaches := r.page.Complete.Height+1 >= cursor.Height && r.page.Complete.Time >= cursor.Time
+		if root := g.Progress.Root; reaches && root != (genesis.Hash{}) && root != r.page.Before {
+			return errOtherHistory
+		}
 		if r.progressed = g.now(); len(r.page.Outcomes) == 0 {
+			if reaches {
+				g.Progress.Root = r.page.After
+			}
 			cursor.Height = max(cursor.Height, r.page.Complete.Height+1)
 			r.clock, r.page = int64(r.page.Complete.Clock), nil
 			continue
@@ -83,6 +94,7 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 			reported++
 		}
 		cursor.Number, cursor.Height, r.page.Outcomes = next.Number+1, next.Height, r.page.Outcomes[1:]
+		g.Progress.Root = genesis.Hash{}
 	}
 	if r.failure == nil && r.pages != nil && g.now().Sub(r.progressed) > networkTimeout {
 		return fmt.Errorf("the member's history from height %d is slow to come", g.Progress.Cursor.Height)

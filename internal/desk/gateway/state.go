@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -55,6 +56,8 @@ type progress struct {
 	File disk.Identity `json:",omitzero"`
 	// Cursor is the next outcome to read. All blocks below its Height have been read.
 	Cursor receipt.Cursor
+	// Root is that of the member's history before Cursor. It is zero in the middle of a page.
+	Root genesis.Hash `json:",omitzero"`
 	// Read and Written count the files taken from the inbox and made for the outbox.
 	Read, Written uint64
 	// Serial counts the entries, postings and queries, to order them.

@@ -5,12 +5,14 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
@@ -193,4 +195,54 @@ func TestTheChainResumesByItselfAfterOverAThirdLoseTheirDisks(t *testing.T) {
 		release()
 	}
 	expectTransfer(t, w, time.Minute)
+}
+
+// keepSecondChain follows "An alarm" in docs/recovery.md.
+func keepSecondChain(t *testing.T, w *world, abandoned []*machine) {
+	last := abandoned[0].process.engine.Status().Newest.Height
+	expectAllToHalt(t, w)
+	w.founded.ResolveForks(last + 10)
+	var releases []func()
+	for _, m := range w.machines {
+		if releases = append(releases, m.holdDown()); slices.Contains(abandoned, m) {
+			m.loseDisk(disk.NewMemory(), false)
+		}
+		for _, directory := range []string{dataDirectory, ledgerDirectory} {
+			_ = m.disk.Remove(filepath.Join(directory, datadir.AlarmFile)) // Not each has one.
+		}
+	}
+	for _, release := range releases {
+		release()
+	}
+	w.runRegardless(time.Minute)
+	if node := w.machines[0].ledgerNode; node == nil || node.ledger == nil || node.ledger.Status().Final.Height < last+20 || !w.machines[0].servesDesks() {
+		t.Errorf("the chain that was kept does not go on: %q", w.machines[0].reason())
+	}
+}
+
+// The other chain has handed over.
+func TestTheLongerChainOfAForkCanBeKept(t *testing.T) {
+	w := must.Get(Study{Stakes: slices.Repeat([]uint64{100}, 10), Parameters: withRelays(10), Changes: true}.world(0))
+	w.operators.anchor = w.machines[0]
+	w.warmUp()
+	amendment := w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 5, Amount: 101}}})
+	abandoned := w.forkAround(func() {
+		w.runRegardless(20 * time.Second)
+		for range 8 { // A relay of the other chain rejects its copy.
+			w.operators.amend(amendment)
+		}
+		w.runRegardless(time.Minute)
+	}, func() { w.runRegardless(2 * time.Minute) })
+	if abandoned[0].process.history.Latest().Number == 0 {
+		t.Fatal("the first chain has not handed over")
+	}
+	keepSecondChain(t, w, abandoned)
+}
+
+func TestTheShorterChainOfAForkCanBeKept(t *testing.T) {
+	if openbug.Fails(t, 441, "the chain that was kept does not go on") {
+		return
+	}
+	w := running(t, 10, slices.Repeat([]uint64{100}, 10)...)
+	keepSecondChain(t, w, w.forkAround(func() { w.run(time.Minute) }, func() { w.runRegardless(20 * time.Second) }))
 }

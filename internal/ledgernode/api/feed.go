@@ -89,6 +89,8 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 	defer s.feeds.leave(f.share)
 	if len(request.Fork) > 0 {
 		return f.takeFork()
+	} else if request.FilePiece != nil {
+		return f.sendFilePiece(request.FilePiece)
 	}
 	if len(request.Nonce) == len(chain.Nonce{}) && s.backend.OfferNonce != nil {
 		f.nonce = new(chain.Nonce(request.Nonce))
@@ -196,6 +198,18 @@ func (f *feed) takeFork() error {
 	}
 	f.backend.FoundFork(fork)
 	return nil
+}
+
+func (f *feed) sendFilePiece(asked *v1.FilePiece) error {
+	if err := cmp.Or(f.checkStanding(), f.pay(openingCost)); err != nil {
+		return err
+	}
+	file := replica.File{Kind: replica.FileKind(min(asked.Kind, uint32(replica.FileKinds))), Height: asked.Height}
+	piece, err := f.backend.Ledger.FilePiece(file, asked.Index)
+	if err != nil {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("this relay lacks that piece of %v; an archive has it", file))
+	}
+	return f.send(&v1.FollowResponse{FilePiece: piece})
 }
 
 // offerNonce offers the observer's nonce whenever the feed has to wait for a block, since a proposer may have left it out.

@@ -1,12 +1,9 @@
 package catchup
 
 import (
-	"encoding/binary"
 	"errors"
-	"io"
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -14,12 +11,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 )
 
 const (
-	filePieceSize = 1 << 20
 	// filePause is the pause after a peer has failed to give a file, and fileRest the longest after all have failed at all files.
 	filePause, fileRest = time.Second, time.Minute
 	// fileTries is how often in a row a peer may be busy or silent.
@@ -28,7 +22,7 @@ const (
 
 // A collector fetches the files that an archive lacks, and that can't be made from the blocks: days' books, and the history
 // from before a migration. Only a whole file can be checked, so each comes from one peer, and the requests bypass the
-// fetcher. The pieces come last first, since the end of a file shows whether its size is true.
+// fetcher.
 type collector struct {
 	*Service
 	current *collection // or nil
@@ -43,14 +37,12 @@ type collector struct {
 	failures int
 }
 
-// A collection is one try at one file. Its pieces wait on a shelf.
+// A collection is one try at one file.
 type collection struct {
-	file  replica.File
+	*replica.Incoming
 	peer  stake.Index
 	query message
 	tries int
-	size  int64
-	shelf store.Shelf
 }
 
 func (c *collector) advance(now time.Time) {
@@ -77,7 +69,7 @@ func (c *collector) choose(now time.Time) bool {
 		})
 		if c.peerTurn < len(holders) {
 			query := message{kind: askFile, height: file.Height, count: uint32(file.Kind), patient: true}
-			c.current = &collection{file: file, peer: holders[c.peerTurn].peer, query: query}
+			c.current = &collection{Incoming: c.Replica.Receive(file), peer: holders[c.peerTurn].peer, query: query}
 			return true
 		}
 	}
@@ -111,93 +103,21 @@ func (c *collector) take(asked *collection, body []byte) {
 	var lie error
 	c.working = true
 	c.start(job.Repair, answerCost, func() (err error) {
-		if whole, err = asked.add(c.Store, c.Replica, body); errors.Is(err, store.ErrCorrupt) {
+		if whole, err = asked.Add(body); errors.Is(err, store.ErrCorrupt) {
 			lie, err = err, nil
-		}
-		if err == nil && (whole || lie != nil) {
-			err = clearIncoming(c.Store)
 		}
 		return err
 	}, func(now time.Time) {
 		c.working, c.nextAt = false, now.Add(time.Duration(float64(len(body))*c.repairs.slowdown*float64(time.Second)/gapRate))
 		switch asked.query.index, asked.tries = asked.query.index+1, 0; {
 		case lie != nil: // The peer is not banned, since the damage may be this disk's.
-			c.Logger.Warn("a peer has sent a false file", "peer", asked.peer, "file", asked.file)
+			c.Logger.Warn("a peer has sent a false file", "peer", asked.peer, "file", asked.File)
 			c.giveUp(now)
 		case whole:
-			c.Logger.Info("fetched a file of the history", "file", asked.file, "bytes", asked.size)
+			c.Logger.Info("fetched a file of the history", "file", asked.File, "bytes", asked.Size())
 			c.current, c.fileTurn = nil, 0
 		}
 	})
-}
-
-const incomingShelf = "incoming"
-
-func clearIncoming(in *store.Store) error {
-	shelf, names, err := in.OpenShelf(incomingShelf)
-	for i := 0; i < len(names) && err == nil; i++ {
-		err = shelf.Remove(names[i])
-	}
-	return err
-}
-
-// add keeps the piece that was asked for, and gives the file to the replica once it is whole. A lie is store.ErrCorrupt.
-func (c *collection) add(in *store.Store, to *replica.Replica, body []byte) (whole bool, err error) {
-	r := wire.NewReader(body)
-	size, index := int64(r.Uvarint()), int64(c.query.index)
-	piece := r.Take(r.Remaining())
-	if index == 0 {
-		c.size = size
-		if c.shelf, _, err = in.OpenShelf(incomingShelf); err != nil {
-			return false, err
-		}
-	}
-	start, end := pieceFromEnd(size, index)
-	if r.Err() != nil || size != c.size || start == end || int64(len(piece)) != end-start {
-		return false, store.ErrCorrupt
-	}
-	if err := c.shelf.Write(strconv.FormatInt(index, 10), func(out io.Writer) error {
-		_, err := out.Write(piece)
-		return err
-	}); err != nil {
-		return false, err
-	}
-	if start == 0 {
-		return true, to.TakeFile(c.file, c)
-	} else if size-start == replica.FileTail {
-		return false, to.CheckFileSize(c.file, c)
-	}
-	return false, nil
-}
-
-// pieceFromEnd returns the bounds of a file's piece. They are equal if it has no such piece.
-func pieceFromEnd(size, index int64) (start, end int64) {
-	end = max(max(size, 0)-index*filePieceSize, 0)
-	return max(end-filePieceSize, 0), end
-}
-
-// Size and ReadAt make a record.Source of the pieces that have come.
-
-func (c *collection) Size() int64 { return c.size }
-
-func (c *collection) ReadAt(into []byte, offset int64) (read int, _ error) {
-	for read < len(into) {
-		if offset >= c.size {
-			return read, io.EOF
-		}
-		index := (c.size - 1 - offset) / filePieceSize
-		start, end := pieceFromEnd(c.size, index)
-		piece, err := c.shelf.Open(strconv.FormatInt(index, 10))
-		if err != nil {
-			return read, errors.Join(store.ErrCorrupt, err)
-		}
-		part := into[read:][:min(int64(len(into)-read), end-offset)]
-		if err := errors.Join(record.ReadFull(piece, part, offset-start), piece.Close()); err != nil {
-			return read, err
-		}
-		read, offset = read+len(part), offset+int64(len(part))
-	}
-	return read, nil
 }
 
 func fileOf(request message) replica.File {
@@ -206,15 +126,5 @@ func fileOf(request message) replica.File {
 
 // filePiece answers askFile.
 func (s *server) filePiece(request message) ([]byte, error) {
-	file, err := s.Replica.OpenFile(fileOf(request))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	start, end := pieceFromEnd(file.Size(), int64(request.index))
-	piece := make([]byte, end-start)
-	if err := record.ReadFull(file, piece, start); err != nil || start == end {
-		return nil, errLacking
-	}
-	return append(binary.AppendUvarint(nil, uint64(file.Size())), piece...), nil
+	return s.Replica.FilePiece(fileOf(request), request.index)
 }

@@ -122,6 +122,7 @@ func (o *Observer) Run(ctx context.Context) error {
 	}
 	group.Go(func() error { o.keepTelling(running); return nil })
 	group.Go(func() error { o.keepRepairing(running); return nil })
+	group.Go(func() error { o.keepCollecting(running); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

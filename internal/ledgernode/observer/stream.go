@@ -68,6 +68,8 @@ type stream struct {
 	firstPatience time.Duration
 	// fork is the proof that the stream is opened to show, if any.
 	fork []byte
+	// filePiece is what it is opened to fetch in place of blocks, if anything.
+	filePiece *v1.FilePiece
 
 	held      map[chain.Hash]heldBatch
 	heldBytes uint64
@@ -128,7 +130,7 @@ func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.Fo
 	})
 	feed := tidewaterv1connect.NewFeedServiceClient(caller, s.relay.api, frugal.Options(maxMessageBytes, maxMessageFields))
 	return feed.Follow(ctx, &v1.FollowRequest{
-		Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs, Nonce: s.waitingNonce(), Fork: s.fork,
+		Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs, Nonce: s.waitingNonce(), Fork: s.fork, FilePiece: s.filePiece,
 	})
 }
 

@@ -200,3 +200,18 @@ func TestALedgerNodeIsThreePortsAboveItsValidatorUnlessItIsListed(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyTheHandoversOfAChainThatWasGivenUpAreSetAside(t *testing.T) {
+	n, genesisOnly := found(t)
+	files, log := disk.NewMemory(), slog.New(slog.DiscardHandler)
+	saved := must.Get(OpenHandovers(files, "/data", n.History, log))
+	changeThrice(n)
+	must.Succeed(t, saved.Save())
+	for _, c := range []struct{ final, resolvedTo, kept uint64 }{{15, 100, 3}, {25, 15, 3}, {25, 100, 1}} {
+		must.Succeed(t, SetAsideRivals(files, "/data", &chain.Header{Height: c.final, Electorate: chain.Alone(1)}, c.resolvedTo))
+		history := genesisOnly.Fork()
+		if must.Get(OpenHandovers(files, "/data", history, log)); uint64(history.Latest().Number) != c.kept {
+			t.Errorf("%+v: it is in epoch %d", c, history.Latest().Number)
+		}
+	}
+}

@@ -83,8 +83,8 @@ func (k Key) Escrow(recipients ...age.Recipient) ([]byte, error) {
 // Secrets returns how many secrets the key has.
 func (k Key) Secrets() int { return len(k.secrets) / secretSize }
 
-// PutEscrow writes what Key.Escrow returned, as Put does.
-func (v *Vault) PutEscrow(encrypted []byte) error { return v.put(EscrowName, encrypted) }
+// PutEscrow writes what Key.Escrow returned, as Put does. It is a bucket's first object, for which a store may have to make room.
+func (v *Vault) PutEscrow(encrypted []byte) error { return v.put(EscrowName, encrypted, 30) }
 
 // Escrow reads what PutEscrow wrote.
 func (v *Vault) Escrow() ([]byte, error) {

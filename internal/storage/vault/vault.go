@@ -94,13 +94,14 @@ func (v *Vault) get(name string, offset, size int64) (data []byte, _ error) {
 }
 
 // Put writes an object, and reads it back to see that the store has it.
-func (v *Vault) Put(o *Object) error { return v.put(o.Name(), o.layout.Load().held) }
+func (v *Vault) Put(o *Object) error { return v.put(o.Name(), o.layout.Load().held, 0) }
 
-func (v *Vault) put(name string, data []byte) error {
+// put allows the store so many seconds more than usual.
+func (v *Vault) put(name string, data []byte, seconds int64) error {
 	if err := v.MayChange(name); err != nil {
 		return err
 	}
-	if err := v.request(name, int64(len(data)), func(ctx context.Context) error { return v.store.Put(ctx, v.prefix+name, data) }); err != nil {
+	if err := v.request(name, int64(len(data))+seconds*leastRate, func(ctx context.Context) error { return v.store.Put(ctx, v.prefix+name, data) }); err != nil {
 		return err
 	}
 	v.written.Add(uint64(len(data)))

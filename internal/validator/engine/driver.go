@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
@@ -15,27 +16,35 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/signing"
 )
 
-func (e *Engine) openConsensus(now time.Time) error {
+// openRecord returns what the signing record holds.
+func (e *Engine) openRecord() ([]consensus.Record, error) {
 	c := &e.config
 	record, records, condition, err := openSigningRecord(c.Files, c.Data)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	e.outbox.record, e.closers = record, append(e.closers, record.log)
 	if condition != signing.Intact {
 		c.Log.Warn("no usable signing record: not voting until the chain has moved on", "record", condition.String())
 	}
+	e.final = newestFinal(e.network.Origin, records)
+	if resolvedTo := c.History.ResolvedTo(); resolvedTo > 0 {
+		err = roster.SetAsideRivals(c.Files, c.Data, &e.final.Header, resolvedTo)
+	}
+	return records, err
+}
+
+func (e *Engine) openConsensus(now time.Time, records []consensus.Record) {
+	c := &e.config
 	config := consensus.Config{
 		History: c.History, Self: e.self, Keyring: e.signers, Supports: c.Versions.Supports, LedgerSupports: e.twins.support, Background: e.inBackground,
 		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach, MachineTime: c.MachineTime,
 	}
-	e.final = newestFinal(e.network.Origin, records)
 	regionOf := func(validator stake.Index) string { return e.roster.Region(validator) }
 	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), RegionOf: regionOf, DrawWith: e.drawWith, Cores: c.Cores}, now)
 	e.noteStatus(now, e.router.Status())
 	e.roster = e.nextRoster()
 	e.applyRoster(now)
-	return nil
 }
 
 // changeCost is what checking a small change takes of a processor, for the simulator.

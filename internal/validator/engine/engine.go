@@ -144,6 +144,10 @@ func (e *Engine) open(clock func() time.Time) error {
 		return err
 	}
 	e.closers = append(e.closers, lock)
+	records, err := e.openRecord()
+	if err != nil {
+		return err
+	}
 	if err := e.openMembership(); err != nil {
 		return err
 	}
@@ -151,9 +155,7 @@ func (e *Engine) open(clock func() time.Time) error {
 		return err
 	}
 	now := clock()
-	if err := e.openConsensus(now); err != nil {
-		return err
-	}
+	e.openConsensus(now, records)
 	random := rand.New(rand.NewChaCha8(e.seedFor("stagger")))
 	e.stagger = newStagger(now, e.roster.Electorate(e.core.Electorate), e.self, e.core.Status, c.Slowdown, random)
 	return e.recallAlarm()

@@ -35,7 +35,9 @@ type FollowRequest struct {
 	// 16 random bytes, or none. The relay gets their digest into a block, which shows the observer that the block is new.
 	Nonce []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The proof of a fork, from an observer that has halted for it. The relay checks it, and sends no blocks.
-	Fork          []byte `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
+	Fork []byte `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
+	// A piece of a file that an archive lacks. The relay sends that in one message, and no blocks.
+	FilePiece     *FilePiece `protobuf:"bytes,6,opt,name=file_piece,json=filePiece,proto3" json:"file_piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,77 @@ func (x *FollowRequest) GetFork() []byte {
 	return nil
 }
 
+func (x *FollowRequest) GetFilePiece() *FilePiece {
+	if x != nil {
+		return x.FilePiece
+	}
+	return nil
+}
+
+// FilePiece names a piece of a day's books, or of the history from before a migration.
+type FilePiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the list of that history's files, 1 for its outcomes, 2 for its batches, and 3 for books.
+	Kind uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// That of the books, or the last in the file.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// Pieces are of 1 MiB, and are counted from the file's end.
+	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilePiece) Reset() {
+	*x = FilePiece{}
+	mi := &file_tidewater_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilePiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilePiece) ProtoMessage() {}
+
+func (x *FilePiece) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilePiece.ProtoReflect.Descriptor instead.
+func (*FilePiece) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FilePiece) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *FilePiece) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *FilePiece) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // FollowResponse holds batches, or a block, or neither. The first of a stream holds neither.
 type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -118,14 +191,16 @@ type FollowResponse struct {
 	FinalHeight  uint64 `protobuf:"varint,4,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	StakePresent uint64 `protobuf:"varint,5,opt,name=stake_present,json=stakePresent,proto3" json:"stake_present,omitempty"`
 	// The proof of a fork, from a relay that has halted for it. The stream then ends.
-	Fork          []byte `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	Fork []byte `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The file's size as a varint, and then the piece that was asked for.
+	FilePiece     []byte `protobuf:"bytes,7,opt,name=file_piece,json=filePiece,proto3" json:"file_piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_tidewater_v1_feed_proto_msgTypes[1]
+	mi := &file_tidewater_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +212,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_feed_proto_msgTypes[1]
+	mi := &file_tidewater_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +225,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_tidewater_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FollowResponse) GetBatches() [][]byte {
@@ -195,11 +270,18 @@ func (x *FollowResponse) GetFork() []byte {
 	return nil
 }
 
+func (x *FollowResponse) GetFilePiece() []byte {
+	if x != nil {
+		return x.FilePiece
+	}
+	return nil
+}
+
 var File_tidewater_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidewater/v1/feed.proto\x12\ftidewater.v1\"\x9f\x01\n" +
+	"\x17tidewater/v1/feed.proto\x12\ftidewater.v1\"\xd7\x01\n" +
 	"\rFollowRequest\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
@@ -208,14 +290,22 @@ const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"fromHeight\x12#\n" +
 	"\rwith_outcomes\x18\x03 \x01(\bR\fwithOutcomes\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04fork\x18\x05 \x01(\fR\x04fork\"\xb8\x01\n" +
+	"\x04fork\x18\x05 \x01(\fR\x04fork\x126\n" +
+	"\n" +
+	"file_piece\x18\x06 \x01(\v2\x17.tidewater.v1.FilePieceR\tfilePiece\"M\n" +
+	"\tFilePiece\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"\xd7\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x1a\n" +
 	"\boutcomes\x18\x03 \x01(\fR\boutcomes\x12!\n" +
 	"\ffinal_height\x18\x04 \x01(\x04R\vfinalHeight\x12#\n" +
 	"\rstake_present\x18\x05 \x01(\x04R\fstakePresent\x12\x12\n" +
-	"\x04fork\x18\x06 \x01(\fR\x04fork2T\n" +
+	"\x04fork\x18\x06 \x01(\fR\x04fork\x12\x1d\n" +
+	"\n" +
+	"file_piece\x18\a \x01(\fR\tfilePiece2T\n" +
 	"\vFeedService\x12E\n" +
 	"\x06Follow\x12\x1b.tidewater.v1.FollowRequest\x1a\x1c.tidewater.v1.FollowResponse0\x01BHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
 
@@ -231,19 +321,21 @@ func file_tidewater_v1_feed_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_feed_proto_rawDescData
 }
 
-var file_tidewater_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tidewater_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_tidewater_v1_feed_proto_goTypes = []any{
 	(*FollowRequest)(nil),  // 0: tidewater.v1.FollowRequest
-	(*FollowResponse)(nil), // 1: tidewater.v1.FollowResponse
+	(*FilePiece)(nil),      // 1: tidewater.v1.FilePiece
+	(*FollowResponse)(nil), // 2: tidewater.v1.FollowResponse
 }
 var file_tidewater_v1_feed_proto_depIdxs = []int32{
-	0, // 0: tidewater.v1.FeedService.Follow:input_type -> tidewater.v1.FollowRequest
-	1, // 1: tidewater.v1.FeedService.Follow:output_type -> tidewater.v1.FollowResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: tidewater.v1.FollowRequest.file_piece:type_name -> tidewater.v1.FilePiece
+	0, // 1: tidewater.v1.FeedService.Follow:input_type -> tidewater.v1.FollowRequest
+	2, // 2: tidewater.v1.FeedService.Follow:output_type -> tidewater.v1.FollowResponse
+	2, // [2:3] is the sub-list for method output_type
+	1, // [1:2] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_feed_proto_init() }
@@ -257,7 +349,7 @@ func file_tidewater_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_feed_proto_rawDesc), len(file_tidewater_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

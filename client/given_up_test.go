@@ -1,0 +1,22 @@
+package client
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+func TestARefThatIsUsedIsNotUnknownBecauseItsReceiptWasGivenUp(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		chain.Run(testInterval)
+		c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{status: func(status *v1.InstructionStatus) { status.Stage = v1.Stage_STAGE_FINAL }})})
+		c.refs.givenUpBefore = 5
+		if status, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "open"); err == nil || !strings.Contains(err.Error(), "the ref is used") {
+			t.Errorf("it says %+v, %v", status, err)
+		}
+	})
+}

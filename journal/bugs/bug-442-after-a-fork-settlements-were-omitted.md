@@ -1,0 +1,11 @@
+# Bug 442: after a fork, `export --since` omits settlements
+
+**How it showed.** An independent model-run test of running and upgrading nodes found it. A gateway and an export that had followed the other chain skipped a settlement of the kept one. An archive was `healthy` on the other chain's bucket. A desk took every relay for a liar.
+
+**The cause.** Each went on by a number or a height, which both chains have.
+
+**The fix.** The gateway keeps the root of its member's history, and stops at a page that doesn't continue it. An archive is not whole until one of its own blocks has followed the volumes that it took over. A desk's error names its file of handovers. **Two parts are open.** A movement's id is only a number, and ids must not change, so `export` needs a new kind of cursor. A gateway that stopped in the middle of a page has no root to compare.
+
+**The cost.** None.
+
+`TestAGatewayDoesNotGoOnWithTheHistoryOfAnotherFork`, `TestAnArchiveOnTheBucketOfAnotherForkIsNeverWhole`. `TestAnExportDoesNotGoOnFromAMovementOfAnotherFork` is expected to fail.
