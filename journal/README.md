@@ -553,6 +553,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [548](bugs/bug-548-late-cancel-hit-the-closing-leg.md) | late cancellations made a repo a sale | mended |
 | [549](bugs/bug-549-stall-left-a-coupon-unpaid.md) | a stall made a trade that a coupon covered miss its cut-off | mended |
 | [550](bugs/bug-550-covered-trade-lapsed-in-a-stall.md) | after a stall, trades lapsed though their cover came in time | mended |
+| [544](bugs/bug-544-unreadable-volume-stopped-the-scrub.md) | one unreadable volume stopped the scrub, and `/health` stayed 200 | mended |
+| [545](bugs/bug-545-two-lost-volumes-hid-sound-ones.md) | an archive stayed `repairing` after two neighbouring volumes had come back | mended |
+| [546](bugs/bug-546-bucket-commands-on-a-ledger-machine.md) | on a ledger node's own machine, the bucket's commands failed after a change of the table | mended |
+| [552](bugs/bug-552-books-dropped-unread.md) | an archive dropped a day's books though the bucket's copy was damaged | mended |
 
 | What no design can mend | |
 |---|---|

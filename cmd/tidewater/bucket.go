@@ -4,21 +4,26 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/keyfile"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/bucket"
@@ -72,7 +77,7 @@ func newBucketCommand() *cobra.Command {
 
 func (h *bucketHome) command(name, short string, run func(*cobra.Command) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " --home DIR", Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-		if err := h.load(); err != nil {
+		if err := h.load(command.Context()); err != nil {
 			return err
 		}
 		return run(command)
@@ -81,7 +86,7 @@ func (h *bucketHome) command(name, short string, run func(*cobra.Command) error)
 	return command
 }
 
-func (h *bucketHome) load() error {
+func (h *bucketHome) load(ctx context.Context) error {
 	home, err := config.Load(h.dir)
 	if err != nil {
 		return err
@@ -98,12 +103,32 @@ func (h *bucketHome) load() error {
 	if _, err := roster.ReadHandovers(disk.OS{}, home.Paths.Data, verifier.History(), slog.New(slog.DiscardHandler)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if home.Ledger.IsRemote() {
+		askOwnNodeForHandovers(ctx, verifier, home.Listen.API)
+	}
 	h.network = verifier.History().First()
 	if _, err := objects.ReadCredentials(h.Credentials); err != nil {
 		return err
 	}
 	h.store, err = objects.NewS3(h.Settings)
 	return err
+}
+
+// askOwnNodeForHandovers is for a ledger node's own machine, which keeps none on disk. If the node doesn't answer, a
+// command that needs them says so later.
+func askOwnNodeForHandovers(ctx context.Context, verifier *receipt.Verifier, listen string) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	host, port, _ := net.SplitHostPort(listen)
+	c, err := client.New(client.Options{Genesis: verifier.Genesis(), Nodes: []client.Node{{Address: net.JoinHostPort(cmp.Or(host, "localhost"), port)}}})
+	if err != nil {
+		return
+	}
+	defer c.Close()
+	_ = c.FetchHandovers(ctx)
+	for _, handover := range c.Verifier().History().Handovers(verifier.Epoch(), math.MaxInt) {
+		_ = verifier.History().Extend(handover)
+	}
 }
 
 // create saves both keys before it writes to the bucket, so it can be run again if it is cut short.
@@ -322,7 +347,7 @@ func (h *bucketHome) checkVolumes(command *cobra.Command, inspector *bucket.Insp
 			command.Printf("volume %d: %v\n", number, err)
 			damaged++
 		case errors.Is(err, chain.ErrUnknownElectorate):
-			return lastSound, fmt.Errorf("volume %d: %w: start the node once, or run `tidewater handovers`", number, err)
+			return lastSound, fmt.Errorf("volume %d: %w: start the node, or run `tidewater handovers`", number, err)
 		case err != nil:
 			return lastSound, fmt.Errorf("volume %d: %w", number, err)
 		default:

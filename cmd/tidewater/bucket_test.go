@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,8 +13,10 @@ import (
 	"filippo.io/age"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -67,4 +70,20 @@ func TestABucketsKeyIsRecoveredWithTheRecoveryKeyAlone(t *testing.T) {
 	must.Do(os.WriteFile(path, vault.NewKey().Text(), 0o600))
 	self.Fail(t, dir, "bucket check", "not this bucket's")
 	self.Fail(t, dir, "bucket recover --recovery-key offline.txt", "move it aside")
+}
+
+func TestOnALedgerNodesOwnMachineTheBucketsCommandsKnowThePresentTable(t *testing.T) {
+	c, dir, home := apitest.Start(t, 2), t.TempDir(), config.Default()
+	for c.StartChange(c.Ordered(&epoch.Upgrade{Version: c.History.Latest().Version, Parameters: c.Parameters})); c.History.Latest().Number == 0; {
+		c.Step()
+	}
+	t.Setenv("AWS_ACCESS_KEY_ID", "a")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "b")
+	address := c.Nodes[0].Address // Only the API is called.
+	home.Listen.API, home.Ledger.Link, home.Ledger.LinkKey, home.Bucket.Endpoint, home.Bucket.Name = address, "127.0.0.1:7409", "link.key", "https://"+address, "history"
+	must.Do(errors.Join(c.Genesis.Save(filepath.Join(dir, "genesis.json")), home.Write(dir)))
+	h := &bucketHome{dir: dir}
+	if must.Succeed(t, h.load(t.Context())); epoch.HistoryOf(h.network).Latest().Number == 0 {
+		t.Error("they know only the table of the genesis")
+	}
 }

@@ -57,7 +57,7 @@ func prefixOf(network *chain.Network) string { return fmt.Sprintf("tidewater/%x/
 // Open makes no request. All requests end with ctx.
 func Open(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key) *Bucket {
 	b := &Bucket{ctx, vault.New(ctx, in, prefixOf(network), key), network, IDOf(key), newPrinter(key), key.Derive("names"), key.Secrets()}
-	b.vault.MayChange = b.mayChange
+	b.vault.MayChange, b.vault.Witness = b.mayChange, settingsName
 	return b
 }
 

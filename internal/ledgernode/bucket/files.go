@@ -3,6 +3,7 @@ package bucket
 import (
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -125,7 +126,38 @@ func (k *Keeper) keepFiles() (worked bool, _ error) {
 	if len(old) < 2 {
 		return false, nil
 	}
-	return true, k.config.Replica.DropBooks(old[len(old)-1].Height)
+	oldest := old[len(old)-1]
+	if err := k.recheckFile(oldest); err != nil { // It may have gone up days ago, and the disk may have the last sound copy.
+		return isFalse(err), ignoreFalse(err)
+	}
+	return true, k.config.Replica.DropBooks(oldest.Height)
+}
+
+// recheckFile notes whether the bucket's copy is sound. One that can't be read is in doubt until it can.
+func (k *Keeper) recheckFile(file replica.File) error {
+	err := k.checkFile(file)
+	k.noteFile(file, err == nil)
+	return err
+}
+
+// recheckBooks reads those that are in doubt, since the store or another archive may have brought them back.
+func (k *Keeper) recheckBooks() (worked bool, _ error) {
+	k.books.mutex.Lock()
+	heights := slices.Sorted(maps.Keys(k.books.damaged))
+	k.books.mutex.Unlock()
+	for _, height := range heights {
+		if err := ignoreFalse(k.recheckFile(replica.File{Kind: replica.DaysBooks, Height: height})); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func ignoreFalse(err error) error {
+	if isFalse(err) {
+		return nil
+	}
+	return err
 }
 
 func isFalse(err error) bool {
@@ -212,11 +244,9 @@ func (k *Keeper) scrubFiles(v *volume) error {
 		if height := max(file.Height, 1); height <= v.after || height > v.last {
 			continue
 		}
-		err := k.checkFile(file)
-		if err != nil && !isFalse(err) {
+		if err := ignoreFalse(k.recheckFile(file)); err != nil {
 			return err
 		}
-		k.noteFile(file, err == nil)
 	}
 	return nil
 }

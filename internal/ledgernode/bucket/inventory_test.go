@@ -1,8 +1,10 @@
 package bucket
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,4 +124,62 @@ func TestAnArchiveOnTheBucketOfAnotherForkIsNeverWhole(t *testing.T) {
 			t.Fatal("it counts as whole")
 		}
 	}
+}
+
+func TestAVolumeThatTheStoreCannotReadStopsNoScrubAndIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []error{objects.ErrInternal, errDown} {
+		a, rewritten := filled(t, new(objects.Memory), 60), new(atomic.Bool)
+		a.settle()
+		a.link.intercept(func(_ context.Context, method, name string) error {
+			if !strings.HasSuffix(name, shard{0, 0}.name()) || rewritten.Load() {
+				return nil
+			} else if method != "put" {
+				return failure
+			}
+			rewritten.Store(true)
+			return nil
+		})
+		a.keeper.scrubAt = time.Time{}
+		if _ = a.keeper.Settle(); !a.DoubtsBucket() || a.keeper.Status().Scrubbed == 0 {
+			t.Fatalf("after %q it has %+v", failure, a.keeper.Status())
+		}
+		if failure == errDown { // That says nothing of the object.
+			a.link.intercept(nil)
+		}
+		if a.heal(); a.DoubtsBucket() {
+			t.Errorf("after %q it is never whole", failure)
+		}
+	}
+}
+
+func TestAnArchiveIsWholeOnceTwoNeighbouringVolumesAreBack(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 60)
+	a.settle()
+	a.keeper.limits.Heights *= 4 // Volumes mostly end by their size, well before their limit of heights.
+	sound := map[string][]byte{}
+	for _, s := range []shard{{0, 0}, {0, 1}} {
+		sound[s.name()] = a.get(s.name())
+		harms["missing"](a.world, s.name(), "")
+		a.keeper.damage.add(s)
+	}
+	must.Get(a.keeper.mend())
+	for name, contents := range sound {
+		a.put(name, contents)
+	}
+	a.settle()
+	if a.settle(); a.DoubtsBucket() || len(a.store.Gaps()) > 0 {
+		t.Errorf("it has %+v, and lacks %v", a.keeper.Status(), a.store.Gaps())
+	}
+}
+
+func TestBooksLeaveTheDiskOnlyOnceTheBucketsCopyHasBeenReadAgain(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 12)
+	harms["altered"](a.world, vault.Numbered("books", 0), "")
+	a.world.grow(90, a)
+	a.keeper.scrubAt = time.Now().Add(day)
+	a.settle()
+	must.Succeed(t, a.inspect())
 }

@@ -82,6 +82,7 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 		{name: "merging refs", step: k.mergeRefs, pause: time.Second},
 		{name: "adding a checkpoint", step: k.giveCheckpoint, pause: time.Second},
 		{name: "mending", step: k.mend, pause: 2 * time.Second},
+		{name: "checking damaged books", step: k.recheckBooks, pause: scrubPause},
 		{name: "scrubbing", step: k.scrub, pause: time.Second},
 		{name: "reading what it has taken over", step: k.readUnread, pause: time.Second},
 	}

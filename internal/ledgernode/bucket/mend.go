@@ -21,12 +21,14 @@ func (k *Keeper) scrub() (worked bool, _ error) {
 		return false, nil
 	}
 	number := k.notes.Scrubbed % now.counts[0]
-	k.scrubAt = began.Add(scrubPause)
-	if err := k.scrubVolume(number); err != nil {
+	err := k.scrubVolume(number)
+	if k.ctx.Err() != nil {
 		return false, err
+	} else if err != nil { // Mending tries it until it can be read, and the scrub goes on.
+		k.damage.add(shard{0, number})
 	}
 	k.notes.Scrubbed, k.scrubAt = number+1, time.Now().Add(max(scrubPause, scrubRest*time.Since(began)))
-	return false, nil
+	return false, err
 }
 
 // scrubVolume returns no error for damage, which it only notes.
@@ -115,7 +117,9 @@ func (k *Keeper) mend() (worked bool, err error) {
 		k.mendTurn++
 		return false, ignoreAwaited(err)
 	}
-	k.damage.remove(s)
+	if k.damage.remove(s); k.damage.count() == 0 { // Beside a second lost volume, gather had to guess where the first ended.
+		k.config.Store.ForgetGaps(store.Gap{Last: min(now.height, k.config.Store.Offloaded())})
+	}
 	k.mendTurn = 0
 	k.forget()
 	return true, nil

@@ -75,7 +75,7 @@ func (b *Bucket) checkEscrow(of settings) error {
 	stored, err := b.vault.Escrow()
 	if errors.Is(err, vault.ErrMissing) {
 		return errNoEscrow
-	} else if err == nil && of.Escrow != nil && !bytes.Equal(stored, of.Escrow) {
+	} else if errors.Is(err, vault.ErrDamaged) || err == nil && of.Escrow != nil && !bytes.Equal(stored, of.Escrow) {
 		return errEscrow
 	}
 	return err

@@ -9,6 +9,9 @@ import (
 // ErrNotFound means that the store answers, and has no such object.
 var ErrNotFound = errors.New("no such object in the bucket")
 
+// ErrInternal means that the store has answered with an error of its own, as it does for an object on a bad disk.
+var ErrInternal = errors.New("the store has an internal error")
+
 // A Store holds named objects, each written whole or not at all. It is safe for concurrent use.
 type Store interface {
 	// Put writes an object, in place of any of that name.

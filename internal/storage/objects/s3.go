@@ -139,6 +139,8 @@ func (s *S3) explain(err error) error {
 		return unread
 	} else if unreached, found := errors.AsType[*url.Error](err); found {
 		return fmt.Errorf("the store is out of reach: %w", unreached.Err)
+	} else if answer, found := errors.AsType[*smithyhttp.ResponseError](err); found && answer.HTTPStatusCode() == http.StatusInternalServerError {
+		return fmt.Errorf("%w: %w", ErrInternal, err)
 	}
 	switch code := codeOf(err); code {
 	case "NoSuchKey":

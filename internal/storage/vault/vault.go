@@ -37,6 +37,8 @@ const patience, leastRate = 10 * time.Second, 256 << 10
 type Vault struct {
 	// MayChange is asked just before an object is written or removed. Set it before the first request.
 	MayChange func(name string) error
+	// Witness, if it is set, names an object that shows whether the store works.
+	Witness string
 
 	ctx    context.Context
 	store  objects.Store
@@ -84,7 +86,21 @@ func (v *Vault) request(name string, bytes int64, do func(context.Context) error
 	}
 }
 
-func (v *Vault) get(name string, offset, size int64) (data []byte, _ error) {
+// get takes an object for damaged if the store fails at it both before and after it has given the Witness.
+func (v *Vault) get(name string, offset, size int64) ([]byte, error) {
+	data, err := v.getOnce(name, offset, size)
+	if !errors.Is(err, objects.ErrInternal) || v.Witness == "" || name == v.Witness {
+		return data, err
+	} else if _, down := v.getOnce(v.Witness, 0, 1); down != nil {
+		return nil, err
+	}
+	if data, err = v.getOnce(name, offset, size); errors.Is(err, objects.ErrInternal) {
+		return nil, fmt.Errorf("%s is %w: %v", name, ErrDamaged, err)
+	}
+	return data, err
+}
+
+func (v *Vault) getOnce(name string, offset, size int64) (data []byte, _ error) {
 	err := v.request(name, size, func(ctx context.Context) (err error) {
 		data, err = v.store.Get(ctx, v.prefix+name, offset, size)
 		return err
