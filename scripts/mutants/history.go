@@ -52,4 +52,6 @@ var historyMutants = []mutant{
 		`s.Store.IsUnreadCopy()`, `false`, []string{"internal/ledgernode/catchup"}},
 	{"history: the index waits for a lost block", "internal/ledgernode/catchup/repair.go",
 		`r.Replica.IndexAround(gaps)`, ``, []string{"internal/ledgernode/catchup"}},
+	{"history: retired archives are not asked for files", "internal/ledgernode/catchup/repair.go",
+		` || r.collector.failures > 0`, ``, []string{"internal/ledgernode/catchup"}},
 }

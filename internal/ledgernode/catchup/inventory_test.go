@@ -36,9 +36,12 @@ func (n *node) awaitFiles() {
 
 func TestAnArchiveFetchesItsFilesFromOneThatHasRetired(t *testing.T) {
 	c, successor := clusterWithoutBooks(t)
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	c.nodes[0].fetcher.follow(nil) // The retired call nobody.
+	c.run(time.Second)
 	successor.fetcher.sources.all, successor.fetcher.byPeer = nil, nil // It has never heard of the first.
 	successor.Follow(c.now, c.network.Network, []stake.Index{1, 2, 3})
-	c.nodes[0].fetcher.follow(nil)
 	successor.Lacking = func(lacking bool) []stake.Index { return map[bool][]stake.Index{true: {0}}[lacking] }
 	successor.awaitFiles()
 }
