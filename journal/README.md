@@ -556,7 +556,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [544](bugs/bug-544-unreadable-volume-stopped-the-scrub.md) | one unreadable volume stopped the scrub, and `/health` stayed 200 | mended |
 | [545](bugs/bug-545-two-lost-volumes-hid-sound-ones.md) | an archive stayed `repairing` after two neighbouring volumes had come back | mended |
 | [546](bugs/bug-546-bucket-commands-on-a-ledger-machine.md) | on a ledger node's own machine, the bucket's commands failed after a change of the table | mended |
+| [551](bugs/bug-551-transfers-waited-after-a-cut.md) | transfers waited up to 19.6 s after a cut had healed | mended |
 | [552](bugs/bug-552-books-dropped-unread.md) | an archive dropped a day's books though the bucket's copy was damaged | mended |
+| [568](bugs/bug-568-false-dropped-for-a-payout.md) | a file's `wait` false was dropped for a payout | mended |
 
 | What no design can mend | |
 |---|---|

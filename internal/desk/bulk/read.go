@@ -101,7 +101,7 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 // MODIFY leaves alone what it doesn't mention.
 func countsIfFalse(column, kindsName string) bool {
 	kind, err := instruction.ParseKind(strings.ToUpper(kindsName))
-	return err == nil && (column == "wait" && kind.IsTrade() || column == "partial" && kind == instruction.Modify)
+	return column == "wait" || column == "partial" && err == nil && kind == instruction.Modify
 }
 
 type name struct {
@@ -126,6 +126,9 @@ func (r *reading) add(number int, fields map[string]string) error {
 	leeway := drafts.LeewayOf(fields, r.calendar.Calendar)
 	if err := cmp.Or(drafts.ToMinorUnits(fields, fields["currency"]), drafts.ResolveDates(fields, r.calendar)); err != nil {
 		return err
+	}
+	if fields["wait"] == "false" { // It has kept the dates from implying true, and may be on a kind that lacks it.
+		delete(fields, "wait")
 	}
 	const anyExpiry = 1 // The real one is set on signing.
 	in, err := drafts.Parse(fields, r.signers[0].Member, anyExpiry)

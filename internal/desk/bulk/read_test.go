@@ -67,3 +67,12 @@ CANCEL,e,T,,,,,,,,,false,false,false
 		t.Errorf("a dated trade has wait %t for false, and %t for nothing", said, unsaid)
 	}
 }
+
+func TestAPayoutThatSaysFalseDoesNotWait(t *testing.T) {
+	lines, err := Read(strings.NewReader(`kind,ref,from_member,from_account,isin,quantity,currency,amount,give_up,wait
+COUPON,c,1,0,US0378331005,1000,EUR,21.25,2030-01-07,false
+`), signers, calendar)
+	if err != nil || lines[0].Instruction.Schedule.Wait {
+		t.Errorf("it waits, or is refused: %v", err)
+	}
+}
