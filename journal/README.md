@@ -559,6 +559,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [551](bugs/bug-551-transfers-waited-after-a-cut.md) | transfers waited up to 19.6 s after a cut had healed | mended |
 | [552](bugs/bug-552-books-dropped-unread.md) | an archive dropped a day's books though the bucket's copy was damaged | mended |
 | [568](bugs/bug-568-false-dropped-for-a-payout.md) | a file's `wait` false was dropped for a payout | mended |
+| [563](bugs/bug-563-gateway-reported-given-up-days.md) | after `--refs-since`, a gateway wrote false statements | mended |
+| [564](bugs/bug-564-carried-trade-could-settle-twice.md) | after `--refs-since`, an open trade's ref was in no history | mended |
+| [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 
 | What no design can mend | |
 |---|---|

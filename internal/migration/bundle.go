@@ -142,7 +142,7 @@ func (s *site) makeBundle(ctx context.Context, old *stored.Chain, dir string, op
 		c.last, err = old.LastEvent(options.RefsSince)
 	}
 	c.origin = originAfter(c.last)
-	if held, total := s.stake(old.Tables.Latest()); !toTheEnd || held < total {
+	if held, total := s.stake(old.Tables.Latest()); !toTheEnd || held < total || options.RefsSince > 1 {
 		c.origin = originBeyond(c.last, max(old.Height, c.last))
 	}
 	if err == nil {

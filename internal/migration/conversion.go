@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/format1"
 	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -46,6 +45,9 @@ type conversion struct {
 	repaid map[string]bool
 	// sinceBooks counts the outcomes since the books were last taken.
 	sinceBooks int
+	// begun and secret are for restateOpen: the refs that it can leave out, and what its salts are made from.
+	begun  map[[16]byte]bool
+	secret [32]byte
 }
 
 func (c *conversion) run(ctx context.Context) error {
@@ -55,9 +57,6 @@ func (c *conversion) run(ctx context.Context) error {
 	past, err := c.writeArchive(ctx)
 	if err != nil {
 		return err
-	}
-	if c.RefsSince > 0 {
-		c.makeUpForLostBlocks()
 	}
 	file := continuation(c.old.Genesis, c.state, &c.reached, c.origin, c.Options)
 	file.Members = c.founders()
@@ -69,33 +68,9 @@ func (c *conversion) run(ctx context.Context) error {
 	return cmp.Or(file.Validate(), file.Save(c.into.path(genesisFile)), c.writeProofs())
 }
 
-// makeUpForLostBlocks takes from the state what the blocks that are given up would have shown. Open instructions have used
-// their refs. A bond that nobody holds may have been repaid, so it is closed, unless later blocks show that it was in use.
-func (c *conversion) makeUpForLostBlocks() {
-	var open []*format1.Instruction
-	for _, trade := range c.state.Trades() {
-		if open = append(open, trade.Sides...); trade.Request != nil {
-			open = append(open, trade.Request)
-		}
-	}
-	for _, payout := range c.state.Payouts {
-		open = append(open, payout.Instruction)
-	}
-	c.refs = c.refs.Next(refs.Block{Height: c.origin, Time: int64(c.reached.Time), Kept: c.state.Table.Parameters.RefsKept, Members: len(c.old.Genesis.Members)})
-	for _, in := range open {
-		if name := refs.NameOf(in.Sender(), in.Ref); !c.refs.Has(name) {
-			c.refs.Use(name)
-		}
-	}
-	for _, asset := range c.state.Assets {
-		if _, known := c.repaid[asset.Name]; !known && len(asset.Positions) == 0 && instruction.CheckISIN(asset.Name) == nil {
-			c.repaid[asset.Name] = true
-		}
-	}
-}
-
 func (c *conversion) findStart() (err error) {
 	c.reached, c.refs, c.repaid = c.old.Tables.First().Origin.Header, new(refs.Memory), map[string]bool{}
+	c.begun = map[[16]byte]bool{}
 	if c.checkpoint, err = c.old.NewestCheckpoint(); err != nil {
 		return err
 	}
@@ -153,6 +128,12 @@ func (c *conversion) writeArchive(ctx context.Context) (past []byte, err error) 
 			}
 		}
 	}
+	if c.RefsSince > 0 {
+		c.closeUnheldBonds()
+		if err := c.restateOpen(); err != nil {
+			return nil, err
+		}
+	}
 	return c.past.Finish(c.origin, c.reached.Time)
 }
 
@@ -161,6 +142,9 @@ func (c *conversion) take(block *stored.Block) error {
 		return err
 	}
 	c.reached, c.sinceBooks = block.Header, c.sinceBooks+len(block.Leaves)
+	if c.RefsSince > 0 {
+		c.noteKept(block)
+	}
 	var both errgroup.Group // They share nothing but the block.
 	both.Go(func() error {
 		return c.past.Block(block.Height, block.Time, c.convertOutcomes(block), block.Batches...)

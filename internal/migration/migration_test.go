@@ -291,9 +291,22 @@ func TestOpenTradesKeepTheirRefsAndRepaidBondsStayClosedWithoutTheirBlocks(t *te
 		}
 	}
 	clear(c.repaid) // The recording has no checkpoint after its repayment.
-	c.origin += 2
-	if c.makeUpForLostBlocks(); !maps.Equal(c.repaid, map[string]bool{"US0378331005": true}) {
+	if c.closeUnheldBonds(); !maps.Equal(c.repaid, map[string]bool{"US0378331005": true}) {
 		t.Errorf("these count as repaid: %v", c.repaid)
+	}
+}
+
+func TestEveryOpenInstructionUsesItsRefInTheHistoryThoughItsBlockIsGivenUp(t *testing.T) {
+	devnet := recordedDevnet(t)
+	must.Get(Run(t.Context(), devnet, "", Options{RefsSince: 384}))
+	r := openReplica(t, devnet)
+	for _, member := range []uint64{1, 2, 3, 4, 11, 12} {
+		for _, open := range must.Get(r.ListOpenTrades(ledger.Listing{Member: member, Limit: 100})).Items {
+			name := refs.NameOf(instruction.NameOf(open.Body))
+			if _, err := r.FindInherited(name); err != nil && !errors.Is(err, replica.ErrUnsigned) {
+				t.Errorf("%s: %v", name.Ref, err)
+			}
+		}
 	}
 }
 

@@ -20,6 +20,9 @@ func (g *Gateway) prepareReplay() error {
 		first--
 	}
 	start := max(calendar.Start(first), int64(g.Genesis.Time), 1)
+	if old := g.Genesis.Predecessor; old != nil && old.RefsSince > 0 && uint64(start) <= old.Time {
+		return fmt.Errorf("some history was given up in the migration of %v, so a replay must begin after that business day", calendar.DateAt(int64(old.Time)))
+	}
 	g.Progress.ReplayedFrom, g.Progress.Cursor.Time, g.Progress.PeriodStart = g.ReplayFrom, uint64(start), start
 	for folder, count := range map[string]*uint64{outboxFolder: &g.Progress.Written, receiptsFolder: &g.Progress.Written, readFolder: &g.Progress.Read} {
 		highest, err := g.folders.highest(folder)

@@ -177,6 +177,9 @@ func (g *Gateway) recover() (err error) {
 	case g.Progress.Owner == "":
 		g.Progress.Format, g.Progress.Owner, g.Progress.ID = format, owner, rand.Text()[:10]
 	case old != nil && g.Progress.Owner == ownerName(g.Signer.Member, old.ChainID):
+		if height := g.Progress.Cursor.Height; height > 0 && height < old.RefsSince {
+			return fmt.Errorf("%s has reported up to height %d, and the history before %d was given up: reconcile by the positions, and use a new directory", g.Directory, height-1, old.RefsSince)
+		}
 		// The old chain's last blocks, which had no outcomes, may have been left out of the new one.
 		g.Progress.Owner, g.Progress.Cursor.Height = owner, min(g.Progress.Cursor.Height, old.Height+1)
 		g.Progress.CashSince = int64(old.Time) + 1

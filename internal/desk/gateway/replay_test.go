@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -125,4 +126,18 @@ func TestANewGatewayGivesNoticeOfWhatIsAlleged(t *testing.T) {
 	o.sendAndSettle("a", o.sale("S"))
 	o.expect("sese.028\nsese.024.a DQUA")
 	o.validate()
+}
+
+func TestAGatewayReportsNothingOfHistoryThatWasGivenUp(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	must.Do(o.gateway.Close())
+	o.migrate()
+	o.network.file.Predecessor.RefsSince = o.gateway.Progress.Cursor.Height + 1
+	for _, what := range []string{"going on", "a replay"} {
+		if tried := *o; !strings.Contains(fmt.Sprint(tried.start()), "given up") {
+			t.Errorf("%s is not refused", what)
+		}
+		o.root, o.replayFrom = "afresh", o.network.file.Calendar().DateAt(o.now.UnixMilli())
+	}
 }

@@ -46,7 +46,7 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 	}
 	found, isKept := e.After == nil, e.After != nil
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
-		if err := checkKept(c.Verifier().Genesis(), bounds{from: e.Since}, page.PreviousHeight); err != nil && !isKept {
+		if err := checkKept(c.Verifier().Genesis(), bounds{from: e.Since, until: unbounded, last: unbounded}, page.PreviousHeight); err != nil && !isKept {
 			return err
 		}
 		isKept = true

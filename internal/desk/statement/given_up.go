@@ -12,7 +12,11 @@ import (
 // or after an outcome that was kept, which heightBefore is then the height of.
 func checkKept(file *genesis.File, b bounds, heightBefore uint64) error {
 	old := file.Predecessor
-	if old == nil || max(b.first, heightBefore) >= old.RefsSince || b.from > old.Time {
+	if old == nil || old.RefsSince == 0 {
+		return nil
+	} else if b.endBefore(old.Height, old.Time) { // What was open then may have begun in those blocks.
+		return fmt.Errorf("some history was given up in a migration, so a statement must reach height %d", old.Height)
+	} else if max(b.first, heightBefore) >= old.RefsSince || b.from > old.Time {
 		return nil
 	}
 	return fmt.Errorf("the history before height %d was given up in a migration: ask from that height, or from a time after %s",

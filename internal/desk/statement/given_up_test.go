@@ -21,12 +21,13 @@ func TestNothingIsProvenOfTheHistoryThatAMigrationGaveUp(t *testing.T) {
 	p.client = must.Get(client.New(client.Options{Genesis: &file, Nodes: []client.Node{{Address: p.Nodes[0].Address}}}))
 	defer p.client.Close()
 	early, later := must.Get(p.drawDay(1, 0).MarshalProven()), must.Get(p.drawDay(1, 2).MarshalProven())
-	file.Predecessor = &genesis.Predecessor{RefsSince: 4, Time: milliseconds(p.began.Add(3 * day))}
+	file.Predecessor = &genesis.Predecessor{RefsSince: 4, Height: 10, Time: milliseconds(p.began.Add(3*day - time.Hour))}
 
 	_, verifyErr := Verify(p.client.Verifier(), early)
 	_, byDate := DrawBetween(t.Context(), p.client, p.signer(1), p.began, p.began.Add(day))
 	_, byHeight := Draw(t.Context(), p.client, p.signer(1), 3, 0)
-	for i, err := range []error{verifyErr, byDate, byHeight, Export{}.Run(t.Context(), p.client, p.signer(1), NewTable(io.Discard))} {
+	_, endsEarly := Draw(t.Context(), p.client, p.signer(1), 4, 9)
+	for i, err := range []error{endsEarly, verifyErr, byDate, byHeight, Export{}.Run(t.Context(), p.client, p.signer(1), NewTable(io.Discard))} {
 		if err == nil || !strings.Contains(err.Error(), "given up") {
 			t.Errorf("request %d gives %v", i, err)
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -30,8 +29,8 @@ type archives struct {
 func newArchives(s *Service) archives {
 	a := archives{Service: s, claims: map[stake.Index]claim{}}
 	if oldest := s.Store.Oldest(); oldest <= s.Store.Height() {
-		// The table doesn't name volunteers, so this node's own index stands for them.
-		for _, archive := range append(slices.Clip(custody.Keepers(s.Network.Table)), s.Self) {
+		// The table doesn't name volunteers, so any relay may be one.
+		for _, archive := range s.Network.Relays() {
 			a.claims[archive] = claim{from: oldest}
 		}
 		s.Store.Spare(oldest)

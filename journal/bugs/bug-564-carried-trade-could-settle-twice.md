@@ -1,0 +1,11 @@
+# Bug 564: after `--refs-since`, an open trade's ref was in no history
+
+**How it showed.** An independent model-run test of the fixes found it. Once the ledger had forgotten the ref, a desk would find it unused, and could settle the trade again.
+
+**The cause.** The fix of bug 422 put the ref only in the ledger's memory.
+
+**The fix.** The migration gives each such instruction an outcome that repeats its step and uses its ref. A statement that ends earlier is refused, since it would lack those that were open.
+
+**The cost.** A gateway reports that step once more. The outcome has no signatures to show.
+
+`TestEveryOpenInstructionUsesItsRefInTheHistoryThoughItsBlockIsGivenUp`.
