@@ -526,7 +526,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [478](bugs/bug-478-three-leaks.md) | three leaks of what only a member may know | mended |
 | [480](bugs/bug-480-cosign-counts-worthless-signatures.md) | `cosign` counted worthless signatures | mended |
 | [481](bugs/bug-481-unready-keys-block-others.md) | keys that were not ready blocked all others | mended |
-| [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | **open** |
 | [526](bugs/bug-526-stake-for-another-newcomer.md) | a retraction gave a stake to another validator | mended |
 | [501](bugs/bug-501-drafts-dead-from-the-start.md) | drafts were dead from the start | mended |
 | [505](bugs/bug-505-made-up-ref-needs-an-archive.md) | a made-up ref can need an archive | **open** |
@@ -539,6 +538,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [537](bugs/bug-537-dead-sides-slowed-a-block.md) | one member's overdue sides made a block take 12 s | mended |
 | [469](bugs/bug-469-edited-statement-verifies.md) | anyone could edit a day's statement | mended |
 | [470](bugs/bug-470-retired-table-postdates.md) | a retired table could vouch for later dates | mended |
+| [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
+| [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
 | [513](bugs/bug-513-standbys-never-link.md) | standbys that had taken over never linked to each other | mended |
 | [514](bugs/bug-514-takeover-strands-blocks.md) | a takeover stranded the newest blocks, or never came | mended |
 | [515](bugs/bug-515-standby-saves-no-checkpoint.md) | a standby never finished a large checkpoint | mended |
@@ -547,6 +548,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [520](bugs/bug-520-straggler-had-caught-up.md) | a validator that had caught up was judged a straggler | mended |
 | [521](bugs/bug-521-tests-on-busy-cores.md) | three tests failed on busy cores | mended |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
+| [535](bugs/bug-535-same-addresses-use-up-rotations.md) | `rotate-keys --keep-keys`, run again, used up rotations | mended |
 | [540](bugs/bug-540-terms-changed-after-the-call.md) | the clients signed terms that were changed after the call | mended |
 | [539](bugs/bug-539-retired-books-in-a-later-statement.md) | a retired table's false books verified in a later day's statement | mended |
 | [547](bugs/bug-547-revoked-user-ended-a-repo.md) | revoking a user ended a custodian's repo | mended |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -59,6 +60,11 @@ func TestFoundingNeedsOnlyPublicKeys(t *testing.T) {
 		t.Error(output)
 	}
 	clitest.Self.Fail(t, dir, initialize+"two.key", "a home already")
+
+	must.Succeed(t, errors.Join(os.Remove(dir+"/home/config.toml"), os.RemoveAll(dir+"/home/data")))
+	clitest.Self.Fail(t, dir, initialize+"two.key --home new-disk", "has had a home on this network")
+	must.Succeed(t, os.Rename(dir+"/two.key", dir+"/moved.key"))
+	clitest.Self.Fail(t, dir, initialize+"moved.key", "has run before")
 }
 
 func TestAnObserversHomeNeedsAPermitForItsKeyAndChain(t *testing.T) {

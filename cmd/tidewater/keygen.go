@@ -33,7 +33,7 @@ func newKeygenCommand() *cobra.Command {
 that anyone else needs. An existing key is never replaced.
 
 The file is encrypted with the passphrase from --passphrase-file, from systemd's credentials, or
-from you at the terminal. With none of those it is left plain, and keygen says so.`,
+from you at the terminal. With none of those it takes --plain, unless it is a link key.`,
 	}
 	flags := command.PersistentFlags()
 	flags.StringVar(&k.out, "out", "", "`FILE` for the secret key")
@@ -55,6 +55,10 @@ func (k *keyMaking) save(command *cobra.Command, key config.Key, public string) 
 	}
 	if err != nil {
 		return err
+	}
+	// A link key guards no assets and no votes.
+	if _, isLink := key.(config.LinkKey); passphrase == "" && !k.plain && !isLink {
+		return errors.New("no key was made, since there is no terminal at which to ask for a passphrase: give --passphrase-file, or --plain")
 	}
 	if err := config.WriteKey(key, k.out, passphrase); err != nil {
 		return err
@@ -151,7 +155,8 @@ func newEncryptKeyCommand() *cobra.Command {
 		Use:   "encrypt-key FILE",
 		Short: "Encrypt a key file of any kind, or change its passphrase",
 		Long: `Replace a key file with one that is encrypted under a new passphrase. The key stays the same, so
-older copies and backups still hold it. If one may have been stolen, replace the key itself.`,
+older copies and backups still hold it. If one may have been stolen, replace the key itself.
+A running node reads its --passphrase-file again. Restart one that got its passphrase in any other way.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error { return encryptKey(paths[0], passphraseFile) },
 	}

@@ -56,8 +56,9 @@ func TestKeygenEncryptsWheneverItCanGetAPassphrase(t *testing.T) {
 	}
 	clitest.Self.Fail(t, dir, "public-key typed.key", "give --passphrase-file")
 
-	if said := clitest.Self.Succeed(t, dir, "keygen member --member 7 --out plain.key"); !strings.Contains(said, "is not encrypted") || !opens("plain.key", "") {
-		t.Errorf("with no passphrase, it said %q", said)
+	clitest.Self.Fail(t, dir, "keygen member --member 7 --out plain.key", "or --plain")
+	if clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out plain.key"); !opens("plain.key", "") {
+		t.Error("a plain key needs a passphrase")
 	}
 	clitest.WriteText(t, dir, "passphrase", "low tide\n")
 	clitest.Self.Succeed(t, dir, "encrypt-key plain.key --new-passphrase-file passphrase")

@@ -107,7 +107,15 @@ func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client
 		return err
 	}
 	rotation, err := governance.Rotate(now, keyring, newKeys, to)
-	if err != nil {
+	if errors.Is(err, governance.ErrNothingNew) { // Nodes that are behind may not know that they have changed since.
+		if now, err = governance.ReadPresent(ctx, c); err == nil {
+			rotation, err = governance.Rotate(now, keyring, newKeys, to)
+		}
+	}
+	if errors.Is(err, governance.ErrNothingNew) {
+		command.PrintErrf("This makes nothing new: %v.\n", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if newKeys {

@@ -118,3 +118,14 @@ func TestEveryKindOfProofWarnsOfARetiredTable(t *testing.T) {
 		t.Errorf("before the change:\n%s\nafter it:\n%s", before, after)
 	}
 }
+
+func TestTheSameAddressesAgainMakeNoRotation(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 1 --block-interval 250ms")
+	for _, isRepeat := range []bool{false, true} {
+		if said := clitest.Self.Succeed(t, dir, "rotate-keys --home validators/0 --keep-keys --region north"); strings.Contains(said, "nothing new") != isRepeat {
+			t.Errorf("as a repeat: %v, it says:\n%s", isRepeat, said)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func TestTheTutorialsDayInISO20022(t *testing.T) {
 	calendar := must.Get(genesis.Load(filepath.Join(dir, "devnet/genesis.json"))).Calendar()
 	day := func(ahead instruction.Date) string { return (calendar.DateAt(time.Now().UnixMilli()) + ahead).String() }
 	for member, bic := range map[int]string{11: "ALDRZZ22", 12: "BRCHZZ22"} {
-		public := clitest.Self.Succeed(t, dir, fmt.Sprintf("keygen member --member %d --out devnet/members/%[1]d.key", member))
+		public := clitest.Self.Succeed(t, dir, fmt.Sprintf("keygen member --plain --member %d --out devnet/members/%[1]d.key", member))
 		run(1, fmt.Sprintf("admit --ref %s --member %d --bic %[1]s --public-key %[3]s", bic, member, regexp.MustCompile("[0-9a-f]{64}").FindString(public)))
 	}
 	run(11, "open --ref open-1 --account 11/1 --unsolicited")

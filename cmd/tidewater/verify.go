@@ -233,6 +233,9 @@ func printVerdict(output io.Writer, path string, fields []receipt.Field, fault e
 	}
 	object := map[string]any{"file": path, "verified": fault == nil}
 	for _, field := range fields {
+		if earlier, has := object["warning"]; has && field.Name == "warning" {
+			field.Value = fmt.Sprint(earlier, ". Also, ", field.Value)
+		}
 		object[field.Name] = field.Value
 	}
 	return cli.PrintJSON(output, object)

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"time"
 
@@ -85,6 +86,9 @@ func Found(home config.Home) error {
 	}
 	if store.Exists(disk.OS{}, home.Ledger.Data) {
 		return fmt.Errorf("%s: this validator has run before", home.Ledger.Data)
+	}
+	if _, err := os.Stat(engine.NotePath(home.Paths.Data)); err == nil {
+		return fmt.Errorf("%s: this validator has run before", engine.NotePath(home.Paths.Data))
 	}
 	return engine.Found(disk.OS{}, home.Paths.Data)
 }

@@ -72,8 +72,8 @@ class Office:
 
     def make_key(self, desk: int, flags: str) -> str:
         self.furnish(desk)
-        words = f"keygen {flags} --out {desk}/key"
-        # With no terminal it asks for no passphrase. Release 0.1 has no flag for that.
+        encrypts = "--plain" in subprocess.check_output([self.program, "keygen", "--help"], text=True)  # Release 0.1 doesn't.
+        words = f"keygen {flags} --out {desk}/key" + (" --plain" if encrypts else "")
         return subprocess.check_output([self.program, *words.split()], input="", text=True, cwd=self.home, stderr=subprocess.DEVNULL, start_new_session=True).strip()
 
     def admit(self, member: int, accounts: Iterable[int]) -> None:

@@ -70,7 +70,7 @@ class Observer:
     def __init__(self, desk):
         self.program, self.process = desk.program, None
         self.home, key, permit = (desk.data / name for name in ("probe-observer", "probe-observer.key", "probe-permit.json"))
-        public = subprocess.check_output([self.program, "keygen", "observer", "--out", key], text=True).split()[-1]
+        public = subprocess.check_output([self.program, "keygen", "observer", "--plain", "--out", key], text=True).split()[-1]
         subprocess.check_output([self.program, "permit", "--genesis", desk.data / "genesis.json", "--key", desk.key(0), "--observer", public, "--out", permit])
         files = {"--genesis": "genesis.json", "--opening": "opening.state", "--addresses": "addresses.csv"}
         options = [part for flag, name in files.items() for part in (flag, desk.data / name)]

@@ -28,6 +28,9 @@ type Rotation struct {
 	UnderWay bool
 }
 
+// ErrNothingNew means that a rotation would change nothing, and only use up one of the validator's tries.
+var ErrNothingNew = errors.New("the table has those addresses already")
+
 // Rotate signs a rotation for the validator whose keyring is at a path. Addresses that are left empty stay as they are.
 // New keys are on disk in the keyring before any amendment names them, so a rotation can be interrupted at any point.
 func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotation, error) {
@@ -39,6 +42,9 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 	to = epoch.Addresses{Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region), Ledger: cmp.Or(to.Ledger, from.Ledger)}
 	if earlier := s.rotationOf(validator); earlier != nil {
 		return s.resume(earlier, keyring, newKeys, to)
+	}
+	if !newKeys && to == from {
+		return nil, ErrNothingNew
 	}
 	rotation := &Rotation{Validator: validator, Sender: instruction.Signer{Member: instruction.ValidatorSender(uint32(validator)), Secret: present.Network.Ed25519()}}
 	next := present

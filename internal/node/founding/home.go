@@ -36,7 +36,7 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if err != nil {
 		return validator, err
 	}
-	if err := cmp.Or(checkStarted(file, home.Paths.Genesis), fitToRole(&home, file, validator)); err != nil {
+	if err := cmp.Or(checkStarted(file, home.Paths.Genesis), checkUnused(home.Paths.Key, file), fitToRole(&home, file, validator)); err != nil {
 		return validator, err
 	}
 	if err := home.Write(dir); err != nil {
@@ -49,6 +49,7 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if err != nil {
 		return validator, errors.Join(err, os.Remove(filepath.Join(dir, config.FileName)))
 	}
+	markUsed(home.Paths.Key, file)
 	return validator, nil
 }
 

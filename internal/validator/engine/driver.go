@@ -139,7 +139,6 @@ func (e *Engine) announce(final chain.FinalBlock) {
 	if final.Height <= e.final.Height {
 		return
 	}
-	e.lookForKeys()
 	e.final = final
 	e.publish()
 	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration)

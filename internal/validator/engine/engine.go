@@ -243,11 +243,11 @@ func (e *Engine) Deadline() time.Time {
 	case e.isSilent():
 		return time.Time{}
 	case e.idle || e.halted():
-		return timer.FirstDeadline(e.introductions.askAt, e.stagger.deadline())
+		return timer.FirstDeadline(e.introductions.askAt, e.stagger.deadline(), e.readKeysAt)
 	case !e.thaw.until.IsZero():
 		return e.thaw.until
 	}
-	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline())
+	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline(), e.readKeysAt)
 }
 
 // settle runs at the end of every call of the engine. It lets each part act on what the others have done, until none
@@ -265,6 +265,7 @@ func (e *Engine) settle(now time.Time) {
 		e.askIfLost(now)
 		e.followStagger(now)
 	}
+	e.awaitKeys(now)
 	e.publish()
 }
 

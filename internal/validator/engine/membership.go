@@ -30,6 +30,8 @@ type membership struct {
 	// lacksKey is set while the table has a key for this validator that it doesn't hold. readingKeys is set while a job
 	// looks for that key.
 	lacksKey, readingKeys bool
+	// readKeysAt is when to look again for a key that it lacks, or zero.
+	readKeysAt time.Time
 }
 
 type told struct {
@@ -214,9 +216,19 @@ func (e *Engine) keepLinks() {
 	}
 }
 
+// awaitKeys looks every second for a key that the validator lacks. It can't go by blocks: without that key it may get none.
+func (e *Engine) awaitKeys(now time.Time) {
+	if !e.lacksKey || e.halted() {
+		e.readKeysAt = time.Time{}
+	} else if !now.Before(e.readKeysAt) {
+		e.readKeysAt = now.Add(time.Second)
+		e.lookForKeys()
+	}
+}
+
 // lookForKeys reads the keyring again if the table names a key that the validator lacks. An operator adds a key's file
-// before telling the chain of the key, so the first look usually finds it. If not, the validator looks again after each
-// final block.
+// before telling the chain of the key, so the first look usually finds it. If not, the validator looks again: see
+// awaitKeys.
 func (e *Engine) lookForKeys() {
 	if !e.lacksKey || e.readingKeys {
 		return

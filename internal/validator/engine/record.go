@@ -15,8 +15,8 @@ import (
 // would lack the validator's later votes. A copy that is noticed loses its Floor, and so counts as lost.
 const SigningDirectory = "signing"
 
-// noteSuffix turns the data directory's path into that of the signing record's note, which lies beside the directory.
-const noteSuffix = ".signing-note"
+// NotePath returns that of the signing record's note, which lies beside the data directory.
+func NotePath(data string) string { return filepath.Clean(data) + ".signing-note" }
 
 // signingRecord keeps the core's records on disk. Once the engine is open, only jobs of the Record lane use it.
 type signingRecord struct {
@@ -27,7 +27,7 @@ type signingRecord struct {
 }
 
 func openSigningRecord(files disk.FS, data string) (*signingRecord, []consensus.Record, signing.Condition, error) {
-	log, found, err := signing.Open(files, filepath.Join(data, SigningDirectory), filepath.Clean(data)+noteSuffix)
+	log, found, err := signing.Open(files, filepath.Join(data, SigningDirectory), NotePath(data))
 	if err != nil {
 		return nil, nil, found.Condition, err
 	}

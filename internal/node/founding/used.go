@@ -1,0 +1,29 @@
+package founding
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+)
+
+// A key outlives the disk of its home, and doesn't show whether it has voted. So a mark beside the key says that it has
+// had its first signing record on a chain.
+
+func markOf(keyPath string, file *genesis.File) string {
+	return fmt.Sprintf("%s.used-on-%.8s", keyPath, file.ChainID().String())
+}
+
+func checkUnused(keyPath string, file *genesis.File) error {
+	if _, err := os.Stat(markOf(keyPath, file)); err == nil {
+		return fmt.Errorf("%s has had a home on this network, and a second empty signing record could let it sign twice. "+
+			"Put its config.toml back, and just start the node. Only if it has never run, delete %s", keyPath, markOf(keyPath, file))
+	}
+	return nil
+}
+
+// markUsed does what it can: a key's directory may not be writable.
+func markUsed(keyPath string, file *genesis.File) {
+	_ = durable.WriteFile(markOf(keyPath, file), []byte("Keep this with the key. It stops a second `tidewater init`.\n"))
+}
