@@ -517,7 +517,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [534](bugs/bug-534-rotate-keys-failed-after-a-migration.md) | `rotate-keys` failed after a migration | mended |
 | [536](bugs/bug-536-migration-readmitted-the-retired.md) | a migration readmitted a retired validator | mended |
 | [471](bugs/bug-471-approval-outlives-its-draft.md) | an approval outlived its draft | mended |
-| [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | **open** |
 | [473](bugs/bug-473-operator-only-replaces-nothing.md) | `replace-key --operator-only` succeeded without replacing anything | mended |
 | [474](bugs/bug-474-void-stops-nothing.md) | `void` did not turn down what awaited approval | mended |
 | [475](bugs/bug-475-user-passes-its-limits.md) | a user passed its limits by a claim, and by a closing leg | mended |
@@ -538,6 +537,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [537](bugs/bug-537-dead-sides-slowed-a-block.md) | one member's overdue sides made a block take 12 s | mended |
 | [469](bugs/bug-469-edited-statement-verifies.md) | anyone could edit a day's statement | mended |
 | [470](bugs/bug-470-retired-table-postdates.md) | a retired table could vouch for later dates | mended |
+| [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | **open** |
 | [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
 | [513](bugs/bug-513-standbys-never-link.md) | standbys that had taken over never linked to each other | mended |
@@ -564,6 +564,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [563](bugs/bug-563-gateway-reported-given-up-days.md) | after `--refs-since`, a gateway wrote false statements | mended |
 | [564](bugs/bug-564-carried-trade-could-settle-twice.md) | after `--refs-since`, an open trade's ref was in no history | mended |
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
+| [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
+| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
 
 | What no design can mend | |
 |---|---|

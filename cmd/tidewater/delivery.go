@@ -21,6 +21,8 @@ type delivery struct {
 	receipt string
 	noWait  bool
 	leeway  drafts.Leeway
+	// concluded is the receipt with which the sending has ended.
+	concluded *receipt.Receipt
 }
 
 func (d *delivery) addFlags(command *cobra.Command) {
@@ -95,6 +97,7 @@ func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *r
 
 // conclude prints and saves a receipt, and fails if it is of a refusal.
 func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
+	d.concluded = r
 	if err := d.show(command, c, r); err != nil || !r.Outcome.Refused() {
 		return err
 	}

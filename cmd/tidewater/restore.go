@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // restoreInTable follows an operator's restored key with the list that puts it in the table. Until then that operator can
@@ -24,7 +25,7 @@ func (d *delivery) restoreInTable(command *cobra.Command, in *instruction.Instru
 	list := new(epoch.SetOperators)
 	err := d.run(command, func(ctx context.Context, c *client.Client) error {
 		now, err := governance.ReadPresent(ctx, c)
-		if err == nil {
+		if err == nil && isStillLost(now, c.Verifier().History(), d.concluded) {
 			last := now.JudgeOf(now.New(list))
 			list.Operators, list.Threshold = slices.Clone(last.Operators), last.Threshold
 		}
@@ -57,4 +58,14 @@ func (d *delivery) restoreInTable(command *cobra.Command, in *instruction.Instru
 		return fmt.Errorf("%s. Its draft is %s: have that cosigned and submitted now", unfinished, next.draft)
 	}
 	return nil
+}
+
+// isStillLost reports whether the table is to keep a key of an operator's from before a restoration. A key that has come
+// in since is the restored one, or a later one.
+func isStillLost(now *governance.State, history *epoch.History, restoration *receipt.Receipt) bool {
+	member := restoration.Instruction.Subject
+	then, _ := history.InForceAt(restoration.Height).Operator(member)
+	sitting, sits := now.Base().Operator(member)
+	last, _ := now.JudgeOf(now.New(new(epoch.SetOperators))).Operator(member)
+	return sits && last.Key == sitting.Key && (sitting.Key == then.Key || sitting.Serial <= restoration.Time)
 }

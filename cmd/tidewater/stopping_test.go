@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheSecondStepOfReplacingAKeyFailsWithoutTheFirst(t *testing.T) {
@@ -127,5 +128,32 @@ func TestTheSameAddressesAgainMakeNoRotation(t *testing.T) {
 		if said := clitest.Self.Succeed(t, dir, "rotate-keys --home validators/0 --keep-keys --region north"); strings.Contains(said, "nothing new") != isRepeat {
 			t.Errorf("as a repeat: %v, it says:\n%s", isRepeat, said)
 		}
+	}
+}
+
+func TestRestoringAgainBringsNoReplacedKeyBack(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 0, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
+	expect := openDeskOn(t, chain)
+	restoring := " --key 0.key --key 1.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
+	expect("announce-key --ref N"+restoring, "outcome settled", "")
+	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
+	expect("restore-key --ref K"+restoring, "outcome settled", "")
+	newest := expect("keygen member --plain --member 3 --version 2 --out newest.key", "", "")
+	expect("replace-key --key new.key --new-key newest.key --ref R --draft replace", "", "")
+	expect("cosign replace --submit", "outcome settled", "")
+	expect("set-operators --key 0.key --key 1.key --threshold 1 3="+newest, "outcome settled", "")
+	expect("restore-key --ref K"+restoring, "outcome settled", "")
+}
+
+func TestACosignersVoidDoesNotPassForTheEndOfADraft(t *testing.T) {
+	if openbug.Fails(t, 556, "has settled after") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 990", "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")
+	_, notVoided := runLine(t.Context(), "void --key 2.key --ref T-1")
+	if _, notSettled := runLine(t.Context(), "cosign sale --submit"); notVoided == nil && notSettled == nil {
+		t.Error("the draft has settled after its cosigner's void succeeded")
 	}
 }

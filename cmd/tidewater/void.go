@@ -32,7 +32,10 @@ and no draft that is on its way round. After that it is safe to instruct anew un
 If an instruction has used the ref first, this changes nothing, and prints that instruction's receipt.
 The exit status is 0 only if the ref is void or cancelled. It also ends an instruction that awaits approval.
 To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
-of that draft, and of any earlier one.`,
+of that draft, and of any earlier one.
+
+A trade that you have only cosigned has its sender's ref, and not yours. Only the sender can void
+that. This neither stops its draft, nor tells you whether it has settled.`,
 		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return v.void(command) },

@@ -45,16 +45,23 @@ func (x *execution) suspend(subject uint64) instruction.Outcome {
 func (x *execution) revokeUser(member, version uint64) instruction.Outcome {
 	needs := func(e *epoch.Epoch) bool {
 		_, sits := e.Operator(member)
-		return sits && !x.canSpare(e, member)
+		return sits && !x.canSpare(x.withPresentKeys(e), member)
 	}
 	if own, counts := x.ownKey(member); version == own && counts && (needs(x.amendments.Epoch) || x.amendments.Started && needs(x.amendments.Next)) {
 		return instruction.NotPermitted
 	}
 	outcome := x.vetting.Revoke(member, version)
-	if _, counts := x.ownKey(member); !counts && x.amendments.Epoch.GuardsAmendments() {
+	if version < instruction.FirstUser && outcome == instruction.Settled && x.amendments.Epoch.GuardsAmendments() {
 		x.amending.RetractListsUnless(func(list *epoch.Epoch) bool { return !needs(list) })
 	}
 	return outcome
+}
+
+// withPresentKeys leaves out the operators that an epoch lists with an earlier key. That may be lost, so they may be able
+// to approve no amendment.
+func (x *execution) withPresentKeys(e *epoch.Epoch) *epoch.Epoch {
+	isEarlier := func(o epoch.Operator) bool { return !x.OldRules && !x.Members.IsPresentKey(o.Member, o.Key) }
+	return &epoch.Epoch{Operators: slices.DeleteFunc(slices.Clone(e.Operators), isEarlier), Threshold: e.Threshold}
 }
 
 // ownKey returns the version of a member's own key, and whether that has not been revoked.

@@ -39,6 +39,9 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 	outcome := x.addKey(p.Subject, p)
 	if outcome == instruction.Settled {
 		x.vetting.OwnKeyRestored(p.Subject)
+		if !x.OldRules { // Such a list has the lost key.
+			x.amending.RetractListsWith(p.Subject)
+		}
 	}
 	return outcome
 }

@@ -6,8 +6,10 @@
 
 **Cause.** A restoration left the lost key in the table. A revocation looked at the present and the started list, and not at waiting ones.
 
-**Fix.** From version 3 a revocation retracts any waiting list that needs the key. `restore-key` goes on to `set-operators`; through a draft, `cosign` writes that amendment's draft and fails until it is accepted. Still open: the ledger doesn't force the second step, since leaves accept only the operators' own signatures of a list.
+**Fix.** From version 3 a revocation retracts any waiting list that needs the key, and a restoration any that names its subject. An operator whose key in the table is an earlier one no longer counts among those that a revocation must leave. `restore-key` goes on to `set-operators`; through a draft, `cosign` writes that amendment's draft and fails until it is accepted.
+
+**Still open.** The ledger doesn't force that second step, so a key counts as lost until it is taken. It can't take the step itself, since leaves accept only the operators' own signatures of a list. Refusing to restore an operator's key before the list was considered, and not built: a network that is locked already could then not even give the member its assets back. A full fix is an amendment that carries the restoration's signatures, which every verifier of handovers would have to learn.
 
 **Cost.** Restoring an operator's key makes an epoch.
 
-**Test.** `TestAListNeverComesIntoForceThatNeedsARevokedKey`, `TestOperatorsWhoseKeysAreRestoredCanStillAmend`.
+**Test.** `TestAListNeverComesIntoForceThatNeedsARevokedKey`, `TestARestoredKeyCountsAsLostUntilItIsInTheTable`, `TestOperatorsWhoseKeysAreRestoredCanStillAmend`, and `TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect`, whose flag `-series` gives the number of seeds. `TestRestorationsAloneKeepTheOperatorsAbleToAmend` is expected to fail.

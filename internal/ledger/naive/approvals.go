@@ -106,11 +106,25 @@ func (n *Ledger) suspend(id uint64) instruction.Outcome {
 	member := n.Members[id]
 	member.Suspended = true
 	n.Members[id] = member
+	a.retractListsWith(id)
+	return instruction.Settled
+}
+
+func (a *PendingAmendments) retractListsWith(id uint64) {
 	a.takeBack(only(a.Waiting, func(amendment *epoch.Amendment) bool {
 		terms, is := amendment.Terms.(*epoch.SetOperators)
 		return is && slices.ContainsFunc(terms.Operators, func(operator epoch.Operator) bool { return operator.Member == id })
 	})...)
-	return instruction.Settled
+}
+
+func (n *Ledger) canTooFewAmendWithout(id uint64, e *epoch.Epoch) bool {
+	able := &epoch.Epoch{Threshold: e.Threshold}
+	for _, operator := range e.Operators {
+		if n.oldRules || n.Members[operator.Member].Key == instruction.Key(operator.Key) {
+			able.Operators = append(able.Operators, operator)
+		}
+	}
+	return n.areTooFewWithout(id, able)
 }
 
 func (n *Ledger) areTooFewWithout(id uint64, e *epoch.Epoch) bool {
@@ -122,7 +136,7 @@ func (n *Ledger) areTooFewWithout(id uint64, e *epoch.Epoch) bool {
 
 func (n *Ledger) isNeededOperator(id uint64) bool {
 	needs := func(e *epoch.Epoch) bool {
-		return slices.Contains(e.OperatorMembers(), id) && n.areTooFewWithout(id, e)
+		return slices.Contains(e.OperatorMembers(), id) && n.canTooFewAmendWithout(id, e)
 	}
 	return needs(n.Amendments.Epoch) || n.Amendments.started && needs(n.Amendments.Next)
 }
@@ -153,7 +167,7 @@ func (n *Ledger) retractListsThatNeed(id uint64) {
 	a := &n.Amendments
 	for _, amendment := range a.inTrack(table) {
 		if list, is := amendment.Terms.(*epoch.SetOperators); is && a.Epoch.GuardsAmendments() {
-			if made := (&epoch.Epoch{Operators: list.Operators, Threshold: list.Threshold}); slices.Contains(made.OperatorMembers(), id) && n.areTooFewWithout(id, made) {
+			if made := (&epoch.Epoch{Operators: list.Operators, Threshold: list.Threshold}); slices.Contains(made.OperatorMembers(), id) && n.canTooFewAmendWithout(id, made) {
 				a.takeBack(amendment)
 			}
 		}

@@ -53,6 +53,9 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		outcome := n.giveKey(in.Subject, in.Key)
 		if outcome == instruction.Settled {
 			n.dropRoots(in.Subject)
+			if !n.oldRules {
+				n.Amendments.retractListsWith(in.Subject)
+			}
 		}
 		return outcome
 	case instruction.ReplaceKey, instruction.RevokeKey:

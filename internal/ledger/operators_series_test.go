@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+var seriesCount = flag.Uint64("series", 60, "how many series of operators' steps to play")
+
+// A series is a council whose members 0 to 3 take random steps. A key that is restored or revoked is gone for good.
+type series struct {
+	*council
+	random    *rand.Rand
+	gone      map[genesis.Key]bool
+	suspended map[uint64]bool
+	// drafts have never been accepted. voided has the serials of those that an approver has voided.
+	drafts []instruction.Instruction
+	voided map[uint64]bool
+}
+
+func newSeries(t *testing.T, seed uint64) *series {
+	return &series{council: newCouncil(t, 1), random: rand.New(rand.NewPCG(seed, 0)),
+		gone: map[genesis.Key]bool{}, suspended: map[uint64]bool{}, voided: map[uint64]bool{}}
+}
+
+func (s *series) keyOf(member uint64) genesis.Key {
+	return genesis.Key(ledgertest.Key(member, s.versions[member]))
+}
+
+// deciders returns the operators that can sign an instruction, and amenders those of them that can approve an amendment.
+func (s *series) deciders(e *epoch.Epoch) []uint64 {
+	return slices.DeleteFunc(e.OperatorMembers(), func(member uint64) bool { return s.suspended[member] || s.gone[s.keyOf(member)] })
+}
+
+func (s *series) amenders(e *epoch.Epoch) []uint64 {
+	return slices.DeleteFunc(s.deciders(e), func(member uint64) bool {
+		operator, _ := e.Operator(member)
+		return operator.Key != s.keyOf(member)
+	})
+}
+
+func (s *series) settles(in instruction.Instruction) bool {
+	var others []uint64
+	if in.Kind.ByOperators() {
+		signers := s.deciders(s.Membership().Succession().Epoch)
+		if len(signers) == 0 {
+			s.Fatal("no operator can sign")
+		}
+		slices.Sort(signers)
+		in.By, others = signers[0], signers[1:]
+	}
+	s.serial++
+	in.Ref, in.Expiry = fmt.Sprint(s.serial), math.MaxInt64
+	outcomes := s.run(Block{Bodies: [][]byte{ledgertest.Body(in, s.versions, others...)}})
+	s.Log(in.Kind, "by", in.By, others, "of", in.Subject, outcomes)
+	return len(outcomes) > 0 && outcomes[len(outcomes)-1] == instruction.Settled
+}
+
+func (s *series) restore(member uint64) {
+	s.gone[s.keyOf(member)] = true
+	version := s.versions[member] + 1
+	in := instruction.Instruction{Kind: instruction.AnnounceKey, Subject: member, Key: ledgertest.Key(member, version), Governance: instruction.Governance{Version: version}}
+	s.settles(in)
+	s.now += 3000
+	if in.Kind = instruction.RestoreKey; !s.settles(in) {
+		s.Fatalf("member %d's key can't be restored", member)
+	}
+	s.versions[member] = version
+}
+
+// canLose is the one assumption: no key is lost that the operators in office can't do without.
+func (s *series) canLose(member uint64) bool {
+	now := s.Membership().Succession()
+	return !slices.ContainsFunc([]*epoch.Epoch{now.Epoch, now.Base()}, func(e *epoch.Epoch) bool {
+		return len(slices.DeleteFunc(s.amenders(e), func(other uint64) bool { return other == member })) < int(e.Threshold)
+	})
+}
+
+func (s *series) draft(terms epoch.Terms) {
+	judge := s.Membership().Succession().Base().JudgeOf(&epoch.Amendment{Terms: terms}, s.Membership().Governance().Waiting)
+	if approvers := s.amenders(judge); len(approvers) > 0 {
+		s.drafts = append(s.drafts, s.approved(terms, approvers...))
+	}
+}
+
+func (s *series) handIn(index int) (isAccepted bool) {
+	in := s.drafts[index]
+	in.By = 77
+	serial := must.Get(epoch.DecodeAmendment([]byte(in.Amendment))).Serial
+	if !s.settles(in) {
+		return false
+	}
+	if s.voided[serial] || s.now > int64(serial)+epoch.ApprovalLife.Milliseconds() {
+		s.Fatalf("the draft %d is accepted at %d; voided: %v", serial, s.now, s.voided[serial])
+	}
+	s.drafts = slices.Delete(s.drafts, index, index+1)
+	return true
+}
+
+// rekey puts an operator's present key in the table, if it still has the one that is there.
+func (s *series) rekey(member uint64) bool {
+	operator, sits := s.Membership().Succession().Base().Operator(member)
+	return sits && !s.gone[operator.Key] && s.settles(s.operatorKey(member, s.versions[member], s.serial+1))
+}
+
+func (s *series) moveOn() {
+	if now := s.Membership().Succession(); now.Started {
+		s.run(Block{Retires: true})
+	} else if now.Change != nil {
+		s.run(Block{Starts: now.Change.Number})
+	}
+}
+
+func (s *series) step() {
+	member := s.random.Uint64N(4)
+	switch choice := s.random.IntN(20); {
+	case choice < 4:
+		members := []uint64{0, 1, 2, 3}
+		s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		size := 1 + s.random.Uint32N(4)
+		if s.draft(s.operators(1+s.random.Uint32N(size), members[:size]...)); choice > 0 && len(s.drafts) > 0 {
+			s.handIn(len(s.drafts) - 1)
+		}
+	case choice < 6 && len(s.drafts) > 0:
+		s.handIn(s.random.IntN(len(s.drafts)))
+	case choice < 7 && len(s.drafts) > 0:
+		draft := s.drafts[len(s.drafts)-1]
+		if serial := must.Get(epoch.DecodeAmendment([]byte(draft.Amendment))).Serial; !s.voided[serial] {
+			s.voided[serial] = slices.Contains(s.void(draft.By, serial), instruction.Cancelled)
+		}
+	case choice < 8:
+		s.wait(13 * time.Hour)
+	case choice < 9:
+		s.settles(retraction(s.Membership().Governance().Last.Table))
+	case choice < 11:
+		if s.settles(instruction.Instruction{Kind: []instruction.Kind{instruction.Suspend, instruction.Reinstate}[choice-9], Subject: member}) {
+			s.suspended[member] = choice == 9
+		}
+	case choice < 13:
+		kind := []instruction.Kind{instruction.ReplaceKey, instruction.RevokeKey}[choice-11]
+		if s.settles(instruction.Instruction{Kind: kind, By: member, Key: ledgertest.Key(member, s.versions[member]+1)}) {
+			s.versions[member]++
+		}
+	case choice < 14:
+		s.rekey(member)
+	case choice < 15:
+		name := fmt.Sprint("root", s.serial)
+		s.settles(instruction.Instruction{Kind: instruction.AddUser, By: member, Key: ledgertest.Key(1000+s.serial, 0), Rights: &instruction.Rights{Name: name, Role: instruction.Root}})
+		if s.settles(instruction.Instruction{Kind: instruction.RevokeUser, By: member, Governance: instruction.Governance{Version: s.versions[member]}}) {
+			s.gone[s.keyOf(member)] = true
+		}
+	case choice < 17 && s.canLose(member):
+		s.restore(member)
+	default:
+		s.moveOn()
+	}
+}
+
+// canAmend lets all that waits take effect, and then does what the operators would.
+func (s *series) canAmend() bool {
+	finish := func() {
+		for s.Membership().Succession().Change != nil {
+			s.moveOn()
+		}
+	}
+	finish()
+	s.wait(epoch.ApprovalLife)
+	for member := range uint64(4) {
+		s.suspended[member] = s.suspended[member] && !s.settles(instruction.Instruction{Kind: instruction.Reinstate, Subject: member})
+		s.rekey(member)
+	}
+	finish()
+	s.drafts = nil
+	s.draft(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 11}}})
+	return len(s.drafts) > 0 && s.handIn(0)
+}
+
+func TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect(t *testing.T) {
+	for seed := range *seriesCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSeries(t, seed)
+			for range 25 {
+				s.step()
+			}
+			if !s.canAmend() {
+				e := s.Membership().Succession().Epoch
+				t.Errorf("%d of %v must approve, but %v can sign and %v can approve", e.Threshold, e.OperatorMembers(), s.deciders(e), s.amenders(e))
+			}
+		})
+	}
+}
+
+func TestARestoredKeyCountsAsLostUntilItIsInTheTable(t *testing.T) {
+	s := newSeries(t, 0)
+	s.expect(instruction.Settled, s.approved(s.operators(3, 0, 1, 3), 0, 1))
+	s.restore(3)
+	s.expect(instruction.Settled, instruction.Instruction{Kind: instruction.AddUser, By: 1, Key: keyOfUser("rob"), Rights: &instruction.Rights{Name: "rob", Role: instruction.Root}})
+	s.expect(instruction.NotPermitted, instruction.Instruction{Kind: instruction.RevokeUser, By: 1})
+	if !s.canAmend() {
+		t.Error("a list that needs the lost key has come into force")
+	}
+}
+
+func TestRestorationsAloneKeepTheOperatorsAbleToAmend(t *testing.T) {
+	if openbug.Fails(t, 472, "can't amend") {
+		return
+	}
+	s := newSeries(t, 0)
+	s.restore(3)
+	if s.restore(1); !s.canAmend() {
+		t.Error("all three hold their present keys, and can't amend")
+	}
+}
