@@ -37,7 +37,7 @@ check:
 # These run dozens of whole networks in one process, under the race detector and on the real clock. Beside the other
 # stages they don't get the cores to start in time.
 test-nodes:
-	$(GO_TEST) -race ./internal/node
+	$(GO_TEST) -race -parallel $$(expr $(JOBS) + 1) ./internal/node
 
 test: test-nodes
 	@$(STAGES) test-computing test-plain test-race test-promises test-typescript test-console test-desks model lint

@@ -566,6 +566,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
 | [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
+| [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | **open** |
+| [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | **open** |
 
 | What no design can mend | |
 |---|---|

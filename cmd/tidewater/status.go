@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -150,6 +151,9 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 	}
 	add("epoch", "%d", network.Epoch)
 	add("version", "%d; this node supports %v", network.Version, network.SupportedVersions)
+	if network.Version == genesis.OldestVersion {
+		add("advice", "this version has faults that can end a repo or a claim unpaid: the operators should run `tidewater upgrade --version %d`", genesis.NewestVersion)
+	}
 	if change := network.Proposal; change != nil {
 		share := func(amount uint64) float64 { return 100 * float64(amount) / float64(change.StakeTotal) }
 		add("proposed", "epoch %d, version %d: %.1f%% of its stake is ready, and it needs %.1f%%", change.Epoch, change.Version, share(change.StakeReady), share(change.StakeNeeded))

@@ -122,6 +122,9 @@ func (c *Cluster) firstDayBegins(options Options) uint64 {
 }
 
 func (c *Cluster) checkSame(options Options, chainID string) (err error) {
+	if earlier, err := genesis.Load(c.GenesisPath()); err == nil {
+		c.Genesis.Version = earlier.Version
+	}
 	if c.Genesis.Opening, err = openingOf(options.Workload).Encode(io.Discard, c.Genesis); err != nil {
 		return err
 	}

@@ -44,7 +44,6 @@ const (
 	observerNonceKind
 	correctionKind
 	listeningKind
-	supportsKind
 )
 
 // These are far more than any reason or address takes.
@@ -149,8 +148,6 @@ func AppendReport(out []byte, report Report) []byte {
 		return append(binary.AppendUvarint(append(out, observerNonceKind), r.Member), r.Nonce[:]...)
 	case Listening:
 		return wire.AppendBytes(append(out, listeningKind), r.Address)
-	case Supports:
-		return binary.BigEndian.AppendUint32(append(out, supportsKind), r.Version)
 	}
 	panic("a report has no encoding")
 }
@@ -179,8 +176,6 @@ func ReadReport(r *wire.Reader) Report {
 		return report
 	case listeningKind:
 		return Listening{Address: string(r.Bytes(maxAddressLength))}
-	case supportsKind:
-		return Supports{Version: r.Uint32()}
 	}
 	r.Fail("not a report")
 	return nil

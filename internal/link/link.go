@@ -121,9 +121,6 @@ type Pong struct{}
 // Listening says where a ledger node on a machine of its own takes calls from others, and so from a standby.
 type Listening struct{ Address string }
 
-// Supports gives the newest protocol version of a ledger node on a machine of its own, whose build may not be its validator's.
-type Supports struct{ Version uint32 }
-
 // ObserverNonce asks the validator to get the nonce of a member's observer into a block.
 type ObserverNonce struct {
 	Member uint64
@@ -163,4 +160,3 @@ func (Pong) report()          {}
 func (Forked) report()        {}
 func (ObserverNonce) report() {}
 func (Listening) report()     {}
-func (Supports) report()      {}

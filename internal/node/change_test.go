@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
+	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
@@ -321,4 +322,19 @@ func TestAValidatorThatHasLostItsDataDoesNotTakeAThiefsPlace(t *testing.T) {
 			victim.awaitVoting(victim.transfer("after its restart").Height + 1)
 		})
 	}
+}
+
+func TestAVersionWaitsForARemoteLedgerNode(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	v.versions = next.Versions()
+	v.start()
+	n.amend(&epoch.Upgrade{Version: next.Version(), Parameters: n.cluster.Genesis.Parameters})
+	v.awaitVoting(n.transfer("meanwhile").Height + 20)
+	machine.stop()
+	machine.versions = next.Versions()
+	machine.run(node.ServeLedgerNodes)
+	v.awaitEpoch(1)
 }

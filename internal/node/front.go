@@ -26,7 +26,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 )
 
@@ -62,9 +61,7 @@ type front struct {
 }
 
 func newFront(options Options, data, adminField, admin string) front {
-	if options.Versions == nil {
-		options.Versions = versions.Released()
-	}
+	options.Versions = options.supported()
 	return front{
 		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, lulls: newLulls(), drought: new(drought), clock: clocks.NewSteady(options.Now, kernel.Suspended),
 		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),

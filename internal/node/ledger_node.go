@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -62,7 +61,7 @@ func ServeLedgerNodes(ctx context.Context, options Options) error {
 	defer listener.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	return runForEach(ctx, options, socket.Accept(ctx, listener, key.Network.Ed25519()))
+	return runForEach(ctx, options, socket.Accept(ctx, listener, key.Network.Ed25519(), options.supported().List()...))
 }
 
 // prepareHeap must be called only once, as the process starts: see useHugePages.
@@ -137,9 +136,6 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 
 func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
 	l.link = socket.LedgerEnd(ctx, stream, l.network.ID, l.clock.Now)
-	if l.Home.Ledger.IsRemote() {
-		l.link.Send(link.Supports{Version: slices.Max(l.versions)})
-	}
 	notices, err := l.link.Receive()
 	if err != nil {
 		return err

@@ -59,6 +59,13 @@ type Options struct {
 	LedgerEnded func(error)
 }
 
+func (o *Options) supported() versions.Set {
+	if o.Versions == nil {
+		return versions.Released()
+	}
+	return o.Versions
+}
+
 // Run runs a validator, with its ledger node, or an observer. It does so until ctx ends, or until the node can't go on safely.
 func Run(ctx context.Context, options Options) error {
 	defer options.shieldLog()()

@@ -246,7 +246,7 @@ func (s *supervisor) linkRemote(field, address string) func(ctx context.Context,
 		if err != nil {
 			return err
 		}
-		stream, err := socket.Dial(ctx, address, key.Network.Ed25519())
+		stream, err := socket.Dial(ctx, address, key.Network.Ed25519(), s.versions...)
 		if err == nil {
 			s.log.Info("linked to a ledger node", "at", field)
 			err = s.link(ctx, stream, relay, field)
@@ -261,7 +261,7 @@ func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
 	defer end.Close()
-	twin := &engine.Twin{LedgerLink: end, Name: name}
+	twin := &engine.Twin{LedgerLink: end, Name: name, Version: socket.SharedVersion(stream)}
 	s.loop.urgently(func(now time.Time) {
 		if s.engine.Status().Relay == relay {
 			s.twins.Join(now, twin)

@@ -1,5 +1,6 @@
 // Package recording gives tests a whole devnet and a gateway as release 0.1 left them, killed straight after a transfer.
-// record.sh says what had happened. Never change the recording: if a test of it fails, mend the code.
+// record.sh says what had happened. record-format2.sh does so for a second one, of format 2 in protocol version 2.
+// Never change a recording: if a test of it fails, mend the code.
 package recording
 
 import (
@@ -10,11 +11,19 @@ import (
 )
 
 //go:embed recording.tar.gz
-var archive []byte
+var format1 []byte
+
+//go:embed format2.tar.gz
+var format2 []byte
 
 // Unpack returns a new directory with four in it: devnet, gateway, the proofs that desks had kept, and the books as the
 // old commands printed them.
-func Unpack(t testing.TB) string {
+func Unpack(t testing.TB) string { return unpack(t, format1) }
+
+// UnpackFormat2 is Unpack for the second recording, which has no books.
+func UnpackFormat2(t testing.TB) string { return unpack(t, format2) }
+
+func unpack(t testing.TB, archive []byte) string {
 	dir := t.TempDir()
 	tar := exec.Command("tar", "--extract", "--gzip", "--no-same-owner", "--directory", dir)
 	tar.Stdin = bytes.NewReader(archive)

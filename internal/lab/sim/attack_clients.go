@@ -18,6 +18,7 @@ const attackedMembers = regions
 func (s Study) attackClients(seed uint64, strategy strategy, every time.Duration) (Measurement, error) {
 	interval := s.Parameters.BlockInterval.Duration()
 	play := Play{
+		Version:    s.Version,
 		Deployment: Deployment{Computers: len(s.Stakes), Cores: 2, Slowness: 1, Spread: 1},
 		Workload:   s.trickle(every, 2*interval+after), Parameters: s.Parameters, Costs: costs.Measured(), Trace: s.Trace,
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
@@ -124,11 +125,24 @@ func TestRelaysSayThatTheyAreShortOfCoresOnlyIfTheyAre(t *testing.T) {
 // With 30% away the quorum needs every other validator, and one of those is paused for a while.
 func TestTheLongestWaitIsPutDownToTheValidatorThatTheQuorumLacked(t *testing.T) {
 	t.Parallel()
-	got := must.Get(smallPlay(25*time.Second,
+	expectWaitForPausedValidator(t, genesis.OldestVersion)
+}
+
+func TestAWaitForAReceiptIsPutDownToTheValidatorThatTheQuorumLacked(t *testing.T) {
+	t.Parallel()
+	if !openbug.Fails(t, 554, "For:its receipt") {
+		expectWaitForPausedValidator(t, genesis.NewestVersion)
+	}
+}
+
+func expectWaitForPausedValidator(t *testing.T, version genesis.Version) {
+	play := smallPlay(25*time.Second,
 		workload.Fault{At: 1_000, Action: workload.Kill, Validators: []int{0, 1, 2}},
 		workload.Fault{At: 8_000, Action: workload.Pause, Validators: []int{9}},
 		workload.Fault{At: 20_000, Action: workload.Resume, Validators: []int{9}},
-	).Run(1))
+	)
+	play.Version = version
+	got := must.Get(play.Run(1))
 	slowest, total := got.Slowest[0], time.Duration(0)
 	for _, step := range slowest.Steps {
 		total += step.Length

@@ -41,6 +41,8 @@ type Options struct {
 	Stakes []uint64
 	// Parameters, if not nil, take the place of the default ones for those stakes.
 	Parameters *genesis.Parameters
+	// Version is the protocol version in which the chain starts. It is part of the chain's id, and so of every draw.
+	Version genesis.Version
 	// Liars has up to a third of stake lie, in networks of up to 40 validators, whose parameters may be strange.
 	Liars bool
 	// Without is a signing rule to leave out, to show that a run can fail.

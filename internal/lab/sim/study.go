@@ -25,6 +25,7 @@ const (
 type Study struct {
 	Stakes     []uint64
 	Parameters genesis.Parameters
+	Version    genesis.Version
 	// Share is the fraction of stake that drops out or attacks.
 	Share float64
 	// Strategy, if not empty, is the only attack to try.
@@ -45,7 +46,7 @@ type Study struct {
 
 // world makes a study's world, in which no machine is slow or has a wrong clock.
 func (s Study) world(seed uint64) (*world, error) {
-	w, err := newWorld(Options{Stakes: s.Stakes, Parameters: &s.Parameters, Changes: s.Changes, Trace: s.Trace, Messages: s.Messages}, seed)
+	w, err := newWorld(Options{Stakes: s.Stakes, Parameters: &s.Parameters, Version: s.Version, Changes: s.Changes, Trace: s.Trace, Messages: s.Messages}, seed)
 	if err != nil {
 		return nil, err
 	}

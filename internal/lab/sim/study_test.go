@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func smallStudy(t *testing.T, validators int) Study {
@@ -76,6 +77,15 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			t.Parallel()
 			study, seeds := study, seeds
 			study.Strategy, study.prepare = strategy, holdToBudget
+			if strings.HasSuffix(t.Name(), "ProductionClient/flicker") {
+				t.Run("version 3", func(t *testing.T) {
+					if !openbug.Fails(t, 553, "has had reason to verify") {
+						_, err := study.Attack(0)
+						must.Succeed(t, err)
+					}
+				})
+				study.Version = genesis.OldestVersion
+			}
 			if strategy == falseReady && tricks[strategy] != "" {
 				seeds = 12 // Its trick needs an attacker to propose at the right moment, which about one seed in three gives.
 			}

@@ -7,8 +7,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -64,15 +66,15 @@ func FromFile(file *os.File) (net.Conn, error) {
 	return net.FileConn(file)
 }
 
-// Dial connects a validator to a ledger node on another machine.
-func Dial(ctx context.Context, address string, key ed25519.PrivateKey) (net.Conn, error) {
+// Dial connects a validator to a ledger node on another machine, and offers the validator's protocol versions.
+func Dial(ctx context.Context, address string, key ed25519.PrivateKey, versions ...uint32) (net.Conn, error) {
 	ctx, stop := context.WithTimeout(ctx, handshakeTimeout)
 	defer stop()
 	socket, err := (&net.Dialer{KeepAliveConfig: keepAlive, Control: boundSilence}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	secured := gate.Client(socket, sharing(key))
+	secured := gate.Client(socket, sharing(key, versions))
 	if err := secured.Handshake(ctx, maxHandshakeBytes); err != nil {
 		return nil, err
 	}
@@ -89,9 +91,9 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 // Accept returns a channel that delivers each connection whose caller has proved that it has the key. It closes the
 // listener when ctx ends.
-func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) <-chan net.Conn {
+func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey, versions ...uint32) <-chan net.Conn {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	proven, config, places := make(chan net.Conn), sharing(key), gate.NewPlaces(maxHandshakes)
+	proven, config, places := make(chan net.Conn), sharing(key, versions), gate.NewPlaces(maxHandshakes)
 	go func() {
 		for paced := gate.Paced(listener); ctx.Err() == nil; {
 			if caller, err := paced.Accept(); err == nil {
@@ -119,11 +121,28 @@ func admit(ctx context.Context, caller *gate.Conn, place *gate.Place, proven cha
 	caller.Close()
 }
 
+// versionName is how the handshake names a protocol version.
+const versionName = "tidewater/%d"
+
+// SharedVersion returns the newest protocol version that both ends of a stream from Dial support. It returns 0 for any
+// other stream, or if the other end names no version.
+func SharedVersion(stream net.Conn) (version uint32) {
+	if secured, is := stream.(*gate.Conn); is {
+		_, _ = fmt.Sscanf(secured.State().NegotiatedProtocol, versionName, &version) // It stays 0.
+	}
+	return version
+}
+
 // sharing returns a TLS configuration that completes a handshake only with another holder of the key.
-func sharing(key ed25519.PrivateKey) *tls.Config {
+func sharing(key ed25519.PrivateKey, versions []uint32) *tls.Config {
+	var newestFirst []string
+	for _, version := range slices.Backward(versions) {
+		newestFirst = append(newestFirst, fmt.Sprintf(versionName, version))
+	}
 	template := new(x509.Certificate)
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
 	return &tls.Config{
+		NextProtos:             newestFirst,
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		ClientAuth:             tls.RequireAnyClientCert,

@@ -82,7 +82,7 @@ func TestBetweenMachinesEachEndMustHaveTheKey(t *testing.T) {
 	if _, err := Dial(t.Context(), address, wrong); err == nil {
 		t.Error("a validator took a stranger for its ledger node")
 	}
-	careless := sharing(wrong)
+	careless := sharing(wrong, nil)
 	careless.VerifyConnection = nil
 	intruder := must.Get(tls.Dial("tcp", address, careless))
 	if _, err := intruder.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "bad certificate") {

@@ -32,12 +32,12 @@ type Twin struct {
 	LedgerLink
 	// Name is for the log.
 	Name string
+	// Version is the newest protocol version that it shares with the validator, or 0 if its build doesn't say.
+	Version uint32
 
 	// address is where it listens for other ledger nodes, once it has said so.
 	address string
 	heardAt time.Time
-	// newestVersion is as in link.Supports, or 0 for a build that doesn't say.
-	newestVersion uint32
 	// final is its newest final height. wasCurrent is set once it has kept up with the chain as the active one.
 	final      uint64
 	wasCurrent bool
@@ -90,7 +90,7 @@ func (e *Engine) Twins() *Twins {
 // support reports whether all the ledger nodes that run on other machines can execute a protocol version.
 func (t *Twins) support(version uint32) bool {
 	return !slices.ContainsFunc([]*Twin{t.active, t.standby}, func(twin *Twin) bool {
-		return twin != nil && twin.address != "" && cmp.Or(twin.newestVersion, genesis.OldestVersion) < version
+		return twin != nil && twin.address != "" && cmp.Or(twin.Version, genesis.OldestVersion) < version
 	})
 }
 
@@ -146,9 +146,6 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 			if twin.address = report.Address; twin == t.active {
 				t.introduce(now)
 			}
-			return true
-		case link.Supports:
-			twin.newestVersion = report.Version
 			return true
 		}
 		return twin.takesOver

@@ -132,7 +132,7 @@ func TestAVersionIsSupportedOnlyIfBothLedgerNodesSaySo(t *testing.T) {
 		if !pair.twins.support(2) || pair.twins.support(3) {
 			t.Errorf("before %+v has said anything", twin)
 		}
-		pair.twins.Hear(pair.now, twin, link.Supports{Version: 3})
+		twin.Version = 3
 	}
 	if !pair.twins.support(3) || pair.twins.support(4) {
 		t.Error("after both have")
