@@ -540,13 +540,20 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | **open** |
 | [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
+| [511](bugs/bug-511-one-file-on-narrow-links.md) | on narrow links, one member's file delays every other | **open** |
 | [513](bugs/bug-513-standbys-never-link.md) | standbys that had taken over never linked to each other | mended |
 | [514](bugs/bug-514-takeover-strands-blocks.md) | a takeover stranded the newest blocks, or never came | mended |
 | [515](bugs/bug-515-standby-saves-no-checkpoint.md) | a standby never finished a large checkpoint | mended |
 | [516](bugs/bug-516-relink-takes-4-gib.md) | a remote ledger node took 4 GiB when its validator linked again | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
+| [518](bugs/bug-518-lost-disk-in-an-outage.md) | one lost disk in an outage stops the chain | **open** |
+| [519](bugs/bug-519-silent-links.md) | silent links are not dialled again | **open** |
 | [520](bugs/bug-520-straggler-had-caught-up.md) | a validator that had caught up was judged a straggler | mended |
 | [521](bugs/bug-521-tests-on-busy-cores.md) | three tests failed on busy cores | mended |
+| [522](bugs/bug-522-loosened-tests.md) | tests were loosened | **open** |
+| [523](bugs/bug-523-judges-excuse-too-much.md) | the judges excuse too much | **open** |
+| [524](bugs/bug-524-documents-contradict.md) | the documents contradict each other | **open** |
+| [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book | **open** |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 | [535](bugs/bug-535-same-addresses-use-up-rotations.md) | `rotate-keys --keep-keys`, run again, used up rotations | mended |
 | [540](bugs/bug-540-terms-changed-after-the-call.md) | the clients signed terms that were changed after the call | mended |
@@ -568,6 +575,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | **open** |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | **open** |
+| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that has just woken calls a confirmed transfer unknown | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -26,6 +26,8 @@ import (
 // linkDescriptor is the file descriptor at which a child finds its end of the link: the first after the standard three.
 const linkDescriptor = 3
 
+const standbyField = "ledger.standby"
+
 // errRoleChanged ends whatever was started for the validator's old role, when a leaf becomes a relay or a relay a leaf or
 // an archive.
 var errRoleChanged = errors.New("the validator has become a relay, a leaf or an archive")
@@ -125,7 +127,7 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 		beside.Go(func() { s.reviewTwins(ctx) })
 		beside.Go(func() {
 			if sleep(ctx, firstLinksLead) {
-				s.repeat(ctx, relay, s.linkRemote("ledger.standby", address), s.engine.Status)
+				s.repeat(ctx, relay, s.linkRemote(standbyField, address), s.engine.Status)
 			}
 		})
 	}
@@ -261,7 +263,7 @@ func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
 	defer end.Close()
-	twin := &engine.Twin{LedgerLink: end, Name: name, Version: socket.SharedVersion(stream)}
+	twin := &engine.Twin{LedgerLink: end, Name: name, Version: socket.SharedVersion(stream), Unpublished: name == standbyField}
 	s.loop.urgently(func(now time.Time) {
 		if s.engine.Status().Relay == relay {
 			s.twins.Join(now, twin)

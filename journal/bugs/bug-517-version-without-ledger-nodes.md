@@ -6,7 +6,7 @@
 
 **Cause.** A validator said Ready by its own build alone.
 
-**Fix.** The link's TLS handshake finds the newest version that both ends support, and the validator says Ready only if the active one and any standby support the proposed one. A build that names none is taken to support version 2. The validator only withholds a vote, which the model allows at any time.
+**Fix.** The link's TLS handshake finds the newest version that both ends support, and the validator says Ready only if the active one and any standby support the proposed one. One that is down counts as it last was. A build that names none is taken to support version 2. The validator only withholds a vote, which the model allows at any time.
 
 **What failed.** We first added a report to the link. An independent model-run test showed that a validator which went back to the older build then refused its ledger node. That build ignores the handshake's names.
 

@@ -9,3 +9,5 @@
 | `TestBenchChangesTheTable` | The bench gave three changes in a row 30 s in all | It gives up after 30 s in which no change has advanced |
 
 A trial that fails now keeps its logs.
+
+An independent model-run review found that both of the last two still demand the same, but allow more time for it.

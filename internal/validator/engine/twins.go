@@ -34,6 +34,8 @@ type Twin struct {
 	Name string
 	// Version is the newest protocol version that it shares with the validator, or 0 if its build doesn't say.
 	Version uint32
+	// Unpublished says that no peer knows its address.
+	Unpublished bool
 
 	// address is where it listens for other ledger nodes, once it has said so.
 	address string
@@ -79,19 +81,24 @@ type Twins struct {
 	fineAt, stuckAt time.Time
 	// turns counts those that have ended since a ledger node was last fine for a whole one.
 	turns int
+	// versions has the Version of each that has ever listened, by Name. One that is down may come back as it was.
+	versions map[string]uint32
 }
 
 // Twins returns what attaches ledger nodes to the engine. Call it once.
 func (e *Engine) Twins() *Twins {
-	e.twins = Twins{seats: e, log: e.config.Log}
+	e.twins = Twins{seats: e, log: e.config.Log, versions: map[string]uint32{}}
 	return &e.twins
 }
 
 // support reports whether all the ledger nodes that run on other machines can execute a protocol version.
 func (t *Twins) support(version uint32) bool {
-	return !slices.ContainsFunc([]*Twin{t.active, t.standby}, func(twin *Twin) bool {
-		return twin != nil && twin.address != "" && cmp.Or(twin.Version, genesis.OldestVersion) < version
-	})
+	for _, newest := range t.versions {
+		if cmp.Or(newest, genesis.OldestVersion) < version {
+			return false
+		}
+	}
+	return true
 }
 
 // Join takes a new link.
@@ -143,6 +150,7 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 		case link.Progress:
 			twin.final, twin.takesOver = report.Final.Height, twin.takesOver && !report.Fresh
 		case link.Listening:
+			t.versions[twin.Name] = twin.Version
 			if twin.address = report.Address; twin == t.active {
 				t.introduce(now)
 			}
@@ -186,6 +194,9 @@ func (t *Twins) Review(now time.Time, final uint64) {
 // hasHadItsTurn reports whether the active ledger node has been isolated, or unable to execute the next block, for a whole turn.
 func (t *Twins) hasHadItsTurn(now time.Time, isExcused bool) bool {
 	state, turn := t.seats.ledgerState(), firstTurn<<min(t.turns, mostDoublings)
+	if state.isolated && t.active.Unpublished { // Its peers may be on their standbys too, and then no wait would help.
+		turn = firstTurn
+	}
 	lacksBlock := state.executed < state.ratified && state.executed == t.executed
 	t.executed = state.executed
 	if !isExcused && (state.isolated || lacksBlock) {

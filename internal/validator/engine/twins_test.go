@@ -40,7 +40,8 @@ func progress(height uint64, fresh bool) link.Progress {
 
 func twinsAt(first, second uint64) *testTwins {
 	t := &testTwins{first: &Twin{LedgerLink: namedLink{name: "first"}}, second: &Twin{LedgerLink: namedLink{name: "second"}}}
-	t.twins = &Twins{seats: t, log: slog.New(slog.DiscardHandler)}
+	t.twins = &Twins{seats: t, log: slog.New(slog.DiscardHandler), versions: map[string]uint32{}}
+	t.first.Name = "first"
 	t.twins.Join(t.now, t.first)
 	t.twins.Join(t.now, t.second)
 	t.twins.Hear(t.now, t.first, progress(first, true), link.Listening{Address: "first:1"})
@@ -128,13 +129,23 @@ func TestAStandbyTakesOverFromALedgerNodeThatNeverOpens(t *testing.T) {
 
 func TestAVersionIsSupportedOnlyIfBothLedgerNodesSaySo(t *testing.T) {
 	pair := twinsAt(10, 10)
+	pair.twins.Leave(pair.now, pair.second)
 	for _, twin := range []*Twin{pair.first, pair.second} {
 		if !pair.twins.support(2) || pair.twins.support(3) {
 			t.Errorf("before %+v has said anything", twin)
 		}
 		twin.Version = 3
+		pair.twins.Hear(pair.now, twin, link.Listening{Address: "again:1"})
 	}
 	if !pair.twins.support(3) || pair.twins.support(4) {
 		t.Error("after both have")
+	}
+}
+
+func TestAnIsolatedLedgerNodeThatNobodyCanCallNeverGetsALongTurn(t *testing.T) {
+	pair := twinsAt(10, 10)
+	pair.first.Unpublished, pair.twins.turns, pair.state.isolated = true, mostDoublings, true
+	if pair.reviewAfter(firstTurn) != "second" {
+		t.Error("it is still active")
 	}
 }
