@@ -577,6 +577,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | **open** |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | **open** |
 | [569](bugs/bug-569-stale-answers-on-waking.md) | a node that has just woken calls a confirmed transfer unknown | **open** |
+| [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |
 
 | What no design can mend | |
 |---|---|

@@ -1,6 +1,6 @@
 # Bug 564: after `--refs-since`, an open trade's ref was in no history
 
-**How it showed.** An independent model-run test of the fixes found it. Once the ledger had forgotten the ref, a desk would find it unused, and could settle the trade again.
+**How it showed.** An independent model-run test of the fixes found that `status` called such a trade unknown, and that sending it again timed out. By the code, it could also have settled twice once the ledger had forgotten the ref, though no run showed that.
 
 **The cause.** The fix of bug 422 put the ref only in the ledger's memory.
 

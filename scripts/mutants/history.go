@@ -58,4 +58,6 @@ var historyMutants = []mutant{
 		`old.RefsSince > 0`, `false`, []string{"internal/desk/gateway"}},
 	{"history: volunteers are not awaited", "internal/ledgernode/catchup/archives.go",
 		`s.Network.Relays()`, `s.Network.Relays()[:3]`, []string{"internal/ledgernode/catchup"}},
+	{"history: a returning archive claims only new blocks", "internal/ledgernode/catchup/catchup.go",
+		`slices.Concat(s.Store.Gaps(), s.Store.Unsigned())`, `nil`, []string{"internal/ledgernode/catchup"}},
 }

@@ -144,6 +144,7 @@ func New(config Config) *Service {
 	s.collector = collector{Service: s}
 	s.inventory = newInventory(s)
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1, budget: newBudget(gapRate, scrubInterval)}
+	s.repairs.lacking = slices.Concat(s.Store.Gaps(), s.Store.Unsigned()) // An archive's first claim comes before any look.
 	return s
 }
 

@@ -80,13 +80,17 @@ func TestABlockThatNobodyHasKeepsNoLaterRefOutOfTheIndex(t *testing.T) {
 		return request.patient && request.kind == askBlocks && request.height <= lost
 	}, keeper)
 	must.Succeed(t, c.catchUp(returning))
+	wait := 3 * stuckAfter // Less than a pass takes.
 	indexes := func(height int) bool {
-		c.run(3 * time.Minute)
+		c.run(wait)
 		c.follow(len(c.finals)+8, keeper, returning)
 		index := returning.Store.ArchivedRefs()
 		return len(must.Get(index.Lookup(refs.NameOf(0, fmt.Sprint("height-", height-1)).Key, index.First(), index.Len()))) > 0
 	}
-	if !indexes(40) || indexes(3) {
+	if !indexes(68) {
+		t.Fatal("new refs wait for the end of the pass")
+	}
+	if wait = 3 * time.Minute; !indexes(40) || indexes(3) {
 		t.Fatalf("with the gaps %v it lacks a later ref, or has a lost one", returning.Store.Gaps())
 	}
 	lost = 0

@@ -47,6 +47,8 @@ type repairs struct {
 	looking         bool
 	// failed is set if this pass has given up on a height.
 	failed bool
+	// hasLosses is set while the index of refs passes over gaps.
+	hasLosses bool
 	// budget keeps what is fetched to gapRate or signatureRate.
 	budget budget
 	// slowdown is what those rates are divided by.
@@ -141,10 +143,13 @@ func (r *repairs) look(now time.Time) {
 			r.scrubAt = now.Add(scrubRest)
 		}
 		r.dropOffloaded()
-		if idle && !now.Before(r.passAt) {
-			if r.failed || len(gaps) == 0 {
-				r.Replica.IndexAround(gaps)
-			}
+		isDue := idle && !now.Before(r.passAt)
+		// The index hears of the first failure at once, but of progress only after a pass, since it must go back each time.
+		if r.failed && (isDue || !r.hasLosses) || len(gaps) == 0 {
+			r.hasLosses = len(gaps) > 0
+			r.Replica.IndexAround(gaps)
+		}
+		if isDue {
 			r.plan(slices.DeleteFunc(gaps, r.Replica.IsComingFromBucket), unsigned, backedUp)
 			r.widenSearch(r.failed && len(r.stretches) > 0 || r.collector.failures > 0)
 			r.failed = false

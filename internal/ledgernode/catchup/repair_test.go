@@ -761,3 +761,14 @@ func TestARelayThatRestartsWaitsForAnyRelayThatMayBeAnArchive(t *testing.T) {
 		t.Errorf("it has pruned up to %d", relay.Store.Oldest())
 	}
 }
+
+func TestAnArchivesFirstClaimAfterARestartCoversItsOldGaps(t *testing.T) {
+	returning := newCluster(t, 4, archive).nodes[3]
+	returning.cluster.follow(20, returning)
+	must.Succeed(t, returning.Store.MarkUnsigned(store.Gap{First: 3, Last: 5}))
+	returning.restart()
+	returning.Reach(returning.cluster.now, 30)
+	if from := returning.inquiry(holdings{oldest: 1}).height; from != 3 {
+		t.Errorf("it has relays spare the blocks from %d on", from)
+	}
+}
