@@ -557,8 +557,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [525](bugs/bug-525-pause-with-a-deep-book.md) | the chain paused with a deep book | **open** |
 | [532](bugs/bug-532-cut-off-ledger-node-stays-active.md) | a standby never replaced a ledger node that was cut off from its peers | mended |
 | [535](bugs/bug-535-same-addresses-use-up-rotations.md) | `rotate-keys --keep-keys`, run again, used up rotations | mended |
+| [538](bugs/bug-538-a-message-of-many-requests-is-never-answered.md) | a message of many requests is never answered | mended |
 | [540](bugs/bug-540-terms-changed-after-the-call.md) | the clients signed terms that were changed after the call | mended |
 | [539](bugs/bug-539-retired-books-in-a-later-statement.md) | a retired table's false books verified in a later day's statement | mended |
+| [541](bugs/bug-541-a-trade-named-nonref-cant-be-stopped.md) | a trade named NONREF can't be stopped | mended |
+| [542](bugs/bug-542-an-empty-founding-account-is-denied.md) | an empty founding account is denied | mended |
+| [543](bugs/bug-543-only-the-first-request-is-rejected.md) | only the first request is rejected | mended |
 | [547](bugs/bug-547-revoked-user-ended-a-repo.md) | revoking a user ended a custodian's repo | mended |
 | [548](bugs/bug-548-late-cancel-hit-the-closing-leg.md) | late cancellations made a repo a sale | mended |
 | [549](bugs/bug-549-stall-left-a-coupon-unpaid.md) | a stall made a trade that a coupon covered miss its cut-off | mended |
@@ -578,6 +582,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | **open** |
 | [569](bugs/bug-569-stale-answers-on-waking.md) | a node that has just woken calls a confirmed transfer unknown | **open** |
 | [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |
+| [557](bugs/bug-557-a-cancellation-and-a-later-side-wait-for-each-other.md) | a cancellation and a later side wait for each other | mended |
+| [558](bugs/bug-558-a-fixed-trade-is-cancelled-in-a-backlog.md) | a fixed trade is cancelled in a backlog | mended |
+| [559](bugs/bug-559-a-backup-is-copied-over-a-gateway.md) | a backup is copied over a gateway | mended |
+| [560](bugs/bug-560-a-replay-blames-the-ledger-for-a-cancellation.md) | a replay blames the ledger for a cancellation | mended |
+| [561](bugs/bug-561-a-hold-waits-behind-a-repeat.md) | a hold waits behind a repeat | mended |
+| [562](bugs/bug-562-linked-pairs-are-slow.md) | linked pairs are slow | mended |
+| [566](bugs/bug-566-a-cancellation-frees-a-linked-trade.md) | a cancellation frees a linked trade | mended |
 
 | What no design can mend | |
 |---|---|

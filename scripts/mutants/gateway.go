@@ -26,4 +26,10 @@ var gatewayMutants = []mutant{
 		`t.tries[c]++`, ``, []string{gateway}},
 	{"gateway: the ledger forgets an old trade as it settles", ledger + "/trades/recent.go",
 		`since = x.Now`, ``, []string{gateway}},
+	{"gateway: a cancellation waits for a later side", gateway + "/requests.go",
+		`e.Number < before && `, ``, []string{gateway}},
+	{"gateway: a side in the queue can't forbid a cancellation", gateway + "/requests.go",
+		`q.forbidsRequests`, `false`, []string{gateway}},
+	{"gateway: a message forgets who is no member", gateway + "/members.go",
+		`slices.Contains(message.strangers, sought)`, `false`, []string{gateway}},
 }

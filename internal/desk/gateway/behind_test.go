@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -216,6 +217,46 @@ func TestAHoldWaitsForNothingButItsOwnTrade(t *testing.T) {
 			o.settle()
 			if got := o.summary(); !strings.Contains(got, "sese.024.b") || !strings.Contains(got, "sese.027.c") || strings.Count(got, "sese.031") != 1 {
 				t.Errorf("after a restart it has replied\n%s", got)
+			}
+		})
+	}
+}
+
+// A distant is a network that answers a question about a ref or a BIC only when it is let.
+type distant struct {
+	*network
+	let chan struct{}
+}
+
+func (n distant) Status(context.Context, instruction.Signer, string) (client.Status, error) {
+	<-n.let
+	return client.Status{}, nil
+}
+
+func (n distant) AdmissionOfBIC(context.Context, instruction.Signer, string) (*receipt.Receipt, error) {
+	<-n.let
+	return nil, client.ErrNotAdmitted
+}
+
+func TestAMessageIsAnsweredThoughItsQuestionsNeverAreInOneTurn(t *testing.T) {
+	for want, message := range map[int]func(*office) []byte{
+		3: func(o *office) []byte { return o.requests("1", "A", toHurry, "B", toHurry, "C", toHurry) },
+		1: func(o *office) []byte { return o.sale("S", "M001", "ONES", "M002", "TWOS") },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			o := inMemory(t)
+			slow := distant{o.network, make(chan struct{}, 100)}
+			defer close(slow.let)
+			o.gateway.Network, o.gateway.start = slow, o.gateway.workers.Go
+			o.send("a", message(o))
+			o.turn()
+			for range 8 {
+				o.turn()
+				slow.let <- struct{}{}
+				synctest.Wait()
+			}
+			if o.collect(); len(o.received) != want {
+				t.Errorf("it has %d of %d replies", len(o.received), want)
 			}
 		})
 	}

@@ -41,9 +41,18 @@ type act struct {
 
 func actsIn(page *receipt.FeedPage) map[act]bool {
 	acts := map[act]bool{}
-	for _, o := range page.Outcomes {
-		if in := &o.Instruction; isRequest(in.Kind) && o.Outcome == instruction.Settled {
-			acts[act{in.Kind, in.Target}] = true
+	for i, o := range page.Outcomes {
+		in := &o.Instruction
+		if !isRequest(in.Kind) || o.Outcome != instruction.Settled {
+			continue
+		}
+		if acts[act{in.Kind, in.Target}] = true; in.Kind != instruction.Cancel || i < 2 {
+			continue
+		}
+		// A cancellation ends both sides of a trade between own accounts, and their outcomes come just before its own.
+		a, b := page.Outcomes[i-2], page.Outcomes[i-1]
+		if a.Outcome == instruction.Cancelled && a.Height == o.Height && isTwoSided(&a.Instruction) && sideOf(&a.Instruction) == sideOf(&b.Instruction).other() {
+			acts[act{in.Kind, a.Instruction.Ref}], acts[act{in.Kind, b.Instruction.Ref}] = true, true
 		}
 	}
 	return acts

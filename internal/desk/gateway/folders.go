@@ -82,7 +82,7 @@ func (f folders) prepare() (io.Closer, error) {
 // checkCounts fails if the folders hold files that the journal has not counted, which means that it has been lost or
 // set back. To go on would use their numbers again, and overwrite replies that may not have been read.
 func (f folders) checkCounts(p progress) error {
-	counts := map[string]uint64{outboxFolder: p.Written, receiptsFolder: p.Written, readFolder: p.Read}
+	counts := map[string]uint64{outboxFolder: p.Written, receiptsFolder: p.Written, stateFolder: p.Written, readFolder: p.Read}
 	if p.Owner == "" {
 		counts[stagedFolder] = 0
 	}
@@ -95,6 +95,26 @@ func (f folders) checkCounts(p progress) error {
 		}
 	}
 	return nil
+}
+
+// markWritten keeps one empty file, named by the count of replies. A backup that is copied over the state leaves it there,
+// so checkCounts notices that though the other folders have been emptied.
+func (f folders) markWritten(count uint64) error {
+	const label = "written"
+	old, err := f.fs.List(f.path(stateFolder))
+	if err != nil {
+		return err
+	}
+	mark, err := f.fs.Create(f.path(stateFolder, numbered(count, label)))
+	if err != nil {
+		return err
+	}
+	for _, name := range old {
+		if filepath.Ext(name) == "."+label && name != numbered(count, label) {
+			err = errors.Join(err, f.fs.Remove(f.path(stateFolder, name)))
+		}
+	}
+	return errors.Join(err, mark.Close())
 }
 
 // highest returns the highest number among the gateway's files in a folder.

@@ -117,6 +117,9 @@ type Gateway struct {
 	queue               []*queued
 	turns, sinceListing int
 
+	// taking is the message that is being acted on, if any.
+	taking *queued
+
 	// running ends with the gateway, and patience when this turn has waited long enough. hasAsked says that this turn
 	// has posed a question.
 	running, patience context.Context
@@ -190,6 +193,9 @@ func (g *Gateway) recover() (err error) {
 		return fmt.Errorf("%s has its state, and so has missed nothing: to replay from %v all the same, use a new directory", g.Directory, g.ReplayFrom)
 	}
 	if err := g.journal.save(g.state); err != nil {
+		return err
+	}
+	if err := g.folders.markWritten(g.Progress.Written); err != nil {
 		return err
 	}
 	g.unanswered = g.state.unanswered()
@@ -295,6 +301,11 @@ func (g *Gateway) commit() error {
 	}
 	if err := g.journal.save(g.state); err != nil {
 		return err
+	}
+	if len(g.replies) > 0 {
+		if err := g.folders.markWritten(g.Progress.Written); err != nil {
+			return err
+		}
 	}
 	var written []string
 	for _, staged := range g.replies {

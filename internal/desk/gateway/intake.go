@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // An intake is one turn's pass through the queue. A message may have to wait: for an answer from the network, or for room
@@ -19,6 +21,10 @@ type intake struct {
 	room        int
 	lastEntered uint64
 	tries       map[class]int
+	// firstAbout and firstWith index so many of the unanswered entries, by TxId and by terms.
+	firstAbout earliest[string]
+	firstWith  earliest[side]
+	indexed    int
 	// failing counts the messages that the network has failed.
 	failing int
 }
@@ -51,7 +57,8 @@ func unlessWaiting(err error) error {
 }
 
 func (g *Gateway) newIntake() (_ *intake, trouble error) {
-	t := &intake{Gateway: g, heldUp: make(map[string]bool, len(g.queue)), stopped: map[string]bool{}, tries: map[class]int{}}
+	t := &intake{Gateway: g, heldUp: make(map[string]bool, len(g.queue)), stopped: map[string]bool{}, tries: map[class]int{},
+		firstAbout: earliest[string]{}, firstWith: earliest[side]{}}
 	if len(g.listed) == 0 { // There may be a hold among those.
 		t.room = min(maxUnanswered-g.withoutReceipt(), turnSize)
 	}
@@ -102,16 +109,50 @@ func (t *intake) mayTry(q *queued) bool {
 }
 
 func (t *intake) isWorthRetrying(q *queued) bool {
-	return t.turns >= q.retryAt && !(q.isInstruction && t.isUndecided(q.about[0].links.After, q.number, t.heldUp))
+	return t.turns >= q.retryAt && !(q.isInstruction && t.isUndecided(q.about[0].links.After, q.number))
 }
 
 // try reports whether it has finished with a message. The more have failed, the longer each pauses, so that all get their tries.
 func (t *intake) try(q *queued) (isDone bool) {
-	if q.hindrance = t.take(q, t.heldUp); q.hindrance == nil {
+	if q.hindrance = t.take(q, t); q.hindrance == nil {
 		t.Waiting.set(q.number, nil)
 		t.read, t.room = append(t.read, q.name), t.room-1
 	} else if unlessWaiting(q.hindrance) != nil {
 		q.retryAt = t.turns + 1 + 2*t.failing/turnSize
 	}
 	return q.hindrance == nil
+}
+
+// earliest has the lowest number of a message for each key.
+type earliest[Key comparable] map[Key]uint64
+
+func (e earliest[Key]) note(key Key, number uint64) {
+	if key != *new(Key) && !e.isBefore(key, number) {
+		e[key] = number
+	}
+}
+
+func (e earliest[Key]) isBefore(key Key, number uint64) bool {
+	first, has := e[key]
+	return has && first < number
+}
+
+// isUndecided reports whether a message before some number has had no outcome yet, and is about a trade, its other side, or
+// one that it is linked to.
+func (t *intake) isUndecided(id string, before uint64) bool {
+	trade := t.Entries.rows[id]
+	if trade == nil || t.heldUp[id] {
+		return t.heldUp[id]
+	}
+	for ; t.indexed < len(t.unanswered); t.indexed++ {
+		if e := t.unanswered[t.indexed]; !e.answered() {
+			about := t.subjectOf(e).txID
+			t.firstAbout.note(about, e.Number)
+			t.firstAbout.note(t.linked[about].With, e.Number)
+			t.firstWith.note(sideOf(e.instruction()), e.Number)
+		}
+	}
+	isAbout := func(id string) bool { return t.firstAbout.isBefore(id, before) }
+	return slices.ContainsFunc([]string{id, trade.MatchedWith, t.linked[id].With, t.linked[id].After}, isAbout) ||
+		trade.Outcome == instruction.Unmatched && t.firstWith.isBefore(sideOf(trade.instruction()).other(), before)
 }

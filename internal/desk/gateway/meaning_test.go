@@ -51,3 +51,34 @@ func TestATakerNamesItsReleaseByTheAccountOfItsInstruction(t *testing.T) {
 		o.expectLast("sese.031.b " + want)
 	}
 }
+
+func TestACancellationWaitsForEarlierSidesThatForbidItAndForNoLaterOne(t *testing.T) {
+	fixed := func(o *office, side []byte, changes ...string) []byte {
+		return messagetest.Change(o, side, append(changes, "</SttlmParams>", "<ModCxlAllwd><Ind>false</Ind></ModCxlAllwd>$0")...)
+	}
+	for date, want := range map[string]instruction.Outcome{"2026-12-31": instruction.OnHold, "2027-01-04": instruction.Cancelled} {
+		for backlog := range 2 {
+			o := inMemory(t)
+			deliver, receive := o.ownTrade("true")
+			o.sendAndSettle("a", deliver)
+			o.sendBacklog(backlog)
+			o.send("n", fixed(o, receive, "2026-12-31", date))
+			o.send("o", o.request(cancel, "D", "APMT", "FREE"))
+			o.sendAndSettle("p", fixed(o, receive, ">R<", ">LATER<", "2026-12-31", "2027-01-05"))
+			o.expectOnLedger("D", want)
+		}
+	}
+}
+
+func TestNoTradeIsNamedNONREF(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("NONREF"))
+	o.expect("sese.024.a REFE")
+}
+
+func TestEachRequestUnderARefusedHeaderIsAnswered(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", messagetest.Change(t, o.requests("1", "A", toHold, "B", toHold), "</AppHdr>", "<Odd>1</Odd>$0"))
+	o.expect("sese.031.a OTHR\nsese.031.a OTHR")
+	o.expectIn(2, ">B<")
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,10 @@ func (g *Gateway) find(sought iso20022.Party) (iso20022.Party, error) {
 			return known, nil
 		}
 	}
+	message := cmp.Or(g.taking, new(queued))
+	if slices.Contains(message.strangers, sought) {
+		return sought, iso20022.ErrNoSuchParty
+	}
 	admission, err := g.admissions.answer(g, sought, g.admissionOf)
 	switch {
 	case err == nil:
@@ -71,6 +76,7 @@ func (g *Gateway) find(sought iso20022.Party) (iso20022.Party, error) {
 		}
 		return sought, fmt.Errorf("the admission of %s needs an archive in reach: %w", sought.BIC, client.ErrPruned)
 	case errors.Is(err, client.ErrNotAdmitted):
+		message.strangers = append(message.strangers, sought)
 		return sought, iso20022.ErrNoSuchParty
 	}
 	return sought, err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -20,18 +19,22 @@ func faultOf(code, sentence string) iso20022.Faults {
 
 // take acts on one message, but for what is under a TxId that is held up. If it returns trouble, a later turn can take
 // the rest.
-func (g *Gateway) take(q *queued, heldUp map[string]bool) (trouble error) {
+func (g *Gateway) take(q *queued, t *intake) (trouble error) {
 	a := *g.parse(q)
+	g.taking = q
+	defer func() { g.taking = nil }()
 	switch q.parsed = nil; {
 	case a.Kind.IsInstruction():
-		return g.takeInstruction(a, &q.about[0], heldUp)
+		return g.takeInstruction(a, &q.about[0], t)
 	case a.faults != nil:
-		g.reject(a, 0, a.faults)
+		for request := range a.CountRequests() {
+			g.reject(a, request, a.faults)
+		}
 		return nil
 	case a.Kind == iso20022.StatementQuery:
 		return g.takeQuery(a)
 	}
-	return g.takeRequests(a, q, heldUp)
+	return g.takeRequests(a, q, t.heldUp)
 }
 
 func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
@@ -42,7 +45,7 @@ func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
 
 // takeInstruction enters a trade with its TxId as its ref. It need not know whether that is new: the ledger uses a ref
 // only once, and answers a repeat with the first one's receipt.
-func (g *Gateway) takeInstruction(a arrival, about *subject, heldUp map[string]bool) (trouble error) {
+func (g *Gateway) takeInstruction(a arrival, about *subject, t *intake) (trouble error) {
 	if earlier := g.Entries.rows[a.TransactionID()]; earlier != nil {
 		g.reject(a, 0, repeatsTxID(earlier.Standing))
 		return nil
@@ -56,7 +59,7 @@ func (g *Gateway) takeInstruction(a arrival, about *subject, heldUp map[string]b
 		return trouble
 	case faults != nil:
 		return g.rejectInstruction(a, faults)
-	case g.isUndecided(in.Schedule.Links.After, a.number, heldUp):
+	case t.isUndecided(in.Schedule.Links.After, a.number):
 		return errWait
 	}
 	if trouble := g.dropSettledLink(&in.Schedule.Links, in.SendingUser()); trouble != nil {
@@ -78,17 +81,6 @@ func (g *Gateway) dropSettledLink(links *instruction.Links, user uint64) (troubl
 		links.After = ""
 	}
 	return trouble
-}
-
-// isUndecided reports whether a message before some number has had no outcome yet, and is about a trade, its other
-// side, or one that it is linked to.
-func (g *Gateway) isUndecided(id string, before uint64, heldUp map[string]bool) bool {
-	trade := g.Entries.rows[id]
-	return heldUp[id] || trade != nil && slices.ContainsFunc(g.unanswered, func(e *entry) bool {
-		about, links := g.subjectOf(e).txID, g.linked[id]
-		return !e.answered() && e.Number < before && (slices.Contains([]string{id, trade.MatchedWith, links.With, links.After}, about) ||
-			g.linked[about].With == id || trade.Outcome == instruction.Unmatched && sideOf(e.instruction()) == sideOf(trade.instruction()).other())
-	})
 }
 
 // rejectInstruction first asks what has become of the TxId. A back office takes a rejection to mean that nothing has

@@ -288,3 +288,11 @@ func TestNoKindOfBacklogMakesATurnLong(t *testing.T) {
 		})
 	}
 }
+
+func TestACancellationDoesNotLeaveTheTradeThatItsOwnNamesToSettleAlone(t *testing.T) {
+	o := inMemory(t)
+	o.send("a", o.sale("S", linked("WITH", "D")...))
+	o.send("b", o.delivery("D"))
+	o.sendAndSettle("c", o.request(cancel, "S"))
+	o.expectOnLedger("D", instruction.LinkFailed)
+}

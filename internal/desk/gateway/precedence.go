@@ -12,6 +12,7 @@ import (
 //  1. What could let a trade settle waits for every earlier message about that trade, and about any that could settle
 //     through it: its other side, those that it settles with, and those that settle after it.
 //  2. What stops a trade waits only for that trade's own earlier messages. It passes those that wait for another trade.
+//     But a cancellation waits for an earlier instruction without which its trade can't settle.
 //
 // A trade between the member's own accounts has two TxIds. Until it is known which two sides have matched, any two that
 // could are taken for one trade.
@@ -60,13 +61,18 @@ type precedence struct {
 	tied         map[side][]string
 	// Of the trades whose pairing is open, these have their instruction on its way, or a request other than a release.
 	entering, restricting sides
+	// groups joins the trades that settle together, and with has the one that each names. arriving have yet to enter.
+	groups   map[string][]string
+	with     map[string]string
+	arriving map[string]bool
 	// queued has the terms of the instructions in the queue, where they are known.
 	queued map[string]side
 }
 
 func newPrecedence(s *state) *precedence {
 	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{},
-		frees: map[string][]string{}, needs: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{}}
+		frees: map[string][]string{}, needs: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{},
+		groups: map[string][]string{}, with: map[string]string{}, arriving: map[string]bool{}}
 	for id, links := range s.linked {
 		p.link(id, links)
 	}
@@ -87,6 +93,9 @@ func (p *precedence) pairingOf(id string) pairing {
 }
 
 func (p *precedence) link(id string, links instruction.Links) {
+	if named := links.With; named != "" {
+		p.with[id], p.groups[id], p.groups[named] = named, append(p.groups[id], named), append(p.groups[named], id)
+	}
 	for _, tie := range [][2]string{{id, links.With}, {links.With, id}, {links.After, id}} {
 		from, to := tie[0], tie[1]
 		if from == "" || to == "" {
@@ -114,6 +123,9 @@ func (p *precedence) add(s subject, mayBePassed bool) {
 		return
 	}
 	p.changing[s.txID] = true
+	if e := p.state.Entries.rows[s.txID]; !isRequest(s.kind) && (e == nil || !e.answered()) {
+		p.arriving[s.txID] = true
+	}
 	if pair := p.pairingOf(s.txID); pair.isOpen && isRequest(s.kind) {
 		p.restricting[pair.side] = true
 	} else if pair.isOpen {
@@ -129,13 +141,33 @@ func (p *precedence) ownTradeHoldsUp(s subject) bool {
 // othersHoldUp reports whether s must wait for something under another TxId.
 func (p *precedence) othersHoldUp(s subject) bool {
 	if stops(s.kind) {
-		// An unmatched side can't settle while it waits for its other side, which would otherwise match some other trade.
-		pair := p.pairingOf(s.txID)
-		return s.kind == instruction.Cancel && pair.isOpen && !pair.isMatched && pair.side != (side{}) && p.entering.mayMatch(pair.side)
+		return s.kind == instruction.Cancel && p.awaitsPartner(s.txID)
 	}
 	// A trade that joins another is refused if that has settled. So it also waits for all that could bring that about.
 	joins := !isRequest(s.kind) && p.state.linked[s.txID].With != ""
 	return p.meetsEarlier(s, p.frees) || joins && p.meetsEarlier(s, p.needs)
+}
+
+// awaitsPartner reports whether a trade's group lacks a side, or a trade that it names, whose instruction is on its way. The
+// group can't settle before that comes. Were it cancelled first, the newcomer could match another side, or settle alone.
+func (p *precedence) awaitsPartner(trade string) bool {
+	seen := map[string]bool{"": true}
+	for next := []string{trade}; len(next) > 0; next = next[1:] {
+		id := next[0]
+		if seen[id] || p.arriving[id] {
+			continue
+		}
+		seen[id] = true
+		pair := p.pairingOf(id)
+		lacksSide := pair.isOpen && !pair.isMatched && pair.side != (side{})
+		if named := p.with[id]; named != "" && p.arriving[named] || lacksSide && p.entering.mayMatch(pair.side) {
+			return true
+		}
+		if next = append(append(next, pair.with), p.groups[id]...); lacksSide {
+			next = append(next, p.tied[pair.side.other()]...)
+		}
+	}
+	return false
 }
 
 // meetsEarlier follows links and pairings from s, and reports whether they lead to something that it must wait for.

@@ -12,13 +12,16 @@ import (
 type queued struct {
 	name   string
 	number uint64
-	// seen means that the file has been glanced at, which has set about and isInstruction.
+	// seen means that the file has been glanced at, which has set the next three.
 	seen bool
 	// about has the subject of an instruction, or that of each request.
-	about         []subject
-	isInstruction bool
+	about                          []subject
+	isInstruction, forbidsRequests bool
 	// parsed is set if the message has been read ahead.
 	parsed *arrival
+	// strangers are the parties in it that are known to be no members. Were they asked about at each try, a message
+	// that needs several slow answers might never have them all at once.
+	strangers []iso20022.Party
 	// hindrance is why the last try could not take it all. After a failure of the network, the next is not before the turn retryAt.
 	hindrance error
 	retryAt   int
@@ -97,6 +100,7 @@ func (g *Gateway) parse(q *queued) *arrival {
 	}
 	if !q.seen {
 		q.seen, q.about, q.isInstruction = true, a.subjects(), a.Kind.IsInstruction()
+		q.forbidsRequests = q.isInstruction && a.ForbidsRequests()
 	}
 	return a
 }

@@ -141,3 +141,28 @@ func TestAGatewayReportsNothingOfHistoryThatWasGivenUp(t *testing.T) {
 		o.root, o.replayFrom = "afresh", o.network.file.Calendar().DateAt(o.now.UnixMilli())
 	}
 }
+
+func TestAJournalThatIsSetBackInPlaceIsRefused(t *testing.T) {
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	backup := must.Get(os.ReadFile(o.root + "/state/journal"))
+	o.offerAndSettle(o.gift("G", 1))
+	must.Do(o.gateway.Close())
+	must.Do(os.RemoveAll(o.root + "/receipts"))
+	must.Do(os.WriteFile(o.root+"/state/journal", backup, 0o600))
+	if err := o.start(); err == nil || !strings.Contains(err.Error(), "set back") {
+		t.Fatalf("it started with %v", err)
+	}
+}
+
+func TestAReplayKnowsThatBothSidesOfAnOlderTradeWereCancelledAsAsked(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("true")
+	o.instructOwnSides([]string{"D", "R"}, deliver, receive)
+	o.now = midnight
+	o.settle()
+	o.now = midnight.Add(24 * time.Hour)
+	o.sendAndSettle("c", o.request(cancel, "D", "APMT", "FREE"))
+	o.replayToday()
+	o.settle()
+	o.expect("sese.024 CANI\nsese.024 CANI")
+}

@@ -21,9 +21,9 @@ func (m *Message) TransactionID() string {
 }
 
 // GlanceAtTxID returns the TxId of what starts as a sese.023, and reads no further. For any other file it returns "", as
-// it does for one that may be linked to other TxIds.
+// it does for one that may bear on other TxIds.
 func GlanceAtTxID(data []byte) (id string) {
-	if bytes.Contains(data, []byte("Lnkgs")) {
+	if bytes.Contains(data, []byte("Lnkgs")) || bytes.Contains(data, []byte("ModCxlAllwd")) {
 		return ""
 	}
 	_, _ = parseUntil(data, func(parent, ended *element) bool {
@@ -42,6 +42,8 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 	r.in.Ref = m.TransactionID()
 	if r.in.Ref == "" {
 		r.fail("REFE", "%s must have 1 to %d characters.", pick(m.Kind == WithdrawalRequest, "EndToEndId", "TxId"), instruction.MaxRefLength)
+	} else if r.in.Ref == noReference && m.Kind != WithdrawalRequest {
+		r.fail("REFE", "The TxId can't be NONREF, since no request could name the trade.")
 	}
 	switch m.Kind {
 	case PledgeInstruction:

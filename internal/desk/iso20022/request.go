@@ -58,6 +58,9 @@ func (m *Message) requestDetails() []*element {
 	return []*element{nil}
 }
 
+// CountRequests returns how many replies a message needs if it is rejected whole.
+func (m *Message) CountRequests() int { return len(m.requestDetails()) }
+
 func targetOf(details *element) string {
 	return details.textAt("AcctOwnrTxId/SctiesSttlmTxId/TxId", "AcctOwnrTxId/SctiesFincgTxId/TxId", "AcctOwnrTxId/IntraPosMvmntId", "AcctOwnrTxId/OthrTxId/Id", "Ref/AcctOwnrTxId")
 }
