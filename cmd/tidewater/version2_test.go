@@ -43,7 +43,7 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 	clitest.Self.Succeed(t, devnet, "upgrade --version 3 --timeout 3m --key members/1.key")
 	waitFor(t, func() bool { return !isAdvised() }, func() string { return "the upgrade has not been made" })
 
-	for _, held := range []string{"~claim-ec375f20727a7f4f3a491284", "repo"} {
+	for _, held := range []string{"~claim-ec375f20727a7f4f3a491284 --target-sender 3", "repo"} {
 		m.expect("2", "release --target "+held, settledReceipt)
 	}
 	closed := m.expect("anna", "status repo --wait", settledReceipt)
