@@ -589,6 +589,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [561](bugs/bug-561-a-hold-waits-behind-a-repeat.md) | a hold waits behind a repeat | mended |
 | [562](bugs/bug-562-linked-pairs-are-slow.md) | linked pairs are slow | mended |
 | [566](bugs/bug-566-a-cancellation-frees-a-linked-trade.md) | a cancellation frees a linked trade | mended |
+| [575](bugs/bug-575-forged-block-was-replaced.md) | a trial's judge took a replaced block for the forged one | mended |
 
 | What no design can mend | |
 |---|---|

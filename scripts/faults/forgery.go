@@ -29,7 +29,7 @@ func forgeBeyondAThird(flags string) trial {
 }
 
 // An observer takes only final blocks, so its alarm also shows that the attack worked.
-var haltLine = regexp.MustCompile(`msg="ALARM.* reason="ratified block (\d+)\.`)
+var haltLine = regexp.MustCompile(`msg="ALARM.* reason="ratified block (\d+)\.\d+ \((\w+)\)`)
 
 // judgeForgery demands that every observer and honest relay has halted, and that none showed the forged block first.
 func (r *result) judgeForgery(in folders) {
@@ -42,12 +42,12 @@ func (r *result) judgeForgery(in folders) {
 	r.require(r.tricks["forged a transfer"], "no attacker forged a transfer")
 	forged := uint64(math.MaxUint64)
 	for observer := range forgeryObservers {
-		forged = min(forged, r.haltedAt(in, "observers", observer))
+		forged = min(forged, r.haltedAt(in, recorded, "observers", observer))
 	}
 	honest := workload.Without(recorded.Runs[0].Relays, played.Faults[0].Validators)
 	r.require(len(honest) > 0, "no relay is honest")
 	for _, relay := range honest {
-		forged = min(forged, r.haltedAt(in, "validators", relay))
+		forged = min(forged, r.haltedAt(in, recorded, "validators", relay))
 	}
 	r.require(slices.ContainsFunc(recorded.Answers, record.Answer.Proven), "no observer ever gave a receipt")
 	r.require(!slices.ContainsFunc(recorded.Answers, func(answer record.Answer) bool { return answer.Proven() && answer.Height >= forged }),
@@ -57,8 +57,8 @@ func (r *result) judgeForgery(in folders) {
 	}), "an honest relay reported the forged height %d or above as final", forged)
 }
 
-// haltedAt returns the height of the block that a node raised its alarm for.
-func (r *result) haltedAt(in folders, kind string, number int) uint64 {
+// haltedAt returns the height of the block that a node raised its alarm for, unless a rival of that block became final instead.
+func (r *result) haltedAt(in folders, recorded *record.Record, kind string, number int) uint64 {
 	log, _ := os.ReadFile(filepath.Join(in.data, kind, strconv.Itoa(number), "log"))
 	alarm := haltLine.FindSubmatch(log)
 	if alarm == nil {
@@ -66,5 +66,10 @@ func (r *result) haltedAt(in folders, kind string, number int) uint64 {
 		return math.MaxUint64
 	}
 	height, _ := strconv.ParseUint(string(alarm[1]), 10, 64)
+	if slices.ContainsFunc(recorded.Observations, func(seen record.Observation) bool {
+		return seen.Status == record.Final && seen.Height == height && seen.BlockHash.String() != string(alarm[2])
+	}) {
+		return math.MaxUint64
+	}
 	return height
 }
