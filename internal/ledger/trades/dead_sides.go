@@ -14,7 +14,7 @@ const mostCleared = 4096
 // liveMatchFor is matchFor once the dead sides in the way have ended. If mustWait, that is left to the clock.
 func (x *Run) liveMatchFor(in *instruction.Instruction, own *trade) (best *trade, mustWait bool) {
 	for best = x.matchFor(in, own); best != nil && !x.isLive(best); best = x.matchFor(in, own) {
-		// A side that is overdue by the block's time may yet match an instruction that awaits its turn.
+		// A clock that is behind may owe an overdue side an earlier ending.
 		if x.cleared == mostCleared || x.Overtaking && x.isOverdue(best) {
 			x.Overtaking = true
 			return nil, true
