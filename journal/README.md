@@ -590,6 +590,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [562](bugs/bug-562-linked-pairs-are-slow.md) | linked pairs are slow | mended |
 | [566](bugs/bug-566-a-cancellation-frees-a-linked-trade.md) | a cancellation frees a linked trade | mended |
 | [575](bugs/bug-575-forged-block-was-replaced.md) | a trial's judge took a replaced block for the forged one | mended |
+| [570](bugs/bug-570-release-passed-a-limit.md) | releasing a trade paid its claims past a user's limits | mended |
+| [571](bugs/bug-571-holder-blocked-coupons.md) | any holder could block coupons without a record date | mended |
+| [572](bugs/bug-572-in-order-overtook.md) | in a backlog, a file's lines lost their order | mended |
+| [573](bugs/bug-573-backlog-refused-payments.md) | a backlog had covered payments refused | mended |
 
 | What no design can mend | |
 |---|---|

@@ -25,6 +25,6 @@ No design keeps both the ending and the wait: which of the two payments gets the
 | A suspension or a revoked key | It must stop a thief's trades at once, even those in the backlog |
 | Quotas | Waiting takes room, and room is bounded |
 
-**Cost.** Protocol version 3. Those instructions wait for as long as the backlog lasts, and without room a transfer is `too many open instructions`. Each due or held trade has entries in two more tables, and a night's first transfer has them filled.
+**Cost.** Protocol version 3. Those instructions wait for as long as the backlog lasts. Each due or held trade has entries in two more tables, and a night's first transfer has them filled.
 
 **Test.** The ledger's script `contests`, and `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions`. The script `overtaking` now runs in protocol version 2, unchanged. `TestARedemptionInABacklogLeavesADueTradeItsBonds` is expected to fail.

@@ -33,7 +33,7 @@ var debtMutants = []mutant{
 	{"debts: a rest outlasts the cut-off", ledger + "/trades/retries.go",
 		`if t.cutOff != 0 && !x.OldRules {`, `if false {`, []string{ledger}},
 	{"debts: a transfer spends a due trade's cover", ledger + "/trades/contests.go",
-		`held-leg.quantity < taken`, `held < taken`, []string{ledger}},
+		`left := held - leg.quantity`, `left := held`, []string{ledger}},
 	{"debts: a request stops a trade that has settled", ledger + "/trades/turns.go",
 		`target.due <= x.Now && !x.OldRules`, `false`, []string{ledger}},
 	{"debts: an issuer alone sets a minimum late", ledger + "/state/terms.go",

@@ -124,8 +124,7 @@ def cut_offs(record: Record) -> list[Verdict]:
         for before, outcome in itertools.pairwise([{}, *outcomes]):
             time_ms, step = time_of(outcome), outcome.get("step", "")
             is_open = time_ms < calendar.cut_off(time_ms, name)
-            is_obstructed_debt = step == "failing" and ("leg" in outcome or outcome["kind"] == "CLAIM")
-            if step == "swept" or step.startswith("failing") and not is_obstructed_debt:
+            if step == "swept" or step.startswith("failing"):
                 verdict.expect(time_ms == calendar.cut_off(time_ms, name), outcome, "is not at a cut-off")
             if outcome["kind"] in WITH_CASH + FREE:
                 verdict.expect(is_open or not moves(outcome), outcome, "is after the cut-off")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -40,9 +41,33 @@ type Answer struct {
 	Err     error
 }
 
+func (a Answer) awaitsTurn() bool {
+	return a.Receipt != nil && a.Receipt.Outcome == instruction.AwaitingTurn
+}
+
+// pastTurn waits until a line that is sent in order has been carried out. In a backlog the next could otherwise overtake it.
+func (o Options) pastTurn(ctx context.Context, lookUp func(context.Context, instruction.Signer, string) (client.Status, error), lines []Line, answer Answer) Answer {
+	if !o.InOrder {
+		return answer
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Patience)
+	defer cancel()
+	for line := &lines[answer.Index]; answer.awaitsTurn(); {
+		select {
+		case <-ctx.Done():
+			return answer
+		case <-time.After(time.Second):
+		}
+		if status, err := lookUp(ctx, line.signers[0], line.Instruction.Ref); err == nil && status.Receipt != nil {
+			answer.Receipt = status.Receipt
+		}
+	}
+	return answer
+}
+
 // mustStopAt fails if lines are sent in order, and more would follow one whose fate is unknown. That one may yet settle.
 func (o Options) mustStopAt(lines []Line, answer Answer) error {
-	if !o.InOrder || !client.IsUndecided(answer.Err) || answer.Index == len(lines)-1 {
+	if !o.InOrder || !client.IsUndecided(answer.Err) && !answer.awaitsTurn() || answer.Index == len(lines)-1 {
 		return nil
 	}
 	return fmt.Errorf("nothing after line %d was sent, since it is not known what became of that line", lines[answer.Index].Number)
@@ -73,7 +98,7 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 		}
 		select {
 		case answer := <-answers:
-			if ctx.Err() != nil {
+			if answer = options.pastTurn(ctx, c.Status, lines, answer); ctx.Err() != nil {
 				return ctx.Err()
 			}
 			if err := cmp.Or(each(answer), options.mustStopAt(lines, answer)); err != nil {

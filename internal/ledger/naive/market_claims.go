@@ -42,7 +42,10 @@ func (n *Ledger) owingAtOnce(p *payout) (owing []*trade, areTooMany bool) {
 		return !n.oldRules && p.Kind == instruction.Coupon && p.Record == 0 && p.ISIN == t.transfer().ISIN && n.bearsClaim(t)
 	})
 	for _, t := range owing {
-		if n.missed[p.Sender()]++; n.missed[p.Sender()] > n.limits.Misses+n.limits.Work || len(n.claimsOf(t)) >= 4 {
+		owed := n.where(func(c *trade) bool {
+			return c.isClaim() && !c.inSpareRoom && c.terms().Sender() == t.transfer().From.Member
+		})
+		if n.missed[p.Sender()]++; n.missed[p.Sender()] > n.limits.Misses+n.limits.Work || len(owed) >= n.limits.Open && len(n.claimsOf(t)) >= 4 {
 			return nil, true
 		}
 	}

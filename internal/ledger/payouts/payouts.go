@@ -68,7 +68,7 @@ type Run struct {
 	// owned says that the register no longer shares its maps with the parent block's.
 	owned bool
 	// debited is for MayDebit, and is nil until that is called.
-	debited map[state.PositionKey]bool
+	debited map[state.PositionKey]uint64
 }
 
 // Begin starts a block. It also returns the block's own version of the register, which it goes on to change.
@@ -161,11 +161,11 @@ func (x *Run) NextClaims() int64 {
 	return x.payouts.NextRecord(x.Clock)
 }
 
-// MayDebit reports whether a payout is due, and has yet to take its cash from a position. It may count one that the block
+// MayDebit returns what the payouts that are due have yet to take from a position. It may count one that the block
 // has ended: if it asked the outlook, an issuer could have that made afresh for each transfer.
-func (x *Run) MayDebit(from state.PositionKey) bool {
+func (x *Run) MayDebit(from state.PositionKey) uint64 {
 	if x.debited == nil {
-		x.debited = map[state.PositionKey]bool{}
+		x.debited = map[state.PositionKey]uint64{}
 		for _, p := range x.payouts.byKey {
 			x.noteDebit(p)
 		}
@@ -175,7 +175,10 @@ func (x *Run) MayDebit(from state.PositionKey) bool {
 
 func (x *Run) noteDebit(p *payout) {
 	if p.step != instruction.Paying && p.due <= x.Time {
-		x.debited[state.PositionKey{Party: p.payer, Asset: state.AssetCode(p.terms.Currency)}] = true
+		from := state.PositionKey{Party: p.payer, Asset: state.AssetCode(p.terms.Currency)}
+		if total, fits := p.terms.Entitlement(p.supply.Low); fits {
+			x.debited[from] = min(x.debited[from]+total, state.MaxPosition)
+		}
 	}
 }
 

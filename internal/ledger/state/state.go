@@ -79,8 +79,8 @@ func (s *Store) Recycle(undo *UndoLog) {
 // A BondWatcher follows who holds the bonds, and may keep one from moving.
 type bondWatcher interface {
 	IsFrozen(bond uint32) bool
-	// MayDebit reports whether a payout in the backlog may take its cash from a position.
-	MayDebit(from PositionKey) bool
+	// MayDebit returns how much the payouts in the backlog may take from a position.
+	MayDebit(from PositionKey) uint64
 	PositionChanged(at Place, before, after uint64)
 	SupplyChanged(asset uint32, before, after Supply)
 }

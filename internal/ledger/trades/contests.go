@@ -98,12 +98,35 @@ func (x *Run) contests(t *trade) (contested bool) {
 		if held < leg.quantity {
 			return t.immediate && (contested || isCredited) // Any other short trade is left to the clock as it is.
 		}
-		contested = contested || held-leg.quantity < taken || x.BondWatcher.MayDebit(leg.from)
+		if held-leg.quantity < taken && !isCredited && taken < state.MaxPosition {
+			taken -= x.outOfReach(leg.from, held)
+		}
+		left := held - leg.quantity
+		contested = contested || left < taken || left-taken < x.BondWatcher.MayDebit(leg.from)
 	}
 	return contested
 }
 
-// entryContests is contests for the trade of a new instruction, and the side that it matches, which may be nil.
+// outOfReach sums up the first few trades in a position's queue that what it holds can't cover. If nothing may credit the
+// position, those take nothing from it.
+func (x *Run) outOfReach(key state.PositionKey, held uint64) (sum uint64) {
+	const mostSeen = 32
+	next, found := x.queues.seekShort(queueHead(key))
+	for seen := 0; found && seen < mostSeen; seen++ {
+		t := x.register.trade(next.number())
+		mayGetCheaper := t.partial && t.lacking == instruction.AwaitingCash
+		for leg := range t.moving {
+			if leg.from == key && t.need > held && !mayGetCheaper && !x.isEntangled(t) {
+				sum += leg.quantity
+			}
+		}
+		next, found = x.queues.seekShort(next.successor())
+	}
+	return sum
+}
+
+// entryContests is contests for the trade of a new instruction, and the side that it matches, which may be nil. One that
+// has no room to await its turn goes ahead, since a backlog must not have a covered transfer refused.
 func (x *Run) entryContests(own, other *trade) bool {
 	if x.OldRules || own.due > x.Now || own.kind.OneSided() && (other == nil || other.held != 0) {
 		return false
@@ -113,7 +136,9 @@ func (x *Run) entryContests(own, other *trade) bool {
 		t = joined(own, other)
 	}
 	x.setCashAccounts(&t)
-	return x.contests(&t)
+	waiting := *own
+	waiting.step = instruction.AwaitingTurn
+	return x.contests(&t) && x.findRoom(&waiting)
 }
 
 // contestingTransfer returns the trade of a plain transfer or an AskWithdrawal that must await its turn, and otherwise nil.

@@ -12,8 +12,7 @@ import (
 // A market claim passes a coupon on from a seller that has failed over the record date to its buyer. It is an ordinary
 // payment that both sides have agreed to, linked to come after the coupon. The review at the record time raises it.
 
-// maxClaims is how many open claims a trade remembers. With so many, its bond's coupons need a record date, which comes only
-// once a day. Otherwise an issuer could multiply the open trades in every block, by paying tiny coupons.
+// maxClaims is how many open claims a trade remembers.
 const maxClaims = 4
 
 // atPar returns the face amount that a claim comes to, rounded up.

@@ -43,7 +43,7 @@ func (x *Run) PlanClaims(coupon *instruction.Instruction) (raise func()) {
 			continue
 		}
 		share := x.register.ownShare(issuer)
-		if share.misses++; share.misses > x.Limits.Misses+x.Limits.Work || len(x.openClaimsOf(t)) >= maxClaims {
+		if share.misses++; share.misses > x.Limits.Misses+x.Limits.Work || x.hasTooManyClaims(t) {
 			return nil
 		}
 		if !x.isOverdue(t) {
@@ -58,6 +58,11 @@ func (x *Run) PlanClaims(coupon *instruction.Instruction) (raise func()) {
 			x.replace(old, t)
 		}
 	}
+}
+
+// hasTooManyClaims keeps an issuer from multiplying the open trades in every block, by paying tiny coupons.
+func (x *Run) hasTooManyClaims(t *trade) bool {
+	return x.register.shareOf(t.seller.Member).claims >= x.Limits.Open && len(x.openClaimsOf(t)) >= maxClaims
 }
 
 func (x *Run) recordedNow(coupon *instruction.Instruction) *instruction.Instruction {
