@@ -12,4 +12,4 @@
 
 **Cost.** Restoring an operator's key makes an epoch.
 
-**Test.** `TestAListNeverComesIntoForceThatNeedsARevokedKey`, `TestARestoredKeyCountsAsLostUntilItIsInTheTable`, `TestOperatorsWhoseKeysAreRestoredCanStillAmend`, and `TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect`, whose flag `-series` gives the number of seeds. `TestRestorationsAloneKeepTheOperatorsAbleToAmend` is expected to fail.
+**Test.** `TestAListNeverComesIntoForceThatNeedsARevokedKey`, `TestARestoredKeyCountsAsLostUntilItIsInTheTable`, `TestOperatorsWhoseKeysAreRestoredCanStillAmend`, and `TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect`, whose flag `-series` gives the number of seeds. It passed with 10,000, and failed in 2 of 60 before the rules on restored keys. It assumes that no key is lost which the table can't do without. `TestRestorationsAloneKeepTheOperatorsAbleToAmend` is expected to fail.
