@@ -420,6 +420,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [292](bugs/bug-292-closing-leg-in-a-statement.md) | a statement gave a closing leg the opening leg's direction and date | mended |
 | [293](bugs/bug-293-old-key-changed-the-bucket.md) | a node with a bucket's old key removed and replaced what was under the new one | mended |
 | [294](bugs/bug-294-predecessor-kept-the-lock.md) | a restarted ledger node found its directory locked | mended |
+| [298](bugs/bug-298-late-in-a-one-way-cut.md) | a few transfers are late as a one-way cut begins | **open** |
+| [299](bugs/bug-299-censored-until-it-expired.md) | under censorship, a trade's first receipt can be late | **open** |
+| [300](bugs/bug-300-late-in-the-deep-books-audit.md) | the audit found late receipts in a deep book | **open** |
 | [401](bugs/bug-401-search-dropped-a-live-side.md) | in a backlog, a restarted node matched what its peers did not | mended |
 | [402](bugs/bug-402-debts-wrapped.md) | one member's debts crashed every ledger node | mended |
 | [403](bugs/bug-403-cancelled-links-piled-up.md) | links and cancellations stopped the network | mended |

@@ -1,0 +1,12 @@
+# Bug 299: under censorship, a trade's first receipt can be late
+
+**Known issue.** The answer is true, but the trade can have expired by then.
+
+**Found by.** The outside checker's `siege-3000`, on ten cores.
+
+**How it showed.** At `3f2a022d`, with 30 validators, one wait of 759,814 took 10.02 s. That payment was sent while 30% censored, was to give up after 5.8 s, and ended as `expired`.
+At `dae06831`, with 18 validators, 43 such waits were late, and the worst took 12.66 s. The bench misses most of these, since it times such a row from its give-up time.
+
+**Cause.** Not traced. Validators took five of the ten cores on average, so bug 77 is not a sure explanation.
+
+**Test.** None fails each time. `scripts/promises/play.py siege-3000 DIR --seed 41608` plays it.
