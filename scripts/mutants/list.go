@@ -961,4 +961,16 @@ var mutants = []mutant{
 		` && terms == row.Terms`, ` && (terms == row.Terms || true)`, []string{audit}},
 	{"the audit misses a ref that was used twice", audit + "/instructions.go",
 		`t.fails(other != nil)`, `t.fails(false)`, []string{audit}},
+
+	// Ledger nodes that may be out of touch.
+	{"out of touch: a silent validator's last word stands", node + "/status.go",
+		`time.Since(*heardAt) > standingLife`, `time.Since(*heardAt) > 1000*standingLife`, []string{node}},
+	{"out of touch: an observer ignores its relay's height", observer + "/standing.go",
+		`Final: max(final.Height, o.target)`, `Final: final.Height`, []string{observer}},
+	{"out of touch: a search that was cut short shows a lie", observer + "/fork.go",
+		`if errors.Is(ctx.Err(), context.DeadlineExceeded) {`, `if false {`, []string{observer}},
+	{"out of touch: a stuck ledger node stays active", engine + "/twins.go",
+		`if hadItsTurn || `, `if `, []string{engine}},
+	{"out of touch: a version starts without a ledger node", engine + "/twins.go",
+		`genesis.OldestVersion) < version`, `genesis.OldestVersion)+1 < version`, []string{engine}},
 }
