@@ -14,3 +14,12 @@ These were weighed, and not built:
 | A hold passes a release, which is sent later | The release would lift it. So it is denied, which is true only if it never left: the journal records that. |
 
 Trades that only compete, for the same bonds or for the same counterparty's side, are not ordered.
+
+## Random sequences
+
+`property_test.go` sends messages about linked, own-account, pledged and claimed trades, with backlogs, stuck instructions, restarts and replays. Nothing may settle that doesn't when each is carried out before the next. Its flag `-sequences` says how many.
+
+At `13152dee`, 17 of 600 failed. It found two gaps in the new rules as well:
+
+- A trade that was `WITH` another joined it, though in order that would already have settled. It now also waits for what the other comes after.
+- A cancellation passed the instruction that its trade named, which then settled alone: [bug 566](bugs/bug-566-a-cancellation-frees-a-linked-trade.md).

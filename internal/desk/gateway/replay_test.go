@@ -31,13 +31,13 @@ func (o *office) migrate() {
 
 func TestAReplayKnowsTheLinksOfOlderTrades(t *testing.T) {
 	o := inMemory(t)
-	o.sendAndSettle("a", messagetest.Change(t, o.delivery("A"), onHold...))
 	o.sendAndSettle("b", messagetest.Change(t, o.delivery("B"), linked("WITH", "A")...))
 	o.now = midnight
 	o.settle()
 	o.now = midnight.Add(24 * time.Hour)
 	o.replayToday()
-	o.sendAndSettle("c", o.requests("1", "B", toHurry, "B", toHold, "A", toRelease))
+	o.send("c", o.requests("1", "B", toHurry, "B", toHold))
+	o.sendAndSettle("d", o.delivery("A"))
 	o.expectOnLedger("B", instruction.OnHold)
 }
 

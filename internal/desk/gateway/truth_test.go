@@ -146,6 +146,8 @@ func TestTheRejectionOfARequestThatRepeatsAnElementMeetsItsSchema(t *testing.T) 
 	o.send("a", o.request(hold, "S", "<Ind>true</Ind>", "$0$0"))
 	o.sendAndSettle("b", o.request(cancel, "S", "<Pmt>APMT</Pmt>", "$0$0"))
 	o.expect("sese.031.a OTHR\nsese.027.b OTHR")
+	o.expectIn(1, "<HldInd><Ind>true</Ind></HldInd>")
+	o.expectIn(2, "</SctiesMvmntTp><Pmt>APMT</Pmt></")
 	o.validate()
 }
 
