@@ -4,7 +4,7 @@
 
 **The cause.** The index is in the chain's order, and waited for ever at the first missing block.
 
-**The fix.** Once a repair has failed, the index passes over what is missing, and notes on disk where. It shows no ref to be unused beyond that. When some of those blocks come, it goes back. A first fix waited for the end of the pass of repairs, which took longer than the refs stayed in memory.
+**The fix.** Once a repair has failed, or no relay claims the oldest missing block, the index passes over what is missing, and notes on disk where. It shows no ref to be unused beyond that. When some of those blocks come, it goes back. A first fix waited for the end of the pass of repairs, which took longer than the refs stayed in memory.
 
 **The cost.** Going back indexes every later block again.
 

@@ -101,3 +101,18 @@ func TestABlockThatNobodyHasKeepsNoLaterRefOutOfTheIndex(t *testing.T) {
 		t.Error("it doesn't go back for the blocks that have come")
 	}
 }
+
+func TestTheIndexDoesNotWaitForBlocksThatNoRelayClaims(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	keeper, returning := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	c.follow(70, keeper)
+	must.Succeed(t, c.catchUp(returning))
+	keeper.stop()
+	returning.restart()
+	c.run(stuckAfter) // No repair has failed yet.
+	if c.follow(78, returning); len(returning.Store.Gaps()) == 0 || returning.Store.ArchivedRefs().Len() == 0 {
+		t.Errorf("with the gaps %v, its index is empty", returning.Store.Gaps())
+	}
+}

@@ -144,8 +144,9 @@ func (r *repairs) look(now time.Time) {
 		}
 		r.dropOffloaded()
 		isDue := idle && !now.Before(r.passAt)
-		// The index hears of the first failure at once, but of progress only after a pass, since it must go back each time.
-		if r.failed && (isDue || !r.hasLosses) || len(gaps) == 0 {
+		isUnclaimed := isDue && len(gaps) > 0 && !r.fetcher.claim(holdsBlock(gaps[0].First)) && !r.Replica.IsComingFromBucket(gaps[0])
+		// The index hears of the first loss at once, but of progress only after a pass, since it must go back each time.
+		if r.failed && isDue || (r.failed || isUnclaimed) && !r.hasLosses || len(gaps) == 0 {
 			r.hasLosses = len(gaps) > 0
 			r.Replica.IndexAround(gaps)
 		}
