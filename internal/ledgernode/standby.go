@@ -37,4 +37,8 @@ func (n *Node) takeOver() {
 	n.config.Log.Info("taking over from the other ledger node", "final", n.final.Height)
 	n.currency = currency{standing: n.standing, meshed: true}
 	n.startFollowing()
+	for _, relay := range n.roster.Relays {
+		n.unlinked[relay] = relay != n.self
+	}
+	n.reportProgress() // It is isolated until its calls get through.
 }
