@@ -8,7 +8,7 @@
 
 **Fix.** A ledger node that is isolated, or can't execute the next ratified block, gives way to its twin after 3 s. Each further turn is twice as long, up to 96 s, so slow work still ends. A remote ledger node reports isolation when a link changes, and not only with a block.
 
-**What failed.** At first a standby's turns grew too. An independent model-run test cut all ledger nodes apart, so that every validator switched in step. If the cut healed in the standbys' turn, transfers waited up to 41 s. An isolated standby now always gives way after 3 s. In one such run the chain stayed stalled on the first machines too, which is not explained.
+**What failed.** At first a standby's turns grew too. An independent model-run test cut all ledger nodes apart, so that every validator switched in step. If the cut healed in the standbys' turn, transfers waited up to 41 s. An isolated standby now always gives way after 3 s. A second test still saw waits of 38 s, since calls that hang had not counted as failed. So a standby now counts as isolated from when it takes over until it has links, and that case's longest wait was 2 s in one run. In one such run the chain stayed stalled on the first machines too, which is not explained.
 
 **Not chosen.** Going back to the first machine whenever it is ready would cost a takeover in good times. Publishing two addresses would change the table's format.
 
