@@ -24,4 +24,4 @@ At `13152dee`, 17 of 600 failed. It found two gaps in the new rules as well:
 - A trade that was `WITH` another joined it, though in order that would already have settled. It now also waits for what the other comes after.
 - A cancellation passed the instruction that its trade named, which then settled alone: [bug 566](bugs/bug-566-a-cancellation-frees-a-linked-trade.md).
 
-Six of 10,000 still fail, by the open bugs 576 and 577.
+Of 10,000, three more showed bug 576, and three the open bug 577.

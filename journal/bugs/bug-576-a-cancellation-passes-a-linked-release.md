@@ -4,8 +4,8 @@ The gateway's test of random sequences found it, in 3 of 10,000. NEW is `WITH` t
 
 **Cause.** A cancellation passes what is about another trade, though it can hold that trade.
 
-**Fix.** None yet. It should withdraw its group's unsent releases, as a hold does its own trade's, and wait for those that have left.
+**Fix.** It withdraws its group's unsent releases, as a hold does its own trade's, and waits for those that have left.
 
-**Cost.** None.
+**Cost.** Such a cancellation can wait a block.
 
 **Test.** `TestAnEarlierReleaseDoesNotLiftTheHoldThatALinkedTradesCancellationBrings`, and the sequences 3650, 3696 and 6943.

@@ -8,9 +8,6 @@ import (
 )
 
 func TestAnEarlierReleaseDoesNotLiftTheHoldThatALinkedTradesCancellationBrings(t *testing.T) {
-	if openbug.Fails(t, 576, "is not 'on hold'") {
-		return
-	}
 	o := inMemory(t)
 	o.offer(o.purchase("P", 500))
 	o.sendAndSettle("a", o.sale("OLD", onHold...))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -54,7 +55,8 @@ type precedence struct {
 	// busy are the trades that have anything on its way, and changing those that have more than releases.
 	busy, changing map[string]bool
 	// ahead are those that have something on its way which a hold or a cancellation may not pass.
-	ahead map[string]bool
+	// releasing are those for which that is a release.
+	ahead, releasing map[string]bool
 	// frees gives the trades that links may let settle when one does, and tied has the linked ones whose pairing is open.
 	// needs is the reverse of frees.
 	frees, needs map[string][]string
@@ -70,7 +72,7 @@ type precedence struct {
 }
 
 func newPrecedence(s *state) *precedence {
-	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{},
+	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{}, releasing: map[string]bool{},
 		frees: map[string][]string{}, needs: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{},
 		groups: map[string][]string{}, with: map[string]string{}, arriving: map[string]bool{}}
 	for id, links := range s.linked {
@@ -120,6 +122,7 @@ func (p *precedence) add(s subject, mayBePassed bool) {
 		p.ahead[s.txID] = true
 	}
 	if s.kind == instruction.Release {
+		p.releasing[s.txID] = p.releasing[s.txID] || !mayBePassed
 		return
 	}
 	p.changing[s.txID] = true
@@ -150,24 +153,43 @@ func (p *precedence) othersHoldUp(s subject) bool {
 
 // awaitsPartner reports whether a trade's group lacks a side, or a trade that it names, whose instruction is on its way. The
 // group can't settle before that comes. Were it cancelled first, the newcomer could match another side, or settle alone.
+//
+// A cancellation may also put the group's other trades on hold, so it waits for their releases, unless it can withdraw those.
 func (p *precedence) awaitsPartner(trade string) bool {
+	return slices.ContainsFunc(p.groupOf(trade), func(id string) bool {
+		pair, named := p.pairingOf(id), p.with[id]
+		return named != "" && p.arriving[named] || pair.lacksSide() && p.entering.mayMatch(pair.side) || p.groups[id] != nil && p.releasing[id]
+	})
+}
+
+func (pair pairing) lacksSide() bool { return pair.isOpen && !pair.isMatched && pair.side != (side{}) }
+
+// groupOf returns the trades on the ledger that may settle together with one, and that itself.
+func (p *precedence) groupOf(trade string) (group []string) {
 	seen := map[string]bool{"": true}
 	for next := []string{trade}; len(next) > 0; next = next[1:] {
 		id := next[0]
 		if seen[id] || p.arriving[id] {
 			continue
 		}
-		seen[id] = true
+		seen[id], group = true, append(group, id)
 		pair := p.pairingOf(id)
-		lacksSide := pair.isOpen && !pair.isMatched && pair.side != (side{})
-		if named := p.with[id]; named != "" && p.arriving[named] || lacksSide && p.entering.mayMatch(pair.side) {
-			return true
-		}
-		if next = append(append(next, pair.with), p.groups[id]...); lacksSide {
+		if next = append(append(next, pair.with), p.groups[id]...); pair.lacksSide() {
 			next = append(next, p.tied[pair.side.other()]...)
 		}
 	}
-	return false
+	return group
+}
+
+// heldBy returns the trades that s may put on hold.
+func (p *precedence) heldBy(s subject) []string {
+	switch s.kind {
+	case instruction.Hold:
+		return []string{s.txID}
+	case instruction.Cancel:
+		return slices.DeleteFunc(p.groupOf(s.txID), func(id string) bool { return id == s.txID || p.groups[id] == nil })
+	}
+	return nil
 }
 
 // meetsEarlier follows links and pairings from s, and reports whether they lead to something that it must wait for.

@@ -78,9 +78,9 @@ func (g *Gateway) chooseWhatToSend() (due []*entry) {
 				stalled[about.txID] = append(stalled[about.txID], e)
 			}
 		default:
-			if about.kind == instruction.Hold {
-				g.overrule(stalled[about.txID])
-				delete(stalled, about.txID)
+			for _, id := range earlier.heldBy(about) {
+				g.overrule(stalled[id])
+				delete(stalled, id)
 			}
 			due, e.Unsent = append(due, e), false
 			g.Entries.set(g.nameOf(e.instruction().Ref), e)

@@ -50,7 +50,7 @@ func (m *Message) Answer(request int, outcome instruction.Outcome, target Standi
 
 // Overruled returns the reply to a release that was never sent, since a later hold had to pass it.
 func (m *Message) Overruled(request int) Reply {
-	return m.adviseRequest(request, reasons("Dnd", Fault{"OTHR", "A later hold has withdrawn the release, which was waiting for an earlier message about another TxId."}))
+	return m.adviseRequest(request, reasons("Dnd", Fault{"OTHR", "A later hold, or the cancellation of a linked trade, has withdrawn the release, which was waiting for an earlier message about another TxId."}))
 }
 
 // RepeatsRequest is the fault of a request that has been acted on before.
