@@ -11,3 +11,5 @@
 **Cost.** Protocol version 3. A desk whose clock is slow must wait that long after an opening to hold the closing leg. A request without a signing time, or one that is signed after that block, still means whichever leg is open. To name the leg would have changed every client.
 
 **Test.** The ledger's script `bug-548`.
+
+The naive ledger lacked this rule at first, which seed 7 of `TestLinksReposAndPledgesAmongTheFaultsBreakNoPromise` showed.

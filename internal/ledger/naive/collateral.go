@@ -32,6 +32,7 @@ func (t *trade) cashOfLeg() cashAccounts {
 func (n *Ledger) beginClosing(t *trade) {
 	t.park()
 	t.since = n.now
+	t.openedIn = n.blockTime
 	t.links, t.progress, t.step = links{}, instruction.Progress{Closing: true}, instruction.AwaitingDate
 	t.due = n.onBusinessDay(t.terms().Schedule.Repo.Due)
 	t.day = n.file.Calendar().DateAt(t.due)

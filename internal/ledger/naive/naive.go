@@ -18,7 +18,8 @@ import (
 type Ledger struct {
 	Members map[uint64]Member
 	// Leaves are those of the block that led to this state.
-	Leaves []Leaf
+	Leaves    []Leaf
+	blockTime int64
 
 	roles      genesis.Roles
 	limits     Limits
@@ -105,7 +106,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.owners, n.bonds, n.made = maps.Clone(n.owners), maps.Clone(n.bonds), maps.Clone(n.made)
 	n.extraRoom, n.pastKeys, n.sharedCash = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), copyOf(n.sharedCash)
 	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
-	n.oldRules = n.Amendments.Epoch.Version == genesis.OldestVersion
+	n.blockTime, n.oldRules = now, n.Amendments.Epoch.Version == genesis.OldestVersion
 	n.copyPayouts()
 	n.lastCalls(parentTime)
 	n.followHeader(now)

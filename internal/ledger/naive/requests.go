@@ -12,6 +12,10 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	sender, ref := in.TargetName()
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
 	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
+	stops, signed := in.Kind == instruction.Cancel || in.Kind == instruction.Hold, in.SignedAt()
+	if i >= 0 && stops && signed > instruction.SentLater && signed < n.trades[i].openedIn && !n.oldRules {
+		i = -1 // It was meant for the opening leg.
+	}
 	switch {
 	case in.Kind == instruction.Cancel && n.mayTurnDown(in):
 		n.cancelWaiters(isTarget)

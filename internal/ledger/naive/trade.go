@@ -10,6 +10,8 @@ import (
 // A trade is one open instruction, or two that have been matched.
 type trade struct {
 	number int
+	// openedIn is the time of the block in which a repo opened.
+	openedIn int64
 	// sides has the deliverer's first.
 	sides []instruction.Instruction
 	// request is a CANCEL that waits for the other side's.
