@@ -488,7 +488,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [463](bugs/bug-463-replies-say-what-is-not-so.md) | replies say what is not so | mended |
 | [464](bugs/bug-464-a-denied-release-blocks-the-true-one.md) | a denied release blocks the true one | mended |
 | [465](bugs/bug-465-an-absent-hsm-stops-the-gateway.md) | an absent HSM stops the gateway | mended |
-| [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | mended |
+| [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | **open** |
 | [467](bugs/bug-467-statements-lack-a-proof-or-are-late.md) | statements lack a proof or are late | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
 | [484](bugs/bug-484-false-in-a-file-was-dropped.md) | a CSV file's `false` was dropped | mended |
@@ -504,10 +504,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [494](bugs/bug-494-wrong-firm-blamed.md) | statements blamed the wrong firm | mended |
 | [495](bugs/bug-495-console-showed-the-wrong-leg.md) | the console showed the wrong leg, and old answers | mended |
 | [496](bugs/bug-496-receipts-doubled.md) | `submit --receipts` doubled every receipt | mended |
-| [497](bugs/bug-497-exit-statuses-misled.md) | exit statuses misled | mended |
+| [497](bugs/bug-497-exit-statuses-misled.md) | exit statuses misled | **open** |
 | [498](bugs/bug-498-client-gave-up-on-sound-relays.md) | a Go client gave up on sound relays for good | mended |
 | [499](bugs/bug-499-typescript-disagreed.md) | TypeScript gave the old cut-off, and an odd `APPROVE` stopped a feed | mended |
-| [500](bugs/bug-500-repeats-failed.md) | the same command, run again, failed | mended |
+| [500](bugs/bug-500-repeats-failed.md) | the same command, run again, failed | **open** |
 | [502](bugs/bug-502-feed-ended-with-its-token.md) | a feed ended with its token, and one slip got a whole envelope rejected | mended |
 | [503](bugs/bug-503-account-names-as-formulas.md) | account names were written as formulas | mended |
 | [504](bugs/bug-504-ordinary-input-refused.md) | a profile broke `status`, and ordinary files were refused | mended |
@@ -603,6 +603,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [579](bugs/bug-579-early-release-pays-a-claim.md) | a limited user's early release of a sale makes its claim pay | **open** |
 | [580](bugs/bug-580-stall-lapses-a-covered-circle.md) | a stall lapses a coupon or a circle that was covered in time | **open** |
 | [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | **open** |
+| [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
+| [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | **open** |
 
 | What no design can mend | |
 |---|---|

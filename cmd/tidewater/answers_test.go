@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const bonds = " --isin " + apitest.Bond + " --quantity "
@@ -56,8 +57,6 @@ func TestSubmitSaysWhatHasMoved(t *testing.T) {
 	expect("submit sale.csv --key 1.key --json", `"settled_quantity": "1000"`, "settled only in part")
 	expect("status B --key 1.key --wait", "outcome cancelled", "a part has settled")
 
-	clitest.WriteText(t, ".", "void.csv", "ref,kind\nV,VOID\n")
-	expect("submit void.csv --key 1.key", "1 settled", "")
 }
 
 func TestARateIsNeverShownAsASum(t *testing.T) {
@@ -92,4 +91,13 @@ func TestAProfilesKeyDoesNotHideTheNetworksStatus(t *testing.T) {
 	clitest.WriteText(t, ".", "profile.toml", "key = '1.key'\n")
 	expect("status --profile profile.toml", "condition healthy", "")
 	expect("status A --profile profile.toml", "status unknown", "")
+}
+
+func TestAVoidLineThatWorksCountsAsSettled(t *testing.T) {
+	if openbug.Fails(t, 497, "1 refused") {
+		return
+	}
+	_, expect := openDesk(t)
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nV,VOID\n")
+	expect("submit void.csv --key 1.key", "1 settled", "")
 }

@@ -84,11 +84,11 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 }
 
 // concludeRepeat is for a request that has found its target gone. Each run makes up another ref, so an earlier one may have
-// done the work. It succeeds, with the target's receipt, if that has the ending that was wanted.
+// done the work. It succeeds, with the target's receipt, if that is a trade or a payout with the ending that was wanted.
 func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *receipt.Receipt, signer instruction.Signer, wanted instruction.Outcome) error {
 	sender, ref := r.Instruction.TargetName()
 	target, err := d.newestReceipt(command, signer, sender, ref)
-	if err != nil || target.Outcome != wanted {
+	if err != nil || target.Outcome != wanted || !target.Instruction.Kind.IsTrade() && !target.Instruction.Kind.IsPayout() {
 		return errors.Join(d.conclude(command, c, r), err)
 	}
 	command.PrintErrf("%s was %v already. This is its receipt.\n", printable(ref), wanted)

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged(t *testing.T) {
@@ -31,10 +32,10 @@ func TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged(t *testing.T) {
 		expect("cancel --key 1.key --target C", "cancelled", "")
 		expect("release --key 1.key --target R", "status final", "")
 		expect("ask-withdrawal --key 1.key --ref W --from 1/0 --currency USD --amount 2.00", "outcome settled", "")
-		expect(sale+"T+2", fmt.Sprint("due ", traded+2), "")
-		expect("submit sale.csv --key 1.key", "1 open", "")
 	}
 	runAll()
+	expect(sale+"T+2", fmt.Sprint("due ", traded+2), "")
+	expect("submit sale.csv --key 1.key", "1 open", "")
 	expect(fmt.Sprint("add-holiday --ref H --date ", traded+1, operators), "settled", "")
 	expect("appoint --ref I --member 3 --role cash-agent"+operators, "settled", "")
 	expect("assign --ref J --member 3 --asset USD"+operators, "settled", "")
@@ -98,4 +99,34 @@ func TestAKeysReplacementNeedsNoLaterBlockAndIsFoundAgainAfterAChangeOfTheTable(
 	if printed, err := runLine(t.Context(), replace); err != nil || !strings.Contains(printed, "settled") {
 		t.Errorf("run again, it gives %v: %s", err, printed)
 	}
+}
+
+func TestTPlus2IsARepeatThoughAHolidayHasBeenAdded(t *testing.T) {
+	if openbug.Fails(t, 500, "ref already used") {
+		return
+	}
+	chain, expect := openDesk(t)
+	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	sale := fmt.Sprint("deliver --key 1.key --ref S --no-wait --trade-date ", traded, trade, " --settlement-date T+2")
+	expect(sale, "unmatched", "")
+	expect(fmt.Sprint("add-holiday --ref H --key 3.key --key 0.key --date ", traded+1), "settled", "")
+	expect(sale, "unmatched", "")
+}
+
+func TestALaterDateIsNoRepeatAfterAHoliday(t *testing.T) {
+	chain, expect := openDesk(t)
+	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	sale := fmt.Sprint("deliver --key 1.key --ref S --no-wait --trade-date ", traded, trade, " --settlement-date ")
+	expect(fmt.Sprint("add-holiday --ref H --key 3.key --key 0.key --date ", traded+1), "settled", "")
+	expect(sale+"T+1", "unmatched", "")
+	expect(sale+"T+2", "ref already used", "refused")
+}
+
+func TestOnlyATradesEndingAnswersARepeatedRequest(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("void --ref V --key 1.key", "kind VOID", "")
+	expect("cancel --key 1.key --target V", "", "nothing to cancel")
+	expect("deliver --key 1.key --ref S --no-wait"+trade, "unmatched", "")
+	expect("hold --key 1.key --ref H --target S", "on hold", "")
+	expect("release --key 1.key --target H", "", "not open")
 }

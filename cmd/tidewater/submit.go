@@ -221,7 +221,7 @@ func (t *tally) noteReceipt(line *lineOutcome, r *receipt.Receipt) {
 		line.SettledQuantity, line.SettledAmount, line.RepoOpened = r.Progress.Total.Quantity, r.Progress.Total.Amount, r.Progress.Closing
 	}
 	switch {
-	case r.Outcome == instruction.Settled || r.Instruction.Kind == instruction.Void && r.Outcome.Ended():
+	case r.Outcome == instruction.Settled:
 		t.Settled++
 	case !r.Outcome.Ended():
 		line.Outcome, line.Step = "open", line.Outcome

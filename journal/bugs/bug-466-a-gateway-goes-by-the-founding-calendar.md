@@ -9,3 +9,5 @@ An independent model-run test of the desks' commands found it. A settlement date
 **Cost.** One question in each block in which instructions are read.
 
 **Test.** `TestAHolidayThatWasAddedTodayIsNoSettlementDate`, `TestHealthGoesByThePresentBlockInterval`.
+
+**Partly undone,** after an independent model-run test of the fix. A gateway that refuses an added holiday can't match a side that was sent with that date before. So it accepts such a date again, and the ledger postpones the trade. `TestAHolidayThatWasAddedTodayIsNoSettlementDate` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** A script that expected status 0 for any ending must change.
 
 **Test.** `TestSubmitSaysWhatHasMoved`.
+
+**Partly undone,** after an independent model-run test of the fix. A cosigner's `VOID` line succeeded while the trade went on, since a file lacks the checks of `void`. Such a line counts as refused again. `TestAVoidLineThatWorksCountsAsSettled` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** Under a used ref, `T+2` after a new holiday is taken for a repeat of an earlier `T+3` for the same day.
 
 **Test.** `TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged`, `TestAKeysReplacementNeedsNoLaterBlockAndIsFoundAgainAfterAChangeOfTheTable`.
+
+**Partly undone,** after an independent model-run test of the fix. After an added holiday, `T+2` was taken for a repeat of `T+1`, and the cash left a day early. Dates have no leeway any more, so `TestTPlus2IsARepeatThoughAHolidayHasBeenAdded` is expected to fail. A true fix must know when each holiday was added. A repeated `cancel` that still awaits the other side fails too.

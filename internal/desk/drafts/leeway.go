@@ -32,13 +32,13 @@ func LeewayOf(fields map[string]string, founding genesis.Calendar) Leeway {
 }
 
 // FirstAnswer turns the error "ref already used" into the receipt of that use, if the same words could have given its terms.
-// in then gets those terms.
+// in then gets those terms. Dates get no leeway: an earlier one may as well have come from a smaller N.
 func (l Leeway) FirstAnswer(in *instruction.Instruction, r *receipt.Receipt, err error) (*receipt.Receipt, error) {
 	used, isUsed := errors.AsType[*client.RefUsedError](err)
 	if !isUsed {
 		return r, err
 	}
-	first, same := &used.First.Instruction, l.withDatesOf(*in, &used.First.Instruction)
+	first, same := &used.First.Instruction, *in
 	if l.Agent {
 		same.To.Member = first.To.Member
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheLedgerSaysInWhichAccountTheCashMoves(t *testing.T) {
@@ -39,6 +40,9 @@ func TestAnEmptiedPledgeAccountGetsItsStatement(t *testing.T) {
 }
 
 func TestAHolidayThatWasAddedTodayIsNoSettlementDate(t *testing.T) {
+	if openbug.Fails(t, 466, "DDAT") {
+		return
+	}
 	o := inMemory(t)
 	o.sendAndSettle("a", o.sale("A", "2026-12-31", "2027-01-05"))
 	holiday := instruction.Instruction{Kind: instruction.AddHoliday, Ref: "H"}

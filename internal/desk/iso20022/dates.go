@@ -66,7 +66,7 @@ func (d *Desk) isDue(choice *element, due int64, written dated) bool {
 }
 
 func (r *reader) readDates() {
-	calendar := r.calendar()
+	calendar := r.Network.Calendar()
 	written, valid := datedOf(r.body.at("TradDtls/SttlmDt/Dt"))
 	due, problem := r.dueAt(written)
 	r.in.Schedule.Due = due

@@ -27,7 +27,7 @@ func movementOf(body *element) string {
 }
 
 func (r *reader) readClosingLeg() {
-	details, schedule, calendar := r.body.at("SctiesFincgDtls"), &r.in.Schedule, r.calendar()
+	details, schedule, calendar := r.body.at("SctiesFincgDtls"), &r.in.Schedule, r.Network.Calendar()
 	written, valid := datedOf(details.at("TermntnDt/Dt"))
 	due, problem := r.dueAt(written)
 	switch day := calendar.DateAt(due); {
