@@ -60,8 +60,9 @@ func (s *submission) readTimes(command *cobra.Command, in *instruction.Instructi
 	if err != nil {
 		return err
 	}
-	s.leeway = drafts.LeewayOf(s.schedule, file.Calendar())
-	if err := cmp.Or(drafts.ToMinorUnits(s.schedule, in.Currency), drafts.ResolveDates(s.schedule, s.calendars(command, file))); err != nil {
+	calendars := s.calendars(command, file)
+	s.leeway = drafts.LeewayOf(s.schedule, calendars)
+	if err := cmp.Or(drafts.ToMinorUnits(s.schedule, in.Currency), drafts.ResolveDates(s.schedule, calendars)); err != nil {
 		return err
 	}
 	in.Schedule, in.Record, err = drafts.ParseTimes(s.schedule)

@@ -12,4 +12,4 @@
 
 **Test.** `TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged`, `TestAKeysReplacementNeedsNoLaterBlockAndIsFoundAgainAfterAChangeOfTheTable`.
 
-**Partly undone,** after an independent model-run test of the fix. After an added holiday, `T+2` was taken for a repeat of `T+1`, and the cash left a day early. Dates have no leeway any more, so `TestTPlus2IsARepeatThoughAHolidayHasBeenAdded` is expected to fail. A true fix must know when each holiday was added. A repeated `cancel` that still awaits the other side fails too.
+**Partly undone,** after an independent model-run test of the fix. After an added holiday, `T+2` was taken for a repeat of `T+1`, and the cash left a day early. Only dates that fall due on the same day now count as the same, so `TestTPlus2IsARepeatThoughAHolidayHasBeenAdded` is expected to fail. A true fix must know when each holiday was added. A repeated `cancel` that still awaits the other side fails too.

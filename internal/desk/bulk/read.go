@@ -123,7 +123,7 @@ func (r *reading) add(number int, fields map[string]string) error {
 	if ref := fields["ref"]; rounded.MatchString(ref) {
 		return fmt.Errorf("ref: %q is a number that a spreadsheet has rounded; import the column as text", ref)
 	}
-	leeway := drafts.LeewayOf(fields, r.calendar.Calendar)
+	leeway := drafts.LeewayOf(fields, r.calendar)
 	if err := cmp.Or(drafts.ToMinorUnits(fields, fields["currency"]), drafts.ResolveDates(fields, r.calendar)); err != nil {
 		return err
 	}

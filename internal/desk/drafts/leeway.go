@@ -17,10 +17,13 @@ type Leeway struct {
 	Due, ClosingDue int64
 	// Agent says that a withdrawal's cash agent is from the register.
 	Agent bool
+	// current is nil unless a date was counted with it.
+	current *genesis.Calendar
 }
 
 // LeewayOf takes the fields that ResolveDates has yet to rewrite.
-func LeewayOf(fields map[string]string, founding genesis.Calendar) Leeway {
+func LeewayOf(fields map[string]string, calendars Calendars) Leeway {
+	founding := calendars.Calendar
 	earliest := func(name string) int64 {
 		if !strings.HasPrefix(fields[name], "T+") {
 			return 0
@@ -28,17 +31,26 @@ func LeewayOf(fields map[string]string, founding genesis.Calendar) Leeway {
 		r := reader{fields: fields}
 		return founding.Start(r.businessDate(name, Calendars{founding, func() (genesis.Calendar, error) { return founding, nil }}))
 	}
-	return Leeway{Due: earliest(SettlementDate), ClosingDue: earliest(ClosingDate)}
+	l := Leeway{Due: earliest(SettlementDate), ClosingDue: earliest(ClosingDate)}
+	if l != (Leeway{}) {
+		if current, err := calendars.Current(); err == nil { // ResolveDates reports a failure.
+			l.current = &current
+		}
+	}
+	return l
 }
 
 // FirstAnswer turns the error "ref already used" into the receipt of that use, if the same words could have given its terms.
-// in then gets those terms. Dates get no leeway: an earlier one may as well have come from a smaller N.
+// in then gets those terms.
 func (l Leeway) FirstAnswer(in *instruction.Instruction, r *receipt.Receipt, err error) (*receipt.Receipt, error) {
 	used, isUsed := errors.AsType[*client.RefUsedError](err)
 	if !isUsed {
 		return r, err
 	}
 	first, same := &used.First.Instruction, *in
+	if l.current != nil {
+		same = l.withDatesOf(same, first, *l.current)
+	}
 	if l.Agent {
 		same.To.Member = first.To.Member
 	}
@@ -57,16 +69,17 @@ func (l Leeway) IsPostponed(in *instruction.Instruction) bool {
 // Meet gives one side of a trade the dates of the other, if those have been made holidays since it was sent, and so
 // fall due on the very days that this side has. The ledger matches only dates that are signed alike.
 func (l Leeway) Meet(in *instruction.Instruction, unmatched *nearmiss.Index, current genesis.Calendar) {
-	fallsDue := func(due int64) instruction.Date { return current.AddBusinessDays(current.DateAt(due), 0) }
 	unmatched.Take(in, func(other *instruction.Instruction) instruction.Instruction {
-		if fallsDue(other.Schedule.Due) != fallsDue(in.Schedule.Due) || fallsDue(other.Schedule.Repo.Due) != fallsDue(in.Schedule.Repo.Due) {
-			return *in
-		}
-		return l.withDatesOf(*in, other)
+		return l.withDatesOf(*in, other, current)
 	})
 }
 
-func (l Leeway) withDatesOf(in instruction.Instruction, other *instruction.Instruction) instruction.Instruction {
+// withDatesOf takes another's dates only if they fall due on the same days. Any others may have come from a smaller N.
+func (l Leeway) withDatesOf(in instruction.Instruction, other *instruction.Instruction, current genesis.Calendar) instruction.Instruction {
+	fallsDue := func(due int64) instruction.Date { return current.AddBusinessDays(current.DateAt(due), 0) }
+	if fallsDue(other.Schedule.Due) != fallsDue(in.Schedule.Due) || fallsDue(other.Schedule.Repo.Due) != fallsDue(in.Schedule.Repo.Due) {
+		return in
+	}
 	take := func(ours *int64, earliest, theirs int64) {
 		if earliest != 0 && earliest <= theirs && theirs <= *ours {
 			*ours = theirs
