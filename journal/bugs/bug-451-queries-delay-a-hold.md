@@ -9,3 +9,5 @@ An independent model-run test of the desks' commands found it. Behind 200 querie
 **Cost.** A very large batch starts later. Every file before a hold must still be renamed and opened, which takes about 3 s for 100,000, and longer on a busy disk.
 
 **Test.** `TestAHoldDoesNotWaitForQueries`, `TestNoKindOfBacklogMakesATurnLong`.
+
+**Still open.** Behind 100,000 files, a hold took 3.9 s once, and 7 to 57 s on starved cores. No test shows that.
