@@ -27,8 +27,8 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 		t.Error(output)
 	}
 	// With an empty disk, the observer executes every block from the genesis, and halts if a result differs.
-	observer := must.Get(config.Load(filepath.Join(devnet, "observers/0")))
-	must.Succeed(t, os.RemoveAll(observer.Paths.Data))
+	observer := filepath.Join(devnet, "observers/0")
+	must.Succeed(t, os.Rename(filepath.Join(observer, "data"), filepath.Join(m.dir, "lost")))
 	for _, home := range must.Get(filepath.Glob(devnet + "/validators/*")) { // Unpacked, their signing records count as copies.
 		must.Succeed(t, node.OverrideRecord(must.Get(config.Load(home))))
 	}
@@ -51,7 +51,7 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 		open := m.as("2", "trades")
 		return strings.Contains(open, "second") && !strings.Contains(open, "claim")
 	}, func() string { return "the claim has not been paid:\n" + m.as("2", "trades") })
-	m.awaitHeight(observer, must.Get(strconv.ParseUint(closed["height"], 10, 64)), false)
+	m.awaitHeight(must.Get(config.Load(observer)), must.Get(strconv.ParseUint(closed["height"], 10, 64)), false)
 
 	c := &custodian{T: t, dir: m.dir, name: "gateway", member: 1, seen: map[string]bool{}}
 	c.start()
