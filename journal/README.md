@@ -605,6 +605,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | **open** |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | **open** |
+| [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | **open** |
+| [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | **open** |
+| [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | **open** |
+| [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -6,4 +6,4 @@
 
 **Cause.** Honest relays halted for the ratified block 13.0, but its rival 13.153 became final. The forged batch came again in block 17, for which the observers halted. The judge took the lowest height of any alarm.
 
-**Fix.** An alarm sets the forged height unless the record shows another final block there. Every observer and honest relay must still halt.
+**Fix.** An observer's alarm sets the forged height, and so does a relay's unless the record shows another final block there. Every observer and honest relay must still halt.

@@ -57,7 +57,7 @@ func (r *result) judgeForgery(in folders) {
 	}), "an honest relay reported the forged height %d or above as final", forged)
 }
 
-// haltedAt returns the height of the block that a node raised its alarm for, unless a rival of that block became final instead.
+// haltedAt returns the height of the block that a node raised its alarm for, unless that node is a relay and a rival block became final.
 func (r *result) haltedAt(in folders, recorded *record.Record, kind string, number int) uint64 {
 	log, _ := os.ReadFile(filepath.Join(in.data, kind, strconv.Itoa(number), "log"))
 	alarm := haltLine.FindSubmatch(log)
@@ -66,7 +66,7 @@ func (r *result) haltedAt(in folders, recorded *record.Record, kind string, numb
 		return math.MaxUint64
 	}
 	height, _ := strconv.ParseUint(string(alarm[1]), 10, 64)
-	if slices.ContainsFunc(recorded.Observations, func(seen record.Observation) bool {
+	if kind == "validators" && slices.ContainsFunc(recorded.Observations, func(seen record.Observation) bool {
 		return seen.Status == record.Final && seen.Height == height && seen.BlockHash.String() != string(alarm[2])
 	}) {
 		return math.MaxUint64

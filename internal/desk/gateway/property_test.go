@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 )
 
-var sequences = flag.Int("sequences", 100, "how many random sequences of messages to try")
+var sequences = flag.Int("sequences", 200, "how many random sequences of messages to try")
 
 // An order is an instruction, or one request. Orders that follow each other may share a message.
 type order struct {
