@@ -216,6 +216,9 @@ func TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired(t *testing.T) {
 	founder := n.validators[0]
 	founder.awaitVoting(early.Height + 12)
 	newcomer, row := n.join()
+	newcomer.stop()
+	newcomer.home.History.ArchiveByStake = false // Or it might fetch them before the founder has retired.
+	newcomer.start()
 	n.amend(&epoch.SetStakes{Newcomers: []epoch.Newcomer{row}, Stakes: []epoch.Stake{{Validator: 0, Amount: 0}}})
 	is := func(condition v1.Condition) func(*v1.GetNetworkResponse) bool {
 		return func(status *v1.GetNetworkResponse) bool { return status.Condition == condition }
