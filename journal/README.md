@@ -551,7 +551,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [516](bugs/bug-516-relink-takes-4-gib.md) | a remote ledger node took 4 GiB when its validator linked again | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
 | [518](bugs/bug-518-lost-disk-in-an-outage.md) | one lost disk in an outage stops the chain | **open** |
-| [519](bugs/bug-519-silent-links.md) | silent links are not dialled again | **open** |
+| [519](bugs/bug-519-silent-links.md) | silent links are not dialled again | mended |
 | [520](bugs/bug-520-straggler-had-caught-up.md) | a validator that had caught up was judged a straggler | mended |
 | [521](bugs/bug-521-tests-on-busy-cores.md) | three tests failed on busy cores | mended |
 | [522](bugs/bug-522-loosened-tests.md) | tests were loosened | **open** |

@@ -4,4 +4,12 @@
 
 **How it shows.** A link that goes silent without breaking is not dialled again soon. The chain stalled for 17 s behind a firewall that forgot its connections, and for over 130 s behind a proxy.
 
-No fix has been tried, and no test shows it.
+**Cause.** Only the kernel ever gave a connection up: after 15 s if its packets were dropped, and never if a proxy acknowledged them.
+
+**Fix.** Whoever is sent something answers within 1.5 s, with an empty frame if need be. After 2.5 s of silence the sender calls again, and replaces the connection only if the peer answers the call while the old one stays silent. A build that sends no such frames says so by its certificate, and is judged by its kernel's acknowledgements. That covers a firewall, but not a proxy.
+
+**Not chosen.** A plain timeout drops the links of paused and starved peers, with all that is on its way. A ping waits behind the data on a slow line. Heartbeats on idle links would outnumber the votes.
+
+**Cost.** Up to one small packet in 1.5 s on a link that is used one way. A paused node finds a spare call from each peer for each 10 s of its pause.
+
+**Test.** `TestASilentConnectionIsReplaced`, and the three after it. The proxy's case was adapted: it makes its homes twice, and so must now delete each key's mark of use.

@@ -23,6 +23,7 @@ type connection struct {
 	stream  *stream
 	origin  origin
 	opened  time.Time
+	nods    bool // see nodsMark
 	retired bool // guarded by the link's mutex
 	active  atomic.Bool
 	signal  chan struct{}
@@ -40,7 +41,7 @@ type connection struct {
 
 func newConnection(l *link, s *stream, from origin) *connection {
 	s.socket.linked = true
-	c := &connection{link: l, stream: s, origin: from, opened: time.Now(), signal: make(chan struct{}, 1)}
+	c := &connection{link: l, stream: s, origin: from, opened: time.Now(), nods: s.peerNods(), signal: make(chan struct{}, 1)}
 	c.ended, c.close = context.WithCancel(l.transport.lifetime)
 	context.AfterFunc(c.ended, s.close)
 	return c
@@ -115,8 +116,12 @@ func (c *connection) awaitTurn() bool {
 
 func (c *connection) deliver(f frame) {
 	t, cost := c.link.transport, f.size
-	c.active.Store(true)
-	t.traffic[f.channel].receivedBytes.Add(uint64(f.size))
+	if c.stream.socket.pulse.noteFrame(f.channel); f.channel == nod {
+		cost += messageCost
+	} else {
+		c.active.Store(true)
+		t.traffic[f.channel].receivedBytes.Add(uint64(f.size))
+	}
 	if f.last {
 		cost += messageCost
 		if handler := t.handlers[f.channel]; handler != nil && (t.tap == nil || t.tap.Incoming(c.link.peer, f.channel, f.payload)) {
@@ -189,6 +194,9 @@ func (c *connection) flush() (wait time.Duration, finished bool, err error) {
 		frames, wait, finished := c.gather(buffer[:0])
 		if c.beforeWrite(frames); len(frames) > 0 {
 			c.active.Store(true)
+			err = c.stream.write(frames)
+		} else if !finished && c.stream.socket.pulse.nodDue.Load() {
+			frames, _ = appendFrame(frames, nod, nil)
 			err = c.stream.write(frames)
 		}
 		if err != nil || len(frames) < maxWrite || finished {

@@ -61,10 +61,10 @@ func newDirectory(given Directory, version uint32) *directory {
 }
 
 // certify wraps a key in a self-signed certificate, which TLS requires. The handshake proves possession of the key, so
-// no issuer, name or date matters. We use two fields for other things. The serial number is the newest protocol version
-// that the validator supports, and the name is the port at which it listens.
+// no issuer, name or date matters. We use three fields for other things. The serial number is the newest protocol version
+// that the validator supports, the name is the port at which it listens, and the unit is nodsMark.
 func certify(key ed25519.PrivateKey, version uint32, port string) tls.Certificate {
-	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(version, 1))), Subject: pkix.Name{CommonName: port}}
+	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(version, 1))), Subject: pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark}}}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}
 }

@@ -11,3 +11,5 @@ func (t *Transport) Crowd() { t.unfinished.Add(maxUnfinished) }
 
 // AllowAnyNumberOfCalls lets a test make in a second the calls that would take a peer minutes.
 func (t *Transport) AllowAnyNumberOfCalls(peer stake.Index) { t.link(peer).calls.SetLimit(rate.Inf) }
+
+const SilenceTime = silenceTime

@@ -18,6 +18,8 @@ const (
 	// goodbye, in place of a channel, is the last frame on a connection that is
 	// closed on purpose.
 	goodbye Channel = 0xff
+	// nod, in place of a channel, is an empty frame that only shows the connection to work: see silence.go.
+	nod Channel = 0xfe
 	// maxTrustedLength is the most memory that is allocated for a message before its bytes arrive, whatever length its
 	// header claims.
 	maxTrustedLength = 1 << 20
@@ -58,6 +60,9 @@ func (r *frameReader) next() (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
+	if channel == nod {
+		return frame{channel: nod, size: frameHeaderSize}, nil
+	}
 	size := min(remaining, maxFrameBody)
 	payload := r.begun[channel]
 	start := len(payload)
@@ -85,6 +90,7 @@ func (r *frameReader) readHeader() (channel Channel, remaining int, err error) {
 	switch {
 	case channel == goodbye:
 		err = errGoodbye
+	case channel == nod && remaining == 0:
 	case channel >= channelCount:
 		err = fmt.Errorf("%w: no channel %d", errBadFrame, channel)
 	case remaining > channel.MaxPayload():

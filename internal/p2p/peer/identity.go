@@ -70,8 +70,9 @@ func newTLS(certificate tls.Certificate, verify func(protocol string, theirs gen
 	}
 }
 
-// call opens a stream on a socket that was dialled to reach the given peer.
-func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index) (*stream, error) {
+// call opens a stream on a socket that was dialled to reach the given peer. If answered is not nil, it is called once
+// the peer has answered. It may wait, and an error from it ends the call before the peer has taken it for a link.
+func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index, answered func() error) (*stream, error) {
 	known := t.directory.Load()
 	s := &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
 	s.tls = gate.Client(&s.socket, newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
@@ -81,7 +82,12 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index)
 		if owner, former := known.Former[theirs]; !known.allows(want, theirs) && (!former || owner != want) {
 			return fmt.Errorf("a key that is not validator %d's answered", want)
 		}
-		return nil
+		if answered == nil {
+			return nil
+		}
+		s.socket.shift.pause()
+		defer s.socket.shift.resume()
+		return answered()
 	}, t.protocols.link, newPass(known.Key, t.protocols.link, want)))
 	err := s.handshake(ctx, t.handshakes)
 	if err == nil && !known.allows(want, s.theirs) {

@@ -139,10 +139,13 @@ func (l *link) keep(kept bool, rank int) {
 	}
 }
 
-func (l *link) connected() bool {
+func (l *link) connected() bool { return l.connection() != nil }
+
+// connection returns the current one, or nil.
+func (l *link) connection() *connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.current != nil
+	return l.current
 }
 
 // ban closes the link until a time. It reports false, and does nothing, if the peer is banned already.
@@ -217,9 +220,9 @@ func (l *link) dial() (succeeded bool) {
 		return false
 	}
 	t.sleep(4 * delay) // TCP and TLS take a round trip each
-	stream, err := l.open()
+	stream, err := l.open(l.failedDials, nil)
 	if err == nil {
-		l.attach(stream, dialled)
+		l.attach(stream, dialled, nil)
 		return true
 	}
 	l.failedDials++
@@ -236,7 +239,8 @@ func (l *link) dial() (succeeded bool) {
 	return false
 }
 
-func (l *link) open() (*stream, error) {
+// open calls the address whose turn it is at that attempt. answered is as in call.
+func (l *link) open(attempt int, answered func() error) (*stream, error) {
 	t := l.transport
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
@@ -244,11 +248,11 @@ func (l *link) open() (*stream, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no address is known")
 	}
-	socket, err := dial(ctx, addresses[l.failedDials%len(addresses)])
+	socket, err := dial(ctx, addresses[attempt%len(addresses)])
 	if err != nil {
 		return nil, err
 	}
-	return t.call(ctx, socket, l.peer)
+	return t.call(ctx, socket, l.peer, answered)
 }
 
 // backOff sets the time of the next dial, with a wait that doubles from least to most. The wait counts from the start
@@ -260,14 +264,17 @@ func (l *link) backOff(began time.Time, least, most time.Duration) {
 	}
 }
 
-// attach puts a new stream to use.
-func (l *link) attach(s *stream, from origin) {
+// attach puts a new stream to use, in place of a silent connection if that is not nil.
+func (l *link) attach(s *stream, from origin, silent *connection) {
 	c := newConnection(l, s, from)
 	l.version.Store(uint32(s.tls.State().PeerCertificates[0].SerialNumber.Uint64()))
 	admitted := false
 	l.change(func() bool {
 		admitted = !time.Now().Before(l.bannedUntil)
 		if admitted {
+			if silent != nil {
+				l.retireLocked(silent)
+			}
 			l.install(c)
 			l.reviewLocked() // The directory may have changed during the handshake.
 			l.down, l.refused = false, false

@@ -33,6 +33,7 @@ type stream struct {
 // encrypt turns frames into TLS records, in the buffer. They can then go in one system call,
 // where TLS by itself would make one for each 16 KiB.
 func (s *stream) encrypt(frames []byte, buffer *writeBuffer) (records []byte, err error) {
+	s.socket.pulse.noteWrite(Channel(frames[0]) == nod)
 	s.socket.cork(buffer[:0])
 	_, err = s.tls.Write(frames)
 	return s.socket.cork(nil), err
@@ -97,12 +98,18 @@ type corkedSocket struct {
 	linked bool
 	// shift is nil once the handshake is over. A handshake never waits to write, since the kernel has room for all of it.
 	shift *shift
+	pulse pulse
 }
 
 func (s *corkedSocket) Read(into []byte) (int, error) {
 	s.shift.pause()
 	defer s.shift.resume()
-	return s.Conn.Read(into)
+	s.pulse.listening.Store(true)
+	read, err := s.Conn.Read(into)
+	if s.pulse.listening.Store(false); read > 0 && s.linked {
+		s.pulse.noteBytes()
+	}
+	return read, err
 }
 
 // cork sets the buffer that collects writes, and returns what the previous buffer collected.

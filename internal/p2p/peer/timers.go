@@ -37,13 +37,18 @@ const (
 	// stuckTimeout is for kernels that have no such cap. They give up on a connection whose data
 	// has gone unacknowledged for so long, and it is dialled again.
 	stuckTimeout = 2 * time.Second
+	// pulseGap is how often connections are checked for silence. One that has owed an answer for nodTime nods, and one that
+	// has awaited an answer for silenceTime is doubted. The difference is ample for a round trip.
+	pulseGap    = 500 * time.Millisecond
+	nodTime     = 3 * pulseGap
+	silenceTime = 5 * pulseGap
 	// handshakeTimeout is long because a paused peer's kernel still accepts the
 	// connection, and the peer answers the moment it resumes.
 	handshakeTimeout = 10 * time.Second
 	// introductionGap is the least time between two introductions for one validator. So whoever holds a leaked key
 	// can't ask more often either.
 	introductionGap = 500 * time.Millisecond
-	// warningGap is how often the log says that callers speak another version.
+	// warningGap is how often the log says that callers speak another version, or that connections go silent.
 	warningGap = time.Minute
 	// banWarningGap is how often the log tells of a ban, over time. Hundreds of leaves can each earn one every few seconds.
 	banWarningGap = 5 * time.Second

@@ -3,8 +3,8 @@
 // Each pair of validators shares one link: a TLS 1.3 connection that either side may dial, authenticated both ways by
 // the network keys in the stake table. Delivery is best effort. Sending never blocks, and a message is dropped when its
 // queue is full, when it has gone stale, or when its connection breaks, so the layers above resend what matters. Those
-// layers must also notice a peer that falls silent: there are no heartbeats here, because on 2,000 validators they
-// would outnumber the votes.
+// layers must also notice a peer that falls silent: idle links have no heartbeats, because on 2,000 validators they
+// would outnumber the votes. A connection that falls silent while its peer is in reach is replaced: see silence.go.
 package peer
 
 import (
@@ -89,6 +89,7 @@ type Transport struct {
 	introductions *rate.Limiter
 	// These keep callers from filling the log.
 	versionWarnings rate.Sometimes
+	silenceWarnings rate.Sometimes
 	banWarnings     *rate.Limiter
 
 	started  chan struct{}
@@ -114,6 +115,7 @@ func New(config Config) *Transport {
 		handshakes:      newWorkbench(),
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
+		silenceWarnings: rate.Sometimes{Interval: warningGap},
 		banWarnings:     rate.NewLimiter(rate.Every(banWarningGap), banWarningBurst),
 		started:         make(chan struct{}),
 	}
@@ -144,6 +146,7 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, t.stop)()
 	context.AfterFunc(t.lifetime, func() { listener.Close() })
 	close(t.started)
+	t.spawn(t.watchForSilence)
 	err := t.accept(listener)
 
 	t.spawning.Lock()
@@ -297,7 +300,7 @@ func (t *Transport) admit(ctx context.Context, socket net.Conn, visit *visit) {
 	default:
 		visit.leave() // The peer's next call must not evict a link.
 		if l := t.link(caller); l != nil && l.calls.Allow() {
-			l.attach(stream, accepted)
+			l.attach(stream, accepted, nil)
 		} else {
 			stream.close() // It calls too often, or the change that named it has just been withdrawn.
 		}

@@ -68,14 +68,18 @@ func (t *turns) handOn() {
 }
 
 func (l *link) dialInTurn(line *turns, rank int) {
+	l.transport.inTurn(line, rank, func() bool { return l.connected() || l.dial() }) // The peer may have called meanwhile.
+}
+
+func (t *Transport) inTurn(line *turns, rank int, dial func() (succeeded bool)) {
 	select {
 	case <-line.join(rank):
-	case <-l.transport.lifetime.Done():
+	case <-t.lifetime.Done():
 		return
 	}
 	endTurn := sync.OnceFunc(line.handOn)
 	time.AfterFunc(line.longest, endTurn)
-	if l.connected() || l.dial() || !line.chargesFailures { // The peer may have called meanwhile.
+	if dial() || !line.chargesFailures {
 		endTurn()
 	}
 }

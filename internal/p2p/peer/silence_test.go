@@ -1,0 +1,141 @@
+package peer_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// A proxy stands before every peer port. It numbers its connections from 1.
+type proxy struct {
+	calls atomic.Int64
+	// It holds back the data of the connections up to these numbers, in each direction.
+	heldOut, heldBack atomic.Int64
+}
+
+func (p *proxy) hold(upTo int64) {
+	p.heldOut.Store(upTo)
+	p.heldBack.Store(upTo)
+}
+
+func behindProxy(t *testing.T) (*recorded, *proxy) {
+	testkit.Slow(t)
+	t.Parallel()
+	r, p := record(t, 2), new(proxy)
+	carry := func(from, to net.Conn, number int64, held *atomic.Int64) {
+		defer to.Close()
+		for buffer := make([]byte, 1<<10); ; {
+			size, err := from.Read(buffer)
+			for number <= held.Load() && t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			if _, failed := to.Write(buffer[:size]); err != nil || failed != nil {
+				return
+			}
+		}
+	}
+	peers := slices.Clone(r.Configs[0].Peers)
+	for i := range peers {
+		listener, address := must.Get(net.Listen("tcp", "127.0.0.1:0")), peers[i].Addresses[0]
+		t.Cleanup(func() { listener.Close() })
+		peers[i].Addresses = []string{listener.Addr().String()}
+		go func() {
+			for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+				if callee, err := net.Dial("tcp", address); err == nil {
+					number := p.calls.Add(1)
+					go carry(caller, callee, number, &p.heldOut)
+					go carry(callee, caller, number, &p.heldBack)
+				}
+			}
+		}()
+	}
+	for i, transport := range r.Transports {
+		directory := r.Configs[i].Directory
+		directory.Peers = peers
+		transport.Update(directory)
+	}
+	return r, p
+}
+
+func (r *recorded) repeatUntil(t *testing.T, from stake.Index, size int, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(quiet) {
+		if r.Transports[from].Send(1-from, peer.CatchUp, make([]byte, size)); time.Since(began) > patience {
+			t.Fatal("the silence had no effect")
+		}
+	}
+}
+
+func TestASilentConnectionIsReplaced(t *testing.T) {
+	for name, c := range map[string]struct {
+		caller, sender stake.Index
+		size           int
+		oneWay         bool
+	}{
+		"by its caller":              {0, 0, 1, false},
+		"by the higher callee":       {0, 1, 1, false},
+		"by the lower callee":        {1, 0, 1, false},
+		"one way, with full buffers": {1, 1, peer.CatchUp.MaxPayload(), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, p := behindProxy(t)
+			r.exchange(t, c.caller, 1-c.caller, "before")
+			if p.heldOut.Store(p.calls.Load()); !c.oneWay {
+				p.hold(p.calls.Load())
+			}
+			r.repeatUntil(t, c.sender, c.size, func() bool { return len(r.inboxes[1-c.sender]) > 0 })
+		})
+	}
+}
+
+func TestAPausedPeerKeepsItsConnectionAndWhatWasSentOnIt(t *testing.T) {
+	r, p := behindProxy(t)
+	r.exchange(t, 0, 1, "before")
+	next(t, r.events[1])
+	p.hold(1 << 30)
+	r.Transports[0].Send(1, peer.Consensus, []byte("during"))
+	r.repeatUntil(t, 0, 1, func() bool { return p.calls.Load() > 1 })
+	p.hold(0)
+	if got := next(t, r.inboxes[1]); string(got.payload) != "during" {
+		t.Errorf("got %q", got.payload)
+	}
+	time.Sleep(peer.SilenceTime)
+	nothing(t, r.events[1])
+}
+
+func TestAPeerThatHasNothingToSayOrDoesNotReadKeepsItsConnection(t *testing.T) {
+	for name, unread := range map[string]time.Duration{"reading": 0, "not reading": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := behindProxy(t)
+			r.exchange(t, 0, 1, "before")
+			next(t, r.events[1])
+			r.Transports[1].Pause(0, unread)
+			for range 3 * peer.SilenceTime / quiet {
+				r.Transports[0].Send(1, peer.Consensus, []byte("unanswered"))
+				nothing(t, r.events[1])
+			}
+		})
+	}
+}
+
+func TestABuildThatKnowsNoNodsIsSentNone(t *testing.T) {
+	r, _ := behindProxy(t)
+	old := must.Get(tls.Dial("tcp", r.victim(), r.posing(r.Configs[1].Key, 0)))
+	defer old.Close()
+	next(t, r.events[0])
+	must.Get(old.Write([]byte{byte(peer.Consensus), 0, 0, 0}))
+	must.Do(old.SetReadDeadline(time.Now().Add(2 * peer.SilenceTime)))
+	if read, err := old.Read(make([]byte, 4)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("it got %d bytes, and %v", read, err)
+	}
+}
