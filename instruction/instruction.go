@@ -97,6 +97,9 @@ type Instruction struct {
 	// TargetSender is the member who sent the instruction Target, or nil if By sent it. A DVP's ref belongs to its
 	// first signer, so the second signer names the first here.
 	TargetSender *uint64
+	// ClosingLeg says that a Cancel is for a repo's closing leg, and for nothing else. From protocol version 3 no other
+	// Cancel ends that leg: one that came too late for the opening would make the loan a sale.
+	ClosingLeg bool
 	// Until is the end of a reservation, in Unix milliseconds.
 	Until   int64
 	Subject uint64

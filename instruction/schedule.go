@@ -254,8 +254,14 @@ func (in *Instruction) TargetName() (sender uint64, ref string) {
 	return in.By, in.Target
 }
 
+// The flags that follow a target's ref.
+const ofAnother, ofClosingLeg = 1, 2
+
 func (in *Instruction) appendTarget(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBytes(b, in.Target), in.TargetSender != nil)
+	if in.ClosingLeg {
+		b[len(b)-1] |= ofClosingLeg
+	}
 	if in.TargetSender != nil {
 		b = binary.AppendUvarint(b, *in.TargetSender)
 	}
@@ -264,7 +270,11 @@ func (in *Instruction) appendTarget(b []byte) []byte {
 
 func (in *Instruction) readTarget(r *wire.Reader) {
 	in.Target = readText(r)
-	if r.Bool() {
+	flags := r.Byte()
+	if in.ClosingLeg = flags&ofClosingLeg != 0; flags > ofAnother|ofClosingLeg || in.ClosingLeg && in.Kind != Cancel {
+		r.Fail("unknown flags of a target")
+	}
+	if flags&ofAnother != 0 {
 		in.TargetSender = new(r.Uvarint())
 	}
 }

@@ -81,6 +81,9 @@ func (in *Instruction) ValidateUnsigned() error {
 			return invalid(field.name, "has no place in a %v", in.Kind)
 		}
 	}
+	if in.ClosingLeg && in.Kind != Cancel {
+		return invalid("closing_leg", "has no place in a %v", in.Kind)
+	}
 	if len(in.OtherOperators) > 0 && in.Kind != Repay {
 		return invalid("other_operators", "has no place in a %v", in.Kind)
 	}

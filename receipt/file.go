@@ -54,6 +54,7 @@ func Describe(in *instruction.Instruction) []Field {
 	if in.TargetSender != nil {
 		add(true, Field{"target_sender", decimal(*in.TargetSender)})
 	}
+	add(in.ClosingLeg, Field{"closing_leg", "true"})
 	add(in.Kind.HasSubject(), Field{"subject", decimal(in.Subject)})
 	add(len(in.OtherOperators) > 0, Field{"other_operators", strings.Trim(fmt.Sprint(in.OtherOperators), "[]")})
 	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})

@@ -88,6 +88,11 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *receipt.Receipt, signer instruction.Signer, wanted instruction.Outcome) error {
 	sender, ref := r.Instruction.TargetName()
 	target, err := d.newestReceipt(command, signer, sender, ref)
+	if err == nil && wanted == instruction.Cancelled && target.Progress.Closing != r.Instruction.ClosingLeg && target.Outcome == wanted {
+		err = errors.New("it is the repo's other leg that was cancelled")
+	} else if err == nil && wanted == instruction.Cancelled && !r.Instruction.ClosingLeg && (target.Progress.Closing || target.Outcome == instruction.RepoOpened) && !target.Outcome.Ended() {
+		err = errors.New("the repo has opened. Only --closing-leg cancels its closing leg, which makes the loan a sale")
+	}
 	if err != nil || target.Outcome != wanted || !target.Instruction.Kind.IsTrade() && !target.Instruction.Kind.IsPayout() {
 		return errors.Join(d.conclude(command, c, r), err)
 	}

@@ -59,7 +59,8 @@ Running the command again is always safe. The exit status is 0 only if the trade
 }
 
 func newCancelCommand() *cobra.Command {
-	return newRequestCommand(instruction.Cancel, cobra.Command{
+	in := instruction.Instruction{Kind: instruction.Cancel}
+	command := requestCommand(&in, cobra.Command{
 		Use:   "cancel --key FILE --target REF [--ref REF]",
 		Short: "Cancel an open instruction of yours",
 		Long: `Cancel an open instruction of yours. A trade that both sides have agreed to is cancelled only once
@@ -71,6 +72,8 @@ yet to ask, the command waits, unless --no-wait is given. If you revoke your key
 cancellation is itself "cancelled", and the target is put on hold.`,
 		Example: "  tidewater cancel --key desk.key --target T-7",
 	})
+	command.Flags().BoolVar(&in.ClosingLeg, "closing-leg", false, "cancel the closing leg of a repo that has opened, so that its bonds and cash never go back")
+	return command
 }
 
 func newHoldCommand() *cobra.Command {

@@ -99,8 +99,9 @@ func TestVoidFailsForARepoThatHasOpened(t *testing.T) {
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 990", "outcome settled", "")
 	closes := time.Now().UTC().Add(72 * time.Hour).Format(time.RFC3339)
 	expect("transfer --key 1.key --key 2.key --no-wait --closing-amount 991.00 --closing-due "+closes+" "+smallSale, "", "")
-	expect("cancel --key 1.key --ref C-1 --target T-1 --no-wait", "", "")
-	expect("cancel --key 2.key --ref C-1 --target T-1 --target-sender 1", "cancelled", "")
+	expect("cancel --key 1.key --target T-1", "nothing to cancel", "Only --closing-leg")
+	expect("cancel --key 1.key --ref C-1 --target T-1 --closing-leg --no-wait", "", "")
+	expect("cancel --key 2.key --ref C-1 --target T-1 --closing-leg --target-sender 1", "cancelled", "")
 	expect("void --key 1.key --ref T-1", "", "a repo has opened")
 }
 

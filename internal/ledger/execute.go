@@ -83,7 +83,7 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 	case instruction.Open:
 		return x.Open(p)
 	case instruction.Cancel:
-		if x.vetting.Cancel(p) || p.TargetSender == nil && x.paying.Cancel(instruction.KeyOfRef(p.By, p.Target)) {
+		if !p.ClosingLeg && (x.vetting.Cancel(p) || p.TargetSender == nil && x.paying.Cancel(instruction.KeyOfRef(p.By, p.Target))) {
 			return instruction.Settled
 		}
 		return x.trading.Request(p, body)

@@ -57,6 +57,9 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 	if err := m.CheckNames(in); err != nil {
 		return err
 	}
+	if in.ClosingLeg && m.amendments.Epoch.Version == genesis.OldestVersion {
+		return instruction.Malformed.At("closing_leg", "needs protocol version 3. Until the network is upgraded, leave it out")
+	}
 	if err := m.Authorise(in); err != nil || in.Kind != instruction.Amend {
 		return err
 	}

@@ -156,6 +156,8 @@ func setField(in *instruction.Instruction, name, value string) {
 		in.Target = value
 	case name == "record":
 		in.Record = parseTime(value)
+	case name == "closing-leg":
+		in.ClosingLeg = true
 	case name == "unsolicited":
 		in.Unsolicited = true
 	case isBond:

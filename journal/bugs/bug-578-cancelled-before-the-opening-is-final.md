@@ -6,6 +6,8 @@
 
 **Cause.** `isTooLateFor` compares the signing time with the block's time, which is that of its proposal. Nobody can know of the opening until it is final.
 
-**Not tried.** A request should name the leg that it is for, which changes signed bytes.
+**Fix.** A `CANCEL` says whether it is for the closing leg, and finds nothing otherwise. No client sets that from the repo's status, which would only move the race. The gateway goes by the message's direction. A hold still stops whichever leg is open, unless it was signed before the opening: it can be taken back, and the gateway must be able to send it without knowing the trade.
 
-**Test.** `TestCancellationsSignedBeforeAnOpeningIsFinalLeaveTheClosingLeg`, marked as expected to fail.
+**Cost.** A new flag in signed bytes, in protocol version 3. Programs that cancel closing legs must give it.
+
+**Test.** The ledger's script `bug-548`, and `TestOnlyACancellationWithTheClosingLegsDirectionEndsThatLeg`.

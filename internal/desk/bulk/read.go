@@ -81,7 +81,7 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("currency"))))
 		case "trade_date", drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate, "maturity", "date", "give_up":
 			text = row.Date(column)
-		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague":
+		case "wait", "hold", "partial", "unsolicited", "no_claims", "link_colleague", "closing_leg":
 			isSet := row.Bool(column)
 			if !isSet && !countsIfFalse(column, row.Trimmed("kind")) {
 				continue // A spreadsheet may say FALSE on every line, whatever its kind.

@@ -21,7 +21,7 @@ import (
 // Names lists the fields that an instruction's terms can have. A stamp is ignored: files that were written for format 1
 // may have that column.
 var Names = slices.Concat([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender",
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender", "closing_leg",
 	"other_operators", "maturity", "minimum", "multiple", "date", "dvp_cutoff", "fop_cutoff"}, scheduleNames, userNames)
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one. A transfer's sender follows from its
@@ -34,7 +34,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 	}
 	r := reader{fields: fields}
 	in := instruction.Instruction{
-		Kind: kind, Ref: fields["ref"], Expiry: expiry, Target: fields["target"], TargetSender: r.targetSender(), Schedule: r.schedule(),
+		Kind: kind, Ref: fields["ref"], Expiry: expiry, Target: fields["target"], TargetSender: r.targetSender(), ClosingLeg: r.flag("closing_leg"), Schedule: r.schedule(),
 		From: instruction.Account{Member: r.number("from_member"), ID: fields["from_account"]},
 		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),

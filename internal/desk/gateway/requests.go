@@ -145,6 +145,7 @@ func (g *Gateway) checkRequest(request *iso20022.Request, number uint64) (t targ
 		request.Faults = faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
 		return t, nil
 	}
+	in.ClosingLeg = g.desk.NamesClosingLeg(*request, t.terms, t.source)
 	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
 	return t, unlessNeedless(trouble, in.Kind)
 }

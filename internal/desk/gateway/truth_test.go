@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"strings"
 	"testing"
@@ -73,6 +74,16 @@ func TestACancellationThatLosesToAReposOpeningIsToldSo(t *testing.T) {
 	o.sendAndSettle("b", o.request(cancel, "S"))
 	o.offerAndSettle(instruction.Instruction{Kind: instruction.Release, Ref: "R", By: 2, Target: "P"})
 	o.expectLast("sese.035.a 500\nsese.027.b Dnd DSET")
+}
+
+func TestOnlyACancellationWithTheClosingLegsDirectionEndsThatLeg(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.offerRepo(false))
+	o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "C", By: 2, Target: "P", ClosingLeg: true})
+	o.sendAndSettle("b", o.request(cancel, "S"))
+	o.expectLast("sese.027.b Dnd DSET")
+	o.sendAndSettle("c", bytes.Replace(o.request(cancel, "S"), []byte("DELI"), []byte("RECE"), 1))
+	o.expectLast("sese.027.c Canc CANI")
 }
 
 // A shortPages is a network that gives each outcome a page of its own.

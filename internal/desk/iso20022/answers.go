@@ -82,7 +82,7 @@ func (m *Message) statusOfRequest(outcome instruction.Outcome, target Standing) 
 	case tooLate && target.Outcome == instruction.Settled:
 		return reasons("Dnd", Fault{"DSET", "The instruction has already settled."})
 	case outcome == instruction.NothingToCancel && target.Opened && !target.Outcome.Ended():
-		return reasons("Dnd", Fault{"DSET", "The repo's opening leg has settled. Its closing leg stands, unless both sides ask anew to cancel that."})
+		return reasons("Dnd", Fault{"DSET", "The repo's opening leg has settled. Its closing leg stands, unless both sides ask to cancel that, with its own SctiesMvmntTp."})
 	case tooLate && target.Outcome.Refused() && (target.Opened || target.HasMoved):
 		return reasons("Dnd", Fault{"DCAN", "The instruction has already ended, but " + target.InWords() + "."})
 	case tooLate && target.Outcome.Refused():

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -16,6 +17,9 @@ func (d *Desk) Contradictions(request Request, terms *instruction.Instruction, s
 		terms = &asPayment(&receipt.Receipt{Instruction: *terms}).Instruction
 	}
 	c := comparison{&reader{Desk: d}, d.trade(terms, source)}
+	if request.Instruction.ClosingLeg {
+		c.named = c.named.closingLeg(&statement.AsLeg(&receipt.Receipt{Instruction: *terms, Progress: instruction.Progress{Closing: true}}).Instruction)
+	}
 	body := request.message.body
 	c.compareAccount(body)
 	c.compareDirection(body.at("AcctOwnrTxId/SctiesSttlmTxId"))

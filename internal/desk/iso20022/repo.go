@@ -60,6 +60,12 @@ func (t *trade) closingLeg(leg *instruction.Instruction) *trade {
 	return &closing
 }
 
+// NamesClosingLeg reports whether a cancellation gives the direction of a repo's closing leg, and not that of its opening.
+func (d *Desk) NamesClosingLeg(request Request, terms *instruction.Instruction, source *Message) bool {
+	given := request.message.body.textAt("AcctOwnrTxId/SctiesSttlmTxId/SctiesMvmntTp", "AcctOwnrTxId/SctiesFincgTxId/SctiesMvmntTp")
+	return request.Instruction.Kind == instruction.Cancel && terms.Schedule.Repo.Due != 0 && given == pick(d.trade(terms, source).receives, "DELI", "RECE")
+}
+
 // financingType says whether the owner is a repo's seller, or its buyer. t is the opening leg.
 func (t *trade) financingType() *element {
 	return leaf("SctiesFincgTxTp", cmp.Or(t.source.body.textAt("SttlmTpAndAddtlParams/SctiesFincgTxTp"), pick(t.receives, "RVPO", "REPU")))

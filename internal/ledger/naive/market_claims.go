@@ -96,7 +96,7 @@ func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links)
 	if !n.oldRules {
 		t.inherited = t.progress.Held
 	}
-	if len(own.after) > 0 && of.claimedAtPar > of.terms().Quantity {
+	if len(own.after) > 0 && (of.claimedAtPar > of.terms().Quantity || of.releasedWithinLimits&of.sidesOf(claim.From.Member) != 0) {
 		t.progress.Held |= instruction.FromSide
 		t.inherited &^= instruction.FromSide
 	}

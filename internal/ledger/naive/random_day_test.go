@@ -240,6 +240,7 @@ func (d *day) addRequestsAbout(target instruction.Instruction) {
 		if in.Kind == instruction.Modify {
 			in.Change = d.change()
 		}
+		in.ClosingLeg = in.Kind == instruction.Cancel && target.Schedule.Repo.Due != 0 && len(d.blocks)%4 == 0
 		if d.refs%3 > 0 {
 			in.Ref = instruction.MarkedRef(uint64(d.refs), in.Kind.String())
 		}

@@ -12,11 +12,15 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	sender, ref := in.TargetName()
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
 	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
-	stops, signed := in.Kind == instruction.Cancel || in.Kind == instruction.Hold, in.SignedAt()
-	if i >= 0 && stops && signed > instruction.SentLater && signed < n.trades[i].openedIn && !n.oldRules {
+	if i >= 0 && in.Kind == instruction.Cancel && in.ClosingLeg != n.trades[i].progress.Closing && !n.oldRules {
+		i = -1
+	}
+	if signed := in.SignedAt(); i >= 0 && in.Kind == instruction.Hold && signed > instruction.SentLater && signed < n.trades[i].openedIn && !n.oldRules {
 		i = -1 // It was meant for the opening leg.
 	}
 	switch {
+	case i < 0 && in.ClosingLeg:
+		return instruction.NothingToCancel
 	case in.Kind == instruction.Cancel && n.mayTurnDown(in):
 		n.cancelWaiters(isTarget)
 		return instruction.Settled
@@ -47,6 +51,9 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 		held |= sides
 	}
 	released, wasClosing := t.progress.Held&^held, t.progress.Closing
+	if t.releasedWithinLimits &^= released; n.hasLimits(signersOf(in)[0]) && !n.oldRules {
+		t.releasedWithinLimits |= released
+	}
 	if t.inherited &^= sides; held != t.progress.Held {
 		t.progress.Held = held
 		outcome, moved := n.advance(t, true)

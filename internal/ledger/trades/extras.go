@@ -22,6 +22,8 @@ type extras struct {
 	claimed  uint64
 	noClaims bool
 	marks    marks
+	// releasedWithinLimits are the sides whose last hold was lifted by a user with limits.
+	releasedWithinLimits instruction.Sides
 	// inherited is for a claim.
 	inherited inheritance
 	// holidays counts the added ones that have put off its lapse.
@@ -50,6 +52,7 @@ func (t *trade) ownExtras() *extras {
 func (t *trade) joinExtras(other *extras) {
 	own := t.ownExtras()
 	own.marks, own.noClaims = own.marks+other.marks, own.noClaims && other.noClaims
+	own.releasedWithinLimits |= other.releasedWithinLimits
 	for _, l := range other.links {
 		t.addLink(l)
 	}
@@ -75,7 +78,8 @@ func (t *trade) keepTo(lot state.Lot) {
 func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	hasClaims := x.claimed > 0 || len(x.claims) > 0
-	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0, x.openedIn != 0))
+	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0, x.openedIn != 0,
+		x.releasedWithinLimits != 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches))
@@ -102,6 +106,9 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	if x.openedIn != 0 {
 		e.Numbers(uint64(x.openedIn))
 	}
+	if x.releasedWithinLimits != 0 {
+		e.Numbers(uint64(x.releasedWithinLimits))
+	}
 	if x.inherited.sides != 0 {
 		e.Write(x.inherited.trade[:])
 		e.Numbers(uint64(x.inherited.sides), codec.PackFlags(x.inherited.isReversed))
@@ -109,8 +116,8 @@ func encodeExtras(e codec.Encoder, t *trade) {
 }
 
 func decodeExtras(d *registerDecoder, t *trade) {
-	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn)
+	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn, wasReleased bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn, &wasReleased)
 	asked := d.Number()
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
 	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
@@ -151,6 +158,9 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	}
 	if hasOpenedIn {
 		t.ownExtras().openedIn = int64(d.Number())
+	}
+	if wasReleased {
+		t.ownExtras().releasedWithinLimits = instruction.Sides(d.Number())
 	}
 	if inherits {
 		t.ownExtras().inherited = inheritance{instruction.RefKey(d.Take(len(instruction.RefKey{}))), instruction.Sides(d.Number()), d.Number() != 0}

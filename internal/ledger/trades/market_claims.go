@@ -91,7 +91,7 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 		t.ownExtras().inherited = inheritance{of.sides[0].Newest.Key, t.held, isReversed}
 	}
 	for _, l := range links {
-		if t.addLink(l); l.after && (of.extra().claimed > of.whole.Quantity || x.isSignedWithinLimits(of, claim.From.Member)) {
+		if t.addLink(l); l.after && (of.extra().claimed > of.whole.Quantity || of.extra().releasedWithinLimits&of.sidesOf(from.Member) != 0 || x.isSignedWithinLimits(of, claim.From.Member)) {
 			t.held |= instruction.FromSide
 			t.disinherit(instruction.FromSide)
 		}
@@ -110,6 +110,17 @@ func (x *Run) isSignedWithinLimits(t *trade, member uint64) bool {
 	return !x.OldRules && slices.ContainsFunc(t.sides[:], func(side state.OpenInstruction) bool {
 		return side.Body != nil && x.signed.ParseBody(side.Body) == nil && slices.ContainsFunc(x.signed.Signatures, hasLimits)
 	})
+}
+
+// noteRelease remembers whether a user with limits has lifted some sides' holds. That counts as if it had signed the trade.
+func (t *trade) noteRelease(released instruction.Sides, hasLimits bool) {
+	sides := t.extra().releasedWithinLimits &^ released
+	if hasLimits && t.bond != 0 {
+		sides |= released
+	}
+	if sides != t.extra().releasedWithinLimits {
+		t.ownExtras().releasedWithinLimits = sides
+	}
 }
 
 // couponsUnreviewed returns those that a trade owes claims for, and whose record times the clock has yet to review.

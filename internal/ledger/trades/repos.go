@@ -57,11 +57,15 @@ func (x *Run) open(t *trade) {
 	}
 }
 
-// isTooLateFor reports whether a request was to stop a repo's opening, since its signer can't have known of that. To cancel
-// the closing leg instead would make the loan a sale.
-func (x *Run) isTooLateFor(t *trade, request *instruction.Instruction) bool {
-	stops, signed := request.Kind == instruction.Cancel || request.Kind == instruction.Hold, request.SignedAt()
-	return t.closing && stops && signed > instruction.SentLater && signed < max(t.since, t.extra().openedIn) && !x.OldRules
+// isForAnotherLeg reports whether a request is not meant for the trade as it stands. No time can show that of a Cancel,
+// since an opening is known only once its block is final, so it names its leg. A Hold can be taken back, and stops
+// whichever leg is open, unless it was signed before the opening.
+func (x *Run) isForAnotherLeg(t *trade, request *instruction.Instruction) bool {
+	if request.Kind == instruction.Cancel {
+		return request.ClosingLeg != t.closing && !x.OldRules
+	}
+	signed := request.SignedAt()
+	return t.closing && request.Kind == instruction.Hold && signed > instruction.SentLater && signed < max(t.since, t.extra().openedIn) && !x.OldRules
 }
 
 // closeInCash follows the ending of a closing leg whose bond has been repaid. Its two claims settle together.

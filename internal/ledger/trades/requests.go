@@ -13,7 +13,7 @@ func (x *Run) target(p *state.Prepared) (*trade, instruction.Sides) {
 	key := instruction.KeyOfRef(p.TargetName())
 	sender, _ := x.Members.Index(p.By) // The sender has signed, so it is a member.
 	t, open := x.register.findEntered(key)
-	if t == nil || t.sidesOf(sender) == 0 || open == t.request || x.isTooLateFor(t, &p.Instruction) {
+	if t == nil || t.sidesOf(sender) == 0 || open == t.request || x.isForAnotherLeg(t, &p.Instruction) {
 		return nil, 0
 	}
 	if x.Overtaking && x.isOverdue(t) {
@@ -50,14 +50,16 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	if p.Kind == instruction.Hold {
 		t.held |= sides
 	}
+	released, signer := old.held&^t.held, p.Signatures[0]
+	hasLimits := x.rest.HasLimits(signer.Member, signer.KeyVersion)
+	t.noteRelease(released, hasLimits && !x.OldRules)
 	if wasInherited := t.disinherit(sides); t.held != old.held {
 		outcome, progress := x.advance(t)
 		x.report(old, t, outcome, progress)
 	} else if marked != old.extra().marks || wasInherited {
 		x.replace(old, t)
 	}
-	released := old.held &^ t.held
-	if signer := p.Signatures[0]; x.rest.HasLimits(signer.Member, signer.KeyVersion) { // No limit has counted what the claims' payer owes.
+	if hasLimits { // No limit has counted what the claims' payer owes.
 		released &^= reversedIf(old.closing, instruction.FromSide)
 	}
 	if released != 0 {

@@ -19,8 +19,8 @@ interface Fields {
   to: Account;
   securities: Securities;
   cash: Cash;
-  /** One's own ref, or for the second signer of a DVP, the first signer's. */
-  target: string | { sender: bigint; ref: string };
+  /** One's own ref, or for the second signer of a DVP, the first signer's. A CANCEL ends a repo's closing leg only with closingLeg. */
+  target: string | { sender: bigint; ref: string; closingLeg?: true } | { sender?: undefined; ref: string; closingLeg: true };
   subject: bigint;
   key: Uint8Array;
   /** Eleven characters, or empty for none. */
@@ -220,10 +220,17 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     },
   },
   target: {
-    write: (target) => join(typeof target === "string" ? [sized(target), u8(0)] : [sized(target.ref), u8(1), varint(target.sender)]),
+    write(target) {
+      if (typeof target === "string") return join([sized(target), u8(0)]);
+      const senders = target.sender === undefined ? [] : [varint(target.sender)];
+      return join([sized(target.ref), u8(senders.length + (target.closingLeg ? 2 : 0)), ...senders]);
+    },
     read(reader) {
       const ref = reader.text();
-      return reader.flag() ? { sender: reader.varint(), ref } : ref;
+      const flags = reader.u8();
+      check(flags <= 3, "unknown flags of a target");
+      if (flags & 1) return { sender: reader.varint(), ref, ...(flags & 2 ? { closingLeg: true } : {}) };
+      return flags & 2 ? { ref, closingLeg: true } : ref;
     },
     check: (target) => checkRef(typeof target === "string" ? target : target.ref, "target"),
   },
@@ -314,6 +321,7 @@ function checkTerms(terms: Terms): void {
   const { by, target, subject, otherOperators = [] } = fieldsOf(terms);
   check(otherOperators.every((each) => each !== subject && each !== sender(terms)), "otherOperators must not name the subject or the sender");
   check(typeof target !== "object" || target.sender !== by, "the target's sender must be left out for one's own instruction");
+  check(typeof target !== "object" || !target.closingLeg || terms.kind === "CANCEL", "only a CANCEL names a closing leg");
 }
 
 const emptyLeg = new Uint8Array(2);

@@ -231,7 +231,7 @@ export function describeTerms(terms: Terms, progress?: Progress): Record<string,
   return inWords({
     kind: terms.kind, sender: sender(terms), ref: terms.ref,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
-    ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
+    ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender, closing_leg: target.closingLeg } : { target }),
     subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
     name, ...bondTerms, date, dvp_cutoff: dvpCutoff, fop_cutoff: fopCutoff, ...change,
     ...describeLifecycle(terms.schedule, progress),
