@@ -19,7 +19,7 @@ var debtMutants = []mutant{
 	{"debts: an obstacle ends a debt", ledger + "/trades/obstacles.go",
 		`t.isDebt() && !x.OldRules`, `false`, []string{ledger}},
 	{"debts: a late cancellation ends a closing leg", ledger + "/trades/requests.go",
-		` || x.isTooLateFor(t, &p.Instruction)`, ``, []string{ledger}},
+		` || x.isForAnotherLeg(t, &p.Instruction)`, ``, []string{ledger}},
 	{"debts: a fifth claim is dropped", ledger + "/trades/market_claims.go",
 		`< maxClaims || !x.OldRules`, `< maxClaims`, []string{ledger}},
 	{"debts: a claim stays held after its trade's release", ledger + "/trades/requests.go",

@@ -58,8 +58,12 @@ func TestWhatHasMovedIsNeverSaidToHaveEndedWithoutSettling(t *testing.T) {
 		o := inMemory(t)
 		message := instruct(o)
 		o.sendAndSettle("a", message)
-		o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "X", By: 2, Target: "P"})
-		o.send("b", o.request(cancel, "S"))
+		isRepo, cancellation := truth == "the repo opened", o.request(cancel, "S")
+		if isRepo {
+			cancellation = bytes.Replace(cancellation, []byte("DELI"), []byte("RECE"), 1)
+		}
+		o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "X", By: 2, Target: "P", ClosingLeg: isRepo})
+		o.send("b", cancellation)
 		for _, late := range [][]byte{o.request(hold, "S"), o.release("S"), message} {
 			o.sendAndSettle("c", late)
 			o.expectIn(len(o.received), truth+".*'cancelled'")
@@ -83,7 +87,7 @@ func TestOnlyACancellationWithTheClosingLegsDirectionEndsThatLeg(t *testing.T) {
 	o.sendAndSettle("b", o.request(cancel, "S"))
 	o.expectLast("sese.027.b Dnd DSET")
 	o.sendAndSettle("c", bytes.Replace(o.request(cancel, "S"), []byte("DELI"), []byte("RECE"), 1))
-	o.expectLast("sese.027.c Canc CANI")
+	o.expectLast("sese.027.c CANI")
 }
 
 // A shortPages is a network that gives each outcome a page of its own.

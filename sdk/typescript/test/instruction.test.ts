@@ -94,3 +94,14 @@ test("rights that don't go together are not signed", async () => {
     await assert.rejects(add(change), Invalid);
   }
 });
+
+test("only a cancellation names a closing leg, by the flag that the specification gives", async () => {
+  const targets = [[{ ref: "REPO", closingLeg: true }, "REPO\x02"], [{ sender: 2n, ref: "REPO", closingLeg: true }, "REPO\x03\x02"]] as const;
+  for (const [target, encoded] of targets) {
+    const cancel = { kind: "CANCEL", ref: "C-1", by: 5n, target } as const;
+    const bytes = encodeInstruction(await sign(chainId, { terms: cancel, checked: 300n, expiry }, signer(5n)));
+    assert.ok(Buffer.from(bytes).includes(encoded));
+    assert.deepEqual(decodeInstruction(bytes).terms, cancel);
+    assert.throws(() => validate({ ...decodeInstruction(bytes), terms: { ...cancel, kind: "HOLD" } }), /only a CANCEL/);
+  }
+});
