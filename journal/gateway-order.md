@@ -2,7 +2,7 @@
 
 Instructions that are on their way together reach the ledger in any order. The gateway had one rule for its queue and another for what it had taken, patched in bugs 128, 137, 156, 163, 252 and 276. Bugs 448 to 450 showed both too weak for releases, and too strong for holds.
 
-Now one rule, in `precedence.go`, sees the queue and the entries together, in the order of their messages. What could let a trade settle waits for all earlier messages about any trade that could settle through it. What stops a trade waits only for that trade's own.
+Now one rule, in `precedence.go`, sees the queue and the entries together, in the order of their messages. What could let a trade settle waits for all earlier messages about any trade that could settle through it. A hold waits only for that trade's own.
 
 These were weighed, and not built:
 
@@ -14,6 +14,20 @@ These were weighed, and not built:
 | A hold passes a release, which is sent later | The release would lift it. So it is denied, which is true only if it never left: the journal records that. |
 
 Trades that only compete, for the same bonds or for the same counterparty's side, are not ordered.
+
+## Cancellations
+
+We first took a cancellation for a hold, and then added a case in which it waits for each of bugs 558, 566 and 576. Those caused or missed bugs 577, 584 and 586. The wrong guess was that a cancellation only stops things. It also makes links fail, and a failed link no longer keeps other trades from settling. No order of sending gives both effects their right time.
+
+So they are parted. A cancellation follows the links and pairings that a release does, and waits for the instructions and releases that it meets. If it must wait, the gateway enters a hold just after it, which passes it by the usual rule.
+
+| Option | Why not |
+|---|---|
+| It never waits | The trade that it names settles alone (566). |
+| It always waits, behind a hold | A held side can still be matched, and then takes two to cancel. So it passes a trade whose only link leads to it, which fails in either order. |
+| Hold every trade whose cancellation waits | A member is bound to a matched trade, and didn't ask to fail it. A cancellation that a fixed side forbids must have no effect. |
+| Void the stuck instruction's ref first | That needs the same archive, or the same prefix. |
+| Deny the releases that it passes, as the fix of 576 did | If it is only a request, the release was good. |
 
 ## Random sequences
 

@@ -4,8 +4,8 @@ The gateway's test of random sequences found it, in 3 of 10,000. S is `WITH` D, 
 
 **Cause.** The fix of bug 566. If the cancellation went first, D could settle alone, even with nothing stuck, which is worse.
 
-**Fix.** None yet. An instruction that has been sent can't be recalled, so D's ref would have to be voided first. A hold of S does pass.
+**Fix.** While a cancellation waits for another trade, the gateway holds its own, and denies its releases: see [the order of messages](../gateway-order.md#cancellations). If D names S in return, the cancellation doesn't wait at all.
 
-**Cost.** None.
+**Cost.** If S is matched while D is stuck, it is on hold and not cancelled. Nothing settles, but the other member must agree to end it.
 
-**Test.** `TestACancellationIsNotLostToAMatchWhileALinkedInstructionIsStuck`, and the sequences 2190, 4251 and 4515.
+**Test.** `TestACancellationIsNotLostToAMatchWhileALinkedInstructionIsStuck`, and the random sequences. As an expected failure that test wanted S cancelled. It now wants S held with its cancellation pending, and D unsettled.

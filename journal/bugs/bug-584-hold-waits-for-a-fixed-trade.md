@@ -6,4 +6,8 @@
 
 **Cause.** In `otherSideForbids`, a queued instruction's side is unknown until it is tried, so it fits every trade.
 
-No fix has been tried, and no test shows it.
+**Fix.** The gateway reads a queued instruction's terms without the network. Whether a fixed side forbids a cancellation is decided when that is to be sent, so a hold passes it like any waiting request. Only a side that agrees in every term puts it in doubt.
+
+**Cost.** Instructions with links or `ModCxlAllwd` false, and those before a waiting request, are read twice.
+
+**Test.** `TestACancellationBetweenOwnAccountsDoesNotWaitForUnrelatedInstructionsInTheQueue`, `TestAHoldPassesACancellationThatAFixedSideMayForbid`, and the random sequences.

@@ -6,4 +6,8 @@
 
 **Cause.** `groupOf` and `heldBy` follow only `WITH`, though a failure also spreads along `AFTE`.
 
-No fix has been tried, and no test shows it.
+**Fix.** Both are gone. A cancellation follows the same links as a release does, and waits for the instructions and releases that it meets: see [the order of messages](../gateway-order.md#cancellations). A later release could pass it too, and was then undone. That now waits.
+
+**Cost.** Such a cancellation waits, with its trade on hold.
+
+**Test.** `TestACancellationAndAReleaseKeepTheirOrderThroughAnAFTELink`, and the random sequences.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 )
 
 func TestAnEarlierReleaseDoesNotLiftTheHoldThatALinkedTradesCancellationBrings(t *testing.T) {
@@ -23,18 +23,99 @@ func TestAnEarlierReleaseDoesNotLiftTheHoldThatALinkedTradesCancellationBrings(t
 }
 
 func TestACancellationIsNotLostToAMatchWhileALinkedInstructionIsStuck(t *testing.T) {
-	if openbug.Fails(t, 577, "is not 'cancelled'") {
-		return
-	}
 	o := inMemory(t)
 	o.sendAndSettle("a", o.sale("S", linked("WITH", "D")...))
 	o.needArchive = []string{"D"}
 	o.send("b", o.delivery("D"))
 	o.send("c", o.request(cancel, "S"))
 	o.run(4)
+	o.restart()
+	o.send("d", o.release("S"))
+	o.run(4)
+	o.expectLast("sese.024.a CMIS PREA\nsese.031.d Dnd OTHR")
 	o.offer(o.purchase("P", 500))
 	o.run(2)
 	o.needArchive = nil
 	o.settle()
+	o.expectOnLedger("D", instruction.AwaitingLink)
+	o.expectLast("sese.027.c CONF\nsese.024.a CONF Mtchd PREA")
+	o.validate()
+}
+
+func TestACancellationPassesAStuckPartnerThatNamesItInReturn(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S", linked("WITH", "D")...))
+	o.needArchive = []string{"D"}
+	o.send("b", messagetest.Change(t, o.delivery("D"), linked("WITH", "S")...))
+	o.send("c", o.request(cancel, "S"))
+	o.run(4)
 	o.expectOnLedger("S", instruction.Cancelled)
+	o.needArchive = nil
+	o.settle()
+	o.expectOnLedger("D", instruction.LinkNotOpen)
+}
+
+func TestAWaitingCancellationHoldsAnAgreedTradeOnlyOnceTheOtherMemberHasAskedToo(t *testing.T) {
+	for haveAsked, want := range map[bool]instruction.Outcome{false: instruction.Settled, true: instruction.Cancelled} {
+		o := inMemory(t)
+		o.offer(o.purchase("P", 500))
+		o.sendAndSettle("a", o.sale("S", linked("WITH", "D")...))
+		o.needArchive = []string{"D"}
+		o.send("b", o.delivery("D"))
+		o.send("c", o.request(cancel, "S"))
+		if o.run(4); haveAsked {
+			o.offer(instruction.Instruction{Kind: instruction.Cancel, Ref: "C", By: 2, Target: "P"})
+		}
+		o.run(4)
+		o.needArchive = nil
+		o.settle()
+		o.expectOnLedger("S", want)
+	}
+}
+
+func TestACancellationAndAReleaseKeepTheirOrderThroughAnAFTELink(t *testing.T) {
+	for release, want := range map[string]instruction.Outcome{"e": instruction.OnHold, "g": instruction.Settled} {
+		o := inMemory(t)
+		o.offer(o.purchase("P", 500))
+		o.send("a", o.sale("OLD", onHold...))
+		o.sendAndSettle("b", o.sale("NEW", "500.00", "7"))
+		o.sendAndSettle("c", o.sale("MID", append(linked("WITH", "OLD"), linked("AFTE", "NEW")...)...))
+		o.send("d", o.sale("SLOW", linked("AFTE", "OLD")...))
+		o.send(release, o.release("OLD"))
+		o.sendAndSettle("f", o.request(cancel, "NEW"))
+		o.expectOnLedger("NEW", instruction.Cancelled)
+		o.expectOnLedger("OLD", want)
+	}
+}
+
+func TestACancellationBetweenOwnAccountsDoesNotWaitForUnrelatedInstructionsInTheQueue(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("false")
+	o.sendAndSettle("a", deliver)
+	o.calendarIsDown = true
+	o.send("b", o.sale("PLAIN"))
+	o.send("c", o.sale("FIXED", fixed...))
+	o.send("d", messagetest.Change(t, receive, append(fixed, "500.00", "7")...))
+	o.send("e", o.request(cancel, "D", "APMT", "FREE"))
+	o.run(5)
+	o.expectOnLedger("D", instruction.Cancelled)
+}
+
+func TestAHoldPassesACancellationThatAFixedSideMayForbid(t *testing.T) {
+	for isHeld, want := range map[bool]instruction.Outcome{false: instruction.Settled, true: instruction.OnHold} {
+		o := inMemory(t)
+		deliver, receive := o.ownTrade("false")
+		o.sendAndSettle("a", deliver)
+		o.calendarIsDown = true
+		o.send("b", messagetest.Change(t, receive, fixed...))
+		if o.send("c", o.request(cancel, "D", "APMT", "FREE")); isHeld {
+			o.send("d", o.request(hold, "D"))
+		}
+		if o.run(4); isHeld {
+			o.expectLast("sese.031.d Cmpltd")
+		}
+		o.calendarIsDown = false
+		o.settle()
+		o.expectOnLedger("D", want)
+	}
 }

@@ -40,6 +40,8 @@ type network struct {
 	turnAway error
 	// feedIsDown fails only the reading of histories.
 	feedIsDown bool
+	// calendarIsDown keeps every new instruction in the gateway's queue.
+	calendarIsDown bool
 	// needArchive are the refs of which the nodes in reach can say nothing.
 	needArchive []string
 	// noArchive has the same effect on every ref that was not made up at a height.
@@ -225,6 +227,9 @@ func (n *network) Users(context.Context, instruction.Signer) (client.Users, erro
 }
 
 func (n *network) Calendar(context.Context) (genesis.Calendar, error) {
+	if n.calendarIsDown {
+		return genesis.Calendar{}, errDown
+	}
 	var changes []genesis.CutOffChange
 	if r := n.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.SetCutOffs }); r != nil {
 		changes = append(changes, genesis.CutOffChange{Date: r.Instruction.Date, CutOffs: r.Instruction.CutOffs})

@@ -148,6 +148,13 @@ func (o *office) purchase(ref string, quantity uint64) instruction.Instruction {
 		Schedule: instruction.Schedule{Traded: traded, Due: o.network.file.Calendar().Start(traded + 1), Wait: true, Partial: true}}
 }
 
+// colleaguesSide is the receipt of ownTrade, as a command would send it.
+func (o *office) colleaguesSide(ref string, quantity uint64) instruction.Instruction {
+	in := o.purchase(ref, quantity)
+	in.Kind, in.Currency, in.Amount, in.To = instruction.ReceiveFree, "", 0, instruction.Account{Member: 1, ID: "B"}
+	return in
+}
+
 func (o *office) gift(ref string, quantity uint64) instruction.Instruction {
 	return instruction.Instruction{Kind: instruction.FOP, Ref: ref, ISIN: bond, Quantity: quantity,
 		From: instruction.Account{Member: 2, ID: "1"}, To: instruction.Account{Member: 1, ID: "1"}}

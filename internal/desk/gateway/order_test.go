@@ -21,7 +21,10 @@ const (
 	toHurry           = "<Prty><Nmrc>0001</Nmrc></Prty>"
 )
 
-var onHold = []string{"<Ind>false", "<Ind>true"}
+var (
+	onHold = []string{"<Ind>false", "<Ind>true"}
+	fixed  = []string{"</SttlmParams>", "<ModCxlAllwd><Ind>false</Ind></ModCxlAllwd>$0"}
+)
 
 // requests returns a sese.030 with a request for each pair of a TxId and a change.
 func (o *office) requests(id string, pairs ...string) []byte {

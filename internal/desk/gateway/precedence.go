@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"cmp"
-	"slices"
+	"iter"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -10,10 +10,12 @@ import (
 // Two instructions that are on their way at once may reach the ledger in either order, and to send one in each block would
 // be too slow. Two rules keep anything from settling that the order of the messages forbids.
 //
-//  1. What could let a trade settle waits for every earlier message about that trade, and about any that could settle
-//     through it: its other side, those that it settles with, and those that settle after it.
-//  2. What stops a trade waits only for that trade's own earlier messages. It passes those that wait for another trade.
-//     But a cancellation waits for an earlier instruction without which its trade can't settle.
+//  1. A trade's ending reaches its other side, the trades that it settles with, and those that settle after it. So what could
+//     end a trade waits for the earlier messages about all of those.
+//  2. A hold waits only for its own trade's earlier messages. It passes those that wait for another trade.
+//
+// A cancellation needs both. It stops its trade, but the links that fail with it then no longer keep other trades from
+// settling. So it waits by the first rule, and meanwhile a hold stands in for it: see standIn.
 //
 // A trade between the member's own accounts has two TxIds. Until it is known which two sides have matched, any two that
 // could are taken for one trade.
@@ -55,26 +57,24 @@ type precedence struct {
 	// busy are the trades that have anything on its way, and changing those that have more than releases.
 	busy, changing map[string]bool
 	// ahead are those that have something on its way which a hold or a cancellation may not pass.
-	// releasing are those for which that is a release.
-	ahead, releasing map[string]bool
+	// enabling have their instruction or a release on its way.
+	ahead, enabling map[string]bool
 	// frees gives the trades that links may let settle when one does, and tied has the linked ones whose pairing is open.
 	// needs is the reverse of frees.
 	frees, needs map[string][]string
 	tied         map[side][]string
 	// Of the trades whose pairing is open, these have their instruction on its way, or a request other than a release.
 	entering, restricting sides
-	// groups joins the trades that settle together, and with has the one that each names. arriving have yet to enter.
-	groups   map[string][]string
-	with     map[string]string
-	arriving map[string]bool
+	// leaders gives the trade that each names, or "" if it names none or several.
+	leaders map[string]string
 	// queued has the terms of the instructions in the queue, where they are known.
 	queued map[string]side
 }
 
 func newPrecedence(s *state) *precedence {
-	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{}, releasing: map[string]bool{},
+	p := &precedence{state: s, busy: map[string]bool{}, changing: map[string]bool{}, ahead: map[string]bool{}, enabling: map[string]bool{},
 		frees: map[string][]string{}, needs: map[string][]string{}, tied: map[side][]string{}, entering: sides{}, restricting: sides{}, queued: map[string]side{},
-		groups: map[string][]string{}, with: map[string]string{}, arriving: map[string]bool{}}
+		leaders: map[string]string{}}
 	for id, links := range s.linked {
 		p.link(id, links)
 	}
@@ -95,9 +95,11 @@ func (p *precedence) pairingOf(id string) pairing {
 }
 
 func (p *precedence) link(id string, links instruction.Links) {
-	if named := links.With; named != "" {
-		p.with[id], p.groups[id], p.groups[named] = named, append(p.groups[id], named), append(p.groups[named], id)
+	leader := cmp.Or(links.With, links.After)
+	if known, isRepeat := p.leaders[id]; isRepeat && known != leader || links.With != "" && links.After != "" {
+		leader = ""
 	}
+	p.leaders[id] = leader
 	for _, tie := range [][2]string{{id, links.With}, {links.With, id}, {links.After, id}} {
 		from, to := tie[0], tie[1]
 		if from == "" || to == "" {
@@ -117,17 +119,22 @@ func (p *precedence) add(s subject, mayBePassed bool) {
 	if s.side != (side{}) {
 		p.queued[s.txID] = s.side
 	}
-	p.link(s.txID, s.links)
+	if s.kind == 0 && p.state.Entries.rows[s.txID] == nil { // A repeat's links never count.
+		p.link(s.txID, s.links)
+	}
 	if p.busy[s.txID] = true; !mayBePassed {
 		p.ahead[s.txID] = true
 	}
+	if !isRequest(s.kind) || s.kind == instruction.Release {
+		p.enabling[s.txID] = true
+	}
 	if s.kind == instruction.Release {
-		p.releasing[s.txID] = p.releasing[s.txID] || !mayBePassed
 		return
 	}
-	p.changing[s.txID] = true
-	if e := p.state.Entries.rows[s.txID]; !isRequest(s.kind) && (e == nil || !e.answered()) {
-		p.arriving[s.txID] = true
+	if p.changing[s.txID] = true; s.kind == instruction.Cancel { // It is about all that may fail with its trade.
+		for id := range p.reach(s.txID, p.frees) {
+			p.changing[id] = true
+		}
 	}
 	if pair := p.pairingOf(s.txID); pair.isOpen && isRequest(s.kind) {
 		p.restricting[pair.side] = true
@@ -144,75 +151,67 @@ func (p *precedence) ownTradeHoldsUp(s subject) bool {
 // othersHoldUp reports whether s must wait for something under another TxId.
 func (p *precedence) othersHoldUp(s subject) bool {
 	if stops(s.kind) {
-		return s.kind == instruction.Cancel && p.awaitsPartner(s.txID)
+		return s.kind == instruction.Cancel && p.couldFreeAnother(s.txID)
 	}
 	// A trade that joins another is refused if that has settled. So it also waits for all that could bring that about.
 	joins := !isRequest(s.kind) && p.state.linked[s.txID].With != ""
 	return p.meetsEarlier(s, p.frees) || joins && p.meetsEarlier(s, p.needs)
 }
 
-// awaitsPartner reports whether a trade's group lacks a side, or a trade that it names, whose instruction is on its way. The
-// group can't settle before that comes. Were it cancelled first, the newcomer could match another side, or settle alone.
-//
-// A cancellation may also put the group's other trades on hold, so it waits for their releases, unless it can withdraw those.
-func (p *precedence) awaitsPartner(trade string) bool {
-	return slices.ContainsFunc(p.groupOf(trade), func(id string) bool {
-		pair, named := p.pairingOf(id), p.with[id]
-		return named != "" && p.arriving[named] || pair.lacksSide() && p.entering.mayMatch(pair.side) || p.groups[id] != nil && p.releasing[id]
-	})
-}
-
-func (pair pairing) lacksSide() bool { return pair.isOpen && !pair.isMatched && pair.side != (side{}) }
-
-// groupOf returns the trades on the ledger that may settle together with one, and that itself.
-func (p *precedence) groupOf(trade string) (group []string) {
-	seen := map[string]bool{"": true}
-	for next := []string{trade}; len(next) > 0; next = next[1:] {
-		id := next[0]
-		if seen[id] || p.arriving[id] {
-			continue
-		}
-		seen[id], group = true, append(group, id)
-		pair := p.pairingOf(id)
-		if next = append(append(next, pair.with), p.groups[id]...); pair.lacksSide() {
-			next = append(next, p.tied[pair.side.other()]...)
+// reach follows links and pairings from a trade. It yields each trade that it comes to, and first that one.
+func (p *precedence) reach(trade string, links map[string][]string) iter.Seq2[string, pairing] {
+	return func(yield func(string, pairing) bool) {
+		seen, seenSides := map[string]bool{"": true}, sides{{}: true}
+		for next := []string{trade}; len(next) > 0; next = next[1:] {
+			id := next[0]
+			if seen[id] {
+				continue
+			}
+			pair := p.pairingOf(id)
+			if seen[id] = true; !yield(id, pair) {
+				return
+			}
+			if next = append(append(next, pair.with), links[id]...); pair.isOpen && !seenSides[pair.side] {
+				seenSides[pair.side], next = true, append(next, p.tied[pair.side.other()]...)
+			}
 		}
 	}
-	return group
 }
 
-// heldBy returns the trades that s may put on hold.
-func (p *precedence) heldBy(s subject) []string {
-	switch s.kind {
-	case instruction.Hold:
-		return []string{s.txID}
-	case instruction.Cancel:
-		return slices.DeleteFunc(p.groupOf(s.txID), func(id string) bool { return id == s.txID || p.groups[id] == nil })
-	}
-	return nil
-}
-
-// meetsEarlier follows links and pairings from s, and reports whether they lead to something that it must wait for.
+// meetsEarlier reports whether links and pairings lead from s to something that it must wait for.
 func (p *precedence) meetsEarlier(s subject, links map[string][]string) bool {
-	seen := map[string]bool{"": true}
-	for next := []string{s.txID}; len(next) > 0; next = next[1:] {
-		id := next[0]
-		if seen[id] {
-			continue
-		}
-		seen[id] = true
+	for id, pair := range p.reach(s.txID, links) {
 		// Two releases come to the same in either order, and so do the instructions of a trade's two sides.
-		if id != s.txID && (p.changing[id] || p.busy[id] && s.kind != instruction.Release) {
+		switch isOther := id != s.txID; {
+		case isOther && (p.changing[id] || p.busy[id] && s.kind != instruction.Release):
+			return true
+		case !pair.isOpen || isOther && pair.side == (side{}):
+		case p.restricting.mayMatch(pair.side) || (isOther || isRequest(s.kind)) && p.entering.mayMatch(pair.side):
 			return true
 		}
-		pair := p.pairingOf(id)
-		if next = append(append(next, pair.with), links[id]...); !pair.isOpen || id != s.txID && pair.side == (side{}) {
-			continue
-		}
-		if p.restricting.mayMatch(pair.side) || (id != s.txID || isRequest(s.kind)) && p.entering.mayMatch(pair.side) {
+	}
+	return false
+}
+
+// couldFreeAnother is the first rule for a cancellation. A late instruction would miss the link that was to end it, and a late
+// release would lift the hold that a failed link brings. Any other message comes to the same in either order.
+func (p *precedence) couldFreeAnother(cancelled string) bool {
+	for id, pair := range p.reach(cancelled, p.frees) {
+		lacksSide := pair.isOpen && !pair.isMatched
+		if p.enabling[id] && id != cancelled && (lacksSide || !p.onlyFollows(id, cancelled)) || lacksSide && pair.side != (side{}) && p.entering.mayMatch(pair.side) {
 			return true
 		}
-		next = append(next, p.tied[pair.side.other()]...)
+	}
+	return false
+}
+
+// onlyFollows reports whether a trade's one link leads to a cancelled trade, through others that have only one. It then fails
+// whenever it comes, and has nothing else to bind.
+func (p *precedence) onlyFollows(id, cancelled string) bool {
+	for seen := map[string]bool{"": true}; !seen[id]; id = p.leaders[id] {
+		if seen[id] = true; id == cancelled || id == p.pairingOf(cancelled).with {
+			return true
+		}
 	}
 	return false
 }

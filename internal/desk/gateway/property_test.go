@@ -28,10 +28,20 @@ type order struct {
 type sequence struct {
 	*rand.Rand
 	orders []order
-	// early and late are the other member's sides, by our TxId. They come before our messages, and after them.
+	// early and late are the sides of the other member or a colleague, by our TxId. They come before our messages, and after them.
 	early, late map[string]instruction.Instruction
 	txIDs       []string
-	hasClaim    bool
+	// fixed are those that may not be modified or cancelled, and otherSide pairs those between own accounts.
+	fixed     map[string]bool
+	otherSide map[string]string
+	// isTangled makes links, matches and cancellations likelier, and has the requests follow all instructions.
+	// hasHub instead gives one trade both its links, among a few sales.
+	hasClaim, isTangled, hasHub, mayFix bool
+}
+
+func newSequence(seed uint64) *sequence {
+	return &sequence{Rand: rand.New(rand.NewPCG(seed, 0)), early: map[string]instruction.Instruction{}, late: map[string]instruction.Instruction{},
+		fixed: map[string]bool{}, otherSide: map[string]string{}, hasClaim: seed%4 == 0, isTangled: seed%2 == 1, hasHub: seed%8 == 7, mayFix: seed%3 == 0}
 }
 
 // newOffice returns an office before the first message, and the TxId of its market claim, if it has one.
@@ -55,22 +65,25 @@ func (s *sequence) anyTxID() string { return s.txIDs[s.IntN(len(s.txIDs))] }
 func (s *sequence) draw(o *office, claim string) {
 	messages := s.drawTrades(o)
 	for _, id := range s.txIDs {
-		next := order{txID: id, message: messages[id], words: "instruct"}
-		if other, position := s.anyTxID(), []string{"WITH", "AFTE"}[s.IntN(2)]; other != id && !strings.HasPrefix(id, "PLEDGE") && s.IntN(2) == 0 {
-			next.message, next.words = messagetest.Change(o, next.message, linked(position, other)...), "instruct "+position+" "+other
-		}
-		s.orders = append(s.orders, next)
+		s.orders = append(s.orders, s.drawInstruction(o, id, messages[id]))
 	}
 	s.Shuffle(len(s.orders), func(i, j int) { s.orders[i], s.orders[j] = s.orders[j], s.orders[i] })
 	if claim != "" {
 		s.txIDs = append(s.txIDs, claim)
 	}
+	requests := []string{"hold", "hold", "release", "release", "release", "hurry", "cancel"}
+	if s.isTangled {
+		requests = append(requests[1:], "cancel", "cancel")
+	}
 	for i := range 2 + s.IntN(10) {
-		next := order{txID: s.anyTxID(), words: []string{"hold", "hold", "release", "release", "release", "hurry", "cancel"}[s.IntN(7)]}
+		next := order{txID: s.anyTxID(), words: requests[s.IntN(len(requests))]}
 		if next.change = map[string]string{"hold": toHold, "release": toRelease, "hurry": toHurry}[next.words]; next.change == "" {
 			next.message = o.request(cancel, "", append(withID(fmt.Sprint("C", i)), "<SctiesSttlmTxId>.*</SctiesSttlmTxId>", "<OthrTxId><Id>"+next.txID+"</Id></OthrTxId>")...)
 		}
 		first := 1 + slices.IndexFunc(s.orders, func(earlier order) bool { return earlier.txID == next.txID })
+		if s.isTangled {
+			first = len(messages)
+		}
 		s.orders = slices.Insert(s.orders, first+s.IntN(1+len(s.orders)-first), next)
 	}
 	for i := range s.orders {
@@ -80,10 +93,38 @@ func (s *sequence) draw(o *office, claim string) {
 	}
 }
 
+func (s *sequence) drawInstruction(o *office, id string, message []byte) order {
+	words, named := "instruct", []string{id}
+	isPledge := strings.HasPrefix(id, "PLEDGE")
+	for _, position := range []string{"WITH", "AFTE"} {
+		other, isLinked := s.anyTxID(), s.IntN(4) == 0 || s.isTangled && s.IntN(3) == 0
+		if s.hasHub {
+			other, isLinked = s.txIDs[len(named)], id == s.txIDs[0]
+		}
+		if isLinked && !slices.Contains(named, other) {
+			link := linked(position, other)
+			if isPledge {
+				link[0] = "<AcctOwnr>"
+			}
+			message, words, named = messagetest.Change(o, message, link...), words+" "+position+" "+other, append(named, other)
+		}
+	}
+	if s.fixed[id] = s.mayFix && !isPledge && s.IntN(3) == 0; s.fixed[id] {
+		message, words = messagetest.Change(o, message, fixed...), words+" for good"
+	}
+	return order{txID: id, message: message, words: words}
+}
+
 func (s *sequence) drawTrades(o *office) map[string][]byte {
 	messages := map[string][]byte{}
 	deliver, receive := inMemory(o.T).ownTrade("false")
-	for i := range 2 + s.IntN(3) {
+	kinds, count := []string{"EARLY", "LATE", "LATE", "FREE", "PLEDGE", "LONE", "OWN", "OWN"}, 2+s.IntN(3)
+	if s.hasHub {
+		kinds, count = []string{"EARLY", "LATE"}, 3
+	} else if s.isTangled {
+		kinds, count = append(kinds, "EARLY", "EARLY", "EARLY"), count+1
+	}
+	for i := range count {
 		quantity := fmt.Sprint(10 + i)
 		add := func(id string, message []byte) string {
 			if id += quantity; !strings.HasPrefix(id, "PLEDGE") && s.IntN(2) == 0 {
@@ -93,18 +134,20 @@ func (s *sequence) drawTrades(o *office) map[string][]byte {
 			messages[id] = messagetest.Change(o, message, "<TxId>[^<]*", "<TxId>"+id, "<FaceAmt>[^<]*", "<FaceAmt>"+quantity)
 			return id
 		}
-		switch purchase := o.purchase(quantity, uint64(10+i)); s.IntN(7) {
-		case 0:
+		switch purchase := o.purchase(quantity, uint64(10+i)); kinds[s.IntN(len(kinds))] {
+		case "EARLY":
 			s.early[add("EARLY", o.sale("S"))] = purchase
-		case 1, 2:
+		case "LATE":
 			s.late[add("LATE", o.sale("S"))] = purchase
-		case 3:
+		case "FREE":
 			add("FREE", o.delivery("F"))
-		case 4:
+		case "PLEDGE":
 			add("PLEDGE", messagetest.Example(o, "pledge.semt.013.xml"))
+		case "LONE":
+			s.late[add("LONE", deliver)] = o.colleaguesSide(quantity, uint64(10+i))
 		default:
-			add("FROM", deliver)
-			add("TO", receive)
+			from, to := add("FROM", deliver), add("TO", receive)
+			s.otherSide[from], s.otherSide[to] = to, from
 		}
 	}
 	return messages
@@ -126,7 +169,7 @@ func (o *office) messageFor(id string, orders ...order) []byte {
 
 func (s *sequence) offerAll(o *office, sides map[string]instruction.Instruction, isDue func(txID string) bool) {
 	for _, id := range s.txIDs {
-		if side, has := sides[id]; has && isDue(id) && o.useOf(2, side.Ref) == nil {
+		if side, has := sides[id]; has && isDue(id) && o.useOf(side.Sender(), side.Ref) == nil {
 			o.offer(side)
 		}
 	}
@@ -137,7 +180,7 @@ func always(string) bool { return true }
 
 // finish brings the last sides, and the time at which a claim is paid.
 func (s *sequence) finish(o *office) {
-	o.needArchive, o.feedIsDown = nil, false
+	o.needArchive, o.feedIsDown, o.calendarIsDown = nil, false, false
 	o.run(3 * len(s.orders))
 	o.settle()
 	s.offerAll(o, s.late, always)
@@ -148,13 +191,23 @@ func (s *sequence) finish(o *office) {
 // endsStopped reports whether a trade is cancelled, or held after its last release.
 func (s *sequence) endsStopped(id string) (isHeld bool) {
 	for _, each := range s.orders {
-		if each.txID == id && each.words == "cancel" {
+		switch {
+		case each.txID != id || s.fixed[id]:
+		case each.words == "cancel" && !s.fixed[s.otherSide[id]]:
 			return true
-		} else if each.txID == id {
+		default:
 			isHeld = each.change == toHold || isHeld && each.change != toRelease
 		}
 	}
 	return isHeld
+}
+
+// checkIsStopped fails if the member alone could have stopped a trade, which is free to settle all the same.
+func (s *sequence) checkIsStopped(o *office, id string) {
+	_, isAgreed := s.early[id]
+	if r := o.useOf(1, id); !r.Outcome.Ended() && r.Progress.Held == 0 && !isAgreed && !instruction.IsClaimRef(id) {
+		o.Errorf("%s has not been stopped, and is '%v'", id, r.Outcome)
+	}
 }
 
 // playInHaste sends the messages without waiting for replies, among others, while things go wrong. It returns the replies
@@ -169,6 +222,10 @@ func (s *sequence) playInHaste(o *office) (replies []file) {
 	for _, next := range s.orders {
 		if o.Log(next.label, next.txID, next.words); slices.Contains(sent, next.label) {
 			continue
+		}
+		if s.isTangled && len(sent) == len(s.txIDs) && s.IntN(2) == 0 {
+			o.Log("a pause")
+			o.run(2 * len(sent))
 		}
 		sent = append(sent, next.label)
 		o.send(next.label, o.messageFor(next.label, s.under(next.label)...))
@@ -192,11 +249,21 @@ func (s *sequence) playInHaste(o *office) (replies []file) {
 			for i := range turnSize + s.IntN(turnSize) {
 				o.send(fmt.Sprint(next.label, "x", i), spoilt)
 			}
+		case mishap < 70:
+			o.Log("the queue sticks or moves")
+			o.run(4)
+			o.calendarIsDown = !o.calendarIsDown
 		}
 	}
 	// Whatever is stuck, each trade on the ledger must by now have been stopped as it was told to be.
 	o.run(3 * len(s.orders))
-	s.offerAll(o, s.late, func(id string) bool { return o.useOf(1, id) != nil && s.endsStopped(id) })
+	isToBeStopped := func(id string) bool { return o.useOf(1, id) != nil && s.endsStopped(id) }
+	for _, id := range s.txIDs {
+		if isToBeStopped(id) {
+			s.checkIsStopped(o, id)
+		}
+	}
+	s.offerAll(o, s.late, isToBeStopped)
 	s.finish(o)
 	return append(replies, o.received...)
 }
@@ -210,12 +277,13 @@ func repliesTo(label string, replies []file) (texts []string) {
 	return texts
 }
 
-// replay loses the state, and sends again whatever has had no reply. It does nothing while a message has had only some.
+// replay loses the state, and sends again whatever has had no reply. It does nothing while a message has had only some,
+// or once a trade has been fixed, since only the state knows that.
 func (s *sequence) replay(o *office, sent []string, earlier []file) []file {
 	o.run(2)
 	all := slices.Concat(earlier, o.received)
 	for _, label := range sent {
-		if count := len(repliesTo(label, all)); count > 0 && count < len(s.under(label)) {
+		if count := len(repliesTo(label, all)); count > 0 && count < len(s.under(label)) || s.fixed[s.under(label)[0].txID] {
 			return earlier
 		}
 	}
@@ -235,7 +303,7 @@ func (s *sequence) playInOrder(hasty *office, replies []file) *office {
 	o, _ := s.newOffice(hasty.T)
 	s.offerAll(o, s.early, always)
 	for i, next := range s.orders {
-		mark := markOf(next.label, i-slices.IndexFunc(s.orders, func(first order) bool { return first.label == next.label }), next.txID)
+		mark := s.markOf(i)
 		wasSent := hasty.newest(func(in *instruction.Instruction) bool { return instruction.MarkIn(in.Ref) == mark }) != nil
 		if next.change != toRelease || wasSent || !strings.Contains(strings.Join(repliesTo(next.label, replies), ""), "later hold") {
 			o.sendAndSettle(next.label, o.messageFor(fmt.Sprint(i), next))
@@ -243,6 +311,25 @@ func (s *sequence) playInOrder(hasty *office, replies []file) *office {
 	}
 	s.finish(o)
 	return o
+}
+
+func (s *sequence) markOf(i int) string {
+	label := s.orders[i].label
+	return markOf(label, i-slices.IndexFunc(s.orders, func(first order) bool { return first.label == label }), s.orders[i].txID)
+}
+
+// checkOwnHolds fails if a hold that no message asked for is left on a trade that nobody is cancelling.
+func (s *sequence) checkOwnHolds(o *office, id string) {
+	asked := map[string]bool{}
+	for i := range s.orders {
+		asked[s.markOf(i)] = true
+	}
+	unasked := o.newest(func(in *instruction.Instruction) bool {
+		return in.Kind == instruction.Hold && in.Target == id && !asked[instruction.MarkIn(in.Ref)]
+	})
+	if r := o.useOf(1, id); unasked != nil && !r.Outcome.Ended() && r.Progress.Cancelling == 0 {
+		o.Errorf("%s was held unasked, and is '%v'", id, r.Outcome)
+	}
 }
 
 func (o *office) outcomeOf(id string) instruction.Outcome {
@@ -280,7 +367,7 @@ func TestNothingSettlesThatWouldNotIfEachMessageWereCarriedOutBeforeTheNext(t *t
 	for seed := range uint64(*sequences) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &sequence{Rand: rand.New(rand.NewPCG(seed, 0)), early: map[string]instruction.Instruction{}, late: map[string]instruction.Instruction{}, hasClaim: seed%4 == 0}
+			s := newSequence(seed)
 			hasty, claim := s.newOffice(t)
 			s.draw(hasty, claim)
 			replies := s.playInHaste(hasty)
@@ -289,6 +376,10 @@ func TestNothingSettlesThatWouldNotIfEachMessageWereCarriedOutBeforeTheNext(t *t
 				if want := orderly.outcomeOf(id); hasty.outcomeOf(id) == instruction.Settled && want != instruction.Settled {
 					t.Errorf("%s has settled, and in order it is '%v'", id, want)
 				}
+				if s.fixed[id] && hasty.outcomeOf(id) == instruction.Cancelled {
+					t.Errorf("%s may not be cancelled, and was", id)
+				}
+				s.checkOwnHolds(hasty, id)
 			}
 			for _, sent := range s.orders {
 				hasty.checkReplies(sent, replies)

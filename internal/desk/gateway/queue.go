@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 )
 
@@ -15,8 +16,10 @@ type queued struct {
 	// seen means that the file has been glanced at, which has set the next three.
 	seen bool
 	// about has the subject of an instruction, or that of each request.
-	about                          []subject
-	isInstruction, forbidsRequests bool
+	about         []subject
+	isInstruction bool
+	// fixed has the terms of a side between own accounts that may not be cancelled.
+	fixed *instruction.Instruction
 	// parsed is set if the message has been read ahead.
 	parsed *arrival
 	// strangers are the parties in it that are known to be no members. Were they asked about at each try, a message
@@ -48,17 +51,27 @@ func (g *Gateway) untaken(q *queued) iter.Seq2[int, subject] {
 	}
 }
 
-// readAhead parses the first messages of the queue, and glances at the new ones behind those, on all cores.
+// readAhead parses the first messages of the queue, and glances at the new ones behind those, on all cores. An instruction
+// whose terms are unknown might be the other side of any trade, so it also reads a turn's worth of those before a waiting request.
 func (g *Gateway) readAhead(first int) {
 	var due []func()
+	lastWaiting, foreseen := uint64(0), 0
+	for _, e := range g.unanswered {
+		if e.Target != "" && e.sending == nil {
+			lastWaiting = max(lastWaiting, e.Number)
+		}
+	}
 	for i, q := range g.queue {
 		if q.number > g.Progress.Read {
 			g.Progress.Read = q.number
 			g.Waiting.set(q.number, &waiting{})
 		}
-		if i < first {
+		switch {
+		case q.isInstruction && q.about[0].side == (side{}) && q.number < lastWaiting && foreseen < turnSize:
+			due, foreseen = append(due, func() { g.foresee(q, g.parse(q)) }), foreseen+1
+		case i < first:
 			due = append(due, func() { q.parsed = g.parse(q) })
-		} else if !q.seen {
+		case !q.seen:
 			due = append(due, func() { g.glance(q) })
 		}
 	}
@@ -100,9 +113,28 @@ func (g *Gateway) parse(q *queued) *arrival {
 	}
 	if !q.seen {
 		q.seen, q.about, q.isInstruction = true, a.subjects(), a.Kind.IsInstruction()
-		q.forbidsRequests = q.isInstruction && a.ForbidsRequests()
+		if q.isInstruction && (a.ForbidsRequests() || q.about[0].links != instruction.Links{}) {
+			g.foresee(q, a)
+		}
 	}
 	return a
+}
+
+// foresee notes the terms of an instruction that has yet to be tried. It asks nothing of the network, since all that matters
+// of the other party is whether it could be the member itself.
+func (g *Gateway) foresee(q *queued, a *arrival) {
+	desk := *g.desk
+	desk.CashAccountOf, desk.Find = nil, func(sought iso20022.Party) (iso20022.Party, error) {
+		founder, err := iso20022.Founders(g.Genesis)(sought)
+		if err != nil && (desk.Owner.Is(sought) || desk.Owner.BIC == "" && sought.BIC != "") {
+			return desk.Owner, nil
+		}
+		return founder, err
+	}
+	in, _, _ := desk.ReadInstruction(a.Message)
+	if q.about[0].side = sideOf(&in); a.ForbidsRequests() && isTwoSided(&in) {
+		q.fixed = &in
+	}
 }
 
 func (a *arrival) subjects() (about []subject) {
@@ -143,7 +175,9 @@ func (g *Gateway) claim() (err error) {
 			return err
 		}
 		last += uint64(len(names))
-		g.enqueue(claimed)
+		if g.enqueue(claimed); g.desk == nil {
+			continue // The first turn will.
+		}
 		fresh := g.queue[len(g.queue)-len(claimed):]
 		glancing.Add(1)
 		g.start(func() {

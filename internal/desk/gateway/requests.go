@@ -108,7 +108,7 @@ func (g *Gateway) takeRequests(a arrival, q *queued, heldUp map[string]bool) (tr
 		if heldUp[about.txID] {
 			err = errWait
 		} else if err == nil && requests[i].Faults == nil {
-			t, err = g.checkRequest(&requests[i], a.number)
+			t, err = g.checkRequest(&requests[i])
 		}
 		if err != nil {
 			heldUp[about.txID], trouble = about.txID != "", cmp.Or(trouble, err)
@@ -130,51 +130,18 @@ func unlessNeedless(trouble error, kind instruction.Kind) error {
 }
 
 // checkRequest holds a request against its trade, and sets its faults.
-func (g *Gateway) checkRequest(request *iso20022.Request, number uint64) (t target, trouble error) {
+func (g *Gateway) checkRequest(request *iso20022.Request) (t target, trouble error) {
 	in := &request.Instruction
 	if t, trouble = g.findTarget(in); t.terms == nil {
 		return t, trouble
 	}
-	isForbidden := t.source.ForbidsRequests()
-	if !isForbidden && in.Kind == instruction.Cancel && isTwoSided(t.terms) {
-		if isForbidden, trouble = g.otherSideForbids(in.Target, number); trouble != nil {
-			return t, trouble
-		}
-	}
-	if isForbidden {
-		request.Faults = faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
+	if t.source.ForbidsRequests() {
+		request.Faults = isFixed
 		return t, nil
 	}
 	in.ClosingLeg = g.desk.NamesClosingLeg(*request, t.terms, t.source)
 	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
 	return t, unlessNeedless(trouble, in.Kind)
-}
-
-// otherSideForbids reports whether a side has matched one of the member's own that may not be cancelled, since a
-// cancellation would end both. It waits while a message before some number may be making such a match.
-func (g *Gateway) otherSideForbids(id string, before uint64) (_ bool, trouble error) {
-	trade := g.Entries.rows[id]
-	if trade == nil {
-		return false, nil
-	}
-	if other := g.Entries.rows[g.nameOf(trade.MatchedWith)]; other != nil {
-		return other.source().ForbidsRequests(), nil
-	}
-	if isMatched(trade.Outcome) {
-		return false, nil
-	}
-	fitting := sideOf(trade.instruction()).other()
-	for _, e := range g.Entries.rows {
-		if e.Number < before && !(trade.answered() && e.answered()) && !isMatched(e.Outcome) && sideOf(e.instruction()) == fitting && e.source().ForbidsRequests() {
-			return false, errWait
-		}
-	}
-	for _, q := range g.queue {
-		if q.number < before && q.forbidsRequests && cmp.Or(q.about[0].side, fitting) == fitting {
-			return false, errWait
-		}
-	}
-	return false, nil
 }
 
 func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,34 +59,47 @@ func (s *sending) isUndecided() bool {
 func (g *Gateway) chooseWhatToSend() (due []*entry) {
 	slices.SortFunc(g.unanswered, byMessage)
 	earlier, queue := newPrecedence(g.state), g.queue
-	// stalled are the releases that wait for another trade, by TxId.
-	stalled := map[string][]*entry{}
-	for _, e := range g.unanswered {
+	// stalled are the releases that wait for another trade, by TxId. condemned are the trades that are held for a cancellation.
+	stalled, condemned := map[string][]*entry{}, map[string]bool{}
+	fixed := sync.OnceValue(g.fixedSides)
+	for i := 0; i < len(g.unanswered); i++ {
+		e := g.unanswered[i]
 		if e.answered() {
 			continue
 		}
 		g.renew(e)
 		queue = g.addQueuedBefore(e, queue, earlier)
 		about, mayBePassed := g.subjectOf(e), false
-		switch {
+		switch permission := g.permissionFor(e, fixed); {
 		case g.hasArrived(e):
 			continue
 		case e.sending != nil:
-		case earlier.ownTradeHoldsUp(about) || earlier.othersHoldUp(about):
+		case permission == forbidden:
+			g.reject(arrival{Message: e.source(), label: e.Label}, e.Request, isFixed)
+			g.withdraw(e)
+			continue
+		case about.kind == instruction.Release && e.Unsent && condemned[about.txID]:
+			g.overrule(e)
+			continue
+		case permission == inDoubt || earlier.ownTradeHoldsUp(about) || earlier.othersHoldUp(about):
 			// A hold can't pass a release that may have left, which would lift it.
 			mayBePassed = isRequest(about.kind) && (e.Unsent || about.kind != instruction.Release)
 			if about.kind == instruction.Release {
 				stalled[about.txID] = append(stalled[about.txID], e)
+			} else if permission == granted && !earlier.ownTradeHoldsUp(about) && g.needsStandIn(e) {
+				g.unanswered = slices.Insert(g.unanswered, i+1, g.standIn(e))
 			}
 		default:
-			for _, id := range earlier.heldBy(about) {
-				g.overrule(stalled[id])
-				delete(stalled, id)
+			if about.kind == instruction.Hold {
+				g.overrule(stalled[about.txID]...)
+				delete(stalled, about.txID)
 			}
 			due, e.Unsent = append(due, e), false
 			g.Entries.set(g.nameOf(e.instruction().Ref), e)
 		}
-		earlier.add(about, mayBePassed)
+		if earlier.add(about, mayBePassed); e.HasStandIn {
+			condemned[about.txID] = true
+		}
 	}
 	return due
 }
@@ -106,8 +120,8 @@ func (g *Gateway) addQueuedBefore(e *entry, queue []*queued, earlier *precedence
 	return queue
 }
 
-// overrule denies releases that a later hold is about to pass.
-func (g *Gateway) overrule(releases []*entry) {
+// overrule denies releases that would lift a later hold, or one that stands in for a cancellation.
+func (g *Gateway) overrule(releases ...*entry) {
 	for _, e := range releases {
 		g.reply(e.Label, e.source().Overruled(e.Request))
 		g.withdraw(e)

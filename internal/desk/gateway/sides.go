@@ -47,7 +47,7 @@ func isMatched(step instruction.Outcome) bool {
 func (s *state) advance(e *entry, outcome instruction.Outcome, progress instruction.Progress) {
 	in, wasMatched := e.instruction(), isMatched(e.Outcome)
 	first, firstName := s.Entries.rows[s.Progress.HalfMatched], s.Progress.HalfMatched
-	e.Standing, e.Held = iso20022.StandingOf(outcome, progress), progress.Held
+	e.Standing, e.Held, e.Cancelling = iso20022.StandingOf(outcome, progress), progress.Held, progress.Cancelling
 	e.parsed, s.Progress.HalfMatched = nil, ""
 	switch {
 	case outcome.Ended():

@@ -97,7 +97,9 @@ type entry struct {
 	// Ref is its ref in the ledger, if that is not its name: for a renewed request, or a corrected trade from format 1.
 	Ref string `json:",omitzero"`
 	iso20022.Standing
-	Held instruction.Sides `json:",omitzero"`
+	Held, Cancelling instruction.Sides `json:",omitzero"`
+	// HasStandIn says that a hold has been entered for this cancellation.
+	HasStandIn bool `json:",omitzero"`
 	// Target is the TxId that a request is about.
 	Target string `json:",omitzero"`
 	// Requests are the marks of those about a trade, and Released says that it may have been released.
@@ -119,6 +121,8 @@ type entry struct {
 	withdrawn bool
 	// isOpen is set if the nodes list the trade as open, though it has had no receipt.
 	isOpen bool
+	// fixed caches isFixed.
+	fixed *bool
 }
 
 func (e *entry) answered() bool { return e.Outcome != 0 || e.withdrawn }

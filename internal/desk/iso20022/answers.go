@@ -48,9 +48,9 @@ func (m *Message) Answer(request int, outcome instruction.Outcome, target Standi
 	return m.adviseRequest(request, m.statusOfRequest(outcome, target))
 }
 
-// Overruled returns the reply to a release that was never sent, since a later hold had to pass it.
+// Overruled returns the reply to a release that was never sent, since it would have undone a hold or a cancellation.
 func (m *Message) Overruled(request int) Reply {
-	return m.adviseRequest(request, reasons("Dnd", Fault{"OTHR", "A later hold, or the cancellation of a linked trade, has withdrawn the release, which was waiting for an earlier message about another TxId."}))
+	return m.adviseRequest(request, reasons("Dnd", Fault{"OTHR", "A later hold, or your request to cancel the trade, has withdrawn the release, which was waiting for an earlier message about another TxId."}))
 }
 
 // RepeatsRequest is the fault of a request that has been acted on before.

@@ -23,7 +23,7 @@ func (m *Message) TransactionID() string {
 // GlanceAtTxID returns the TxId of what starts as a sese.023, and reads no further. For any other file it returns "", as
 // it does for one that may bear on other TxIds.
 func GlanceAtTxID(data []byte) (id string) {
-	if bytes.Contains(data, []byte("Lnkgs")) || bytes.Contains(data, []byte("ModCxlAllwd")) {
+	if bytes.Contains(data, []byte("Lnkgs")) || MayForbidRequests(data) {
 		return ""
 	}
 	_, _ = parseUntil(data, func(parent, ended *element) bool {

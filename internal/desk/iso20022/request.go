@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bytes"
 	"iter"
 	"maps"
 	"slices"
@@ -126,3 +127,6 @@ func (m *Message) ForbidsRequests() bool {
 	allowed, given := indicator(m.body.textAt("SttlmParams/ModCxlAllwd/Ind"))
 	return given && !allowed
 }
+
+// MayForbidRequests is false for most files, and much quicker than to parse them.
+func MayForbidRequests(data []byte) bool { return bytes.Contains(data, []byte("ModCxlAllwd")) }

@@ -117,6 +117,11 @@ func (x *Index) Take(in *instruction.Instruction, adapt func(other *instruction.
 	}
 }
 
+// Agree reports whether two opposite sides differ in no term.
+func (x *Index) Agree(one, other *instruction.Instruction) bool {
+	return len(x.differences(one, other)) == 0
+}
+
 func (m *Miss) isNearerThan(other *Miss) bool {
 	return other == nil || len(m.Differs) < len(other.Differs) || len(m.Differs) == len(other.Differs) && m.Ref < other.Ref
 }

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+)
+
+// needsStandIn reports whether an entry is a cancellation that would end its trade if it were sent now. One that the other
+// member has yet to agree to stops nothing, so no hold may. Nor can a trade be held before it is approved.
+func (g *Gateway) needsStandIn(e *entry) bool {
+	if e.instruction().Kind != instruction.Cancel || e.HasStandIn {
+		return false
+	}
+	trade := g.Entries.rows[e.Target]
+	if trade == nil {
+		return true
+	}
+	terms := trade.instruction()
+	needsConsent := terms.Kind.OneSided() && !isTwoSided(terms) && isMatched(trade.Outcome) && trade.Cancelling == 0
+	return !needsConsent && !trade.Outcome.Ended() && trade.Outcome != instruction.AwaitingApproval
+}
+
+// standIn enters a hold for a cancellation that waits for another trade. It takes its place in the order just after the
+// cancellation, and has no message, so it gets no reply. If the trade is matched before the cancellation comes, the hold stays.
+func (g *Gateway) standIn(cancellation *entry) *entry {
+	in := *cancellation.instruction()
+	cancellation.HasStandIn = true
+	g.Entries.set(g.nameOf(in.Ref), cancellation)
+	name := fmt.Sprint("hold for ", g.Progress.ID, " ", cancellation.Serial)
+	in.Kind, in.Ref = instruction.Hold, g.Signer.OwnRef(instruction.MarkedRef(g.newestHeight(), name))
+	hold := &entry{Serial: g.nextSerial(), Number: cancellation.Number, Request: cancellation.Request + 1, Unsent: true,
+		Target: cancellation.Target, Body: in.AppendBody(nil)}
+	g.setEntry(in.Ref, hold)
+	return hold
+}
+
+var isFixed = faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
+
+// A permission says whether an entry may be sent. A cancellation between own accounts ends both sides, so it is forbidden if
+// the other side is fixed: its message said that it may not be cancelled.
+type permission int
+
+const (
+	granted permission = iota
+	// inDoubt means that an earlier message is about to give the trade such a side, or may just have.
+	inDoubt
+	forbidden
+)
+
+// A fixedSide is one between own accounts that is not known to be matched.
+type fixedSide struct {
+	terms  *instruction.Instruction
+	number uint64
+	step   instruction.Outcome
+}
+
+func (g *Gateway) permissionFor(e *entry, fixed func() map[side][]fixedSide) permission {
+	trade := g.Entries.rows[e.Target]
+	if trade == nil || e.instruction().Kind != instruction.Cancel || !e.Unsent || !isTwoSided(trade.instruction()) {
+		return granted
+	}
+	if other := g.Entries.rows[g.nameOf(trade.MatchedWith)]; other != nil && other.isFixed() {
+		return forbidden
+	}
+	if isMatched(trade.Outcome) && e.Target != g.Progress.HalfMatched {
+		return granted
+	}
+	isAtRest := func(step instruction.Outcome) bool {
+		return step == instruction.Unmatched || step == instruction.AwaitingApproval
+	}
+	for _, other := range fixed()[sideOf(trade.instruction()).other()] {
+		if other.number < e.Number && !(isAtRest(trade.Outcome) && isAtRest(other.step)) && g.desk.Unmatched.Agree(trade.instruction(), other.terms) {
+			return inDoubt
+		}
+	}
+	return granted
+}
+
+func (g *Gateway) fixedSides() map[side][]fixedSide {
+	all := map[side][]fixedSide{}
+	add := func(fixed fixedSide) { all[sideOf(fixed.terms)] = append(all[sideOf(fixed.terms)], fixed) }
+	for name, e := range g.Entries.rows {
+		if (!isMatched(e.Outcome) || name == g.Progress.HalfMatched) && isTwoSided(e.instruction()) && e.isFixed() {
+			add(fixedSide{e.instruction(), e.Number, e.Outcome})
+		}
+	}
+	for _, q := range g.queue {
+		if q.fixed != nil && g.Entries.rows[q.fixed.Ref] == nil {
+			add(fixedSide{q.fixed, q.number, 0})
+		}
+	}
+	return all
+}
+
+func (e *entry) isFixed() bool {
+	if e.fixed == nil {
+		e.fixed = new(iso20022.MayForbidRequests(e.Message) && e.source().ForbidsRequests())
+	}
+	return *e.fixed
+}
