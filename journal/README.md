@@ -488,7 +488,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [463](bugs/bug-463-replies-say-what-is-not-so.md) | replies say what is not so | mended |
 | [464](bugs/bug-464-a-denied-release-blocks-the-true-one.md) | a denied release blocks the true one | mended |
 | [465](bugs/bug-465-an-absent-hsm-stops-the-gateway.md) | an absent HSM stops the gateway | mended |
-| [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | **open** |
+| [595](bugs/bug-595-a-broken-read-looks-like-a-fork.md) | a gateway takes a broken read for a fork | mended |
+| [596](bugs/bug-596-cash-statement-of-given-up-history.md) | a `camt.053` covers history that was given up | mended |
+| [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | mended |
 | [467](bugs/bug-467-statements-lack-a-proof-or-are-late.md) | statements lack a proof or are late | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
 | [484](bugs/bug-484-false-in-a-file-was-dropped.md) | a CSV file's `false` was dropped | mended |

@@ -4,8 +4,10 @@
 
 **The cause.** Each went on by a number or a height, which both chains have.
 
-**The fix.** The gateway keeps the root of its member's history, and stops at a page that doesn't continue it. An archive is not whole until one of its own blocks has followed the volumes that it took over. A desk's error names its file of handovers. **Two parts are open.** A movement's id is only a number, and ids must not change, so `export` needs a new kind of cursor. A gateway that stopped in the middle of a page has no root to compare.
+**The fix.** The gateway keeps the root of its member's history, and stops at a page that doesn't continue it. An archive is not whole until one of its own blocks has followed the volumes that it took over. A desk's error names its file of handovers. **One part is open.** A movement's id is only a number, and ids must not change, so `export` needs a new kind of cursor.
 
-**The cost.** None.
+A gateway that stopped in the middle of a page at first had no root to compare. It now saves the root at the page's end, with that place, and asks for it again before it goes on: `TestAGatewayThatWasStoppedWithinAPageGoesOnOnlyWithTheSameHistory`.
+
+**The cost.** One more page is read after such a stop.
 
 `TestAGatewayDoesNotGoOnWithTheHistoryOfAnotherFork`, `TestAnArchiveOnTheBucketOfAnotherForkIsNeverWhole`. `TestAnExportDoesNotGoOnFromAMovementOfAnotherFork` is expected to fail.

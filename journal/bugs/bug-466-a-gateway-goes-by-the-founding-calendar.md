@@ -10,4 +10,4 @@ An independent model-run test of the desks' commands found it. A settlement date
 
 **Test.** `TestAHolidayThatWasAddedTodayIsNoSettlementDate`, `TestHealthGoesByThePresentBlockInterval`.
 
-**Partly undone,** after an independent model-run test of the fix. A gateway that refuses an added holiday can't match a side that was sent with that date before. So it accepts such a date again, and the ledger postpones the trade. `TestAHolidayThatWasAddedTodayIsNoSettlementDate` is expected to fail.
+**A second try.** An independent model-run test of the fix showed that a gateway which refuses an added holiday can't match a side that was sent with that date before, so that part was undone. The date is now refused unless the instruction matches such a side: `TestASideWhoseDayHasBecomeAHolidayCanStillBeMatched`. The rejection waits until the member's history has been read.

@@ -6,8 +6,8 @@
 
 **Cause.** Totals and rows took an instruction's amount for what it moves. A buyer's books and listing had only its own side.
 
-**Fix.** Totals leave payouts and sweeps out, and say so. A payout's row has a `rate`. Listings give `sellers_amount`, and from version 3 the books have the seller's leaf too. The feed always had it. A `sese.024` still repeats the buyer's own amount.
+**Fix.** Totals leave payouts and sweeps out, and say so. A payout's row has a `rate`. Listings give `sellers_amount`, and from version 3 the books have the seller's leaf too. The feed always had it. The gateway's `sese.024` takes it from there, and no turn ends between a trade's two outcomes.
 
 **Cost.** One more leaf in the books for each such trade. Under version 2, a statement knows the seller's amount only if the trade has had a step since the books were taken.
 
-**Test.** `TestARateIsNeverShownAsASum`, `TestABuyerIsShownTheSellersAmountOnEveryDay`.
+**Test.** `TestARateIsNeverShownAsASum`, `TestABuyerIsShownTheSellersAmountOnEveryDay`, `TestABuyersStatusHasTheAmountThatSettlesWhereverATurnEnds`.

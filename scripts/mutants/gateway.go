@@ -38,6 +38,12 @@ var gatewayMutants = []mutant{
 		`condemned[about.txID] = true`, `condemned[about.txID] = false`, []string{gateway}},
 	{"gateway: a cancellation's failure doesn't spread along AFTE", gateway + "/precedence.go",
 		`p.reach(cancelled, p.frees)`, `p.reach(cancelled, p.needs)`, []string{gateway}},
+	{"gateway: a stop within a page hides a fork", gateway + "/feed.go",
+		`case page.Before == root:`, `case true:`, []string{gateway}},
+	{"gateway: a statement of cash covers what was given up", gateway + "/statements.go",
+		`heightBefore < old.RefsSince`, `heightBefore < old.RefsSince && false`, []string{gateway}},
+	{"gateway: a restart forgets the seller's amount", gateway + "/feed.go",
+		` || r.isBetweenSides()`, ``, []string{gateway}},
 	{"gateway: a message forgets who is no member", gateway + "/members.go",
 		`slices.Contains(message.strangers, sought)`, `false`, []string{gateway}},
 }

@@ -25,6 +25,8 @@ type reading struct {
 	page *receipt.FeedPage
 	// acted has the requests that have taken effect in that page. Their outcomes come after those that they cause.
 	acted map[act]bool
+	// previous is the outcome that was noted last.
+	previous *receipt.Receipt
 	// clock is a time. All outcomes that count as of before it have been noted.
 	clock int64
 	// failure is why the last read ended early. It stands until another makes progress.
@@ -81,16 +83,12 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 	if r.pages == nil && g.Progress.Cursor.Height <= g.final.Height && isDue {
 		g.startReading(ctx)
 	}
-	for noted, reported := 0, 0; noted < maxNoted && reported < turnSize && r.hasPage(g.now()); noted++ {
+	for noted, reported := 0, 0; (noted < maxNoted && reported < turnSize || r.isBetweenSides()) && r.hasPage(g.now()); noted++ {
 		cursor := &g.Progress.Cursor
-		reaches := r.page.Complete.Height+1 >= cursor.Height && r.page.Complete.Time >= cursor.Time
-		if root := g.Progress.Root; reaches && root != (genesis.Hash{}) && root != r.page.Before {
-			return errOtherHistory
+		if r.page.After != (genesis.Hash{}) {
+			g.Progress.Root, g.Progress.RootAt = r.page.After, r.page.Next.Number
 		}
 		if r.progressed = g.now(); len(r.page.Outcomes) == 0 {
-			if reaches {
-				g.Progress.Root = r.page.After
-			}
 			cursor.Height = max(cursor.Height, r.page.Complete.Height+1)
 			r.clock, r.page = int64(r.page.Complete.Clock), nil
 			continue
@@ -103,12 +101,26 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 			reported++
 		}
 		cursor.Number, cursor.Height, r.page.Outcomes = next.Number+1, next.Height, r.page.Outcomes[1:]
-		g.Progress.Root = genesis.Hash{}
+		r.previous = next.Receipt
 	}
 	if r.failure == nil && r.pages != nil && g.now().Sub(r.progressed) > networkTimeout {
 		return fmt.Errorf("the member's history from height %d is slow to come", g.Progress.Cursor.Height)
 	}
 	return r.failure
+}
+
+// sellersAmount returns what settles, if the next outcome is of a buyer's side that was matched with another amount, or else 0.
+func (r *reading) sellersAmount(next *receipt.Receipt) uint64 {
+	buyer := receipt.OpenInstruction{Instruction: next.Instruction, Step: next.Outcome, Progress: next.Progress}
+	if r.previous != nil && r.previous.Height == next.Height {
+		buyer.TakeSellersAmount(&receipt.OpenInstruction{Instruction: r.previous.Instruction, Step: r.previous.Outcome})
+	}
+	return buyer.SellersAmount
+}
+
+// isBetweenSides reports whether the next outcome needs the previous one, which a restart would forget. No turn ends there.
+func (r *reading) isBetweenSides() bool {
+	return r.page != nil && len(r.page.Outcomes) > 0 && r.sellersAmount(r.page.Outcomes[0].Receipt) != 0
 }
 
 // nextToBeAnswered returns the entries of a turn's worth of the outcomes that have been read, each once.
@@ -143,24 +155,62 @@ func (r *reading) hasPage(now time.Time) bool {
 // as what it has caused.
 func (g *Gateway) startReading(ctx context.Context) {
 	pages, ended := make(chan receipt.FeedPage, pagesAhead), new(error)
-	request := client.FeedRequest{From: g.Progress.Cursor, Detail: receipt.Receipts}
+	from := g.Progress
 	g.reading.pages, g.reading.ended, g.reading.progressed = pages, ended, g.now()
 	g.start(func() {
 		defer close(pages)
-		var unfinished []receipt.FeedOutcome
-		err := g.Network.Feed(ctx, g.Signer, request, func(read *receipt.FeedPage) error {
-			page, all := *read, append(unfinished, read.Outcomes...)
-			whole := sort.Search(len(all), func(i int) bool { return all[i].Height > page.Complete.Height })
-			page.Outcomes, unfinished = all[:whole], all[whole:]
-			select {
-			case pages <- page:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
-		if err != nil {
-			*ended = fmt.Errorf("reading the member's history from height %d: %w", request.From.Height, err)
+		if err := g.readFeed(ctx, from, pages); err != nil {
+			*ended = fmt.Errorf("reading the member's history from height %d: %w", from.Cursor.Height, err)
 		}
 	})
+}
+
+// readFeed fails unless the history continues the one that has been reported. A page from a node that is behind the cursor
+// is passed on without its root.
+func (g *Gateway) readFeed(ctx context.Context, from progress, pages chan<- receipt.FeedPage) error {
+	cursor, root := from.Cursor, from.Root
+	if from.RootAt > cursor.Number {
+		if err := g.checkRoot(ctx, root, from.RootAt); err != nil {
+			return err
+		}
+		root = genesis.Hash{}
+	}
+	var unfinished []receipt.FeedOutcome
+	return g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: cursor, Detail: receipt.Receipts}, func(read *receipt.FeedPage) error {
+		page, all := *read, append(unfinished, read.Outcomes...)
+		switch {
+		case len(all) == 0 && (page.Complete.Height+1 < cursor.Height || page.Complete.Time < cursor.Time):
+			page.After = genesis.Hash{}
+		case root != genesis.Hash{} && root != page.Before:
+			return errOtherHistory
+		case len(all) > 0:
+			cursor.Number = all[len(all)-1].Number + 1
+		}
+		root, page.Next = cmp.Or(page.After, root), cursor
+		whole := sort.Search(len(all), func(i int) bool { return all[i].Height > page.Complete.Height })
+		page.Outcomes, unfinished = all[:whole], all[whole:]
+		select {
+		case pages <- page:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}
+
+// checkRoot fails unless the member's first outcomes, so many, have that root.
+func (g *Gateway) checkRoot(ctx context.Context, root genesis.Hash, count uint64) error {
+	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: receipt.Cursor{Number: count}}, func(page *receipt.FeedPage) error {
+		switch {
+		case page.Before == root:
+			return errFarEnough
+		case len(page.Outcomes) > 0:
+			return errOtherHistory
+		}
+		return nil // This node may be behind.
+	})
+	if errors.Is(err, errFarEnough) {
+		return nil
+	}
+	return cmp.Or(err, errOtherHistory)
 }

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -47,4 +50,40 @@ func (g *Gateway) knowsHoursOf(r *receipt.Receipt) bool {
 		h.through = date
 	}
 	return true
+}
+
+// checkHolidays refuses a date that the operators have closed, unless the instruction matches a side that has it. To be sure
+// that there is none, it waits until the member's history has been read up to the present.
+func (t *intake) checkHolidays(in *instruction.Instruction, q *queued) (iso20022.Faults, error) {
+	faults := t.desk.CheckHolidays(in)
+	if faults == nil || !in.Kind.OneSided() {
+		return faults, nil
+	}
+	if t.unmatched == nil {
+		t.unmatched = t.unmatchedSides()
+	}
+	matches := func(other *instruction.Instruction) bool { return t.desk.Unmatched.Agree(in, other) }
+	switch q.soughtAt = cmp.Or(q.soughtAt, t.final.Height); {
+	case slices.ContainsFunc(t.unmatched[sideOf(in).other()], matches), t.unmatched[side{}] != nil:
+		return nil, nil
+	case t.Progress.Cursor.Height <= q.soughtAt:
+		return nil, errWait
+	}
+	return faults, nil
+}
+
+// unmatchedSides has the member's own, and those alleged against it. Format 1 kept no terms of those, so they have the zero side.
+func (s *state) unmatchedSides() map[side][]*instruction.Instruction {
+	all := map[side][]*instruction.Instruction{}
+	add := func(in *instruction.Instruction) { all[sideOf(in)] = append(all[sideOf(in)], in) }
+	for _, e := range s.Entries.rows {
+		if !isMatched(e.Outcome) && isTwoSided(e.instruction()) {
+			add(e.instruction())
+		}
+	}
+	for _, alleged := range s.Alleged.rows {
+		in, _ := instruction.DecodeBody(alleged.Body)
+		add(&in)
+	}
+	return all
 }

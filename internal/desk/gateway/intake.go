@@ -25,6 +25,8 @@ type intake struct {
 	firstAbout earliest[string]
 	firstWith  earliest[side]
 	indexed    int
+	// unmatched has the sides that an instruction might match, once one has needed them.
+	unmatched map[side][]*instruction.Instruction
 	// failing counts the messages that the network has failed.
 	failing int
 }

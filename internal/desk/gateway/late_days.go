@@ -53,7 +53,7 @@ func (g *Gateway) askForOlderProof(day *lateDay, until uint64) {
 	g.start(func() {
 		older := new(olderProof)
 		if older.statement, older.err = g.Network.Statement(ctx, g.Signer, 1); older.err == nil {
-			older.since, older.err = g.outcomesBetween(ctx, receipt.Cursor{Height: older.statement.Height + 1}, until)
+			older.since, _, older.err = g.outcomesBetween(ctx, receipt.Cursor{Height: older.statement.Height + 1}, until)
 		}
 		day.result.Store(older)
 	})

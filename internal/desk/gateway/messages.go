@@ -25,7 +25,7 @@ func (g *Gateway) take(q *queued, t *intake) (trouble error) {
 	defer func() { g.taking = nil }()
 	switch q.parsed = nil; {
 	case a.Kind.IsInstruction():
-		return g.takeInstruction(a, &q.about[0], t)
+		return g.takeInstruction(a, q, t)
 	case a.faults != nil:
 		for request := range a.CountRequests() {
 			g.reject(a, request, a.faults)
@@ -45,7 +45,7 @@ func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
 
 // takeInstruction enters a trade with its TxId as its ref. It need not know whether that is new: the ledger uses a ref
 // only once, and answers a repeat with the first one's receipt.
-func (g *Gateway) takeInstruction(a arrival, about *subject, t *intake) (trouble error) {
+func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble error) {
 	if earlier := g.Entries.rows[a.TransactionID()]; earlier != nil {
 		g.reject(a, 0, repeatsTxID(earlier.Standing))
 		return nil
@@ -54,7 +54,10 @@ func (g *Gateway) takeInstruction(a arrival, about *subject, t *intake) (trouble
 	if faults = append(a.faults, faults...); faults == nil {
 		faults = append(g.complete(&in), a.CheckIsDue(g.Genesis.Calendar().DateAt(g.now().UnixMilli()))...)
 	}
-	switch about.side = sideOf(&in); {
+	if faults == nil && trouble == nil {
+		faults, trouble = t.checkHolidays(&in, q)
+	}
+	switch q.about[0].side = sideOf(&in); {
 	case trouble != nil:
 		return trouble
 	case faults != nil:

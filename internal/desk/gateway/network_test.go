@@ -66,9 +66,10 @@ type submission struct {
 }
 
 // newNetwork gives members 1 and 2 each 1,000 of the bond and USD 10,000 in their account 1. Both take unmatched deliveries.
-func newNetwork() *network {
+func newNetwork(tolerances ...genesis.Tolerance) *network {
 	file := &genesis.File{BIC: "TDWRZZ22XXX", Parameters: genesis.DefaultParameters()}
 	ledgertest.Found(file)
+	file.Settlement.Tolerances = append(file.Settlement.Tolerances, tolerances...)
 	file.Members[1].BIC, file.Members[2].BIC = "M001ZZ22XXX", "M002ZZ22XXX"
 	var holdings []naive.Holding
 	for _, member := range []uint64{1, 2} {
@@ -147,7 +148,11 @@ func (n *network) Feed(_ context.Context, signer instruction.Signer, request cli
 	passed := func(o receipt.FeedOutcome) bool {
 		return o.Number < from.Number || o.Height < from.Height || o.Time < from.Time
 	}
-	return each(&receipt.FeedPage{Outcomes: slices.DeleteFunc(slices.Clone(all), passed), Next: receipt.Cursor{Number: uint64(len(all))},
+	outcomes, previous := slices.DeleteFunc(slices.Clone(all), passed), uint64(0)
+	if count := len(all) - len(outcomes); count > 0 {
+		previous = all[count-1].Height
+	}
+	return each(&receipt.FeedPage{Outcomes: outcomes, PreviousHeight: previous, Next: receipt.Cursor{Number: uint64(len(all))},
 		Complete: receipt.Completeness{Height: head.Height, Time: head.Time, Clock: head.Time}})
 }
 

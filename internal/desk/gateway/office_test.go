@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
@@ -38,8 +39,8 @@ type file struct {
 	data []byte
 }
 
-func newOffice(t *testing.T, fs disk.FS, root string) *office {
-	o := &office{T: t, network: newNetwork(), fs: fs, root: root}
+func newOffice(t *testing.T, fs disk.FS, root string, tolerances ...genesis.Tolerance) *office {
+	o := &office{T: t, network: newNetwork(tolerances...), fs: fs, root: root}
 	o.turn = func() { o.gateway.noteCondition(must.Get(o.gateway.turn(t.Context()))) }
 	must.Do(o.start())
 	o.turn()

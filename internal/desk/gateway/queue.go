@@ -25,6 +25,8 @@ type queued struct {
 	// strangers are the parties in it that are known to be no members. Were they asked about at each try, a message
 	// that needs several slow answers might never have them all at once.
 	strangers []iso20022.Party
+	// soughtAt is the final height at which its other side was first looked for.
+	soughtAt uint64
 	// hindrance is why the last try could not take it all. After a failure of the network, the next is not before the turn retryAt.
 	hindrance error
 	retryAt   int

@@ -112,7 +112,7 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
 	ref, acted := r.Instruction.Ref, g.reading.acted
 	background := iso20022.Background{Previous: e.Outcome, Modified: e.Modified || acted[act{instruction.Modify, ref}],
-		Unasked: !acted[act{instruction.Cancel, ref}]}
+		Unasked: !acted[act{instruction.Cancel, ref}], SellersAmount: g.reading.sellersAmount(r.Receipt)}
 	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, background) {
 		// A gateway of format 1 may have confirmed it without a number, and with one it would look new.
 		if migratedAt, _ := g.Genesis.Origin(); r.Height > migratedAt {

@@ -87,6 +87,26 @@ func TestTheDayOfAMigrationHasAllItsCashInOneStatement(t *testing.T) {
 		camt.053 10000.00C 10007.00C 1.00C FICT 2.00C FICT 4.00C FICT`)
 }
 
+func TestACashStatementClaimsNoTimeWhoseHistoryWasGivenUp(t *testing.T) {
+	o := inMemory(t)
+	o.offerAndSettle(funding("GIVEN UP", 1_00))
+	o.offerAndSettle(funding("KEPT", 2_00))
+	for _, serial := range o.gateway.Postings.keys() { // Format 1 kept no cash.
+		o.gateway.Postings.set(serial, nil)
+	}
+	o.turn()
+	o.migrate()
+	kept := o.histories[1][1]
+	o.histories[1], o.network.file.Predecessor.RefsSince = o.histories[1][1:], kept.Height
+	o.restart()
+	o.now = midnight
+	o.settle()
+	o.expectCash("camt.054 1.00C FICT\ncamt.054 2.00C FICT\ncamt.053 10001.00C 10003.00C 2.00C FICT")
+	if from := "<FrDtTm>" + time.UnixMilli(int64(kept.Time)).UTC().Format("2006-01-02T15:04:05"); !strings.Contains(string(o.cash[2].data), from) {
+		t.Errorf("it lacks %s:\n%s", from, o.cash[2].data)
+	}
+}
+
 func TestAConfirmationFromBeforeAMigrationGetsNoNumberThatLooksNew(t *testing.T) {
 	o := inMemory(t)
 	o.offerAndSettle(o.gift("OLD", 1))

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheLedgerSaysInWhichAccountTheCashMoves(t *testing.T) {
@@ -40,9 +39,6 @@ func TestAnEmptiedPledgeAccountGetsItsStatement(t *testing.T) {
 }
 
 func TestAHolidayThatWasAddedTodayIsNoSettlementDate(t *testing.T) {
-	if openbug.Fails(t, 466, "DDAT") {
-		return
-	}
 	o := inMemory(t)
 	o.sendAndSettle("a", o.sale("A", "2026-12-31", "2027-01-05"))
 	holiday := instruction.Instruction{Kind: instruction.AddHoliday, Ref: "H"}
@@ -51,6 +47,28 @@ func TestAHolidayThatWasAddedTodayIsNoSettlementDate(t *testing.T) {
 	o.sendAndSettle("b", o.sale("B", "2026-12-31", "2027-01-05"))
 	o.sendAndSettle("c", messagetest.Example(t, "repo.sese.033.xml", "2027-01-01", "2027-01-05"))
 	o.expectLast("sese.024.b DDAT\nsese.034.c TERM")
+}
+
+func TestASideWhoseDayHasBecomeAHolidayCanStillBeMatched(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("false")
+	onHoliday := []string{"2026-12-31", "2027-01-05"}
+	o.sendAndSettle("a", messagetest.Change(t, deliver, onHoliday...))
+	theirs, holiday := o.purchase("P", 500), instruction.Instruction{Kind: instruction.AddHoliday, Ref: "H"}
+	holiday.Date = must.Get(instruction.ParseDate("2027-01-05"))
+	theirs.Schedule.Due, o.feedIsDown = o.network.file.Calendar().Start(holiday.Date), true
+	o.offer(theirs)
+	o.step()
+	o.offer(holiday, 3)
+	o.send("b", o.sale("S", onHoliday...))
+	o.send("c", messagetest.Change(t, receive, onHoliday...))
+	o.run(4)
+	o.feedIsDown = false
+	o.settle()
+	o.expectOnLedger("S", instruction.AwaitingDate)
+	o.expectOnLedger("R", instruction.AwaitingDate)
+	o.sendAndSettle("d", o.sale("ANOTHER", onHoliday...))
+	o.expectLast("sese.024.d DDAT")
 }
 
 // A slowBlocks is a network whose operators have raised the block interval to a minute.

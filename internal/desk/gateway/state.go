@@ -56,8 +56,10 @@ type progress struct {
 	File disk.Identity `json:",omitzero"`
 	// Cursor is the next outcome to read. All blocks below its Height have been read.
 	Cursor receipt.Cursor
-	// Root is that of the member's history before Cursor. It is zero in the middle of a page.
-	Root genesis.Hash `json:",omitzero"`
+	// Root is that of the member's history as far as it has been read. If RootAt is beyond the Cursor's number, as in the middle
+	// of a page, that is the number of the next outcome.
+	Root   genesis.Hash `json:",omitzero"`
+	RootAt uint64       `json:",omitzero"`
 	// Read and Written count the files taken from the inbox and made for the outbox.
 	Read, Written uint64
 	// Serial counts the entries, postings and queries, to order them.
@@ -70,6 +72,8 @@ type progress struct {
 	PeriodStart int64
 	// CashSince is the time from which the postings include all cash. A gateway of format 1 kept none.
 	CashSince int64 `json:",omitzero"`
+	// CashKeptFrom is the time from which the history is known to be whole, if a migration has given up some of a period's.
+	CashKeptFrom int64 `json:",omitzero"`
 	// HalfMatched is the name of an entry whose match has been noted, while that of its other side is still to be.
 	HalfMatched string `json:",omitzero"`
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -49,7 +50,9 @@ type drawn struct {
 	statement *receipt.Statement
 	// unposted are the outcomes of the period whose cash a gateway of format 1 may have passed over.
 	unposted []receipt.FeedOutcome
-	err      error
+	// heightBefore is that of the member's last outcome before those.
+	heightBefore uint64
+	err          error
 }
 
 // post notes what an outcome did to the member's accounts, and gives notice of each movement of cash.
@@ -93,7 +96,7 @@ func (g *Gateway) askForStatement(ctx context.Context) {
 		d := new(drawn)
 		if d.statement, d.err = g.Network.Statement(ctx, g.Signer, first.AtLeast); d.err == nil && first.Message == nil && p.lacksCash() {
 			migratedAt, _ := g.Genesis.Origin()
-			d.unposted, d.err = g.outcomesBetween(ctx, receipt.Cursor{Time: uint64(p.PeriodStart)}, migratedAt)
+			d.unposted, d.heightBefore, d.err = g.outcomesBetween(ctx, receipt.Cursor{Time: uint64(p.PeriodStart)}, migratedAt)
 		}
 		if d.err != nil && ctx.Err() == nil {
 			g.Log.Warn("no statement could be had, so it will be asked for again", "error", d.err)
@@ -107,23 +110,34 @@ func (p progress) lacksCash() bool { return p.PeriodStart < p.CashSince }
 
 var errFarEnough = errors.New("there is no need to read on")
 
-// outcomesBetween reads the member's history up to a height. Without an error, the list is not nil.
-func (g *Gateway) outcomesBetween(ctx context.Context, from receipt.Cursor, last uint64) ([]receipt.FeedOutcome, error) {
+// outcomesBetween reads the member's history up to a height. Without an error, the list is not nil. It also returns the height
+// of the last outcome before them.
+func (g *Gateway) outcomesBetween(ctx context.Context, from receipt.Cursor, last uint64) (_ []receipt.FeedOutcome, heightBefore uint64, _ error) {
 	outcomes := []receipt.FeedOutcome{}
 	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: from}, func(page *receipt.FeedPage) error {
+		if len(outcomes) == 0 {
+			heightBefore = page.PreviousHeight
+		}
 		if outcomes = append(outcomes, page.Outcomes...); page.Complete.Height >= last {
 			return errFarEnough
 		}
 		return nil
 	})
 	if !errors.Is(err, errFarEnough) {
-		return nil, cmp.Or(err, errWait)
+		return nil, 0, cmp.Or(err, errWait)
 	}
-	return slices.DeleteFunc(outcomes, func(o receipt.FeedOutcome) bool { return o.Height > last }), nil
+	return slices.DeleteFunc(outcomes, func(o receipt.FeedOutcome) bool { return o.Height > last }), heightBefore, nil
 }
 
-// postOldCash completes the postings of a period that began before a migration.
-func (g *Gateway) postOldCash(outcomes []receipt.FeedOutcome) {
+// postOldCash completes the postings of a period that began before a migration. If that may have given up a part of
+// the period, its statements of cash begin with the first outcome that was kept.
+func (g *Gateway) postOldCash(outcomes []receipt.FeedOutcome, heightBefore uint64) {
+	if old := g.Genesis.Predecessor; heightBefore < old.RefsSince {
+		if g.Progress.CashKeptFrom = g.Progress.CashSince; len(outcomes) > 0 {
+			g.Progress.CashKeptFrom = int64(outcomes[0].Time)
+		}
+		g.Log.Warn("the migration gave up some history, so earlier cash of its day is in no statement", "before", time.UnixMilli(g.Progress.CashKeptFrom).UTC())
+	}
 	posted := map[string]bool{}
 	for _, p := range g.Postings.rows {
 		posted[p.ID] = true
@@ -148,7 +162,7 @@ func (g *Gateway) writeStatements() {
 		return
 	}
 	if result.unposted != nil && g.Progress.lacksCash() {
-		g.postOldCash(result.unposted)
+		g.postOldCash(result.unposted, result.heightBefore)
 	}
 	if result.err != nil || g.answerQueries(result.statement) {
 		g.drawing = drawing{}
@@ -268,7 +282,9 @@ func (g *Gateway) closeDays(clock int64, positions, proof *receipt.Statement) {
 			g.replyWithProof("", replies, proof)
 			g.keepPostingsReceipts()
 		}
-		g.replyWithProof("", g.desk.CashStatements(period), proof)
+		if period.From = max(period.From, g.Progress.CashKeptFrom); period.From < end {
+			g.replyWithProof("", g.desk.CashStatements(period), proof)
+		}
 		g.startPeriod(end)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -76,7 +77,7 @@ func (r *reader) readDates() {
 	case !valid || due <= 0 || due > instruction.MaxTime:
 		r.fail("DDAT", "SttlmDt must be a date such as 2027-01-05 in Dt, or a time such as 2027-01-05T14:00:00Z in DtTm.")
 	case !calendar.IsBusinessDay(day):
-		r.fail("DDAT", "The settlement date %v is not a business day. The next is %v.", day, calendar.AddBusinessDays(day, 0))
+		r.faults = append(r.faults, closedDay("DDAT", "settlement", r.calendar(), day)...)
 	case value != nil && !r.free && !r.isDue(value, due, written):
 		r.fail("DDAT", "ValDt differs from SttlmDt, but the cash moves together with the securities.")
 	}
@@ -87,4 +88,22 @@ func (r *reader) readDates() {
 		}
 		r.in.Schedule.Traded = traded.date
 	}
+}
+
+// CheckHolidays refuses dates that the operators have closed. It is no part of ReadInstruction, since a side that was sent
+// before they did can be matched only with its own dates.
+func (d *Desk) CheckHolidays(in *instruction.Instruction) (faults Faults) {
+	calendar := d.calendar()
+	check := func(code, name string, due int64) {
+		if day := calendar.DateAt(due); due != 0 && !calendar.IsBusinessDay(day) {
+			faults = append(faults, closedDay(code, name, calendar, day)...)
+		}
+	}
+	check("DDAT", "settlement", in.Schedule.Due)
+	check("TERM", "closing", in.Schedule.Repo.Due)
+	return faults
+}
+
+func closedDay(code, name string, calendar genesis.Calendar, day instruction.Date) Faults {
+	return fault(code, "The %s date %v is not a business day. The next is %v.", name, day, calendar.AddBusinessDays(day, 0))
 }

@@ -36,7 +36,7 @@ func (r *reader) readClosingLeg() {
 	case !valid || due <= schedule.Due || due > instruction.MaxTime:
 		r.fail("TERM", "TermntnDt must be a date or a time after OpngSttlmDt.")
 	case !calendar.IsBusinessDay(day):
-		r.fail("TERM", "The closing date %v is not a business day. The next is %v.", day, calendar.AddBusinessDays(day, 0))
+		r.faults = append(r.faults, closedDay("TERM", "closing", r.calendar(), day)...)
 	}
 	amount := cmp.Or(details.at("TermntnTxAmt/Amt"), new(element))
 	units, isExact := cashIn(amount)

@@ -21,12 +21,18 @@ type Background struct {
 	Modified bool
 	// Unasked says that no request of the owner's has cancelled it.
 	Unasked bool
+	// SellersAmount, unless it is 0, settles in place of the buyer's own.
+	SellersAmount uint64
 }
 
 // Report returns the replies for a receipt of a trade in securities. The source is the message that gave rise to the
 // trade, or the zero Message.
 func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background) []Reply {
 	previous := background.Previous
+	if background.SellersAmount != 0 {
+		r = new(*r)
+		r.Instruction.Amount = background.SellersAmount
+	}
 	if r.Instruction.Kind == instruction.Claim && previous == 0 && !r.Outcome.Ended() {
 		return []Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r)}
 	} else if r.Instruction.Kind == instruction.Claim {
