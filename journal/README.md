@@ -600,12 +600,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [572](bugs/bug-572-in-order-overtook.md) | in a backlog, a file's lines lost their order | mended |
 | [573](bugs/bug-573-backlog-refused-payments.md) | a backlog had covered payments refused | mended |
 | [576](bugs/bug-576-a-cancellation-passes-a-linked-release.md) | a cancellation passes a linked release | mended |
-| [577](bugs/bug-577-a-cancellation-waits-for-a-stuck-partner.md) | a cancellation waits for a stuck partner | **open** |
+| [577](bugs/bug-577-a-cancellation-waits-for-a-stuck-partner.md) | a cancellation waits for a stuck partner | mended |
 | [578](bugs/bug-578-cancelled-before-the-opening-is-final.md) | cancellations that are signed before a repo's opening is final make it a sale | mended |
 | [579](bugs/bug-579-early-release-pays-a-claim.md) | a limited user's early release of a sale makes its claim pay | mended |
-| [577](bugs/bug-577-a-cancellation-waits-for-a-stuck-partner.md) | a cancellation waits for a stuck partner | mended |
-| [578](bugs/bug-578-cancelled-before-the-opening-is-final.md) | cancellations that are signed before a repo's opening is final make it a sale | **open** |
-| [579](bugs/bug-579-early-release-pays-a-claim.md) | a limited user's early release of a sale makes its claim pay | **open** |
 | [580](bugs/bug-580-stall-lapses-a-covered-circle.md) | a stall lapses a coupon or a circle that was covered in time | **open** |
 | [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | **open** |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |

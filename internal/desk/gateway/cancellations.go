@@ -19,7 +19,8 @@ func (g *Gateway) needsStandIn(e *entry) bool {
 	}
 	terms := trade.instruction()
 	needsConsent := terms.Kind.OneSided() && !isTwoSided(terms) && isMatched(trade.Outcome) && trade.Cancelling == 0
-	return !needsConsent && !trade.Outcome.Ended() && trade.Outcome != instruction.AwaitingApproval
+	namesItsLeg := e.instruction().ClosingLeg == trade.Opened
+	return namesItsLeg && !needsConsent && !trade.Outcome.Ended() && trade.Outcome != instruction.AwaitingApproval
 }
 
 // standIn enters a hold for a cancellation that waits for another trade. It takes its place in the order just after the
@@ -29,7 +30,7 @@ func (g *Gateway) standIn(cancellation *entry) *entry {
 	cancellation.HasStandIn = true
 	g.Entries.set(g.nameOf(in.Ref), cancellation)
 	name := fmt.Sprint("hold for ", g.Progress.ID, " ", cancellation.Serial)
-	in.Kind, in.Ref = instruction.Hold, g.Signer.OwnRef(instruction.MarkedRef(g.newestHeight(), name))
+	in.Kind, in.ClosingLeg, in.Ref = instruction.Hold, false, g.Signer.OwnRef(instruction.MarkedRef(g.newestHeight(), name))
 	hold := &entry{Serial: g.nextSerial(), Number: cancellation.Number, Request: cancellation.Request + 1, Unsent: true,
 		Target: cancellation.Target, Body: in.AppendBody(nil)}
 	g.setEntry(in.Ref, hold)

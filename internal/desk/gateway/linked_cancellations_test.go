@@ -119,3 +119,17 @@ func TestAHoldPassesACancellationThatAFixedSideMayForbid(t *testing.T) {
 		o.expectOnLedger("D", want)
 	}
 }
+
+func TestAWaitingCancellationHoldsARepoOnlyIfItNamesThePresentLeg(t *testing.T) {
+	for direction, want := range map[string]instruction.Sides{"DELI": 0, "RECE": instruction.FromSide} {
+		o := inMemory(t)
+		o.sendAndSettle("a", o.offerRepo(false))
+		o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "C", By: 2, Target: "P", ClosingLeg: true})
+		o.needArchive = []string{"STUCK"}
+		o.send("b", o.sale("STUCK", append(linked("WITH", "S"), linked("AFTE", "X")...)...))
+		o.send("c", o.request(cancel, "S", "DELI", direction))
+		if o.run(5); o.useOf(1, "S").Progress.Held != want {
+			t.Errorf("a cancellation of the leg %s leaves it held by %v", direction, o.useOf(1, "S").Progress.Held)
+		}
+	}
+}
