@@ -341,3 +341,25 @@ func TestAVersionWaitsForARemoteLedgerNode(t *testing.T) {
 	machine.run(node.ServeLedgerNodes)
 	v.awaitEpoch(1)
 }
+
+func TestAVersionWaitsForAStandbyThatHasNotBeenHeardAndNoOtherChangeDoes(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	standby := v.addStandby(machine)
+	standby.stop()
+	machine.stop()
+	v.versions, machine.versions, standby.versions = next.Versions(), next.Versions(), next.Versions()
+	machine.run(node.ServeLedgerNodes)
+	v.start()
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 77}}})
+	v.awaitEpoch(1)
+	n.amend(&epoch.Upgrade{Version: next.Version(), Parameters: n.cluster.Genesis.Parameters})
+	v.awaitVoting(n.transfer("meanwhile").Height + 20)
+	if number := v.metric("epoch"); number != "1" {
+		t.Fatalf("the epoch is %q", number)
+	}
+	standby.run(node.ServeLedgerNodes)
+	v.awaitEpoch(2)
+}

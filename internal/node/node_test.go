@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -38,6 +39,24 @@ func TestNothingElseMayUseARunningValidatorsData(t *testing.T) {
 	if err := node.Found(v.home); err == nil || !strings.Contains(err.Error(), "has run before") {
 		t.Errorf("with only its ledger node's chain left: %v", err)
 	}
+}
+
+func TestAValidatorRefusesItsDataWithAnotherChainsGenesis(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	other, options := *n.cluster.Genesis, v.options()
+	other.Time--
+	options.Home.Paths.Genesis = filepath.Join(t.TempDir(), "genesis.json")
+	n.check(other.Save(options.Home.Paths.Genesis))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	options.Voted = stop
+	if err := node.Run(ctx, options); err == nil || !strings.Contains(err.Error(), "has the data of another chain") {
+		t.Errorf("it ended with %v", err)
+	}
+	v.start()
+	n.transfer("afterwards")
 }
 
 func TestAFailingDiskStopsTheNodeAndItRecovers(t *testing.T) {

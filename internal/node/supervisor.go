@@ -26,7 +26,7 @@ import (
 // linkDescriptor is the file descriptor at which a child finds its end of the link: the first after the standard three.
 const linkDescriptor = 3
 
-const standbyField = "ledger.standby"
+const linkField, standbyField = "ledger.link", "ledger.standby"
 
 // errRoleChanged ends whatever was started for the validator's old role, when a leaf becomes a relay or a relay a leaf or
 // an archive.
@@ -113,7 +113,7 @@ func (s *supervisor) referDesks(ctx context.Context) error {
 func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	live := s.runChild
 	if s.Home.Ledger.IsRemote() {
-		live = s.linkRemote("ledger.link", s.Home.Ledger.Link)
+		live = s.linkRemote(linkField, s.Home.Ledger.Link)
 	}
 	s.awaitTurn(ctx)
 	var beside sync.WaitGroup
@@ -124,6 +124,9 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 		}
 	})
 	if address := s.Home.Ledger.Standby; address != "" {
+		if relay {
+			s.loop.urgently(func(time.Time) { s.twins.Expect(linkField, standbyField) })
+		}
 		beside.Go(func() { s.reviewTwins(ctx) })
 		beside.Go(func() {
 			if sleep(ctx, firstLinksLead) {

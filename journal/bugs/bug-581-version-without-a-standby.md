@@ -4,4 +4,10 @@
 
 **How it shows.** A validator restarts while its old standby is down, and says Ready. The standby later exits, so the next failure of its twin stops transfers.
 
-**Cause.** A validator knows only the versions of the ledger nodes that it has heard since it started. To wait for one that it has never heard would let a dead standby hold up an upgrade. No fix has been tried, and no test shows it.
+**Cause.** A validator knows only the versions of the ledger nodes that it has heard since it started.
+
+**Fix.** Each of a relay's two ledger nodes counts as of the oldest build until it has been heard. That holds up only a change of version, and the log names the ledger node.
+
+**Cost.** A dead standby holds up a new version, as a dead validator does, until it runs or is taken out of the configuration.
+
+**Test.** `TestAVersionWaitsForAStandbyThatHasNotBeenHeardAndNoOtherChangeDoes`

@@ -17,7 +17,7 @@ var deskMutants = []mutant{
 	{"desk: a relay owes for good what a tail has taken over", "client/awaiting.go",
 		`s.withdrawAll()`, `s.copies = nil`, []string{client}},
 	{"desk: one member may have all of a relay's memory", "internal/ledgernode/mempool/submissions.go",
-		`all.memory.byPayer[payer]+size > free`, `min(0, all.memory.byPayer[payer]+size) > free`, []string{mempool}},
+		`all.memory.byPayer[payer]+size > max(free, assuredMemory)`, `min(0, all.memory.byPayer[payer]+size) > free`, []string{mempool}},
 	{"desk: an envelope waits for deadlines that pass after it came", "internal/ledgernode/mempool/dating.go",
 		`if s.lateUntil > p.TrueTime(p.now).UnixMilli() {`, `if true {`, []string{mempool}},
 	{"desk: a ref that is among the used keys is signed as unused", "client/ref_checker.go",

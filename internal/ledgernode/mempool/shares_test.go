@@ -97,3 +97,17 @@ func TestOneDispatchOnTwoEnvelopesSpoilsNoBatch(t *testing.T) {
 		t.Errorf("of the %d that it has batched, another relay takes %d", n.pool.lanes.load, w.relays[1].pool.lanes.load)
 	}
 }
+
+func TestMembersThatFillARelaysMemoryTogetherShutOutNoOther(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n := w.relays[0]
+	for member := range uint64(30) {
+		envelopes := ledgertest.Envelopes(w.dispatched(w.makeUp(member, sound), n.index))
+		for n.pool.Submit(w.now, envelopes, func() {}) == nil {
+		}
+	}
+	other := w.enclose(w.makeUpMany(31, 1000)...)
+	if n.submit(other); other.refused || n.pool.submissions.memory.total > maxOutstanding+31*assuredMemory {
+		t.Errorf("%d bytes are used, and another member was refused: %v", n.pool.submissions.memory.total, other.refused)
+	}
+}

@@ -10,6 +10,8 @@ import (
 const (
 	// maxOutstanding bounds the bytes of the envelopes that were submitted here and are in no final block yet.
 	maxOutstanding = 128 << 20
+	// assuredMemory is what each member may have even beyond that. It is room for one request of a client's.
+	assuredMemory = 256 << 10
 	// Each time that an envelope is submitted, it counts for submissionOverhead more than its size, and bodyOverhead for
 	// each of its instructions.
 	submissionOverhead, bodyOverhead = 400, 32
@@ -108,10 +110,11 @@ func (all *submissions) enter(e *instruction.Envelope, k key, now time.Time, lat
 }
 
 // hasMemoryFor reports whether each payer, with so much more, would leave as much free as it has. So none can take it all.
+// But twenty can, by each taking half of what is left, and so a little is always allowed.
 func (all *submissions) hasMemoryFor(more lines) bool {
 	free := maxOutstanding - all.memory.total - more.total
 	for payer, size := range more.byPayer {
-		if all.memory.byPayer[payer]+size > free {
+		if all.memory.byPayer[payer]+size > max(free, assuredMemory) {
 			return false
 		}
 	}

@@ -13,10 +13,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
 // Init makes a home for a validator that has never voted, and returns its entry in the genesis file. For a newcomer,
@@ -44,13 +46,25 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	}
 	home, err = config.Load(dir)
 	if err == nil {
-		err = node.Found(home)
+		err = foundOnChain(home)
 	}
 	if err != nil {
 		return validator, errors.Join(err, os.Remove(filepath.Join(dir, config.FileName)))
 	}
 	markUsed(home.Paths.Key, file)
 	return validator, nil
+}
+
+// foundOnChain makes the first signing record, and the copy of the genesis that says which chain it is for.
+func foundOnChain(home config.Home) error {
+	_, saveCopy, err := genesiscache.Open(home.Paths.Genesis, disk.OS{}, home.Paths.Data)
+	if err == nil {
+		err = node.Found(home)
+	}
+	if err == nil {
+		_ = saveCopy() // Otherwise the first start makes it.
+	}
+	return err
 }
 
 // checkStarted fails before the time of the genesis. No block is dated before that, so validators that ran sooner would

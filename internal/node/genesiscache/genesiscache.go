@@ -6,6 +6,9 @@
 //
 // The genesis file alone decides which chain a node is on. The copy is used only if it was made from the very same
 // text. If it is missing, stale or damaged, the node parses the file and makes another.
+//
+// A sound copy of another chain's genesis shows that the data directory is that chain's, and the node refuses to start. A
+// validator would otherwise trust a signing record that lacks its votes on this chain, and erase those on the other.
 package genesiscache
 
 import (
@@ -38,8 +41,9 @@ func Open(path string, files disk.FS, data string) (history *epoch.History, save
 		return nil, nil, err
 	}
 	copied, _ := disk.ReadFile(files, cache) // If it can't be read, decode fails below.
-	if history, ok := decode(copied, textHash); ok {
-		return history, func() error { return nil }, nil
+	before, madeFrom := decode(copied)
+	if before != nil && madeFrom == textHash {
+		return before, func() error { return nil }, nil
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -55,6 +59,10 @@ func Open(path string, files disk.FS, data string) (history *epoch.History, save
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if before != nil && before.First().ID != history.First().ID {
+		return nil, nil, fmt.Errorf("%s is the genesis of chain %v, but %s has the data of another chain, %v. Put that chain's genesis file back, "+
+			"or give this one a new home; nothing has been changed", path, history.First().ID, data, before.First().ID)
 	}
 	copied = encode(sha256.Sum256(text), history.First(), keys.Uncompressed())
 	return history, func() error { return disk.WriteFile(files, cache, copied) }, nil
@@ -85,17 +93,17 @@ func encode(textHash genesis.Hash, network *chain.Network, keys []byte) []byte {
 	return append(out, keys...)
 }
 
-// decode reads what encode wrote. It reports false if the copy is damaged, or was made from another text. It needs no
+// decode reads what encode wrote. It returns no history if the copy is damaged. It needs no
 // checksum to find damage: the chain's ID is a hash of all that is in the file, and each uncompressed key is checked
 // against its compressed form.
-func decode(copied []byte, textHash genesis.Hash) (*epoch.History, bool) {
-	var madeFrom, chainID genesis.Hash
+func decode(copied []byte) (_ *epoch.History, madeFrom genesis.Hash) {
+	var chainID genesis.Hash
 	var file genesis.File
 	reader := wire.NewReader(copied)
 	reader.Fill(madeFrom[:])
 	reader.Fill(chainID[:])
-	if madeFrom != textHash || json.Unmarshal(reader.Bytes(math.MaxInt), &file) != nil {
-		return nil, false
+	if json.Unmarshal(reader.Bytes(math.MaxInt), &file) != nil {
+		return nil, madeFrom
 	}
 	file.Validators = make([]genesis.Validator, reader.Count(reader.Remaining()/len(bls.PublicKey{})))
 	voteKeys := make([]bls.PublicKey, len(file.Validators))
@@ -109,8 +117,11 @@ func decode(copied []byte, textHash genesis.Hash) (*epoch.History, bool) {
 	}
 	var keys bls.Decoder
 	if !keys.Recall(voteKeys, reader.Take(reader.Remaining())) {
-		return nil, false
+		return nil, madeFrom
 	}
 	history, err := epoch.NewHistory(&file, chain.BLSWith(&keys))
-	return history, err == nil && history.First().ID == chainID
+	if err != nil || history.First().ID != chainID {
+		return nil, madeFrom
+	}
+	return history, madeFrom
 }

@@ -33,10 +33,15 @@ func start(t *testing.T, network *chaintest.Network, files *disk.Memory) (cached
 
 func TestTheCopyServesOnlyTheGenesisThatItWasMadeFrom(t *testing.T) {
 	network, other, files := chaintest.New(t, []uint64{1, 1, 1}), chaintest.New(t, []uint64{2, 1, 1}), disk.NewMemory()
-	if start(t, network, files) || start(t, other, files) {
+	if start(t, network, files) {
 		t.Error("there was no copy of that genesis to use")
 	}
-	if !start(t, other, files) {
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	must.Succeed(t, other.Genesis.Save(path))
+	if _, _, err := genesiscache.Open(path, files, "data"); err == nil {
+		t.Error("another chain may use the data directory")
+	}
+	if !start(t, network, files) {
 		t.Error("the copy was not used")
 	}
 }

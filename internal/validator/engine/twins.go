@@ -81,8 +81,10 @@ type Twins struct {
 	fineAt, stuckAt time.Time
 	// turns counts those that have ended since a ledger node was last fine for a whole one.
 	turns int
-	// versions has the Version of each that has ever listened, by Name. One that is down may come back as it was.
+	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
+	// warnedOf is the last version that the log has said they hold up.
+	warnedOf uint32
 }
 
 // Twins returns what attaches ledger nodes to the engine. Call it once.
@@ -91,10 +93,23 @@ func (e *Engine) Twins() *Twins {
 	return &e.twins
 }
 
+// Expect names ledger nodes that the validator should have. Until one has listened, it counts as of the oldest build.
+func (t *Twins) Expect(names ...string) {
+	for _, name := range names {
+		if _, known := t.versions[name]; !known {
+			t.versions[name] = 0
+		}
+	}
+}
+
 // support reports whether all the ledger nodes that run on other machines can execute a protocol version.
 func (t *Twins) support(version uint32) bool {
-	for _, newest := range t.versions {
+	for name, newest := range t.versions {
 		if cmp.Or(newest, genesis.OldestVersion) < version {
+			if t.warnedOf != version {
+				t.warnedOf = version
+				t.log.Warn("not ready for the new version until this ledger node runs a build that supports it", "at", name, "version", version)
+			}
 			return false
 		}
 	}

@@ -1,0 +1,13 @@
+# Bug 593: a validator took another chain's signing record for its own
+
+**Found by** an independent model-run test of the operator's tools, as a lead.
+
+**How it showed.** Given the genesis of another chain with the same keys, a validator trusted its old signing record, wrote to it, and said that it voted. That record lacks any votes on the new chain, and would in time forget those on the old one.
+
+**Cause.** Nothing tied a validator's data directory to a chain.
+
+**Fix.** Every node refuses to start if its data directory has a sound `genesis-cache` of another chain, and `init` writes that file. We chose it over a new mark because every directory that has ever run has it already. With that file lost or damaged too, the mistake goes unnoticed.
+
+**Cost.** None.
+
+**Test.** `TestAValidatorRefusesItsDataWithAnotherChainsGenesis`. `TestTheCopyServesOnlyTheGenesisThatItWasMadeFrom` now expects a refusal where it expected a fresh copy.
