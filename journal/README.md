@@ -613,6 +613,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | **open** |
 | [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | **open** |
+| [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
 
 | What no design can mend | |
 |---|---|

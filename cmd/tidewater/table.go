@@ -85,10 +85,10 @@ func newSetStakeCommand() *cobra.Command {
 func readStakes(file string, settings []string) (stakes []epoch.Stake, err error) {
 	if file != "" {
 		stakes, err = csvfile.CollectFile(file, []string{"validator", "stake", csvfile.NoOthers}, func(row *csvfile.Row) epoch.Stake {
-			if row.Uint("validator") >= stake.MaxValidators {
+			if row.ID("validator") >= stake.MaxValidators {
 				row.Fail("validator", "is no validator's number")
 			}
-			return epoch.Stake{Validator: stake.Index(row.Uint("validator")), Amount: row.Uint("stake")}
+			return epoch.Stake{Validator: stake.Index(row.ID("validator")), Amount: row.Uint("stake")}
 		})
 	}
 	for _, setting := range settings {

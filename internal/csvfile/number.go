@@ -10,10 +10,13 @@ import (
 var (
 	// twoWays is 1,250 or 1.250, which is over a thousand in some countries and under two in others.
 	twoWays = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
-	// The notations capture a number's whole part and its decimals.
+	// The notations capture a number's whole part and its decimals. Each has one separator of thousands, and only twoWays fits
+	// two of them. So the comma of 1 250,125 can only start the decimals.
 	notations = []*regexp.Regexp{
-		regexp.MustCompile(`^([1-9]\d{0,2}(?:[,'’\p{Zs}]\d{3})+)(?:\.(\d+))?$`),
-		regexp.MustCompile(`^([1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+|\d+)(?:,(\d+))?$`),
+		regexp.MustCompile(`^([1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))?$`),
+		regexp.MustCompile(`^([1-9]\d{0,2}(?:\.\d{3})+|\d+)(?:,(\d+))?$`),
+		regexp.MustCompile(`^([1-9]\d{0,2}(?:\p{Zs}\d{3})+)(?:[.,](\d+))?$`),
+		regexp.MustCompile(`^([1-9]\d{0,2}(?:['’]\d{3})+)(?:[.,](\d+))?$`),
 	}
 	scientific   = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+?(\d\d?)$`)
 	restOfNumber = regexp.MustCompile(`^\d{1,3}(\.\d+)?$`)

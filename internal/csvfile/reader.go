@@ -106,6 +106,7 @@ func (r *Reader) locateColumns() error {
 		if place >= 0 && slices.Contains(r.header[place+1:], column) {
 			return fmt.Errorf("the header has the column %s twice", column)
 		}
+		r.row.endsInRequired = r.row.endsInRequired || !optional && place == len(r.header)-1
 		r.row.columns, r.row.places = append(r.row.columns, column), append(r.row.places, place)
 	}
 	for place, name := range r.header {

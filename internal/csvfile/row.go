@@ -23,7 +23,9 @@ type Row struct {
 	commaSeparated bool
 	// headerFields counts the header's fields, even empty ones at its end.
 	headerFields int
-	err          error
+	// endsInRequired says that the header's last column is one that the format requires.
+	endsInRequired bool
+	err            error
 }
 
 // Err returns the row's first fault as a *LineError, or nil.
@@ -84,6 +86,15 @@ func (r *Row) Uint(column string) uint64 {
 		r.Fail(column, "is not a whole number that fits in 64 bits")
 	}
 	return value
+}
+
+// ID is Uint for a member's or a validator's number, in a file whose required columns may not be empty. If one of those
+// is the last, then "3,600," is validator 3 and a last separator, since validator 3,600 would have no stake.
+func (r *Row) ID(column string) uint64 {
+	if value, err := strconv.ParseUint(r.Trimmed(column), 10, 64); err == nil && r.endsInRequired {
+		return value
+	}
+	return r.Uint(column)
 }
 
 // Hex returns the bytes that the field spells in hexadecimal.

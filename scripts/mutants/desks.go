@@ -58,6 +58,8 @@ var deskMutants = []mutant{
 		`height < min(it.floor, c.floor())`, `false`, []string{client}},
 	{"desk: what has had a step is called undecided", "client/rejections.go",
 		`(it.steppedAt > 0 || `, `(`, []string{client}},
+	{"desk: a decimal comma after spaces counts as thousands", "internal/csvfile/number.go",
+		`(?:,\d{3})+`, `(?:[,\p{Zs}]\d{3})+`, []string{"internal/csvfile"}},
 	{"desk: a trade may enter after its give-up time", "client/order.go",
 		`= in.Deadline(), nil`, `= in.Expiry, nil`, []string{client}},
 	{"desk: cosign signs another's false Checked", "cmd/tidewater/cosign.go",

@@ -137,7 +137,7 @@ func readHoldings(source io.Reader) ([]Holding, error) {
 
 func readHolding(row *csvfile.Row) Holding {
 	return Holding{
-		Account:  Account{Member: row.Uint("member"), Number: row.Uint("account")},
+		Account:  Account{Member: row.ID("member"), Number: row.Uint("account")},
 		Asset:    row.Word("asset"),
 		Quantity: row.Uint("quantity"),
 	}

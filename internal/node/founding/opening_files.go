@@ -98,7 +98,7 @@ func findRepeat[Value any, Name comparable](values []Value, nameOf func(Value) N
 }
 
 func readAccount(row *csvfile.Row) instruction.Account {
-	account := instruction.Account{Member: row.Uint("member"), ID: row.Word("account")}
+	account := instruction.Account{Member: row.ID("member"), ID: row.Word("account")}
 	if instruction.CheckAccountID(account.ID) != nil {
 		row.Fail("account", "is not 1 to 35 printable ASCII characters")
 	}
