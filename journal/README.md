@@ -469,6 +469,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [440](bugs/bug-440-observer-misses-a-fork.md) | one slow call made an observer miss a fork | mended |
 | [445](bugs/bug-445-repaired-never-pruned.md) | a running relay never pruned `repaired/` | mended |
 | [446](bugs/bug-446-observer-crawled-through-damage.md) | an observer crawled through damage at one height a second | mended |
+| [588](bugs/bug-588-bucket-tests-measured-the-machine.md) | two tests of buckets depended on the machine's speed | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |

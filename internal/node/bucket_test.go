@@ -96,8 +96,13 @@ func TestANewArchiveAndANewObserverStartFromABucket(t *testing.T) {
 	first.stop()
 	withBucket(first)
 	first.start()
-	first.awaitVoting(old.Height + 140) // The others keep nothing that old, or the new archive would not skip it.
-	n.awaitMetric(first.home.Ledger.Admin, "bucket_height", old.Height+100)
+	// Each height is awaited by itself, since a deadline for all of them would measure the machine.
+	for more := range uint64(140) { // The others keep nothing that old, or the new archive would not skip it.
+		first.awaitVoting(old.Height + more + 1)
+	}
+	for more := range uint64(100) {
+		n.awaitMetric(first.home.Ledger.Admin, "bucket_height", old.Height+more+1)
+	}
 
 	second.stop()
 	n.check(os.RemoveAll(second.home.Ledger.Data))

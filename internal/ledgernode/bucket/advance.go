@@ -73,9 +73,9 @@ func (k *Keeper) advanceOnce() (worked bool, _ error) {
 }
 
 func (k *Keeper) packSome() (worked bool, err error) {
-	p, began := k.packing, time.Now()
-	defer func() { k.rest(time.Since(began)) }()
-	for p.unstored = nil; err == nil && !p.isFull() && p.height < k.config.Replica.Final().Height && time.Since(began) < stepTime; {
+	p, began := k.packing, k.config.Now()
+	defer func() { k.rest(k.config.Now().Sub(began)) }()
+	for p.unstored = nil; err == nil && !p.isFull() && p.height < k.config.Replica.Final().Height && k.config.Now().Sub(began) < stepTime; {
 		err = k.packNext(p, k.config.Store.MayReplace(p.height+1))
 		worked = worked || err == nil
 	}

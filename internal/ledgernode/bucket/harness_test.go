@@ -111,9 +111,12 @@ func (a *archive) start() {
 	opening := io.NewSectionReader(bytes.NewReader(a.opening), 0, int64(len(a.opening)))
 	a.Replica = must.Get(replica.Open(replica.Config{Store: a.store, Network: a.Network.Network, Opening: opening, Beside: func(work func()) { go work() }}))
 	if a.link != nil {
-		a.keeper = must.Get(Open(a.Context(), a.link, a.Network.Network, a.key).Keep(Config{Replica: a.Replica, Store: a.store, Log: slog.New(slog.DiscardHandler)}))
+		a.keeper = must.Get(Open(a.Context(), a.link, a.Network.Network, a.key).Keep(Config{Replica: a.Replica, Store: a.store, Log: slog.New(slog.DiscardHandler), Now: standingClock}))
 	}
 }
+
+// standingClock keeps what a keeper does from depending on the machine's speed. A test that wants a scrub asks for it.
+func standingClock() time.Time { return time.Unix(1e9, 0) }
 
 func (a *archive) stop() { a.store.Close() }
 

@@ -63,7 +63,7 @@ func TestTheLossOfAnyKindOfObjectIsFoundAndMended(t *testing.T) {
 			if _ = a.keeper.Settle(); a.inspect() != nil && !a.DoubtsBucket() {
 				t.Errorf("the archive counts as whole with %s %s", name, harm)
 			}
-			a.keeper.escrowLostAt = time.Now().Add(-rotationTime)
+			a.keeper.escrowLostAt = standingClock().Add(-rotationTime)
 			a.heal()
 		}
 	}
@@ -82,7 +82,7 @@ func TestAStaleCopyOfTheKeyIsReplacedAndNeverTakenForTheNewest(t *testing.T) {
 	if err := a.keeper.Settle(); !errors.Is(err, errEscrow) || old.MendSettings(limits) == nil {
 		t.Fatalf("the archive says %v, or the stale key has taken the bucket back", err)
 	}
-	a.keeper.escrowLostAt = time.Now().Add(-rotationTime)
+	a.keeper.escrowLostAt = standingClock().Add(-rotationTime)
 	if a.settle(); must.Get(Recover(t.Context(), a.bucket, a.Network.Network, recovery)) != a.key {
 		t.Error("the recovery key gives another key")
 	}
@@ -179,7 +179,6 @@ func TestBooksLeaveTheDiskOnlyOnceTheBucketsCopyHasBeenReadAgain(t *testing.T) {
 	a := filled(t, new(objects.Memory), 12)
 	harms["altered"](a.world, vault.Numbered("books", 0), "")
 	a.world.grow(90, a)
-	a.keeper.scrubAt = time.Now().Add(day)
 	a.settle()
 	must.Succeed(t, a.inspect())
 }

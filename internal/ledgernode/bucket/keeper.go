@@ -22,6 +22,8 @@ type Config struct {
 	Log   *slog.Logger
 	// Slowdown, if not nil, says how crowded the machine is. The keeper then rests for at least as long as it works.
 	Slowdown func() float64
+	// Now, if not nil, replaces the clock by which the scrub and other rare work falls due.
+	Now func() time.Time
 }
 
 // A Keeper is an archive's dealings with its bucket. It fills the bucket, lets the store drop what is safe there, gives the
@@ -71,6 +73,9 @@ const retryPause = 3 * time.Second
 
 // Keep lets the replica read from the bucket. It reads one small file and makes no request, so it blocks no start.
 func (b *Bucket) Keep(config Config) (*Keeper, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	k := &Keeper{reader: b.newReader(), config: config, lacks: map[replica.File]bool{}}
 	k.duties = []*duty{
 		{name: "reading its settings", step: k.connect, pause: time.Minute},
@@ -86,7 +91,7 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 		{name: "scrubbing", step: k.scrub, pause: time.Second},
 		{name: "reading what it has taken over", step: k.readUnread, pause: time.Second},
 	}
-	k.scrubAt = time.Now().Add(scrubPause)
+	k.scrubAt = config.Now().Add(scrubPause)
 	if err := k.loadNotes(); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ import (
 const scrubPause, scrubRest = 30 * time.Second, 20
 
 func (k *Keeper) scrub() (worked bool, _ error) {
-	now, began := k.extent.Load(), time.Now()
+	now, began := k.extent.Load(), k.config.Now()
 	if began.Before(k.scrubAt) || now.counts[0] == 0 {
 		return false, nil
 	}
@@ -27,7 +27,8 @@ func (k *Keeper) scrub() (worked bool, _ error) {
 	} else if err != nil { // Mending tries it until it can be read, and the scrub goes on.
 		k.damage.add(shard{0, number})
 	}
-	k.notes.Scrubbed, k.scrubAt = number+1, time.Now().Add(max(scrubPause, scrubRest*time.Since(began)))
+	ended := k.config.Now()
+	k.notes.Scrubbed, k.scrubAt = number+1, ended.Add(max(scrubPause, scrubRest*ended.Sub(began)))
 	return false, err
 }
 

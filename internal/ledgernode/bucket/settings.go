@@ -125,8 +125,8 @@ func (k *Keeper) keepEscrow() (worked bool, _ error) {
 		if _, err := k.keepSettings(); err != nil { // The key may have been rotated since they were read.
 			return false, err
 		}
-		k.escrowLostAt = cmp.Or(k.escrowLostAt, time.Now())
-		if k.notes.Settings.Escrow != nil && (errors.Is(err, errNoEscrow) || time.Since(k.escrowLostAt) >= rotationTime) {
+		k.escrowLostAt = cmp.Or(k.escrowLostAt, k.config.Now())
+		if k.notes.Settings.Escrow != nil && (errors.Is(err, errNoEscrow) || k.config.Now().Sub(k.escrowLostAt) >= rotationTime) {
 			k.config.Log.Warn("replacing the key's copy in the bucket, which is lost, stale or damaged")
 			err = k.vault.PutEscrow(k.notes.Settings.Escrow)
 		}

@@ -28,7 +28,7 @@ func (k *Keeper) noteUnchecked() {
 
 // survey notes as damaged the volumes, shards and files that the store doesn't list.
 func (k *Keeper) survey() (worked bool, _ error) {
-	if k.surveyed && time.Now().Before(k.surveyAt) {
+	if k.surveyed && k.config.Now().Before(k.surveyAt) {
 		return false, nil
 	}
 	for level, count := range k.extent.Load().counts {
@@ -49,7 +49,7 @@ func (k *Keeper) survey() (worked bool, _ error) {
 	if err := k.surveyFiles(); err != nil {
 		return false, err
 	}
-	k.surveyed, k.surveyAt = k.damage.count() < maxDamaged, time.Now().Add(surveyPause)
+	k.surveyed, k.surveyAt = k.damage.count() < maxDamaged, k.config.Now().Add(surveyPause)
 	return false, nil
 }
 
