@@ -470,6 +470,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [445](bugs/bug-445-repaired-never-pruned.md) | a running relay never pruned `repaired/` | mended |
 | [446](bugs/bug-446-observer-crawled-through-damage.md) | an observer crawled through damage at one height a second | mended |
 | [588](bugs/bug-588-bucket-tests-measured-the-machine.md) | two tests of buckets depended on the machine's speed | mended |
+| [589](bugs/bug-589-unreadable-was-taken-for-damaged.md) | two 500s from the store made a node delete a sound checkpoint | mended |
+| [590](bugs/bug-590-no-checkpoint-after-an-import.md) | an archive that had skipped to a checkpoint gave its bucket none | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |

@@ -118,7 +118,8 @@ func (k *Keeper) givePieces(of *replica.Manifest, there []string) error {
 	giving.SetLimit(piecesAtOnce)
 	for i, hash := range of.Pieces {
 		_, found := slices.BinarySearch(there, k.pieceName(hash))
-		if found && rand.IntN(len(of.Pieces)) >= piecesAtOnce {
+		isLackingSpare := i >= of.Needed && !k.config.Store.HasPiece(hash) // A node that has skipped blocks never gets those.
+		if isLackingSpare || found && rand.IntN(len(of.Pieces)) >= piecesAtOnce {
 			continue
 		}
 		giving.Go(func() error {
@@ -140,20 +141,12 @@ func (k *Keeper) givePieces(of *replica.Manifest, there []string) error {
 // tidyCheckpoints removes the old manifests, and the pieces that no other lists. It does that only the second time that it
 // finds a piece unlisted, since another archive may be about to list it.
 func (k *Keeper) tidyCheckpoints(newest *replica.Manifest, others []uint64, pieces []string) error {
-	kept := []*replica.Manifest{newest}
-	for _, height := range others {
-		manifest, _, err := k.readManifest(height)
-		if errors.Is(err, vault.ErrDamaged) || err == nil && len(kept) == keptManifests {
-			err = k.vault.Delete(vault.Numbered(manifestFolder, height))
-		} else if err == nil {
-			kept = append(kept, manifest)
-		}
-		if err != nil {
-			return err
-		}
+	kept, err := k.tidyManifests(others)
+	if err != nil {
+		return err
 	}
 	listed, unlisted := map[string]bool{}, map[string]bool{}
-	for _, manifest := range kept {
+	for _, manifest := range append(kept, newest) {
 		for _, hash := range manifest.Pieces {
 			listed[k.pieceName(hash)] = true
 		}
@@ -167,6 +160,26 @@ func (k *Keeper) tidyCheckpoints(newest *replica.Manifest, others []uint64, piec
 	}
 	k.unlisted = unlisted
 	return removing.Wait()
+}
+
+// tidyManifests returns those that stay beside a new one. It fails if any of them can't be read, and so may list any piece.
+func (k *Keeper) tidyManifests(heights []uint64) (kept []*replica.Manifest, failure error) {
+	for _, height := range heights {
+		if len(kept) < keptManifests-1 {
+			if manifest, _, err := k.readManifest(height); !isSurelyDamaged(err) {
+				kept, failure = append(kept, manifest), cmp.Or(failure, err)
+				continue
+			}
+		}
+		if err := k.vault.Delete(vault.Numbered(manifestFolder, height)); err != nil {
+			return nil, err
+		}
+	}
+	return kept, failure
+}
+
+func isSurelyDamaged(err error) bool {
+	return errors.Is(err, vault.ErrDamaged) && !errors.Is(err, vault.ErrUnreadable)
 }
 
 // FetchCheckpoint puts the pieces of the bucket's newest sound checkpoint in a store, as wanted ones, and returns its
@@ -200,13 +213,13 @@ func (b *Bucket) fetchPieces(of *replica.Manifest, into *store.Store) error {
 	var damage atomic.Pointer[error]
 	fetching, ctx := errgroup.WithContext(b.ctx)
 	fetching.SetLimit(piecesAtOnce)
-	for i, hash := range of.Pieces {
+	for i, hash := range of.Pieces[:of.Needed] {
 		fetching.Go(func() error {
 			if into.HasPiece(hash) || ctx.Err() != nil {
 				return ctx.Err()
 			}
 			piece, err := b.readPiece(hash, of.Sizes[i])
-			if errors.Is(err, vault.ErrDamaged) { // An archive then puts it again, with its next checkpoint.
+			if isSurelyDamaged(err) { // An archive then puts it again, with its next checkpoint.
 				damage.Store(&err)
 				return b.vault.Delete(pieceFolder + "/" + b.pieceName(hash))
 			} else if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -109,7 +110,7 @@ func (k *Keeper) keepFiles() (worked bool, _ error) {
 		return !slices.Contains(held, file) || file.Kind == replica.DaysBooks && !k.MayHaveBooks(file.Height)
 	})
 	for _, file := range wanted {
-		if file.Kind != replica.DaysBooks && !k.lacks[file] {
+		if file.Kind != replica.DaysBooks && !k.config.Now().Before(k.askAgainAt[file]) {
 			return true, k.takeFile(file)
 		}
 	}
@@ -169,8 +170,8 @@ func (k *Keeper) takeFile(file replica.File) error {
 	if err == nil {
 		err = k.config.Replica.TakeFile(file, stored)
 	}
-	if isFalse(err) { // It is left to peers.
-		k.lacks[file] = true
+	if isFalse(err) { // It is left to peers for a while.
+		k.askAgainAt[file] = k.config.Now().Add(time.Minute)
 		return nil
 	} else if err == nil {
 		k.notes.Confirmed = append(k.notes.Confirmed, file)

@@ -40,8 +40,8 @@ type Keeper struct {
 	made    *madeVolume
 	// reread is the height up to which blocks may leave the disk: see rereadNext.
 	reread uint64
-	// lacks are the files that the disk lacks, and that the bucket has been found to lack too.
-	lacks map[replica.File]bool
+	// askAgainAt has the files that the disk lacks, and that the bucket has failed to give.
+	askAgainAt map[replica.File]time.Time
 	// checkpointDue is the height from which the next checkpoint is wanted. unlisted are the pieces that the last one left over.
 	checkpointDue uint64
 	unlisted      map[string]bool
@@ -76,7 +76,7 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	k := &Keeper{reader: b.newReader(), config: config, lacks: map[replica.File]bool{}}
+	k := &Keeper{reader: b.newReader(), config: config, askAgainAt: map[replica.File]time.Time{}}
 	k.duties = []*duty{
 		{name: "reading its settings", step: k.connect, pause: time.Minute},
 		{name: "checking the key's copy", step: k.keepEscrow, pause: time.Minute},

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 
@@ -77,6 +78,10 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 	if !a.LacksInherited() {
 		t.Fatal("it lacks nothing to begin with")
 	}
+	a.link.failToRead("inherited")
+	_ = a.keeper.Settle() // It has no peer to turn to, and so must ask the store again later.
+	a.link.intercept(nil)
+	a.keeper.config.Now = func() time.Time { return standingClock().Add(time.Minute) }
 	a.settle()
 	for _, gap := range a.store.Gaps() {
 		for height := gap.First; height <= gap.Last; height++ {

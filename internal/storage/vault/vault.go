@@ -28,6 +28,9 @@ var (
 	// ErrDamaged means that the store has answered, but not with what was written. ErrMissing is the kind for no object at all.
 	ErrDamaged = errors.New("damaged in the bucket")
 	ErrMissing = fmt.Errorf("%w: it is not there", ErrDamaged)
+	// ErrUnreadable is the kind for an object at which a working store fails. That may pass, so it is a reason to write the
+	// object again, but never to remove it.
+	ErrUnreadable = fmt.Errorf("%w, or can't be read just now", ErrDamaged)
 )
 
 // A request may take patience, and a second more for each leastRate bytes.
@@ -86,7 +89,7 @@ func (v *Vault) request(name string, bytes int64, do func(context.Context) error
 	}
 }
 
-// get takes an object for damaged if the store fails at it both before and after it has given the Witness.
+// get takes an object for unreadable if the store fails at it both before and after it has given the Witness.
 func (v *Vault) get(name string, offset, size int64) ([]byte, error) {
 	data, err := v.getOnce(name, offset, size)
 	if !errors.Is(err, objects.ErrInternal) || v.Witness == "" || name == v.Witness {
@@ -95,7 +98,7 @@ func (v *Vault) get(name string, offset, size int64) ([]byte, error) {
 		return nil, err
 	}
 	if data, err = v.getOnce(name, offset, size); errors.Is(err, objects.ErrInternal) {
-		return nil, fmt.Errorf("%s is %w: %v", name, ErrDamaged, err)
+		return nil, fmt.Errorf("%s is %w: %v", name, ErrUnreadable, err)
 	}
 	return data, err
 }
