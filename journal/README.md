@@ -472,6 +472,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [588](bugs/bug-588-bucket-tests-measured-the-machine.md) | two tests of buckets depended on the machine's speed | mended |
 | [589](bugs/bug-589-unreadable-was-taken-for-damaged.md) | two 500s from the store made a node delete a sound checkpoint | mended |
 | [590](bugs/bug-590-no-checkpoint-after-an-import.md) | an archive that had skipped to a checkpoint gave its bucket none | mended |
+| [592](bugs/bug-592-bucket-read-again-and-again.md) | an archive read its whole bucket again at each volume that it took over | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |

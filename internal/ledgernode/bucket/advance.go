@@ -200,6 +200,9 @@ func (k *Keeper) adopt(now extent) (adopted bool, _ error) {
 		} else if err != nil || end.height <= now.height || end.height > lacking {
 			return false, err
 		}
+		if k.notes.Read == k.notes.Unread {
+			k.notes.Read = now.counts[0]
+		}
 		now.counts[0], now.ending, k.packing, k.notes.Lacking = count, end, nil, end.height
 		k.notes.Unread = count
 		k.noteUnchecked()

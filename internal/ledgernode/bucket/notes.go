@@ -21,9 +21,9 @@ type notes struct {
 	// Lacking is the last height that was taken on the bucket's word, because the disk lacked it.
 	Lacking  uint64
 	Scrubbed uint64
-	// Unread is how many of the oldest volumes must be read before the archive counts as whole.
-	Unread  uint64 `json:",omitempty"`
-	Damaged []shard
+	// The volumes from the number Read on, and below Unread, must be read before the archive counts as whole.
+	Read, Unread uint64 `json:",omitempty"`
+	Damaged      []shard
 	// Confirmed are the files on disk that the bucket has been seen to have too.
 	Confirmed []replica.File
 
@@ -49,7 +49,7 @@ func (k *Keeper) loadNotes() error {
 	k.notes, k.notes.shelf = read, shelf
 	k.damage.add(read.Damaged...)
 	if k.config.Store.HasBackup() { // It will be removed once the archive is healthy.
-		k.notes.Unread = now.counts[0]
+		k.notes.Read, k.notes.Unread = 0, now.counts[0]
 	}
 	k.noteUnchecked()
 	k.extend(now)

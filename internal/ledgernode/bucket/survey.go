@@ -23,7 +23,7 @@ func (k *Keeper) noteUnchecked() {
 	reached, offloaded := k.extent.Load().height, k.config.Store.Offloaded()
 	// Volumes that were taken over may be of another fork, until one of this node's own blocks has followed them.
 	isUnjoined := reached > k.network.Origin.Height && reached == k.notes.Lacking && k.made == nil && (k.packing == nil || k.packing.height == reached)
-	k.unchecked.Store(k.notes.Unread > 0 || isUnjoined || reached < offloaded || offloaded > 0 && (!k.surveyed || !k.escrowLostAt.IsZero() || k.isOnOtherChain()))
+	k.unchecked.Store(k.notes.Read < k.notes.Unread || isUnjoined || reached < offloaded || offloaded > 0 && (!k.surveyed || !k.escrowLostAt.IsZero() || k.isOnOtherChain()))
 }
 
 // survey notes as damaged the volumes, shards and files that the store doesn't list.
@@ -70,16 +70,16 @@ func (k *Keeper) surveyFiles() error {
 	return nil
 }
 
-// readUnread checks the newest volume that this node has never read.
+// readUnread checks the oldest volume that this node has never read.
 func (k *Keeper) readUnread() (worked bool, _ error) {
-	if k.notes.Unread == 0 || k.damage.count() >= maxDamaged {
+	if k.notes.Read >= k.notes.Unread || k.damage.count() >= maxDamaged {
 		return false, nil
 	}
 	began := time.Now()
-	if err := k.scrubVolume(k.notes.Unread - 1); err != nil {
+	if err := k.scrubVolume(k.notes.Read); err != nil {
 		return false, err
 	}
-	k.notes.Unread--
+	k.notes.Read++
 	k.rest(time.Since(began))
 	return true, nil
 }

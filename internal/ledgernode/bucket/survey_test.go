@@ -47,3 +47,25 @@ func TestANewArchiveDoubtsItsBucketUntilItHasReadItAll(t *testing.T) {
 	}
 	a.expectSoundBucket()
 }
+
+func TestAnArchiveThatTakesOverMoreVolumesReadsEachOnce(t *testing.T) {
+	t.Parallel()
+	for _, readEarly := range []uint64{2, 6} {
+		first := filled(t, new(objects.Memory), 24)
+		first.grow(36, first)
+		a := first.newArchive(first.bucket)
+		a.skipToCheckpointOf(first.plain)
+		a.settle()
+		var read uint64
+		for read < readEarly && must.Get(a.keeper.readUnread()) {
+			read++
+		}
+		first.settle()
+		for a.settle(); must.Get(a.keeper.readUnread()); {
+			read++
+		}
+		if volumes := a.keeper.Status().Volumes; read != volumes || volumes < 12 {
+			t.Errorf("it has read %d times, for %d volumes", read, volumes)
+		}
+	}
+}
