@@ -473,6 +473,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [589](bugs/bug-589-unreadable-was-taken-for-damaged.md) | two 500s from the store made a node delete a sound checkpoint | mended |
 | [590](bugs/bug-590-no-checkpoint-after-an-import.md) | an archive that had skipped to a checkpoint gave its bucket none | mended |
 | [592](bugs/bug-592-bucket-read-again-and-again.md) | an archive read its whole bucket again at each volume that it took over | mended |
+| [591](bugs/bug-591-health-ignored-histories.md) | an archive with holes in its members' histories was `healthy` | mended |
+| [597](bugs/bug-597-lost-repaired-blocks-went-unnoticed.md) | an archive that had lost `repaired/` was `healthy` | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |

@@ -137,8 +137,7 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
-	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited() ||
-		n.replica.DoubtsBucket() || n.catchUp.MayLackFiles())
+	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || n.catchUp.MayLackHistory(n.final.Height))
 }
 
 // lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or
@@ -194,7 +193,7 @@ func (s Status) repairs() string {
 	} else if s.doubtsFiles && s.unsigned == (store.Gap{}) {
 		return "the archive is checking its days' books and other files, and asking its peers for any that it lacks"
 	} else if s.unsigned == (store.Gap{}) {
-		return "the archive is indexing the refs of its blocks"
+		return "the archive is indexing the refs of its blocks, and the members' histories"
 	}
 	return fmt.Sprintf("blocks %d to %d of the archive may lack desks' signatures, or be an unchecked copy: it is reading them, and asking its peers for what they lack", s.unsigned.First, s.unsigned.Last)
 }

@@ -1,10 +1,12 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 )
 
@@ -33,6 +35,14 @@ func newInventory(s *Service) inventory {
 
 // MayLackFiles reports whether an archive lacks books or history from before a migration, or has yet to check its copy of them.
 func (s *Service) MayLackFiles() bool { return s.Archive && (s.inventory.lacks || s.inventory.inDoubt) }
+
+// MayLackHistory reports whether an archive is not known to have all that it takes to answer for the heights up to a final one.
+// It never waits.
+func (s *Service) MayLackHistory(final uint64) bool {
+	// The gaps come first, since a repair marks a block as unsigned before it closes the gap.
+	return cmp.Or(s.Store.FirstGap(), s.Store.FirstUnsigned(final)) != store.Gap{} ||
+		s.Replica.IsIndexing() || s.Replica.LacksInherited() || s.Replica.DoubtsBucket() || s.MayLackFiles()
+}
 
 // advance needs no deadline of its own, since repairs have Tick called every second.
 func (v *inventory) advance(now time.Time) {

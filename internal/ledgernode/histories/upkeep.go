@@ -19,6 +19,13 @@ func (l *Log) IsUpkeepDue() bool {
 	return len(l.unwritten) > 0 || len(l.damaged) > 0 || slices.ContainsFunc(l.holes, l.isWorthTrying)
 }
 
+// HasHoles reports whether the entries of some blocks are yet to be made again. It never waits for the disk.
+func (l *Log) HasHoles() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.holes) > 0
+}
+
 // isWorthTrying has a hole whose next block is being repaired tried once for each final height.
 func (l *Log) isWorthTrying(hole span) bool {
 	at, heldUp := l.heldUp[hole.after]

@@ -245,8 +245,9 @@ func (r *Replica) archivedHeight() uint64 {
 	return r.archived.height.Load()
 }
 
-// IsIndexing reports whether an archive has blocks whose refs it can't find yet, as it does just after a repair.
+// IsIndexing reports whether an archive has blocks whose refs or members' entries it can't find yet, as it does just after a repair.
 func (r *Replica) IsIndexing() bool {
 	index := r.store.ArchivedRefs()
-	return index != nil && (index.IsRebuilding() || index.Err() != nil || r.archived.skipped.Load().Height > 0 || r.view.Load().places.unread.Load() > r.archived.height.Load())
+	return index != nil && (index.IsRebuilding() || index.Err() != nil || r.archived.skipped.Load().Height > 0 || r.shelves.entries.HasHoles() ||
+		r.view.Load().places.unread.Load() > r.archived.height.Load())
 }

@@ -46,8 +46,13 @@ func (p place) appendTo(out []byte) []byte {
 
 func readPlace(_ int64, r *wire.Reader) place { return place{r.Uvarint(), int64(r.Uvarint())} }
 
+func heightsOfBundle(with uint64) Gap {
+	first := with - (with-1)%bundleHeights
+	return Gap{first, first + bundleHeights - 1}
+}
+
 func (s *Store) bundleOf(height uint64) bundle {
-	path := s.path(repairedFolder, height-(height-1)%bundleHeights)
+	path := s.path(repairedFolder, heightsOfBundle(height).First)
 	return bundle{s, path, path + indexSuffix}
 }
 

@@ -14,6 +14,10 @@ func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte
 	if err := s.bundleOf(final.Height).add(final.Height, WholeBlock{final, batches, outcomes}.Append(nil)); err != nil {
 		return err
 	}
+	s.noteBundle(final.Height)
+	if err := s.saveList(&s.bundled); err != nil {
+		return err
+	}
 	if err := s.closeGap(storedBlock{FinalBlock: final, repaired: true}); err != nil && !errors.Is(err, ErrDisowned) {
 		return err
 	}

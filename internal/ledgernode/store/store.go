@@ -87,7 +87,9 @@ type Store struct {
 	gaps         gapList
 	// unsigned are the heights that an archive may have stored without desks' signatures, or has not read since it was copied.
 	unsigned gapList
-	random   *rand.Rand // guarded by mutex
+	// bundled are the heights of an archive's bundles.
+	bundled gapList
+	random  *rand.Rand // guarded by mutex
 	// checkOutcomes tests each block that is read: see CheckOutcomesWith.
 	checkOutcomes func(final chain.FinalBlock, outcomes []byte) error
 	// isUnsigned tells a batch that lacks desks' signatures: see TellUnsignedWith.
@@ -124,7 +126,7 @@ type boundary struct{ segment, height uint64 }
 // Open locks a directory, making it if need be, and recovers what is in it.
 func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{})}
-	s.random, s.gaps.name, s.unsigned.name = rand.New(rand.NewChaCha8(options.Seed)), "gaps", "unsigned"
+	s.random, s.gaps.name, s.unsigned.name, s.bundled.name = rand.New(rand.NewChaCha8(options.Seed)), "gaps", "unsigned", "repaired-heights"
 	s.checkOutcomes = func(chain.FinalBlock, []byte) error { return nil }
 	s.isUnsigned = func([]byte) bool { return false }
 	if err := s.open(); err != nil {
@@ -163,8 +165,7 @@ func (s *Store) open() (err error) {
 	if !s.options.Archive {
 		return s.pruneRepaired()
 	}
-	// An archive's repaired blocks may be the only copy of what its bucket has lost: see DropRepaired.
-	if _, err = s.prepare(repairedFolder); err == nil {
+	if err = s.openBundles(); err == nil {
 		err = s.openArchivedRefs()
 	}
 	return err
