@@ -202,8 +202,7 @@ func (l *ledgerNode) foundFork(fork *chain.Fork) {
 func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, l.link.Close)()
 	for notices := l.early; err == nil; notices, err = l.link.Receive() {
-		l.loop.urgently(func(now time.Time) { l.node.Notify(now, notices...) })
-		l.heardAt.Store(new(time.Now()))
+		l.tell(func(now time.Time) { l.node.Notify(now, notices...) })
 	}
 	if status := l.node.Status(); ctx.Err() != nil || status.Alarm != "" && !status.AwaitsValidator() {
 		return nil // The node is ending for another reason, which is reported elsewhere.

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,8 +26,15 @@ type ledgerProcess struct {
 	node      *ledgernode.Node
 	older     bucketLink
 	executing prometheus.Histogram
-	// heardAt is when its validator last said anything. An observer has none.
-	heardAt atomic.Pointer[time.Time]
+	pulse     pulse
+}
+
+// tell runs on the loop what gives the node its validator's notices, or an observer's.
+func (l *ledgerProcess) tell(notify func(now time.Time)) bool {
+	return l.loop.urgently(func(now time.Time) {
+		notify(now)
+		l.pulse.beat(time.Now(), l.trueTime())
+	})
 }
 
 // settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.

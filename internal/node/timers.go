@@ -20,6 +20,8 @@ const (
 	twinsReviewInterval = 250 * time.Millisecond
 	// A validator repeats its standing every standingInterval, and its ledger node relies on that for standingLife.
 	standingInterval, standingLife = time.Second, 4 * time.Second
+	// wakingTime is how long a ledger node waits for a new block after a longer silence, before it speaks of the present anyway.
+	wakingTime = 2 * standingLife
 	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
 	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
 	longestDrought = 6 * time.Second

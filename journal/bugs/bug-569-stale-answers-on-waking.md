@@ -1,7 +1,13 @@
-# Bug 569: a node that has just woken calls a confirmed transfer unknown
+# Bug 569: a node that had just woken called a confirmed transfer unknown
 
-**Found by** an independent model-run test of the fixes of bugs 436 and 437. What was queued during the pause counts as fresh word when it is read.
+**Found by** an independent model-run test of the fixes of bugs 436 and 437.
 
-**How it shows.** For up to 0.6 s after a pause, a relay or an observer can call a transfer unknown that was confirmed meanwhile.
+**How it showed.** For up to 0.6 s after a pause, a relay or an observer called a transfer unknown that had been confirmed meanwhile: in 13 of 15 returns, and in none with the fix.
 
-No fix has been tried, and no test shows it.
+**Cause.** What was queued during the pause counted as fresh word when it was read.
+
+**Fix.** After over 4 s without a notice, a ledger node or an observer says nothing of the present until it has a final block that is dated after the silence. If none comes, it speaks again after 8 s, as a node that is cut off does. A shorter pause is not noticed, and is like any other delay.
+
+**Cost.** Such questions get `unavailable` for about a block longer after a pause. Submissions and receipts don't wait.
+
+**Test.** `TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent`

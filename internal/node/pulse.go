@@ -1,0 +1,42 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A pulse notices a pause of a ledger node's process, or of its validator's. What is read just after a pause was queued during
+// it, and looks like news. So the node is in doubt about the present until it has a block that is dated after the pause. If the
+// chain has stalled or the clock is wrong, it is in doubt for wakingTime, by when it has heard from any peer that it can reach.
+type pulse struct{ last atomic.Pointer[beat] }
+
+type beat struct {
+	at, wokeAt time.Time
+	// wokeDate is wokeAt by the clock that dates blocks, in Unix milliseconds.
+	wokeDate uint64
+}
+
+// beat says that the node has been told how things stand.
+func (p *pulse) beat(now, trueTime time.Time) {
+	next := beat{at: now}
+	if last := p.last.Load(); p.isSilent(now) {
+		next.wokeAt, next.wokeDate = now, uint64(trueTime.UnixMilli())
+	} else if last != nil {
+		next.wokeAt, next.wokeDate = last.wokeAt, last.wokeDate
+	}
+	p.last.Store(&next)
+}
+
+func (p *pulse) isSilent(now time.Time) bool {
+	last := p.last.Load()
+	return last != nil && now.Sub(last.at) > standingLife
+}
+
+// isInDoubt takes the date of the node's final block.
+func (p *pulse) isInDoubt(now time.Time, finalDate uint64) bool {
+	if p.isSilent(now) { // Asked first, since a beat may end the silence meanwhile.
+		return true
+	}
+	last := p.last.Load()
+	return last != nil && finalDate < last.wokeDate && now.Sub(last.wokeAt) < wakingTime
+}

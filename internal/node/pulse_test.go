@@ -1,0 +1,33 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent(t *testing.T) {
+	var p pulse
+	now := time.Unix(1e9, 0)
+	before := uint64(now.UnixMilli())
+	expect := func(when string, finalDate uint64, inDoubt bool) {
+		t.Helper()
+		if p.isInDoubt(now, finalDate) != inDoubt {
+			t.Errorf("%s, its doubt is %t", when, !inDoubt)
+		}
+	}
+	beatFor := func(length time.Duration) {
+		for end := now.Add(length); now.Before(end); p.beat(now, now) {
+			now = now.Add(standingInterval)
+		}
+	}
+	beatFor(time.Minute)
+	expect("in a stall", before, false)
+	now = now.Add(standingLife + time.Second)
+	expect("before it has read what was queued", before, true)
+	beatFor(2 * standingInterval)
+	expect("after it has read that", before, true)
+	expect("with a block from within the pause", uint64(now.Add(-standingLife).UnixMilli()), true)
+	expect("with a new block", uint64(now.UnixMilli()), false)
+	beatFor(wakingTime)
+	expect("if no block comes", before, false)
+}
