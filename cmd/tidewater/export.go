@@ -35,6 +35,7 @@ func newExportCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&r.since, "since", "", "a `CURSOR`: the id of the last movement that you have, or the first date that you want")
+	command.Flags().Uint64Var(&r.afterFork, "after-fork", 0, "say that you have exported again since a fork, by the `HEIGHT` that the refusal of an id names")
 	// --follow saves starting the command again for each block, which takes a few tenths of a second. It is off by
 	// default, because the command then never ends. Turn it on to feed a program. See journal/history.md.
 	command.Flags().BoolVar(&r.follow, "follow", false, "go on printing movements as they become final")
@@ -44,12 +45,13 @@ func newExportCommand() *cobra.Command {
 
 type exportRequest struct {
 	memberDesk
-	since  string
-	follow bool
+	since     string
+	afterFork uint64
+	follow    bool
 }
 
 func (r *exportRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
-	export := statement.Export{Follow: r.follow}
+	export := statement.Export{Follow: r.follow, AfterFork: r.afterFork}
 	if id := new(statement.ID); id.UnmarshalText([]byte(r.since)) == nil {
 		export.After = id
 	} else if start, _, err := boundsOfDay(calendarOf(c), r.since); err == nil {

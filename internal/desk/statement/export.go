@@ -2,7 +2,9 @@ package statement
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -13,6 +15,8 @@ import (
 type Export struct {
 	// After, unless it is nil, is the last movement that the caller already has.
 	After *ID
+	// AfterFork says that After is from an export that was made once the forks up to this height had been resolved.
+	AfterFork uint64
 	// Since leaves out the movements that count as of an earlier time, in Unix milliseconds.
 	Since uint64
 	// Follow goes on as blocks become final.
@@ -45,7 +49,16 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		}
 	}
 	found, isKept := e.After == nil, e.After != nil
+	var last *receipt.FeedPage // with entries
+	checkForks := sync.OnceValue(func() error { return e.checkForks(ctx, c) })
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
+		if err := checkForks(); err != nil { // Not before the first page, which may have waited for a fork to be resolved.
+			return err
+		} else if last != nil && page.Before != last.After {
+			return fmt.Errorf("the history no longer goes on from what has been printed, so %w", errFork)
+		} else if len(page.Entries) > 0 {
+			last = page
+		}
 		if err := checkKept(c.Verifier().Genesis(), bounds{from: e.Since, until: unbounded, last: unbounded}, page.PreviousHeight); err != nil && !isKept {
 			return err
 		}
@@ -63,6 +76,20 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 	})
 	if err == nil && !found {
 		return fmt.Errorf("the history does not reach movement %v: is that of another network?", after)
+	}
+	return err
+}
+
+var errFork = errors.New("the network has given up a chain after a fork: export again from the day of that fork")
+
+// checkForks refuses an id that may be from a chain that was given up. An id is only a number, so nothing else can show that.
+func (e Export) checkForks(ctx context.Context, c *client.Client) error {
+	if e.After == nil {
+		return nil
+	}
+	network, err := c.Network(ctx)
+	if err == nil && network.ForksResolvedTo > e.AfterFork {
+		return fmt.Errorf("%v may name another movement than yours, since %w. From then on, give --after-fork %d with each id", e.After, errFork, network.ForksResolvedTo)
 	}
 	return err
 }

@@ -1,32 +1,83 @@
 package statement
 
 import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
-type collected []Movement
+// eachMovement is a Sink that calls itself.
+type eachMovement func(*Movement)
 
-func (c *collected) AddMovement(_ string, m *Movement) { *c = append(*c, *m) }
-func (*collected) Flush() error                        { return nil }
+func (each eachMovement) AddMovement(_ string, m *Movement) { each(m) }
+func (eachMovement) Flush() error                           { return nil }
 
-func TestAnExportDoesNotGoOnFromAMovementOfAnotherFork(t *testing.T) {
-	if openbug.Fails(t, 442, `omits the movement "kept"`) {
-		return
-	}
-	var export Export
-	for _, ref := range []string{"given-up", "kept"} {
-		p, got := newPast(t), new(collected)
+// forkWith returns one of the chains that can follow a genesis.
+func forkWith(t *testing.T, refs ...string) *past {
+	p := newPast(t)
+	for _, ref := range refs {
 		p.Offer(p.Transfer(ref, 7).Encode())
 		p.stepAt(time.Hour, 4)
-		p.connect()
-		if err := export.Run(t.Context(), p.client, p.signer(1), got); err != nil && export.After != nil {
-			return
-		} else if len(*got) == 0 {
-			t.Fatalf("it omits the movement %q: %v", ref, err)
+	}
+	p.connect()
+	return p
+}
+
+func (p *past) export(e Export) (got []Movement, _ error) {
+	err := e.Run(p.t.Context(), p.client, p.signer(1), eachMovement(func(m *Movement) { got = append(got, *m) }))
+	return got, err
+}
+
+func TestAnExportDoesNotGoOnFromAMovementOfAnotherFork(t *testing.T) {
+	stale := must.Get(forkWith(t, "given-up").export(Export{}))[0].ID
+	kept := forkWith(t, "kept", "later")
+	kept.History.ResolveForks(14)
+	for _, earlierFork := range []uint64{0, 3} {
+		if got, err := kept.export(Export{After: &stale, AfterFork: earlierFork}); !errors.Is(err, errFork) || len(got) > 0 {
+			t.Errorf("it omits the movement \"kept\", and gives %v, %v", got, err)
 		}
-		export.After = &(*got)[0].ID
+	}
+	again := must.Get(kept.export(Export{}))
+	if rest := must.Get(kept.export(Export{After: &again[0].ID, AfterFork: 14})); len(again) != 2 || len(rest) != 1 || rest[0].Ref != "later" {
+		t.Errorf("once it has reconciled, it gets %v and then %v", again, rest)
+	}
+}
+
+func TestAnExportThatFollowsStopsIfItsNodeComesBackOnAnotherFork(t *testing.T) {
+	givenUp, kept := forkWith(t, "given-up"), forkWith(t, "kept", "later")
+	var serving atomic.Pointer[past]
+	serving.Store(givenUp)
+	front := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer front.Close()
+	go func() {
+		for near, err := front.Accept(); err == nil; near, err = front.Accept() {
+			if far, err := net.Dial("tcp", serving.Load().Nodes[0].Address); err == nil {
+				go func() { io.Copy(near, far); near.Close() }()
+				go func() { io.Copy(far, near); far.Close() }()
+			}
+		}
+	}()
+	desk := must.Get(client.New(client.Options{Genesis: kept.Genesis, Nodes: []client.Node{{Address: front.Addr().String()}}, OnlyNodes: true}))
+	defer desk.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	err := Export{Follow: true}.Run(ctx, desk, kept.signer(1), eachMovement(func(m *Movement) {
+		if m.Ref != "given-up" {
+			stop()
+			return
+		}
+		serving.Store(kept)
+		givenUp.Nodes[0].Fail(apitest.Killed)
+	}))
+	if !errors.Is(err, errFork) {
+		t.Errorf("it omits the movement \"kept\": %v", err)
 	}
 }

@@ -13,12 +13,11 @@
 package tidewaterv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -3511,6 +3510,9 @@ type GetNetworkResponse struct {
 	Slack uint64 `protobuf:"varint,12,opt,name=slack,proto3" json:"slack,omitempty"`
 	// This validator is a relay with more stake than that.
 	Indispensable bool `protobuf:"varint,13,opt,name=indispensable,proto3" json:"indispensable,omitempty"`
+	// If the operators have given up a chain after a fork, a height by which that had ended. The numbers that it gave a
+	// member's outcomes name others in this chain.
+	ForksResolvedTo uint64 `protobuf:"varint,14,opt,name=forks_resolved_to,json=forksResolvedTo,proto3" json:"forks_resolved_to,omitempty"`
 	// The epoch whose table votes now. While a change runs it is the newer of two that vote jointly,
 	// and stake_total is the older's.
 	Epoch uint32 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -3647,6 +3649,13 @@ func (x *GetNetworkResponse) GetIndispensable() bool {
 		return x.Indispensable
 	}
 	return false
+}
+
+func (x *GetNetworkResponse) GetForksResolvedTo() uint64 {
+	if x != nil {
+		return x.ForksResolvedTo
+	}
+	return 0
 }
 
 func (x *GetNetworkResponse) GetEpoch() uint32 {
@@ -4352,7 +4361,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
-	"\x11GetNetworkRequest\"\x83\x06\n" +
+	"\x11GetNetworkRequest\"\xaf\x06\n" +
 	"\x12GetNetworkResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x125\n" +
@@ -4369,7 +4378,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\vobserver_of\x18\v \x01(\x04H\x00R\n" +
 	"observerOf\x88\x01\x01\x12\x14\n" +
 	"\x05slack\x18\f \x01(\x04R\x05slack\x12$\n" +
-	"\rindispensable\x18\r \x01(\bR\rindispensable\x12\x14\n" +
+	"\rindispensable\x18\r \x01(\bR\rindispensable\x12*\n" +
+	"\x11forks_resolved_to\x18\x0e \x01(\x04R\x0fforksResolvedTo\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05joint\x18\x15 \x01(\bR\x05joint\x12\x14\n" +
 	"\x05relay\x18\x16 \x01(\bR\x05relay\x12\x18\n" +
