@@ -365,10 +365,14 @@ func TestWithoutTheFirstBlocksTheRefsMustBeGivenUpInSoManyWords(t *testing.T) {
 }
 
 func openReplica(t *testing.T, devnet string) *replica.Replica {
-	network := must.Get(epoch.NewHistory(must.Get(genesis.Load(filepath.Join(devnet, genesisFile))), chain.BLS())).First()
-	files := must.Get(store.Open(disk.OS{}, devnet+"/validators/0/ledger", store.Options{Archive: true, Origin: network.Origin.Height}))
+	return openReplicaIn(t, devnet+"/validators/0", devnet)
+}
+
+func openReplicaIn(t *testing.T, home, founding string) *replica.Replica {
+	network := must.Get(epoch.NewHistory(must.Get(genesis.Load(filepath.Join(founding, genesisFile))), chain.BLS())).First()
+	files := must.Get(store.Open(disk.OS{}, home+"/ledger", store.Options{Archive: true, Origin: network.Origin.Height}))
 	t.Cleanup(func() { files.Close() })
-	opening := must.Get(record.OpenFile(filepath.Join(devnet, openingFile)))
+	opening := must.Get(record.OpenFile(filepath.Join(founding, openingFile)))
 	defer opening.Close()
 	return must.Get(replica.Open(replica.Config{Store: files, Network: network, Opening: opening.SectionReader}))
 }

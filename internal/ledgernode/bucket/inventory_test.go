@@ -3,6 +3,8 @@ package bucket
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,9 +12,11 @@ import (
 
 	"filippo.io/age"
 
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/harm"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -181,4 +185,63 @@ func TestBooksLeaveTheDiskOnlyOnceTheBucketsCopyHasBeenReadAgain(t *testing.T) {
 	a.world.grow(90, a)
 	a.settle()
 	must.Succeed(t, a.inspect())
+}
+
+func TestAnyKindOfObjectThatTheStoreCannotReadIsFound(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	in := &link{Store: new(objects.Memory)}
+	a := filled(t, in, 70)
+	a.settle()
+	last := a.lastOfEachKind()
+	if kinds := slices.Sorted(maps.Keys(last)); !slices.Equal(kinds, []string{"books", vault.EscrowName, "refs-1", settingsName, "volumes"}) {
+		t.Fatalf("the kinds of object are now %q", kinds)
+	}
+	for _, name := range append(slices.Collect(maps.Values(last)), manifestFolder+"/", pieceFolder+"/") {
+		in.intercept(func(_ context.Context, method, asked string) error {
+			if method == "get" && strings.Contains(asked, "/"+name) {
+				return objects.ErrInternal
+			}
+			return nil
+		})
+		if a.inspect() == nil {
+			t.Errorf("a check passes with %s unreadable", name)
+		}
+		a.keeper.forget()
+		a.scrubAll()
+		isHistory := !strings.HasSuffix(name, "/")
+		if _ = a.keeper.Settle(); isHistory && (!a.DoubtsBucket() || a.keeper.Status().Reason() == "") {
+			t.Errorf("the archive counts as whole with %s unreadable", name)
+		}
+		in.intercept(nil)
+		if a.heal(); a.DoubtsBucket() || a.inspect() != nil {
+			t.Errorf("once %s can be read again, it has %+v: %v", name, a.keeper.Status(), a.inspect())
+		}
+	}
+	a.losePower()
+	a.expectAllAnswers()
+}
+
+// Package catchup tests the kinds of file that every archive has.
+func TestAnArchiveNeedsOnlyItsBucketWhateverBefallsItsFilesAboutThat(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 64)
+	sound := a.files.(*disk.Memory).Backup()
+	for how, spoil := range harm.ToFiles {
+		for _, path := range []string{"data/bucket/notes", "data/offloaded"} {
+			files := sound.Backup()
+			spoil(files, path)
+			a.files = files
+			a.losePower()
+			a.settle()
+			for must.Get(a.keeper.readUnread()) {
+			}
+			a.grow(1, a) // Work that waits for a block is tried again at the next.
+			a.settle()
+			if lacking, failures := a.expectAnswers(); lacking > 0 || a.DoubtsBucket() || a.IsIndexing() || len(a.store.Gaps()) > 0 {
+				t.Errorf("with %s %s it has %+v and the gaps %v: %.200v", path, how, a.keeper.Status(), a.store.Gaps(), failures)
+			}
+		}
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +25,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/harm"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -94,6 +97,25 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 			t.Errorf("it has %+v, and says\n%s", a.keeper.Status(), answers(a))
 		}
 		a.losePower()
+	}
+	sound := a.files.(*disk.Memory).Backup()
+	inherited := slices.DeleteFunc(sound.Paths(), func(path string) bool { return !strings.HasPrefix(path, "data/inherit") })
+	for _, path := range inherited {
+		for how, spoil := range harm.ToFiles {
+			files := sound.Backup()
+			spoil(files, path)
+			a.files = files
+			a.losePower()
+			held, _ := a.Files()
+			for _, file := range held {
+				_ = a.ScrubFile(file) // The next check shows whether it has found the harm.
+			}
+			if !a.LacksInherited() {
+				t.Errorf("it lacks nothing with %s %s", path, how)
+			} else if a.settle(); a.LacksInherited() || answers(a) != want {
+				t.Errorf("with %s %s it is left with %+v", path, how, a.keeper.Status())
+			}
+		}
 	}
 	w.expectSoundBucket()
 	for _, name := range w.lastOfEachKind() {
