@@ -69,7 +69,7 @@ const layers = `
 
 	format1/recording format1/stored
 	devnet/workload csvfile totals
-	testkit/seaweed
+	testkit/harm testkit/seaweed
 	storage/vault
 	storage/lru storage/objects
 	storage/datadir storage/disk storage/record storage/refindex
@@ -79,7 +79,7 @@ const layers = `
 	protocol/bls protocol/curvelanes protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
 	protocol/hashqueue
 	machine/job machine/timer storage/durable storage/filelock keyfile
-	invariant release testkit testkit/bubble testkit/harm testkit/must testkit/openbug testkit/softhsm
+	invariant release testkit testkit/bubble testkit/must testkit/openbug testkit/softhsm
 `
 
 // imports maps each package to what it imports under any build tag, tests aside.

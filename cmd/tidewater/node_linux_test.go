@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,7 +37,9 @@ func awaitChild(t *testing.T, parent, last int) (child int) {
 	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
 		for _, process := range must.Get(procfs.AllProcs()) {
 			if stat, err := process.Stat(); err == nil && stat.PPID == parent && stat.PID != last {
-				return stat.PID
+				if words, _ := process.CmdLine(); slices.Contains(words, "ledger-node") { // Go first makes one to probe the kernel.
+					return stat.PID
+				}
 			}
 		}
 	}

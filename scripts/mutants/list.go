@@ -963,8 +963,8 @@ var mutants = []mutant{
 		`t.fails(other != nil)`, `t.fails(false)`, []string{audit}},
 
 	// Ledger nodes that may be out of touch.
-	{"out of touch: a silent validator's last word stands", node + "/status.go",
-		`time.Since(*heardAt) > standingLife`, `time.Since(*heardAt) > 1000*standingLife`, []string{node}},
+	{"out of touch: a silent validator's last word stands", node + "/pulse.go",
+		`now.Sub(last.at) > standingLife`, `now.Sub(last.at) > 1000*standingLife`, []string{node}},
 	{"out of touch: an observer ignores its relay's height", observer + "/standing.go",
 		`Final: max(final.Height, o.target)`, `Final: final.Height`, []string{observer}},
 	{"out of touch: a search that was cut short shows a lie", observer + "/fork.go",
