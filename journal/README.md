@@ -513,7 +513,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [494](bugs/bug-494-wrong-firm-blamed.md) | statements blamed the wrong firm | mended |
 | [495](bugs/bug-495-console-showed-the-wrong-leg.md) | the console showed the wrong leg, and old answers | mended |
 | [496](bugs/bug-496-receipts-doubled.md) | `submit --receipts` doubled every receipt | mended |
-| [497](bugs/bug-497-exit-statuses-misled.md) | exit statuses misled | **open** |
+| [497](bugs/bug-497-exit-statuses-misled.md) | exit statuses misled | mended |
 | [498](bugs/bug-498-client-gave-up-on-sound-relays.md) | a Go client gave up on sound relays for good | mended |
 | [499](bugs/bug-499-typescript-disagreed.md) | TypeScript gave the old cut-off, and an odd `APPROVE` stopped a feed | mended |
 | [500](bugs/bug-500-repeats-failed.md) | the same command, run again, failed | **open** |
@@ -621,6 +621,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | **open** |
 | [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
+| [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | **open** |
+| [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | mended |
 
 | What no design can mend | |
 |---|---|

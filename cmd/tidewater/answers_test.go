@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const bonds = " --isin " + apitest.Bond + " --quantity "
@@ -94,9 +93,6 @@ func TestAProfilesKeyDoesNotHideTheNetworksStatus(t *testing.T) {
 }
 
 func TestAVoidLineThatWorksCountsAsSettled(t *testing.T) {
-	if openbug.Fails(t, 497, "1 refused") {
-		return
-	}
 	_, expect := openDesk(t)
 	clitest.WriteText(t, ".", "void.csv", "ref,kind\nV,VOID\n")
 	expect("submit void.csv --key 1.key", "1 settled", "")

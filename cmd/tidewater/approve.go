@@ -124,20 +124,25 @@ func (a *approving) findStep(command *cobra.Command, signer instruction.Signer, 
 
 func (d *desk) newestReceipt(command *cobra.Command, signer instruction.Signer, sender uint64, ref string) (step *receipt.Receipt, err error) {
 	err = d.run(command, func(ctx context.Context, c *client.Client) error {
-		if sender != signer.Member && !instruction.IsClaimRef(ref) { // Either member has a claim's status.
-			proof, err := c.Authorisation(ctx, signer, sender, ref)
-			if err == nil {
-				step = proof.Receipt
-			}
-			return err
-		}
-		status, err := c.Status(ctx, signer, ref)
-		if step = status.Receipt; err == nil && step == nil {
-			return errors.New("no final instruction has that ref")
-		}
+		step, err = newestReceipt(ctx, c, signer, sender, ref)
 		return err
 	})
 	return step, err
+}
+
+func newestReceipt(ctx context.Context, c *client.Client, signer instruction.Signer, sender uint64, ref string) (*receipt.Receipt, error) {
+	if sender != signer.Member && !instruction.IsClaimRef(ref) { // Either member has a claim's status.
+		proof, err := c.Authorisation(ctx, signer, sender, ref)
+		if err != nil {
+			return nil, err
+		}
+		return proof.Receipt, nil
+	}
+	status, err := c.Status(ctx, signer, ref)
+	if err == nil && status.Receipt == nil {
+		return nil, errors.New("no final instruction has that ref")
+	}
+	return status.Receipt, err
 }
 
 func (d *desk) readReceipt(path string) (*receipt.Receipt, error) {

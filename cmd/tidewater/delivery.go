@@ -66,10 +66,8 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		}
 		used, isUsed := errors.AsType[*client.RefUsedError](err)
 		switch {
-		case err == nil && makesUpRef && r.Outcome == instruction.NothingToCancel:
-			return d.concludeRepeat(command, c, r, signers[0], instruction.Cancelled)
-		case err == nil && makesUpRef && r.Outcome == instruction.NotOpen && in.Kind == instruction.Release:
-			return d.concludeRepeat(command, c, r, signers[0], instruction.Settled)
+		case err == nil && makesUpRef && mayBeRepeat(r):
+			return d.concludeRepeat(command, c, r, signers[0])
 		case err == nil:
 			return d.conclude(command, c, r)
 		case isUsed:
@@ -83,20 +81,29 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 	})
 }
 
-// concludeRepeat is for a request that has found its target gone. Each run makes up another ref, so an earlier one may have
-// done the work. It succeeds, with the target's receipt, if that is a trade or a payout with the ending that was wanted.
-func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *receipt.Receipt, signer instruction.Signer, wanted instruction.Outcome) error {
-	sender, ref := r.Instruction.TargetName()
-	target, err := d.newestReceipt(command, signer, sender, ref)
-	if err == nil && wanted == instruction.Cancelled && target.Progress.Closing != r.Instruction.ClosingLeg && target.Outcome == wanted {
-		err = errors.New("it is the repo's other leg that was cancelled")
-	} else if err == nil && wanted == instruction.Cancelled && !r.Instruction.ClosingLeg && (target.Progress.Closing || target.Outcome == instruction.RepoOpened) && !target.Outcome.Ended() {
-		err = errors.New("the repo has opened. Only --closing-leg cancels its closing leg, which makes the loan a sale")
-	}
-	if err != nil || target.Outcome != wanted || !target.Instruction.Kind.IsTrade() && !target.Instruction.Kind.IsPayout() {
+// concludeRepeat is for a request that has found nothing to do. Each run makes up another ref, so an earlier one may have
+// done the work. It then succeeds, with the target's receipt.
+func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *receipt.Receipt, signer instruction.Signer) error {
+	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
+	defer cancel()
+	j := newJudge(ctx, command, c, signer)
+	target, err := j.repeat(ctx, r)
+	if target == nil {
 		return errors.Join(d.conclude(command, c, r), err)
 	}
-	command.PrintErrf("%s was %v already. This is its receipt.\n", printable(ref), wanted)
+	if ref := printable(r.Instruction.Target); target.Outcome.Ended() {
+		command.PrintErrf("%s was %v already. This is its receipt.\n", ref, target.Outcome)
+	} else {
+		command.PrintErrf("You have asked to cancel %s already. It can settle until the other side has asked too.\n", ref)
+	}
+	if !target.Outcome.Ended() && !d.noWait {
+		if !command.Flags().Changed("timeout") {
+			ctx = command.Context()
+		}
+		if target, err = j.awaitOtherSide(ctx, &r.Instruction, target); err != nil {
+			return err
+		}
+	}
 	return d.show(command, c, target)
 }
 

@@ -25,7 +25,6 @@ func ownNode(chain *apitest.Chain, n int) string {
 
 // openForgetfulDesk is openDesk on a chain that has settled member 1's ref M, and has forgotten it.
 func openForgetfulDesk(t *testing.T) (*apitest.Chain, func(line, printed, failure string) string) {
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	chain := apitest.StartWithArchives(t, 2, 1, forgetful)
 	expect := openDeskOn(t, chain)
 	expect("transfer --ref M "+fiveOfTheBond, "outcome settled", "")

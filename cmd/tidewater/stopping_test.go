@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheSecondStepOfReplacingAKeyFailsWithoutTheFirst(t *testing.T) {
@@ -147,9 +146,6 @@ func TestRestoringAgainBringsNoReplacedKeyBack(t *testing.T) {
 }
 
 func TestACosignersVoidDoesNotPassForTheEndOfADraft(t *testing.T) {
-	if openbug.Fails(t, 556, "has settled after") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 990", "outcome settled", "")
 	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")

@@ -82,6 +82,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 	}
+	s.noteCosignatures(command, cosignaturesOf(&in, signers))
 	if s.draft == "" && !s.signOnly {
 		return s.send(command, in, signers...)
 	}

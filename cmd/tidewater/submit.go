@@ -43,7 +43,7 @@ that is refused, and stops at one that is undecided.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status
-is 0 only if every line settled or is open.`,
+is 0 only if every line settled or is open. A VOID counts as settled if the command void would succeed.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -85,8 +85,8 @@ type tally struct {
 	// Partly counts the lines that have ended after a part, or a repo's opening leg, had settled.
 	Partly int           `json:"partly_settled"`
 	Lines  []lineOutcome `json:"lines"`
-	// reused counts those of the refused whose ref other terms have used.
-	reused int
+	// reused counts those of the refused whose ref other terms have used, and unvoided the VOID lines among the refused.
+	reused, unvoided int
 }
 
 type lineOutcome struct {
@@ -139,7 +139,20 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if err := meetEarlierSides(ctx, c, f.signer, lines); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		err := bulk.Send(command.Context(), c, lines, f.options, f.note)
+		var cosigned []drafts.Cosignature
+		for i := range lines {
+			cosigned = append(cosigned, cosignaturesOf(&lines[i].Instruction, lines[i].Signers())...)
+		}
+		f.noteCosignatures(command, cosigned)
+		var voids []bulk.Answer
+		err := bulk.Send(command.Context(), c, lines, f.options, func(answer bulk.Answer) error {
+			if lines[answer.Index].Instruction.Kind == instruction.Void {
+				voids = append(voids, answer)
+				return nil
+			}
+			return f.note(answer)
+		})
+		err = cmp.Or(f.noteVoids(command, c, voids), err)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
@@ -154,7 +167,8 @@ func (t *tally) shortfall() error {
 		count int
 		fate  string
 	}{
-		{t.Refused - t.reused, "did not settle"},
+		{t.Refused - t.reused - t.unvoided, "did not settle"},
+		{t.unvoided, "may have stopped nothing: see what became of their refs before you instruct anew"},
 		{t.Partly, "settled only in part: instruct only the rest anew"},
 		{t.reused, "have a ref that other terms have used: see what became of those before you instruct anew"},
 		{t.Rejected, "were rejected"},
@@ -206,6 +220,33 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 	} else {
 		f.tally.noteReceipt(line, r)
 	}
+	return f.keep(line, r)
+}
+
+// noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add namesakes.
+func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, answers []bulk.Answer) (err error) {
+	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+	defer cancel()
+	j, t := newJudge(ctx, command, c, f.signer), &f.tally
+	for _, answer := range answers {
+		if answer.Err != nil {
+			err = cmp.Or(err, f.note(answer))
+			continue
+		}
+		line, r := &t.Lines[answer.Index], answer.Receipt
+		line.Outcome, line.Height, t.Unknown = r.Outcome.String(), r.Height, t.Unknown-1
+		if verdict := j.void(ctx, r); verdict != nil {
+			line.Outcome, line.FirstOutcome, line.Error = errNotVoided.Error(), line.Outcome, strings.TrimPrefix(verdict.Error(), errNotVoided.Error()+": ")
+			t.Refused, t.unvoided = t.Refused+1, t.unvoided+1
+		} else {
+			t.Settled++
+		}
+		err = cmp.Or(err, f.keep(line, r))
+	}
+	return err
+}
+
+func (f *fileSubmission) keep(line *lineOutcome, r *receipt.Receipt) error {
 	if r != nil && f.allReceipts != nil {
 		return f.allReceipts.Add(r)
 	} else if r != nil && f.folder != nil {

@@ -159,7 +159,7 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 		rush += fmt.Sprintf("V-%d,VOID\n", i)
 	}
 	clitest.WriteText(t, f.dir, "rush.csv", rush)
-	f.run("submit rush.csv --key third.key", fails, "200 refused")
+	f.run("submit rush.csv --key third.key", "200 settled")
 	f.run("cosign ok.draft --submit", "outcome settled")
 	f.run("pay --key anna.key --from 2/1 --to 4/1 --currency USD --amount 5 --ref A-1", "outcome settled")
 	f.run("authorisation A-1 --key third.key", "signer_1_name anna", "no approver")

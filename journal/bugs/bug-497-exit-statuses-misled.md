@@ -12,4 +12,4 @@
 
 **Test.** `TestSubmitSaysWhatHasMoved`.
 
-**Partly undone,** after an independent model-run test of the fix. A cosigner's `VOID` line succeeded while the trade went on, since a file lacks the checks of `void`. Such a line counts as refused again. `TestAVoidLineThatWorksCountsAsSettled` is expected to fail.
+**The first fix was wrong,** as an independent model-run test showed: a cosigner's `VOID` line succeeded while the trade went on. A line now gets the answer and [the verdict](bug-587-cosigners-own-ref.md) of `void`, and so also ends what awaits approval. `TestAVoidLineThatWorksCountsAsSettled`, `TestAVoidLineDoesWhatTheCommandDoes`.

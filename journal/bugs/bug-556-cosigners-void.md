@@ -6,8 +6,10 @@
 
 **Cause.** Each member has its own refs, so the buyer's is truly void. `void` looks for another sender's trade of that ref only among the open ones.
 
-**Fix.** None yet, but the help says so. The network knows nothing of who has cosigned a draft. A search of the history for a settled one would have no bound, and would keep a member from ever voiding a ref that a counterparty has used too.
+**Fix.** The commands note each cosignature in `cosigned.jsonl` in their cache, before it leaves the process. `void` then fails unless a receipt shows that the sender's instruction has ended and moved nothing.
 
-**Cost.** Nothing.
+**Still open** if it was cosigned on another machine or by a program, or the cache was deleted, and the trade is not open. Nothing that `void` can reach then knows of a draft. Two other ways were weighed, and not built. A `VOID` could end whatever its sender has cosigned under that name, but refs such as `T-1` recur between firms, so it would end strangers' trades, and the ledger would have to keep it until any draft's expiry. A search of the history for a settled one has no bound, and would make every `void` need an archive.
 
-**Test.** `TestACosignersVoidDoesNotPassForTheEndOfADraft` is expected to fail.
+**Cost.** About 50 bytes on disk for each cosignature. On that machine, `void` of the member's own ref of the same name works but has status 1, for good if the draft settled or was never submitted.
+
+**Test.** `TestACosignersVoidDoesNotPassForTheEndOfADraft`. `TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine` is expected to fail.

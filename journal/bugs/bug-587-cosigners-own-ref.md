@@ -6,4 +6,8 @@
 
 **Cause.** Neither `concludeRepeat`, which came with the fix of bug 500, nor `submit` has the check of `void`. A repeated `cancel` of a withdrawal that awaited approval also fails.
 
-No fix has been tried, and no test shows it.
+**Fix.** One `judge` (`cmd/tidewater/verdict.go`) decides for `void`, `VOID` lines, and a repeated `cancel` or `release`. It goes by the target's receipt, and fails if the member has cosigned another's instruction of that ref which has not ended as the command wants. This was the third bug in those checks, after 474 and 582, since each command had its own.
+
+**Cost.** One listing of open trades for each such command or file. If a member's own ref has such a namesake, a repeated request succeeds only if both runs have the same `--ref`.
+
+**Test.** `TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned` crosses the four commands with three states of each trade. `TestACancelThatIsRunAgainAnswersAsTheFirstWould`.

@@ -6,6 +6,8 @@ const keycache = "client/internal/keycache"
 
 // deskMutants each weaken one of the rules by which a desk uses a ref once, and gets its first answer.
 var deskMutants = []mutant{
+	{"desk: a member's own ref passes for one that it has cosigned", "cmd/tidewater/verdict.go",
+		`range all[ref] {`, `range all[""] {`, []string{"cmd/tidewater"}},
 	{"desk: a draft shares its change with the caller", "client/sealing.go",
 		`copyOf(in.Change.Partial)`, `in.Change.Partial`, []string{client}},
 	{"desk: a buyer is shown its own amount", "internal/desk/statement/leg.go",

@@ -30,6 +30,9 @@ type Line struct {
 	signers     []instruction.Signer
 }
 
+// Signers returns the keys that sign the line, its sender's first.
+func (l *Line) Signers() []instruction.Signer { return l.signers }
+
 // Read checks a whole file, and reports each bad line. There must be at least one
 // signer. The first is the sender of every line that names no other.
 func Read(source io.Reader, signers []instruction.Signer, calendar drafts.Calendars) ([]Line, error) {

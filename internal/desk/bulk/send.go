@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,6 +44,23 @@ type Answer struct {
 
 func (a Answer) awaitsTurn() bool {
 	return a.Receipt != nil && a.Receipt.Outcome == instruction.AwaitingTurn
+}
+
+// finishVoid gives a VOID line the answer of Client.Void: the receipt of whatever has used its ref.
+func (o Options) finishVoid(ctx context.Context, c *client.Client, line *Line, answer Answer) Answer {
+	if line.Instruction.Kind != instruction.Void {
+		return answer
+	}
+	used, isUsed := errors.AsType[*client.RefUsedError](answer.Err)
+	rejection, isRejected := errors.AsType[*client.UndecidedError](answer.Err)
+	if isUsed && used.First.Outcome != instruction.AwaitingApproval {
+		answer.Receipt, answer.Err = used.First, nil
+	} else if isUsed || isRejected && rejection.Reason == instruction.SignerNotPermitted {
+		ctx, cancel := context.WithTimeout(ctx, o.Patience)
+		defer cancel()
+		answer.Receipt, answer.Err = c.Void(ctx, line.signers[0], line.Instruction.Ref)
+	}
+	return answer
 }
 
 // pastTurn waits until a line that is sent in order has been carried out. In a backlog the next could otherwise overtake it.
@@ -98,6 +116,7 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 		}
 		select {
 		case answer := <-answers:
+			answer = options.finishVoid(ctx, c, &lines[answer.Index], answer)
 			if answer = options.pastTurn(ctx, c.Status, lines, answer); ctx.Err() != nil {
 				return ctx.Err()
 			}

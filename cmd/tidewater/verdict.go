@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Most commands have worked exactly if their own receipt says "settled". A void's never does, and nor does that of a
+// request whose work an earlier run has done under another made-up ref. A judge decides those cases, for commands and
+// for files alike. It goes by the receipt of what was to be stopped or released, and finds for the command only if no
+// namesake can have been meant.
+type judge struct {
+	client    *client.Client
+	signer    instruction.Signer
+	namesakes func() (map[string][]namesake, error)
+}
+
+// newJudge returns one that looks for namesakes once, within ctx.
+func newJudge(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) judge {
+	return judge{c, signer, sync.OnceValues(func() (map[string][]namesake, error) { return findNamesakes(ctx, command, c, signer) })}
+}
+
+var errNotVoided = errors.New("not voided")
+
+// void takes the receipt of whatever has used a ref, and fails unless nothing has moved under it, and nothing will.
+func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
+	in := &r.Instruction
+	switch serial, isDraft := epoch.SerialOfDraft(in.Ref); {
+	case isDraft:
+		return j.withdrawal(ctx, serial, r)
+	case r.Progress.Closing:
+		return fmt.Errorf("%w: a repo has opened under the ref, and its closing leg is %q", errNotVoided, r.Outcome.String())
+	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || hasMoved(r)):
+		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
+	}
+	if err := j.checkNoNamesake(ctx, in.Ref, instruction.Cancel); err != nil {
+		return fmt.Errorf("only your own ref is void: %w", err)
+	}
+	return nil
+}
+
+func hasMoved(r *receipt.Receipt) bool {
+	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{})
+}
+
+// checkNoNamesake fails unless each namesake of a ref is proven to have ended as a Cancel or a Release wants it to.
+func (j judge) checkNoNamesake(ctx context.Context, ref string, request instruction.Kind) error {
+	all, err := j.namesakes()
+	if err != nil {
+		return fmt.Errorf("it is not known whether you have cosigned another member's trade of that ref, so run the same command again: %w", err)
+	}
+	for _, other := range all[ref] {
+		if other.open != nil {
+			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is still %q. To cancel, hold or release it, give --target-sender %[1]d",
+				other.sender, other.open.Instruction.Kind, other.open.Step.String())
+		}
+		switch r, err := newestReceipt(ctx, j.client, j.signer, other.sender, ref); {
+		case err != nil:
+			return fmt.Errorf("you have cosigned member %d's draft of that ref, which only that member can void, and no ending of it was found (%s)", other.sender, printable(err.Error()))
+		case !r.Outcome.Ended(), request == instruction.Cancel && hasMoved(r), request == instruction.Release && r.Outcome != instruction.Settled:
+			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is %q%s", other.sender, r.Instruction.Kind, r.Outcome.String(), settledPart(r))
+		}
+	}
+	return nil
+}
+
+// mayBeRepeat reports whether a request was refused as it would be if an earlier one had done its work.
+func mayBeRepeat(r *receipt.Receipt) bool {
+	return r.Outcome == instruction.NothingToCancel || r.Outcome == instruction.AlreadyRequested ||
+		r.Outcome == instruction.NotOpen && r.Instruction.Kind == instruction.Release
+}
+
+// repeat takes such a refusal. It returns the target's receipt if that shows what was asked for, and otherwise nil.
+func (j judge) repeat(ctx context.Context, refusal *receipt.Receipt) (*receipt.Receipt, error) {
+	request := &refusal.Instruction
+	sender, ref := request.TargetName()
+	if request.TargetSender == nil {
+		if err := j.checkNoNamesake(ctx, ref, request.Kind); err != nil {
+			return nil, fmt.Errorf("%w. If you mean your own, status shows what became of that", err)
+		}
+	}
+	target, err := newestReceipt(ctx, j.client, j.signer, sender, ref)
+	if err != nil {
+		return nil, err
+	}
+	done, err := fulfilment(request, target)
+	if awaitsOtherSide(target) && refusal.Outcome != instruction.AlreadyRequested { // Only that says which side has asked.
+		return nil, err
+	}
+	return done, err
+}
+
+func fulfilment(request *instruction.Instruction, target *receipt.Receipt) (*receipt.Receipt, error) {
+	switch kind := target.Instruction.Kind; {
+	case request.Kind == instruction.Release:
+		if target.Outcome == instruction.Settled && (kind.IsTrade() || kind.IsPayout() || kind == instruction.AskWithdrawal) {
+			return target, nil
+		}
+	case kind == instruction.Void || kind == instruction.Cancel: // That these are "cancelled" has stopped no trade.
+	case target.Outcome == instruction.Cancelled && target.Progress.Closing != request.ClosingLeg:
+		return nil, errors.New("it is the repo's other leg that was cancelled")
+	case !target.Outcome.Ended() && !request.ClosingLeg && (target.Progress.Closing || target.Outcome == instruction.RepoOpened):
+		return nil, errors.New("the repo has opened. Only --closing-leg cancels its closing leg, which makes the loan a sale")
+	case target.Outcome == instruction.Cancelled || awaitsOtherSide(target):
+		return target, nil
+	}
+	return nil, nil
+}
+
+// awaitsOtherSide reports whether a trade is open, and one side has asked to cancel it.
+func awaitsOtherSide(target *receipt.Receipt) bool {
+	return !target.Outcome.Ended() && target.Progress.Cancelling != 0
+}
+
+// awaitOtherSide returns the receipt with which a trade has stopped waiting for that, and fails unless it is cancelled.
+func (j judge) awaitOtherSide(ctx context.Context, cancel *instruction.Instruction, target *receipt.Receipt) (*receipt.Receipt, error) {
+	sender, ref := cancel.TargetName()
+	for awaitsOtherSide(target) {
+		select {
+		case <-ctx.Done():
+			return target, fmt.Errorf("no ending yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
+		case <-time.After(time.Second):
+		}
+		if newest, err := newestReceipt(ctx, j.client, j.signer, sender, ref); err == nil && newest.Height >= target.Height {
+			target = newest
+		}
+	}
+	if done, _ := fulfilment(cancel, target); done == nil {
+		return target, fmt.Errorf("not cancelled: it is %q%s", target.Outcome.String(), settledPart(target))
+	}
+	return target, nil
+}
+
+// withdrawal fails unless a Void's receipt means that the signer's approval of an amendment can no longer take effect.
+// Each cosigner sends the amendment under a ref of its own, so it may have been accepted though this ref was unused.
+func (j judge) withdrawal(ctx context.Context, serial uint64, r *receipt.Receipt) error {
+	now, err := governance.ReadPresent(ctx, j.client)
+	if err != nil {
+		return fmt.Errorf("the amendment may have been accepted, so run the same command again: %w", err)
+	}
+	switch {
+	case slices.ContainsFunc(now.Accepted(), func(a *epoch.Amendment) bool { return a.Serial == serial && governance.IsOperators(a) }):
+		return fmt.Errorf("not voided: the amendment has been accepted. Until it starts, the operators can use retract --serial %d", serial)
+	case j.signer.KeyVersion >= instruction.FirstUser || !r.Instruction.IsSignedWith(j.signer.Member, j.signer.KeyVersion):
+		return errors.New("not voided: only the operator's own key withdraws its approval. With that key, void the same ref with another last digit")
+	case !j.client.Verifier().History().InForceAt(r.Height).GuardsAmendments():
+		return errors.New("not voided: a void from before protocol version 3 withdraws no approval. Have another amendment overtake the draft")
+	case r.Outcome != instruction.Cancelled:
+		return fmt.Errorf("not voided: a %v has used the ref, and is %q. Void the same ref with another last digit", r.Instruction.Kind, r.Outcome.String())
+	}
+	return nil
+}

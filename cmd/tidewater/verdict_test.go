@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
+	const both = "transfer --key 1.key --key 2.key " + smallSale + " --ref "
+	for theirs, cosign := range map[string]func(ref string){
+		"open":    func(ref string) { expect(both+ref+" --hold --no-wait", "on hold", "") },
+		"settled": func(ref string) { expect(both+ref, "outcome settled", "") },
+		"draft": func(ref string) {
+			expect("transfer --key 1.key --draft "+ref+" "+smallSale+" --ref "+ref, "", "")
+			expect("cosign --key 2.key "+ref, "yet_to_sign nobody", "")
+		},
+	} {
+		for _, own := range []string{"unused", "cancelled", "settled"} {
+			ref := theirs + "-" + own
+			switch pay := "pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --ref " + ref; own {
+			case "cancelled":
+				expect(pay+" --hold --no-wait", "on hold", "")
+				expect("cancel --key 2.key --target "+ref, "is cancelled", "")
+			case "settled":
+				expect(pay, "outcome settled", "")
+			}
+			cosign(ref)
+			why := "cosigned"
+			if own == "settled" {
+				why = "has used the ref"
+			}
+			clitest.WriteText(t, ".", "void.csv", fmt.Sprintf("ref,kind\n%s,VOID\n", ref))
+			expect("submit void.csv --key 2.key", why, "may have stopped nothing")
+			expect("void --key 2.key --ref "+ref, "", why)
+			expect("cancel --key 2.key --target "+ref, "", "cosigned")
+			if theirs != "settled" {
+				expect("release --key 2.key --target "+ref, "", "cosigned")
+			}
+		}
+	}
+}
+
+func TestAVoidLineDoesWhatTheCommandDoes(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("transfer --key anna.key --ref A --from 1/0 --to 2/0 --no-wait"+bonds+"1", "awaiting approval", "")
+	expect("transfer --key 1.key --ref H --from 1/0 --to 2/0 --hold --no-wait"+bonds+"1", "on hold", "")
+	expect("transfer --key 1.key --ref S --from 1/0 --to 2/0"+bonds+"1", "outcome settled", "")
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nA,VOID\nH,VOID\nS,VOID\nU,VOID\n")
+	for range 2 {
+		expect("submit void.csv --key 1.key", `line 2 (A): cancelled line 3 (H): not voided: a FOP has used the ref, and is "on hold" `+
+			`line 4 (S): not voided: a FOP has used the ref, and is "settled" line 5 (U): cancelled 2 settled, 0 open, 2 refused`, "2 of 4 lines may have stopped nothing")
+	}
+}
+
+func TestACancelThatIsRunAgainAnswersAsTheFirstWould(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("fund --key 2.key --ref F --to 1/0 --currency USD --amount 9", "outcome settled", "")
+	expect("ask-withdrawal --key anna.key --ref W --from 1/0 --currency USD --amount 2 --no-wait", "awaiting approval", "")
+	expect("transfer --key 1.key --key 2.key --hold --no-wait "+smallSale, "on hold", "")
+	const cancel = "cancel --key 2.key --target T-1 --target-sender 1"
+	for range 2 {
+		expect("cancel --key anna.key --target W", "cancelled", "")
+		expect(cancel+" --no-wait", "cancellation requested", "")
+	}
+	waited := make(chan error)
+	go func() { _, err := runLine(t.Context(), cancel); waited <- err }()
+	expect("cancel --key 1.key --target T-1", "is cancelled", "")
+	must.Succeed(t, <-waited)
+}
+
+func TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine(t *testing.T) {
+	if openbug.Fails(t, 556, `want "cosigned"`) {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	t.Setenv("HOME", t.TempDir())
+	expect("void --key 2.key --ref T-1", "", "cosigned")
+}
