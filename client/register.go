@@ -94,7 +94,11 @@ func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
 // and their changes of the cut-offs.
 func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 	page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListHolidaysResponse, error) {
-		return n.service().ListHolidays(ctx, new(v1.ListHolidaysRequest))
+		page, err := n.service().ListHolidays(ctx, new(v1.ListHolidaysRequest))
+		if err == nil && len(page.HolidayHeights) != len(page.Holidays) { // A build that runs only version 2 gives none.
+			page.HolidayHeights = make([]uint64, len(page.Holidays))
+		}
+		return page, err
 	})
 	added := make([]instruction.Date, len(page.GetHolidays()))
 	for i, text := range page.GetHolidays() {
@@ -109,7 +113,7 @@ func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 			return genesis.Calendar{}, fmt.Errorf("%w: a cut-off is malformed", ErrForged)
 		}
 	}
-	return c.Verifier().Genesis().Calendar().With(added).WithCutOffs(changes), err
+	return c.Verifier().Genesis().Calendar().WithAdded(added, page.GetHolidayHeights()).WithCutOffs(changes), err
 }
 
 // Parameters returns the network's, as the newest handover that the client knows has left them.

@@ -21,6 +21,8 @@ type Calendar struct {
 	// cutOffs are those in force, and changes those that the operators have set, by date.
 	cutOffs instruction.CutOffs
 	changes []CutOffChange
+	// addedAt has the heights at which holidays were added, where those are known.
+	addedAt map[instruction.Date]uint64
 }
 
 // Calendar returns the network's calendar.
@@ -38,6 +40,23 @@ func (f *File) Calendar() Calendar {
 // With returns the calendar with further holidays, such as those that the operators have added.
 func (c Calendar) With(holidays []instruction.Date) Calendar {
 	c.holidays = slices.Sorted(slices.Values(slices.Concat(c.holidays, holidays)))
+	return c
+}
+
+// WithAdded is like With, but takes the height of the block that added each holiday, for Before.
+func (c Calendar) WithAdded(holidays []instruction.Date, heights []uint64) Calendar {
+	c.addedAt = map[instruction.Date]uint64{}
+	for i, date := range holidays {
+		if c.IsBusinessDay(date) {
+			c.addedAt[date] = heights[i]
+		}
+	}
+	return c.With(holidays)
+}
+
+// Before returns the calendar without the holidays that are known to have been added at a height, or later.
+func (c Calendar) Before(height uint64) Calendar {
+	c.holidays = slices.DeleteFunc(slices.Clone(c.holidays), func(date instruction.Date) bool { return c.addedAt[date] >= max(height, 1) })
 	return c
 }
 

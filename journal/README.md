@@ -516,7 +516,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [497](bugs/bug-497-exit-statuses-misled.md) | exit statuses misled | mended |
 | [498](bugs/bug-498-client-gave-up-on-sound-relays.md) | a Go client gave up on sound relays for good | mended |
 | [499](bugs/bug-499-typescript-disagreed.md) | TypeScript gave the old cut-off, and an odd `APPROVE` stopped a feed | mended |
-| [500](bugs/bug-500-repeats-failed.md) | the same command, run again, failed | **open** |
+| [500](bugs/bug-500-repeats-failed.md) | the same command, run again, failed | mended |
 | [502](bugs/bug-502-feed-ended-with-its-token.md) | a feed ended with its token, and one slip got a whole envelope rejected | mended |
 | [503](bugs/bug-503-account-names-as-formulas.md) | account names were written as formulas | mended |
 | [504](bugs/bug-504-ordinary-input-refused.md) | a profile broke `status`, and ordinary files were refused | mended |
@@ -615,13 +615,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [593](bugs/bug-593-another-chains-signing-record.md) | a validator took another chain's signing record for its own | mended |
 | [594](bugs/bug-594-members-fill-a-relay-together.md) | several members together could fill a relay's memory | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
-| [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | **open** |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |
+| [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | mended |
 | [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | **open** |
 | [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
-| [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | **open** |
 | [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
-| [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | **open** |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | mended |
 
 | What no design can mend | |

@@ -59,7 +59,8 @@ func (d *desk) calendars(command *cobra.Command, file *genesis.File) drafts.Cale
 	})}
 }
 
-// meetEarlierSides applies drafts.Leeway.Meet to the sides whose dates an added holiday has moved.
+// meetEarlierSides applies drafts.Leeway.Meet to the sides whose dates an added holiday has moved. A line whose ref is
+// used can match nothing more, and so must leave the waiting sides to the others.
 func meetEarlierSides(ctx context.Context, c *client.Client, signer instruction.Signer, lines []bulk.Line) error {
 	if !slices.ContainsFunc(lines, isPostponedSide) {
 		return nil
@@ -69,18 +70,36 @@ func meetEarlierSides(ctx context.Context, c *client.Client, signer instruction.
 		return err
 	}
 	open, err := c.OpenTrades(ctx, signer, nil)
-	unmatched := nearmiss.NewIndex(c.Verifier().Genesis().Settlement)
+	if err != nil {
+		return err
+	}
+	isClosed := func(due int64) bool { return due != 0 && !calendar.IsBusinessDay(calendar.DateAt(due)) }
+	unmatched, isOpen := nearmiss.NewWholeIndex(c.Verifier().Genesis().Settlement), map[instruction.RefKey]bool{}
 	for i, t := range open.Trades {
-		if t.Step == instruction.Unmatched {
-			unmatched.Add(&open.Trades[i].Instruction)
+		in := &open.Trades[i].Instruction
+		if isOpen[in.RefKey()] = true; t.Step == instruction.Unmatched && (isClosed(in.Schedule.Due) || isClosed(in.Schedule.Repo.Due)) {
+			unmatched.Add(in)
 		}
 	}
 	for i, line := range lines {
-		if isPostponedSide(line) {
-			line.Leeway.Meet(&lines[i].Instruction, unmatched, calendar)
+		if !isPostponedSide(line) || isOpen[line.Instruction.RefKey()] {
+			continue
 		}
+		met, other := line.Leeway.Meet(&line.Instruction, unmatched, calendar)
+		if other == nil {
+			continue
+		}
+		if met.Sender() == signer.Member {
+			if status, err := c.Status(ctx, signer, met.Ref); err != nil {
+				return err
+			} else if status.Receipt != nil {
+				continue
+			}
+		}
+		lines[i].Instruction = met
+		unmatched.Remove(other)
 	}
-	return err
+	return nil
 }
 
 func isPostponedSide(line bulk.Line) bool {

@@ -57,7 +57,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		r, err := c.Instruct(ctx, &in, signers...)
-		r, err = d.leeway.FirstAnswer(&in, r, err)
+		r, err = d.leeway.FirstAnswer(ctx, c, signers, &in, r, err)
 		if err == nil && !r.Outcome.Ended() && !d.noWait {
 			if !command.Flags().Changed("timeout") {
 				ctx = command.Context()

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged(t *testing.T) {
@@ -102,9 +102,6 @@ func TestAKeysReplacementNeedsNoLaterBlockAndIsFoundAgainAfterAChangeOfTheTable(
 }
 
 func TestTPlus2IsARepeatThoughAHolidayHasBeenAdded(t *testing.T) {
-	if openbug.Fails(t, 500, "ref already used") {
-		return
-	}
 	chain, expect := openDesk(t)
 	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
 	sale := fmt.Sprint("deliver --key 1.key --ref S --no-wait --trade-date ", traded, trade, " --settlement-date T+2")
@@ -129,4 +126,54 @@ func TestOnlyATradesEndingAnswersARepeatedRequest(t *testing.T) {
 	expect("deliver --key 1.key --ref S --no-wait"+trade, "unmatched", "")
 	expect("hold --key 1.key --ref H --target S", "on hold", "")
 	expect("release --key 1.key --target H", "", "not open")
+}
+
+func TestOnlyTheWordsThatGaveADateRepeatItWheneverHolidaysWereAdded(t *testing.T) {
+	chain, expect := openDesk(t)
+	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	sale := func(ref, days int) string {
+		return fmt.Sprintf("deliver --key 1.key --ref S%d --no-wait --trade-date %v --settlement-date T+%d%s", ref, traded, days, trade)
+	}
+	for added, holiday := range []instruction.Date{traded + 1, traded + 2} {
+		expect(sale(added, 3), fmt.Sprint("due ", holiday+2), "")
+		expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H", added, " --date ", holiday), "settled", "")
+	}
+	for _, hasLaterStep := range []bool{false, true} {
+		for ref, due := range []instruction.Date{traded + 3, traded + 4} {
+			if hasLaterStep {
+				expect(fmt.Sprint("hold --key 1.key --target S", ref), "on hold", "")
+			}
+			for days := 1; days <= 4; days++ {
+				if isThatDayNow := traded+2+instruction.Date(days) == due; days == 3 || isThatDayNow {
+					expect(sale(ref, days), fmt.Sprint("due ", due), "")
+				} else {
+					expect(sale(ref, days), "ref already used", "refused")
+				}
+			}
+		}
+	}
+}
+
+func TestAFileThatIsRunAgainAfterAHolidayMatchesAllEqualSides(t *testing.T) {
+	chain, expect := openDesk(t)
+	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	submit := func(key, kind string, count int) string {
+		text := "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,trade_date,settlement_date\n"
+		for i := range count {
+			text += fmt.Sprintf("R%d,%s,1,0,2,0,%s,5,%v,T+2\n", i, kind, apitest.Bond, traded)
+		}
+		clitest.WriteText(t, ".", "sides.csv", text)
+		printed, _ := runLine(t.Context(), "submit sides.csv --key "+key)
+		return printed
+	}
+	submit("1.key", "DELIVER_FREE", 40)
+	expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H --date ", traded+2), "settled", "")
+	submit("2.key", "RECEIVE_FREE", 2)
+	expect("cancel --key 2.key --target R0 --no-wait", "cancellation requested", "")
+	expect("cancel --key 1.key --target R0 --target-sender 2", "is cancelled", "")
+	for range 2 {
+		if printed := submit("2.key", "RECEIVE_FREE", 40); strings.Count(printed, "awaiting date") != 39 || !strings.Contains(printed, "(R0): cancelled") {
+			t.Error(printed)
+		}
+	}
 }

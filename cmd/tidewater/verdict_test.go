@@ -14,7 +14,10 @@ func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
 	const both = "transfer --key 1.key --key 2.key " + smallSale + " --ref "
 	for theirs, cosign := range map[string]func(ref string){
-		"open":    func(ref string) { expect(both+ref+" --hold --no-wait", "on hold", "") },
+		"open": func(ref string) {
+			expect(both+ref+" --hold --no-wait", "on hold", "")
+			t.Setenv("XDG_CACHE_HOME", t.TempDir()) // As on another machine.
+		},
 		"settled": func(ref string) { expect(both+ref, "outcome settled", "") },
 		"draft": func(ref string) {
 			expect("transfer --key 1.key --draft "+ref+" "+smallSale+" --ref "+ref, "", "")

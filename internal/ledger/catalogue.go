@@ -27,6 +27,9 @@ func (m *Membership) Roles() genesis.Roles { return m.members.Roles }
 // Holidays returns those that the operators have added, in order. They must not be changed.
 func (m *Membership) Holidays() []instruction.Date { return m.holidays }
 
+// HolidayHeight returns that of the block which added one, or 0 if that was before protocol version 3.
+func (m *Membership) HolidayHeight(date instruction.Date) uint64 { return m.addedAt[date] }
+
 // CutOffs returns the changes that the operators have made, in order. They must not be changed.
 func (m *Membership) CutOffs() []genesis.CutOffChange { return m.cutOffs }
 

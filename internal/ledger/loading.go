@@ -130,7 +130,7 @@ func (l *loading) load(sections head, read func(table int, put rowlog.Put) error
 	}
 	l.payouts = payouts.Decode(rest, &l.Version, books)
 	l.users = users.Decode(rest, l.Members)
-	l.Holidays = state.DecodeHolidays(rest)
+	l.Holidays, l.HolidayHeights = state.DecodeHolidays(rest)
 	l.CutOffs = state.DecodeCutOffs(rest)
 	l.Agenda = state.DecodeAgenda(rest, &l.Version)
 	return rest.Finish()

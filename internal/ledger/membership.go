@@ -19,6 +19,7 @@ type Membership struct {
 	assets     *state.Assets
 	terms      state.TermsTable
 	holidays   []instruction.Date
+	addedAt    map[instruction.Date]uint64
 	cutOffs    []genesis.CutOffChange
 	users      *users.Register
 	openTerms  func(RefKey) []byte
@@ -35,7 +36,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, cutOffs: final.CutOffs, users: final.users, openTerms: new(final.registry).OpenTerms,
+		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, addedAt: final.HolidayHeights, cutOffs: final.CutOffs, users: final.users, openTerms: new(final.registry).OpenTerms,
 		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }

@@ -79,7 +79,7 @@ func (s *Snapshot) head() head {
 	state.EncodeMembers(rest, s.at.Members)
 	payouts.Encode(rest, s.at.payouts)
 	users.Encode(rest, s.at.users)
-	state.EncodeHolidays(rest, s.at.Holidays)
+	state.EncodeHolidays(rest, s.at.Holidays, s.at.HolidayHeights)
 	state.EncodeCutOffs(rest, s.at.CutOffs)
 	state.EncodeAgenda(rest, s.at.Agenda)
 	return head{times.Bytes(), remembered.Bytes(), rest.Bytes()}

@@ -46,18 +46,21 @@ func (a Answer) awaitsTurn() bool {
 	return a.Receipt != nil && a.Receipt.Outcome == instruction.AwaitingTurn
 }
 
-// finishVoid gives a VOID line the answer of Client.Void: the receipt of whatever has used its ref.
-func (o Options) finishVoid(ctx context.Context, c *client.Client, line *Line, answer Answer) Answer {
-	if line.Instruction.Kind != instruction.Void {
+// reconsider takes a line's error, and looks for the receipt that answers it all the same: that of a first use which the
+// same words gave, or for a VOID the answer of Client.Void.
+func (o Options) reconsider(ctx context.Context, c *client.Client, line *Line, answer Answer) Answer {
+	if answer.Err == nil {
 		return answer
 	}
+	ctx, cancel := context.WithTimeout(ctx, o.Patience)
+	defer cancel()
 	used, isUsed := errors.AsType[*client.RefUsedError](answer.Err)
-	rejection, isRejected := errors.AsType[*client.UndecidedError](answer.Err)
-	if isUsed && used.First.Outcome != instruction.AwaitingApproval {
+	switch rejection, isRejected := errors.AsType[*client.UndecidedError](answer.Err); {
+	case line.Instruction.Kind != instruction.Void:
+		answer.Receipt, answer.Err = line.Leeway.FirstAnswer(ctx, c, line.signers, new(line.Instruction), answer.Receipt, answer.Err)
+	case isUsed && used.First.Outcome != instruction.AwaitingApproval:
 		answer.Receipt, answer.Err = used.First, nil
-	} else if isUsed || isRejected && rejection.Reason == instruction.SignerNotPermitted {
-		ctx, cancel := context.WithTimeout(ctx, o.Patience)
-		defer cancel()
+	case isUsed || isRejected && rejection.Reason == instruction.SignerNotPermitted:
 		answer.Receipt, answer.Err = c.Void(ctx, line.signers[0], line.Instruction.Ref)
 	}
 	return answer
@@ -106,17 +109,14 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 		for ; sent < min(answered+window, len(lines)); sent++ {
 			index, in := sent, lines[sent].Instruction
 			in.Expiry = time.Now().Add(options.Life).UnixMilli()
-			done := func(r *receipt.Receipt, err error) {
-				r, err = lines[index].Leeway.FirstAnswer(new(lines[index].Instruction), r, err)
-				answers <- Answer{index, r, err}
-			}
+			done := func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }
 			if err := c.SubmitForFirst(ctx, &in, done, sign(lines[index].signers...)); err != nil {
 				return err
 			}
 		}
 		select {
 		case answer := <-answers:
-			answer = options.finishVoid(ctx, c, &lines[answer.Index], answer)
+			answer = options.reconsider(ctx, c, &lines[answer.Index], answer)
 			if answer = options.pastTurn(ctx, c.Status, lines, answer); ctx.Err() != nil {
 				return ctx.Err()
 			}

@@ -3,6 +3,7 @@
 package nearmiss
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -46,6 +47,7 @@ type Miss struct {
 type Index struct {
 	settlement genesis.Settlement
 	sides      map[key]map[name]*instruction.Instruction
+	most       int
 }
 
 type key struct {
@@ -62,7 +64,14 @@ type name struct {
 
 // NewIndex takes the rules that give the tolerances.
 func NewIndex(settlement genesis.Settlement) *Index {
-	return &Index{settlement, map[key]map[name]*instruction.Instruction{}}
+	return &Index{settlement, map[key]map[name]*instruction.Instruction{}, maxCompared}
+}
+
+// NewWholeIndex returns one that leaves out no side, however many are alike.
+func NewWholeIndex(settlement genesis.Settlement) *Index {
+	x := NewIndex(settlement)
+	x.most = math.MaxInt
+	return x
 }
 
 func keysOf(in *instruction.Instruction, receives bool) [3]key {
@@ -76,7 +85,7 @@ func (x *Index) Add(in *instruction.Instruction) {
 		if x.sides[k] == nil {
 			x.sides[k] = map[name]*instruction.Instruction{}
 		}
-		if len(x.sides[k]) < maxCompared {
+		if len(x.sides[k]) < x.most {
 			x.sides[k][name{in.Sender(), in.Ref}] = in
 		}
 	}
@@ -103,18 +112,14 @@ func (x *Index) Nearest(in *instruction.Instruction) (nearest *Miss) {
 	return nearest
 }
 
-// Take looks for another side that an instruction would match once adapt has changed it. It makes that change, and forgets
-// that side.
-func (x *Index) Take(in *instruction.Instruction, adapt func(other *instruction.Instruction) instruction.Instruction) {
-	for _, k := range keysOf(in, !in.Kind.Receives()) {
-		for _, other := range x.sides[k] {
-			if adapted := adapt(other); len(x.differences(&adapted, other)) == 0 {
-				*in = adapted
-				x.Remove(other)
-				return
-			}
+// Find looks for another side that an instruction would match once adapt has changed it. It returns both, or a nil other.
+func (x *Index) Find(in *instruction.Instruction, adapt func(other *instruction.Instruction) instruction.Instruction) (adapted instruction.Instruction, other *instruction.Instruction) {
+	for _, other := range x.sides[keysOf(in, !in.Kind.Receives())[0]] {
+		if adapted := adapt(other); len(x.differences(&adapted, other)) == 0 {
+			return adapted, other
 		}
 	}
+	return *in, nil
 }
 
 // Agree reports whether two opposite sides differ in no term.

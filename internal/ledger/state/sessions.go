@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -23,6 +24,10 @@ func (u *Update) AddHoliday(date instruction.Date) instruction.Outcome {
 		return instruction.LimitReached
 	default:
 		u.Holidays = slices.Insert(slices.Clone(u.Holidays), at, date)
+		if !u.OldRules {
+			u.HolidayHeights = maps.Collect(maps.All(u.HolidayHeights))
+			u.HolidayHeights[date] = u.Height
+		}
 	}
 	return instruction.Settled
 }
@@ -79,18 +84,26 @@ func (u *Update) sessionFrom(first int64, withCash bool) Session {
 	return Session{calendar.Start(date), calendar.CutOff(date, withCash)}
 }
 
+// dateBits is enough for any date. A holiday's height is written above those bits.
+const dateBits = 24
+
 // EncodeHolidays writes the added holidays.
-func EncodeHolidays(e codec.Encoder, holidays []instruction.Date) {
+func EncodeHolidays(e codec.Encoder, holidays []instruction.Date, heights map[instruction.Date]uint64) {
 	e.Number(len(holidays))
 	for _, date := range holidays {
-		e.Numbers(uint64(date))
+		e.Numbers(heights[date]<<dateBits | uint64(date))
 	}
 }
 
 // DecodeHolidays reads what EncodeHolidays has written.
-func DecodeHolidays(d *codec.Decoder) (holidays []instruction.Date) {
+func DecodeHolidays(d *codec.Decoder) (holidays []instruction.Date, heights map[instruction.Date]uint64) {
+	heights = map[instruction.Date]uint64{}
 	for range d.Count(codec.Unlimited) {
-		holidays = append(holidays, instruction.Date(d.Number()))
+		packed := d.Number()
+		date := instruction.Date(packed & (1<<dateBits - 1))
+		if holidays = append(holidays, date); packed>>dateBits != 0 {
+			heights[date] = packed >> dateBits
+		}
 	}
-	return holidays
+	return holidays, heights
 }

@@ -22,6 +22,8 @@ type Version struct {
 	Terms    TermsTable
 	// Holidays are those that the operators have added, in order.
 	Holidays []instruction.Date
+	// HolidayHeights says which block added each, from protocol version 3 on. No rule reads it, and it is copied to be changed.
+	HolidayHeights map[instruction.Date]uint64
 	// CutOffs are the changes that they have made, in order.
 	CutOffs []genesis.CutOffChange
 	// Pledges is by PledgeKey. CashAccounts has the CashAccount of each account that shares one, by its Word.

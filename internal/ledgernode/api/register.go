@@ -103,6 +103,7 @@ func (s *Server) ListHolidays(ctx context.Context, _ *v1.ListHolidaysRequest) (*
 		page := &v1.ListHolidaysResponse{Height: final.Height()}
 		for _, holiday := range final.Holidays() {
 			page.Holidays = append(page.Holidays, holiday.String())
+			page.HolidayHeights = append(page.HolidayHeights, final.HolidayHeight(holiday))
 		}
 		for _, change := range final.CutOffs() {
 			page.CutOffs = append(page.CutOffs, &v1.CutOffChange{Date: change.Date.String(), Dvp: change.DvP.String(), Fop: change.FoP.String()})

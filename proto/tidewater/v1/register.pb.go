@@ -464,9 +464,11 @@ type ListHolidaysResponse struct {
 	// Those that the operators have added, in order, each like 2027-07-21. The genesis file has the rest of the calendar.
 	Holidays []string `protobuf:"bytes,2,rep,name=holidays,proto3" json:"holidays,omitempty"`
 	// The changes of the cut-offs that they have made, in order.
-	CutOffs       []*CutOffChange `protobuf:"bytes,3,rep,name=cut_offs,json=cutOffs,proto3" json:"cut_offs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutOffs []*CutOffChange `protobuf:"bytes,3,rep,name=cut_offs,json=cutOffs,proto3" json:"cut_offs,omitempty"`
+	// For each holiday, the height of the block that added it, or 0 if that was before protocol version 3.
+	HolidayHeights []uint64 `protobuf:"varint,4,rep,packed,name=holiday_heights,json=holidayHeights,proto3" json:"holiday_heights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListHolidaysResponse) Reset() {
@@ -516,6 +518,13 @@ func (x *ListHolidaysResponse) GetHolidays() []string {
 func (x *ListHolidaysResponse) GetCutOffs() []*CutOffChange {
 	if x != nil {
 		return x.CutOffs
+	}
+	return nil
+}
+
+func (x *ListHolidaysResponse) GetHolidayHeights() []uint64 {
+	if x != nil {
+		return x.HolidayHeights
 	}
 	return nil
 }
@@ -615,11 +624,12 @@ const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\x03bic\x18\x03 \x01(\tR\x03bic\x12\x1c\n" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\x12\x14\n" +
 	"\x05roles\x18\x05 \x03(\tR\x05roles\"\x15\n" +
-	"\x13ListHolidaysRequest\"\x81\x01\n" +
+	"\x13ListHolidaysRequest\"\xaa\x01\n" +
 	"\x14ListHolidaysResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bholidays\x18\x02 \x03(\tR\bholidays\x125\n" +
-	"\bcut_offs\x18\x03 \x03(\v2\x1a.tidewater.v1.CutOffChangeR\acutOffs\"F\n" +
+	"\bcut_offs\x18\x03 \x03(\v2\x1a.tidewater.v1.CutOffChangeR\acutOffs\x12'\n" +
+	"\x0fholiday_heights\x18\x04 \x03(\x04R\x0eholidayHeights\"F\n" +
 	"\fCutOffChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x10\n" +
 	"\x03dvp\x18\x02 \x01(\tR\x03dvp\x12\x10\n" +
