@@ -480,7 +480,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |
 | [450](bugs/bug-450-a-hold-waits-for-another-trade.md) | a hold waits for another trade | mended |
-| [451](bugs/bug-451-queries-delay-a-hold.md) | queries delay a hold | **open** |
+| [451](bugs/bug-451-queries-delay-a-hold.md) | queries delay a hold | mended |
 | [452](bugs/bug-452-a-hold-is-never-sent.md) | a hold is never sent | mended |
 | [453](bugs/bug-453-an-open-trade-is-denied-after-a-replay.md) | an open trade is denied after a replay | mended |
 | [454](bugs/bug-454-good-instructions-are-rejected.md) | good instructions are rejected | mended |

@@ -68,6 +68,9 @@ func (g *Gateway) permissionFor(e *entry, fixed func() map[side][]fixedSide) per
 	if isMatched(trade.Outcome) && e.Target != g.Progress.HalfMatched {
 		return granted
 	}
+	if unread := fixed()[side{}]; unread != nil && unread[0].number < e.Number {
+		return inDoubt
+	}
 	isAtRest := func(step instruction.Outcome) bool {
 		return step == instruction.Unmatched || step == instruction.AwaitingApproval
 	}
@@ -79,6 +82,7 @@ func (g *Gateway) permissionFor(e *entry, fixed func() map[side][]fixedSide) per
 	return granted
 }
 
+// fixedSides has, under the zero side, the first message that may be one and has yet to be read.
 func (g *Gateway) fixedSides() map[side][]fixedSide {
 	all := map[side][]fixedSide{}
 	add := func(fixed fixedSide) { all[sideOf(fixed.terms)] = append(all[sideOf(fixed.terms)], fixed) }
@@ -90,6 +94,8 @@ func (g *Gateway) fixedSides() map[side][]fixedSide {
 	for _, q := range g.queue {
 		if q.fixed != nil && g.Entries.rows[q.fixed.Ref] == nil {
 			add(fixedSide{q.fixed, q.number, 0})
+		} else if q.mayBeFixed && all[side{}] == nil {
+			all[side{}] = []fixedSide{{number: q.number}}
 		}
 	}
 	return all

@@ -207,10 +207,10 @@ func (f folders) arrived() ([]string, error) {
 	return second[:agreed], nil
 }
 
-// readClaimed reads a claimed message. Of a file that is too large it reads only one byte over the limit, which is
+// readMessage reads a file of the inbox. Of a file that is too large it reads only one byte over the limit, which is
 // enough for the file to be refused.
-func (f folders) readClaimed(name string) ([]byte, error) {
-	opened, err := f.fs.Open(f.path(inboxFolder, claimedPrefix+name))
+func (f folders) readMessage(name string) ([]byte, error) {
+	opened, err := f.fs.Open(f.path(inboxFolder, name))
 	if err != nil {
 		return nil, err
 	}

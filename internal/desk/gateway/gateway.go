@@ -58,10 +58,14 @@ const (
 	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further ones wait in the
 	// inbox.
 	maxUnanswered = 4096
+	// maxUrgent bounds the messages that one turn reads for the sake of others that wait, and its stops of unknown trades.
+	maxUrgent = 2048
 	// claimSize bounds the messages that one turn claims and looks through.
-	claimSize = 32768
+	claimSize = 8192
 	// maxAnswered bounds the queries that one turn answers, since each goes through all of the day's postings.
 	maxAnswered = 4
+	// maxStated bounds the entries of days' statements that one turn writes. Each file counts as entriesPerFile more.
+	maxStated, entriesPerFile = 32768, 32
 	// maxNoted bounds the outcomes that one turn takes, and pagesAhead the pages of them that wait for a turn.
 	maxNoted, pagesAhead = 4096, 4
 	// startIntervals is by how many block intervals the block that a new gateway starts from may be older than its
@@ -116,6 +120,7 @@ type Gateway struct {
 	listed              []string
 	queue               []*queued
 	turns, sinceListing int
+	lookout             *lookout
 
 	// taking is the message that is being acted on, if any.
 	taking *queued
@@ -151,7 +156,7 @@ type Gateway struct {
 func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}, time.Now) }
 
 func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err error) {
-	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now}
+	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now, lookout: new(lookout)}
 	g.start = g.workers.Go
 	g.statuses, g.targets, g.admissions = statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
 	g.cashAccounts, g.hours.facts = newFacts[string, string](), newFacts[struct{}, genesis.Calendar]()

@@ -27,8 +27,8 @@ type intake struct {
 	indexed    int
 	// unmatched has the sides that an instruction might match, once one has needed them.
 	unmatched map[side][]*instruction.Instruction
-	// failing counts the messages that the network has failed.
-	failing int
+	// failing counts the messages that the network has failed, and unknownStops those that stop a trade which has no entry.
+	failing, unknownStops int
 }
 
 // Each class of messages has a turn's worth of tries, so that none can crowd out another.
@@ -91,16 +91,21 @@ func (g *Gateway) newIntake() (_ *intake, trouble error) {
 
 func (t *intake) mayTry(q *queued) bool {
 	c, isFree := class{isInstruction: q.isInstruction, isRetry: q.hindrance != nil}, len(q.about) == 0
+	isOfKnownTrade := false
 	for _, s := range t.untaken(q) {
 		if !t.heldUp[s.txID] { // An instruction is urgent only as a repeat, which stands between an open trade and its hold.
 			isFree, c.isUrgent = true, c.isUrgent || t.stopped[s.txID] && (!q.isInstruction || t.Entries.rows[s.txID] != nil)
+			isOfKnownTrade = isOfKnownTrade || t.Entries.rows[s.txID] != nil
 		}
 	}
 	switch {
 	case !isFree:
 		return false
-	case c.isUrgent && !c.isRetry:
+	case c.isUrgent && !c.isRetry && isOfKnownTrade:
 		return true
+	case c.isUrgent && !c.isRetry:
+		t.unknownStops++
+		return t.unknownStops <= maxUrgent
 	case q.isInstruction && !c.isUrgent && t.room <= 0 && q.number > t.lastEntered, t.tries[c] == turnSize:
 		return false
 	case c.isRetry && !c.isUrgent && !t.isWorthRetrying(q):

@@ -38,8 +38,9 @@ func (g *Gateway) closeLateDay() {
 	case older.err != nil:
 		g.lateDay = nil
 	case max(older.statement.Height, owed.AtLeast) < g.Progress.Cursor.Height:
-		g.closeDays(owed.Clock, g.workForward(older, owed.AtLeast), older.statement)
-		g.Queries.set(serial, nil)
+		if g.closeDays(owed.Clock, g.workForward(older, owed.AtLeast), older.statement) {
+			g.Queries.set(serial, nil)
+		}
 		for serial, other := range g.Queries.rows { // The postings that older positions would need are gone.
 			other.AtLeast = max(other.AtLeast, owed.AtLeast)
 			g.Queries.set(serial, other)

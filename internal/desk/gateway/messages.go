@@ -57,7 +57,7 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	if faults == nil && trouble == nil {
 		faults, trouble = t.checkHolidays(&in, q)
 	}
-	switch q.about[0].side = sideOf(&in); {
+	switch q.noteTerms(&a, in); {
 	case trouble != nil:
 		return trouble
 	case faults != nil:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -298,4 +300,53 @@ func TestACancellationDoesNotLeaveTheTradeThatItsOwnNamesToSettleAlone(t *testin
 	o.send("b", o.delivery("D"))
 	o.sendAndSettle("c", o.request(cancel, "S"))
 	o.expectOnLedger("D", instruction.LinkFailed)
+}
+
+func TestAHoldOfAKnownTradeDoesNotWaitForAllHoldsOfUnknownOnes(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	form := string(o.request(hold, "EACH"))
+	for i := range maxUrgent + 9 {
+		o.send(fmt.Sprint("m", i), []byte(strings.Replace(form, "EACH", fmt.Sprint(i), 1)))
+	}
+	o.send("n", o.request(hold, "S"))
+	if o.run(2); len(o.pool) != maxUrgent+1 || o.pool[maxUrgent].in.Target != "S" {
+		t.Errorf("one turn has sent %d holds", len(o.pool))
+	}
+}
+
+func TestAHoldDoesNotWaitForTheLinksBeforeItToBeRead(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	o.sendBacklog(1)
+	o.send("n", o.sale("NEW", append(linked("WITH", "S"), fixed...)...))
+	o.send("o", o.request(hold, "S"))
+	if o.run(2); len(o.pool) != 1 || o.gateway.queue[0].about[0].links.With != "" {
+		t.Errorf("it has sent %d holds, and read %+v", len(o.pool), o.gateway.queue[0].about)
+	}
+}
+
+func TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn(t *testing.T) {
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	defer func() { o.gateway.Close() }()
+	for _, id := range []string{"S", "REPEATED", "BESIDE", "RELEASED", "CANCELLED"} {
+		o.sendAndSettle("a", o.sale(id))
+	}
+	for i := range claimSize {
+		must.Do(os.WriteFile(fmt.Sprintf("%s/inbox/b%d.xml", o.root, i), nil, 0o600))
+	}
+	o.send("c", o.sale("REPEATED"))
+	o.send("d", o.requests("1", "REPEATED", toHold, "BESIDE", toHold))
+	o.send("e", o.request(hold, "BESIDE"))
+	o.send("f", o.requests("2", "RELEASED", toRelease))
+	o.send("g", o.request(hold, "RELEASED"))
+	o.send("h", o.request(cancel, "CANCELLED"))
+	o.send("i", o.request(hold, "S"))
+	o.send("j", o.release("S"))
+	o.send("k", o.request(hold, "UNKNOWN"))
+	o.turn()
+	_, first := splitName(o.gateway.queue[0].name)
+	if rest := strings.Join(o.gateway.listed[1:], ""); first != "i" || rest != "c.xmld.xmle.xmlf.xmlg.xmlh.xmlj.xmlk.xml" {
+		t.Errorf("it has claimed %s first, and left %s", first, rest)
+	}
 }

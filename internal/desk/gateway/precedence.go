@@ -26,8 +26,9 @@ type subject struct {
 	// kind is zero for an instruction that is still in the queue.
 	kind  instruction.Kind
 	links instruction.Links
-	// side is set for an instruction in the queue whose terms have been read.
-	side side
+	// side is set for an instruction in the queue whose terms have been read. Until then its links may be unknown too.
+	side           side
+	hasUnreadLinks bool
 }
 
 // stops reports whether a kind is a hold or a cancellation. Any other may set a trade free to settle.
@@ -69,6 +70,8 @@ type precedence struct {
 	leaders map[string]string
 	// queued has the terms of the instructions in the queue, where they are known.
 	queued map[string]side
+	// hasUnreadLinks means that any trade may be linked to one of them.
+	hasUnreadLinks bool
 }
 
 func newPrecedence(s *state) *precedence {
@@ -116,7 +119,7 @@ func (p *precedence) link(id string, links instruction.Links) {
 
 // add notes something that has yet to reach the ledger. mayBePassed lets its trade's holds and cancellations go first.
 func (p *precedence) add(s subject, mayBePassed bool) {
-	if s.side != (side{}) {
+	if p.hasUnreadLinks = p.hasUnreadLinks || s.hasUnreadLinks; s.side != (side{}) {
 		p.queued[s.txID] = s.side
 	}
 	if s.kind == 0 && p.state.Entries.rows[s.txID] == nil { // A repeat's links never count.
@@ -150,8 +153,13 @@ func (p *precedence) ownTradeHoldsUp(s subject) bool {
 
 // othersHoldUp reports whether s must wait for something under another TxId.
 func (p *precedence) othersHoldUp(s subject) bool {
-	if stops(s.kind) {
-		return s.kind == instruction.Cancel && p.couldFreeAnother(s.txID)
+	switch {
+	case s.kind == instruction.Hold:
+		return false
+	case p.hasUnreadLinks:
+		return true
+	case s.kind == instruction.Cancel:
+		return p.couldFreeAnother(s.txID)
 	}
 	// A trade that joins another is refused if that has settled. So it also waits for all that could bring that about.
 	joins := !isRequest(s.kind) && p.state.linked[s.txID].With != ""

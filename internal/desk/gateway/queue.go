@@ -18,8 +18,9 @@ type queued struct {
 	// about has the subject of an instruction, or that of each request.
 	about         []subject
 	isInstruction bool
-	// fixed has the terms of a side between own accounts that may not be cancelled.
-	fixed *instruction.Instruction
+	// fixed has the terms of a side between own accounts that may not be cancelled. Until they are read, there is only mayBeFixed.
+	fixed      *instruction.Instruction
+	mayBeFixed bool
 	// parsed is set if the message has been read ahead.
 	parsed *arrival
 	// strangers are the parties in it that are known to be no members. Were they asked about at each try, a message
@@ -54,12 +55,12 @@ func (g *Gateway) untaken(q *queued) iter.Seq2[int, subject] {
 }
 
 // readAhead parses the first messages of the queue, and glances at the new ones behind those, on all cores. An instruction
-// whose terms are unknown might be the other side of any trade, so it also reads a turn's worth of those before a waiting request.
+// whose terms are unknown might be linked to any trade, or be its other side. So it also reads some of those before a waiting entry.
 func (g *Gateway) readAhead(first int) {
 	var due []func()
 	lastWaiting, foreseen := uint64(0), 0
 	for _, e := range g.unanswered {
-		if e.Target != "" && e.sending == nil {
+		if e.sending == nil {
 			lastWaiting = max(lastWaiting, e.Number)
 		}
 	}
@@ -69,7 +70,7 @@ func (g *Gateway) readAhead(first int) {
 			g.Waiting.set(q.number, &waiting{})
 		}
 		switch {
-		case q.isInstruction && q.about[0].side == (side{}) && q.number < lastWaiting && foreseen < turnSize:
+		case q.isInstruction && q.about[0].side == (side{}) && q.number < lastWaiting && foreseen < maxUrgent:
 			due, foreseen = append(due, func() { g.foresee(q, g.parse(q)) }), foreseen+1
 		case i < first:
 			due = append(due, func() { q.parsed = g.parse(q) })
@@ -93,9 +94,10 @@ func (g *Gateway) parseForNextTurn() <-chan struct{} {
 }
 
 func (g *Gateway) glance(q *queued) {
-	data, _ := g.folders.readClaimed(q.name)
+	data, _ := g.folders.readMessage(claimedPrefix + q.name)
 	if id := iso20022.GlanceAtTxID(data); id != "" {
-		q.seen, q.about, q.isInstruction = true, []subject{{txID: id}}, true
+		q.seen, q.about, q.isInstruction = true, []subject{{txID: id, hasUnreadLinks: iso20022.MayHaveLinks(data)}}, true
+		q.mayBeFixed = iso20022.MayForbidRequests(data)
 	} else {
 		g.parse(q)
 	}
@@ -105,7 +107,7 @@ func (g *Gateway) parse(q *queued) *arrival {
 	if q.parsed != nil {
 		return q.parsed
 	}
-	data, err := g.folders.readClaimed(q.name)
+	data, err := g.folders.readMessage(claimedPrefix + q.name)
 	a := &arrival{data: data}
 	a.number, a.label = splitName(q.name)
 	a.Message, a.faults = iso20022.Parse(a.data)
@@ -115,9 +117,7 @@ func (g *Gateway) parse(q *queued) *arrival {
 	}
 	if !q.seen {
 		q.seen, q.about, q.isInstruction = true, a.subjects(), a.Kind.IsInstruction()
-		if q.isInstruction && (a.ForbidsRequests() || q.about[0].links != instruction.Links{}) {
-			g.foresee(q, a)
-		}
+		q.mayBeFixed = q.isInstruction && a.ForbidsRequests()
 	}
 	return a
 }
@@ -134,7 +134,12 @@ func (g *Gateway) foresee(q *queued, a *arrival) {
 		return founder, err
 	}
 	in, _, _ := desk.ReadInstruction(a.Message)
-	if q.about[0].side = sideOf(&in); a.ForbidsRequests() && isTwoSided(&in) {
+	q.noteTerms(a, in)
+}
+
+func (q *queued) noteTerms(a *arrival, in instruction.Instruction) {
+	q.about[0] = subject{txID: q.about[0].txID, links: a.Links(), side: sideOf(&in)}
+	if q.fixed, q.mayBeFixed = nil, false; a.ForbidsRequests() && isTwoSided(&in) {
 		q.fixed = &in
 	}
 }
@@ -154,12 +159,17 @@ func (a *arrival) subjects() (about []subject) {
 // claim adds the next messages of the inbox to the queue. A listing is used up before another is made. The longer the
 // queue, whose files are in the inbox too, the more turns pass between listings.
 func (g *Gateway) claim() (err error) {
-	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/(2*claimSize) {
+	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/(8*claimSize) {
 		g.sinceListing = 0
 		if g.listed, err = g.folders.arrived(); err != nil {
 			return err
 		}
+		if g.lookout = new(lookout); len(g.listed) > claimSize {
+			l, rest := g.lookout, g.listed[claimSize:]
+			g.start(func() { l.search(g.folders, rest, g.start) })
+		}
 	}
+	g.listed = g.lookout.promote(g.listed, g.state)
 	last, count := g.Progress.Read, min(len(g.listed), claimSize)
 	if len(g.queue) > 0 {
 		newest, _ := splitName(g.queue[len(g.queue)-1].name)

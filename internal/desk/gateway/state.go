@@ -70,6 +70,8 @@ type progress struct {
 	ReplayEnd uint64 `json:",omitzero"`
 	// PeriodStart is the end of the last day that has had its statement, or the time of the first start.
 	PeriodStart int64
+	// Stated and Filed count the pages and the postings' receipts that have been written for that period's day.
+	Stated, Filed int `json:",omitzero"`
 	// CashSince is the time from which the postings include all cash. A gateway of format 1 kept none.
 	CashSince int64 `json:",omitzero"`
 	// CashKeptFrom is the time from which the history is known to be whole, if a migration has given up some of a period's.

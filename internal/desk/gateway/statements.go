@@ -180,7 +180,9 @@ func (g *Gateway) answerQueries(proven *receipt.Statement) (finished bool) {
 		case answered == maxAnswered || answered > 0 && len(g.replies) >= turnSize:
 			return false
 		case owed.Message == nil:
-			g.closeDays(owed.Clock, proven, proven)
+			if !g.closeDays(owed.Clock, proven, proven) {
+				return false
+			}
 		default:
 			if err := g.answerQuery(owed, proven); errors.Is(err, errWait) {
 				finished = false
@@ -271,39 +273,54 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) (trouble e
 // closeDays writes the statements of each day that had ended by the settlement clock. The positions are from
 // after the day's end, perhaps by a week if the gateway was down. So a day's balances are worked back from the
 // positions, by undoing the postings since the day's end.
-func (g *Gateway) closeDays(clock int64, positions, proof *receipt.Statement) {
+//
+// It writes a turn's worth, so that no hold waits for the rest. A day has the same pages whatever positions they are worked
+// back from, so after a restart it can go on by their count.
+func (g *Gateway) closeDays(clock int64, positions, proof *receipt.Statement) (finished bool) {
 	g.drawing.period = nil
+	room := maxStated
 	for day, end := g.dayToClose(); end <= clock; day, end = g.dayToClose() {
-		period := g.periodUntil(end-1, day.String(), positions)
+		period, pages := g.periodUntil(end-1, day.String(), positions), 0
+		period.Skips = func(entries int) bool {
+			if pages++; pages <= g.Progress.Stated || room <= 0 {
+				return true
+			}
+			g.Progress.Stated, room = pages, room-entriesPerFile-entries
+			return false
+		}
 		statements := func(kind iso20022.Kind) []iso20022.Reply {
 			return g.desk.Statements(iso20022.Query{Report: kind}, new(iso20022.Message), period)
 		}
-		if replies := append(statements(iso20022.PostingReport), statements(iso20022.HoldingsReport)...); len(replies) > 0 {
-			g.replyWithProof("", replies, proof)
-			g.keepPostingsReceipts()
+		if g.replyWithProof("", append(statements(iso20022.PostingReport), statements(iso20022.HoldingsReport)...), proof); pages > 0 {
+			room = g.keepPostingsReceipts(room)
 		}
 		if period.From = max(period.From, g.Progress.CashKeptFrom); period.From < end {
 			g.replyWithProof("", g.desk.CashStatements(period), proof)
 		}
+		if room <= 0 {
+			return false
+		}
 		g.startPeriod(end)
 	}
+	return true
 }
 
-// keepPostingsReceipts files the receipts that the postings still hold, under the number of the last reply.
-func (g *Gateway) keepPostingsReceipts() {
-	kept := 0
+// keepPostingsReceipts files the receipts that the postings still hold, under the number of the last reply. It returns the
+// room that is left.
+func (g *Gateway) keepPostingsReceipts(room int) int {
 	for _, serial := range g.Postings.keys() {
-		if p := g.Postings.rows[serial]; p.Receipt != nil {
-			kept++
-			g.keepProof(strconv.Itoa(kept), "posting", p.Receipt)
+		if p := g.Postings.rows[serial]; p.Receipt != nil && room > 0 {
+			g.Progress.Filed, room = g.Progress.Filed+1, room-entriesPerFile
+			g.keepProof(strconv.Itoa(g.Progress.Filed), "posting", p.Receipt)
 			g.Postings.set(serial, &posting{Posting: p.Posting})
 		}
 	}
+	return room
 }
 
 // startPeriod begins the period of the next day's statement. It forgets the postings from before that period.
 func (g *Gateway) startPeriod(start int64) {
-	g.Progress.PeriodStart = start
+	g.Progress.PeriodStart, g.Progress.Stated, g.Progress.Filed = start, 0, 0
 	for serial, p := range g.Postings.rows {
 		if p.Time < start {
 			g.Postings.set(serial, nil)

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // midnight ends the tests' first day, a Thursday.
@@ -93,4 +97,41 @@ func TestTheStatementOfAMemberWithoutBondsNamesAnAccount(t *testing.T) {
 	o.settle()
 	o.sendAndSettle("query", messagetest.Example(t, "query.semt.021.xml", "<SfkpgAcct>.*</SfkpgAcct>", ""))
 	o.expectIn(len(o.received), "ADHO", "<SfkpgAcct><Id>1<")
+}
+
+// A manyAccounts is a network on which the member has bonds in further accounts.
+type manyAccounts struct {
+	*network
+	count int
+}
+
+func (n manyAccounts) Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error) {
+	proven, err := n.network.Statement(ctx, signer, atLeast)
+	for i := range n.count {
+		proven.Positions = append(proven.Positions, receipt.Position{Account: fmt.Sprintf("C%05d", i), Asset: bond, Quantity: uint64(1 + i)})
+	}
+	return proven, err
+}
+
+func TestAHoldDoesNotWaitForADaysStatementsAndARestartRepeatsNone(t *testing.T) {
+	const accounts = 2*maxStated/entriesPerFile + 9
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	o.gateway.Network, o.now = manyAccounts{o.network, accounts}, midnight
+	o.run(1)
+	o.send("b", o.request(hold, "S"))
+	if o.run(2); len(o.pool) != 1 || len(o.received) < 9 || len(o.received) >= accounts {
+		t.Fatalf("after %d replies, %d holds have been sent", len(o.received), len(o.pool))
+	}
+	o.restart()
+	o.gateway.Network = manyAccounts{o.network, accounts}
+	o.offerAndSettle(o.gift("next day", 7))
+	want, got := []string{"semt.002 1000"}, strings.Split(o.summary(), "\n")
+	for i := range accounts {
+		want = append(want, fmt.Sprint("semt.002 ", 1+i))
+	}
+	if got = slices.DeleteFunc(got, func(line string) bool { return !strings.HasPrefix(line, "semt.002") }); !slices.Equal(got, want) {
+		t.Errorf("%d statements are not the %d that were due", len(got), len(want))
+	}
+	o.expectCash("camt.053 10000.00C 10000.00C")
 }

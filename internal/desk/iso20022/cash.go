@@ -56,6 +56,12 @@ func (d *Desk) cashStatement(period *Period, book holding, postings []Posting, c
 		return parts
 	}
 	for index, page := range all {
+		if period.skips(len(page)) {
+			for _, p := range page {
+				running += p.Quantity
+			}
+			continue
+		}
 		opening, isLast := balance("OPBD", index > 0), index+1 == len(all)
 		var entries []*element
 		for _, p := range page {

@@ -20,14 +20,15 @@ func (m *Message) TransactionID() string {
 	return id
 }
 
-// GlanceAtTxID returns the TxId of what starts as a sese.023, and reads no further. For any other file it returns "", as
-// it does for one that may bear on other TxIds.
+// MayHaveLinks is false for most files, and much quicker than to parse them.
+func MayHaveLinks(data []byte) bool { return bytes.Contains(data, []byte("Lnkgs")) }
+
+// GlanceAtTxID returns the TxId of what starts as the instruction of a trade, and reads no further. For any other file it
+// returns "".
 func GlanceAtTxID(data []byte) (id string) {
-	if bytes.Contains(data, []byte("Lnkgs")) || MayForbidRequests(data) {
-		return ""
-	}
+	roots := []string{definitions[SettlementInstruction].root, definitions[RepoInstruction].root, definitions[PledgeInstruction].root}
 	_, _ = parseUntil(data, func(parent, ended *element) bool {
-		if parent.name == definitions[SettlementInstruction].root && ended.name == "TxId" {
+		if ended.name == "TxId" && slices.Contains(roots, parent.name) {
 			id = ended.text
 		}
 		return id != "" || ended.name == "AcctOwnrTxId" // A request may quote an instruction further on.

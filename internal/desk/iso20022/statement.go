@@ -71,7 +71,11 @@ type Period struct {
 	// Positions are the owner's positions at To or at some later time. Later are the postings between To and that time.
 	Positions []receipt.Position
 	Later     []Posting
+	// Skips, unless it is nil, is told the size of each page in turn, and says whether to leave it out.
+	Skips func(entries int) bool
 }
+
+func (p *Period) skips(entries int) bool { return p.Skips != nil && p.Skips(entries) }
 
 // Shows reports whether an account has a position or a posting, or with no name, whether any has.
 func (p *Period) Shows(account string) bool {
@@ -167,6 +171,9 @@ func (r *report) page(kind Kind, index, count int, period *element, entries []*e
 func (r *report) holdings() (replies []Reply) {
 	all := pages(slices.Sorted(maps.Keys(r.closing)))
 	for index, bonds := range all {
+		if r.skips(len(bonds)) {
+			continue
+		}
 		var entries []*element
 		for _, isin := range bonds {
 			entries = append(entries, group("BalForAcct", leaf("FinInstrmId/ISIN", isin), r.balance("AggtBal", "Qty/Qty/Qty", isin, r.closing[isin])))
@@ -196,15 +203,24 @@ func (r *report) movements() (replies []Reply) {
 		running[posting.Asset] -= posting.Quantity
 		unlisted[posting.Asset]++
 	}
+	book := func(p Posting) {
+		running[p.Asset], unlisted[p.Asset], opened[p.Asset] = running[p.Asset]+p.Quantity, unlisted[p.Asset]-1, true
+	}
 	all := pages(r.postings)
 	for index, rest := range all {
+		if r.skips(len(rest)) {
+			for _, posting := range rest {
+				book(posting)
+			}
+			continue
+		}
 		var entries []*element
 		for len(rest) > 0 {
 			isin, transactions := rest[0].Asset, list()
 			opening := r.balance("OpngBal", pick(opened[isin], "OpngBal/Intrmy/Qty", "OpngBal/Frst/Qty"), isin, running[isin])
 			for ; len(rest) > 0 && rest[0].Asset == isin; rest = rest[1:] {
 				transactions = append(transactions, r.transaction(rest[0]))
-				running[isin], unlisted[isin], opened[isin] = running[isin]+rest[0].Quantity, unlisted[isin]-1, true
+				book(rest[0])
 			}
 			closing := r.balance("ClsgBal", pick(unlisted[isin] > 0, "ClsgBal/Intrmy/Qty", "ClsgBal/Fnl/Qty"), isin, running[isin])
 			entries = append(entries, group("FinInstrmDtls", join(list(leaf("FinInstrmId/ISIN", isin), opening, closing), transactions)...))
