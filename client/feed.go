@@ -41,6 +41,7 @@ var ErrSomeAccounts = errors.New("this key may read only some accounts, and the 
 // Feed calls each with the pages of the signer's history, in order. Each page is proven under the newest stake table that
 // the client knows, to be true and to leave nothing out. So no node is trusted: Feed leaves one that lies, lags or
 // stalls, and looks for an archive if it must. It fails with ErrPruned if no node in reach goes back far enough.
+// If a migration has given up the blocks before genesis.Predecessor.RefsSince, the history begins there.
 //
 // Unless it follows, it returns nil at a head that is no older than any block which the client had verified. To stop
 // sooner, return an error from each.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func TestARefThatIsUsedIsNotUnknownBecauseItsReceiptWasGivenUp(t *testing.T) {
@@ -17,6 +18,20 @@ func TestARefThatIsUsedIsNotUnknownBecauseItsReceiptWasGivenUp(t *testing.T) {
 		c.refs.givenUpBefore = 5
 		if status, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "open"); err == nil || !strings.Contains(err.Error(), "the ref is used") {
 			t.Errorf("it says %+v, %v", status, err)
+		}
+	})
+}
+
+func TestAHistoryDoesNotPassOverWhatWasGivenUp(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		chain.Run(testInterval)
+		c := warmClient(t, chain, nodesOf(chain))
+		c.refs.givenUpBefore = 2
+		for from := uint64(1); from <= 2; from++ {
+			if err := c.History(testContext(t), payer, Cursor{Height: from}, 2, func(*receipt.Receipt, Cursor) error { return nil }); (err == nil) != (from == 2) {
+				t.Errorf("from height %d: %v", from, err)
+			}
 		}
 	})
 }

@@ -35,15 +35,15 @@ func (it *item) mayBeAnotherCopys(r *receipt.Receipt) bool {
 	return len(sent.Signatures) > 1 && !bindsCosigner(r, &sent)
 }
 
-// onDoubt takes a receipt that the client doubts. A caller with no party's key has no history to look in, as when an old draft
-// is submitted again. For it alone, a retired table's receipt counts once credible nodes of the newest table have all sent it.
+// onDoubt takes a receipt that the client doubts. It notes which nodes of the newest table have sent a retired table's
+// receipt, in case the history can't be read.
 func (c *Client) onDoubt(answers []answer, l *link, shown claim) []answer {
 	s, it, r := shown.submission, shown.item, shown.receipt
 	isFirst := it.dispute == nil || !it.dispute.rejecters.Has(l.validator)
 	c.noteRejection(l, s, it, saidUsed)
 	it.dispute.saidOpen = it.dispute.saidOpen || !r.Outcome.Ended()
 	c.refer(s, it, instruction.Used, r)
-	if !isFirst || it.dispute.deadEnd != errNeedsKey || it.mayBeAnotherCopys(r) || r.Height <= c.refs.migratedAt || l.connection.hasOldKey() {
+	if !isFirst || it.mayBeAnotherCopys(r) || r.Height <= c.refs.migratedAt || l.connection.hasOldKey() {
 		return answers
 	}
 	if it.dispute.shownBy == nil {
@@ -52,10 +52,19 @@ func (c *Client) onDoubt(answers []answer, l *link, shown claim) []answer {
 	name := outcomeName{r.BlockHash, r.LeafHash()}
 	nodes := it.dispute.shownBy[name]
 	nodes.Add(l.validator)
-	if it.dispute.shownBy[name] = nodes; !c.credible(nodes) {
+	if it.dispute.shownBy[name] = nodes; c.credible(nodes) {
+		it.dispute.vouchedFor = r
+	}
+	return c.passWithoutHistory(answers, s, it)
+}
+
+// passWithoutHistory lets credible nodes stand in for the history, if the caller has no key that may read it: an old draft is
+// submitted again, or the key has been replaced since.
+func (c *Client) passWithoutHistory(answers []answer, s *submission, it *item) []answer {
+	if !it.dispute.lacksHistory || it.dispute.vouchedFor == nil {
 		return answers
 	}
-	return c.pass(answers, s, it, r)
+	return c.pass(answers, s, it, it.dispute.vouchedFor)
 }
 
 type outcomeName struct{ block, leaf genesis.Hash }
@@ -69,7 +78,7 @@ func (c *Client) refer(s *submission, it *item, reason instruction.Reason, shown
 	in, ours := it.instruction(), it.dispute
 	reader, has := it.reader(&in)
 	if !has {
-		it.dispute.deadEnd = errNeedsKey
+		it.dispute.deadEnd, it.dispute.lacksHistory = errNeedsKey, true
 		return
 	}
 	q := &inquiry{in: in, saidUsed: reason == instruction.Used, isMoot: it.answered.Load}
@@ -100,7 +109,8 @@ func (c *Client) onFindings(s *submission, it *item, q *inquiry, failure error) 
 	case it.dispute == nil && (failure != nil || r == nil || !r.Instruction.SameTerms(&q.in) || !isSender && !bindsCosigner(r, &q.in)):
 		// It has had a step meanwhile.
 	case failure != nil:
-		it.dispute.deadEnd = failure
+		it.dispute.deadEnd, it.dispute.lacksHistory = failure, true
+		return c.passWithoutHistory(nil, s, it)
 	case r != nil && !r.Instruction.SameTerms(&q.in):
 		return c.conclude(nil, s, it, nil, refUsed(r, &q.in))
 	case r != nil && (isSender || q.pastExpiry || bindsCosigner(r, &q.in)):

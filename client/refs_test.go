@@ -397,6 +397,27 @@ func TestWithoutAKeyARetiredTablesReceiptTakesCredibleNodes(t *testing.T) {
 	})
 }
 
+func TestAReplacedKeyGetsARetiredTablesReceiptFromCredibleNodes(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		old := chain.Transfer("old", 5)
+		settleDirectly(chain, old)
+		chain.Run(testInterval / 2)
+		chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 3, Amount: 2}}}))
+		few, enough := warmClient(t, chain, nodesOf(chain)[:1]), warmClient(t, chain, nodesOf(chain)[:2])
+		settleUntil(t, few, chain, 1)
+		settleUntil(t, enough, chain, 1)
+		replacement := &instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "replace", By: payer.Member, Key: ledgertest.Key(payer.Member, 1), Expiry: old.Expiry}
+		must.Get(enough.Transfer(testContext(t), replacement, payer))
+		if r, err := enough.Transfer(testContext(t), old, payer); err != nil || r.Height != 1 {
+			t.Errorf("from 2 of 5 units of stake: %+v, %v", r, err)
+		}
+		if _, err := few.Transfer(testContext(t), old, payer); !IsUndecided(err) {
+			t.Errorf("from 1 of 5 units of stake: %v", err)
+		}
+	})
+}
+
 func TestOfARefsUsesBeforeAMigrationTheOneThatMovedTheseTermsIsTheAnswer(t *testing.T) {
 	ours, other := instruction.Instruction{Kind: instruction.Pay, Amount: 1}, instruction.Instruction{Kind: instruction.Pay, Amount: 2}
 	uses := []*receipt.Receipt{

@@ -36,8 +36,11 @@ type dispute struct {
 	// inquiring says that its ref is being looked for. deadEnd is why that got no further: see referrals.go.
 	inquiring bool
 	deadEnd   error
-	// shownBy has the nodes that have sent each receipt by a retired table, if there is no history to bear one out.
-	shownBy map[outcomeName]stake.Set
+	// shownBy has the nodes that have sent each receipt by a retired table. vouchedFor is one that credible nodes have sent.
+	// It counts only if lacksHistory, which says that the client can't read the history.
+	shownBy      map[outcomeName]stake.Set
+	vouchedFor   *receipt.Receipt
+	lacksHistory bool
 }
 
 // An unprovenRejection is one reason, and the nodes that have given it.

@@ -621,6 +621,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
 | [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | mended |
+| [601](bugs/bug-601-typescript-drops-a-schedule.md) | TypeScript drops a date or a hold | mended |
+| [602](bugs/bug-602-one-relay-hides-outcomes.md) | one relay hides outcomes from a user's key in TypeScript | mended |
+| [603](bugs/bug-603-feed-after-refs-since.md) | TypeScript's feed omits settlements after `--refs-since` | mended |
+| [605](bugs/bug-605-reader-never-learns-ref-used.md) | TypeScript with `readers` never reports a used ref | mended |
+| [606](bugs/bug-606-feed-ends-early.md) | TypeScript's feed ends early on one relay's word | mended |
+| [607](bugs/bug-607-old-key-gets-no-receipt.md) | after a change of the table, an old key's repeat stays undecided | mended |
+| [608](bugs/bug-608-console-denies-a-claim.md) | the console denies a claim that the member has paid | mended |
+| [609](bugs/bug-609-stranger-shuts-the-desk-page.md) | any member can shut another's Desk page | mended |
+| [610](bugs/bug-610-console-statement-has-no-warning.md) | the console gives no warning for a retired table's statement | mended |
 
 | What no design can mend | |
 |---|---|

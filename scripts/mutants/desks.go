@@ -39,7 +39,7 @@ var deskMutants = []mutant{
 	{"desk: a retired table's receipt needs no entry", "client/ref_checker.go",
 		`r.network.checkHead(of.Block) != nil || `, ``, []string{client}},
 	{"desk: without a key, one node's word bears out a retired table's receipt", "client/referrals.go",
-		`; !c.credible(nodes) {`, `; false {`, []string{client}},
+		`; c.credible(nodes) {`, `; true {`, []string{client}},
 	{"desk: a use before a migration hides the one with our terms", "client/inquiry.go",
 		`2*vote(r.Instruction.SameTerms(&q.in))`, `0`, []string{client}},
 	{"desk: a draft's ref is not reserved", "client/refs.go",

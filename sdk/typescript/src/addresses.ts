@@ -1,15 +1,26 @@
 // The list of nodes that is published beside the genesis file.
 
+import { parse } from "csv-parse/browser/esm/sync";
 import type { Table } from "./table.js";
-import { check } from "./wire.js";
+import { Invalid, check } from "./wire.js";
 
 /** withoutSlash gives the one spelling of a node's URL. */
 export const withoutSlash = (node: string): string => node.replace(/\/+$/, "");
 
+function rowsOf(addresses: string): string[][] {
+  try {
+    return parse(addresses.replace(/^\ufeff?(sep=.\s)?/, ""), {
+      delimiter: /[,;\t]/.exec(addresses)?.[0], record_delimiter: ["\r\n", "\n", "\r"], relax_column_count: true, skip_records_with_empty_values: true,
+    }).map((row) => row.map((field) => field.trim()));
+  } catch (error) {
+    throw new Invalid(`the list of addresses is not CSV: ${(error as Error).message}`);
+  }
+}
+
 /** listedNodes gives each validator's URL by its number, from the text of addresses.csv. */
 export function listedNodes(addresses: string): Map<number, string> {
-  const [columns, ...rows] = addresses.trim().split(/\r?\n/).map((line) => line.split(","));
-  const [validator, api] = [columns.indexOf("validator"), columns.indexOf("api")];
+  const [columns = [], ...rows] = rowsOf(addresses);
+  const [validator, api] = ["validator", "api"].map((name) => columns.findIndex((column) => column.toLowerCase() === name));
   check(validator >= 0 && api >= 0, "the list of addresses needs the columns validator and api");
   return new Map(rows.filter((row) => row[api]).map((row) => [Number(row[validator]), withoutSlash(row[api])]));
 }

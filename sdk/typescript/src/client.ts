@@ -5,9 +5,10 @@ import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 import type { Calendar } from "./calendar.js";
 import { Desk } from "./desk.js";
 import { RefUsed, Undecided } from "./errors.js";
-import type { Cursor, FeedOutcome, FeedPage } from "./feed.js";
+import { type Cursor, type FeedOutcome, type FeedPage, checkKept } from "./feed.js";
 import type { Genesis } from "./genesis.js";
 import { type Draft, type Instruction, type Signer, type Terms, complete, inSigningOrder, outlivesGiveUp, sender, validate } from "./instruction.js";
+import { learnNewestBlock } from "./newest.js";
 import { type Archive, Behind, type Connections, Nodes, answered, lagMs, restMs, sleep, waitMs } from "./nodes.js";
 import { Order } from "./order.js";
 import { type Ending, type Receipt, type Step, Verifier, usedItsRef } from "./receipt.js";
@@ -125,7 +126,8 @@ export class Client {
 
   /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must. */
   async *feed(signer: Signer, options: FeedOptions = {}): AsyncGenerator<FeedPage> {
-    if (!options.follow) await this.nodes.recentHeight(options.signal ?? AbortSignal.timeout(defaultWaitMs));
+    checkKept(this.verifier.genesis, options.from ?? {});
+    if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
     yield* new FeedReader(this.nodes, signer, options).pages();
   }
 

@@ -30,7 +30,7 @@ export class Desk implements Referee {
   private orders = 0;
   /** The orders whose refs a node has just called used, by node and sender. */
   private readonly saidUsed = new Map<string, Order[]>();
-  /** The receipts by a retired table that nodes have shown for an order without a key. */
+  /** The receipts by a retired table that nodes have shown for an order. */
   private readonly shown = new WeakMap<Order, Map<string, { speaker: Speaker; answer: Receipt }>>();
 
   constructor(private readonly nodes: Nodes) {
@@ -84,7 +84,7 @@ export class Desk implements Referee {
   judge(order: Order, receipt: Receipt, speaker: Speaker): boolean {
     // The chain before a migration could use a ref twice, so one use there hides no other.
     if (!order.isBoundBy(receipt) || isInherited(this.nodes.verifier.genesis, receipt)) return false;
-    if (this.mayBeForged(order, receipt) && (order.reader || !this.isShownByCredible(order, receipt, speaker))) return false;
+    if (this.mayBeForged(order, receipt) && !(this.isShownByCredible(order, receipt, speaker) && (!order.reader || order.lacksHistory))) return false;
     const wasOpen = order.step !== undefined;
     order.take(receipt);
     if (order.step && !wasOpen && !order.ended) this.follow(order, receipt.block.height);
@@ -96,7 +96,7 @@ export class Desk implements Referee {
     return this.nodes.isByRetiredTable(block) && block.timeMs < order.submittedAtMs - this.nodes.verifier.history.latest.parameters.clock_tolerance_ms;
   }
 
-  /** isShownByCredible stands in for the history, for a caller that has no key. */
+  /** isShownByCredible notes who has shown a receipt. It stands in for the history, for a caller with no key that may read that. */
   private isShownByCredible(order: Order, answer: Receipt, speaker: Speaker): boolean {
     const shown = (this.shown.get(order) ?? new Map<string, { speaker: Speaker; answer: Receipt }>()).set(speaker.node, { speaker, answer });
     this.shown.set(order, shown);
@@ -125,6 +125,13 @@ export class Desk implements Referee {
 
   /** doWithout goes on without the history, which may be pruned, or closed to a key that has been replaced. */
   private doWithout(order: Order, error: unknown): void {
+    const shown = order.lacksHistory ? [] : [...(this.shown.get(order)?.values() ?? [])];
+    order.lacksHistory = true;
+    this.endInquiry(order, error);
+    for (const { answer, speaker } of shown) this.judge(order, answer, speaker);
+  }
+
+  private endInquiry(order: Order, error: unknown): void {
     [order.inquiring, order.deadEnd] = [false, error instanceof Error ? error.message : String(error)];
     if (order.step && !order.ended) void this.poll(order);
   }
@@ -196,9 +203,9 @@ export class Desk implements Referee {
   private takeAbsence(order: Order, reason: Reason, checked: bigint): void {
     order.inquiring = false;
     if (order.ended || order.step) return;
-    if (!order.sender) return this.doWithout(order, "your own history has no answer yet, and only the sender can look further");
+    if (!order.sender) return this.endInquiry(order, "your own history has no answer yet, and only the sender can look further");
     if (reason !== "CHECK_HISTORY" || checked <= order.instruction.checked) return;
-    if (order.fixed) return this.doWithout(order, "the ref is unused, but every signer must sign a new copy");
+    if (order.fixed) return this.endInquiry(order, "the ref is unused, but every signer must sign a new copy");
     order.instruction = { ...order.instruction, checked, signatures: [] };
     this.outbox.add(order);
   }

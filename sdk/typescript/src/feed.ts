@@ -1,6 +1,7 @@
 // What a page of a member's feed proves: docs/specification/receipts.md.
 
 import type { FinalBlock } from "./finality.js";
+import type { Genesis } from "./genesis.js";
 import { type Detail, type Mark, openPage } from "./page.js";
 import { type Receipt, type Verifier, receiptByHistory } from "./receipt.js";
 import { check } from "./wire.js";
@@ -34,16 +35,24 @@ export interface FeedPage {
 
 const hasPassed = ({ number = 0n, height = 0n, timeMs = 0n }: Cursor, mark: Mark): boolean => mark.outcomes <= number || mark.height < height || mark.timeMs < timeMs;
 
+/** checkKept refuses a cursor that may lie in blocks which a migration gave up, since a history shows those as empty. Only what was kept has a number. */
+export function checkKept({ predecessor: old }: Genesis, { number = 0n, height = 0n, timeMs = 0n }: Cursor): void {
+  if (!old) return;
+  check(number > 0n || height >= old.refsSince || timeMs > old.timeMs,
+    `the history before height ${old.refsSince} was given up in a migration: ask from that height, or from a time after ${new Date(Number(old.timeMs)).toJSON()}`);
+}
+
 /** openFeed verifies that a page is true, leaves nothing out from the cursor on, and has the detail. The caller must check its member. */
 export function openFeed(verifier: Verifier, finality: Uint8Array, encoded: Uint8Array, from: Cursor, detail: Detail): FeedPage {
   const head = verifier.verifyBlock(finality);
   const page = openPage(encoded, head);
-  const [{ member, start, entries, atHead }, { number: first = 0n }] = [page, from];
+  const [{ member, start, entries, atHead }, { number: first = 0n, height, timeMs }] = [page, from];
   check(hasPassed(from, start) && !(entries.length > 0 && hasPassed(from, entries[0].to)), "the page does not start at the cursor");
   const last = entries.at(-1);
   const end = (last?.to ?? start).outcomes;
   const opened: FeedPage = {
-    member, outcomes: [], withheld: [], keys: [], entries: entries.length, reached: end, next: { ...from, number: end > first ? end : first }, head, atHead,
+    member, outcomes: [], withheld: [], keys: [], entries: entries.length, reached: end, head, atHead,
+    next: { number: end > first ? end : first, ...(height !== undefined && { height }), ...(timeMs !== undefined && { timeMs }) },
     complete: last && !atHead
       ? { height: last.to.height - 1n, timeMs: last.to.timeMs, clockMs: last.clockMs }
       : { height: head.height, timeMs: head.timeMs, clockMs: page.clockMs },

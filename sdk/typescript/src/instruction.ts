@@ -363,22 +363,29 @@ export function madeUpAt(ref: string): bigint {
 /** A Draft is an instruction that may lack signatures. It expires after a day, unless it says otherwise. */
 export type Draft = Pick<Instruction, "terms"> & Partial<Instruction>;
 
-/** copyOf lets a caller use its objects again before they are signed. structuredClone would refuse a proxy, as some frameworks make. */
-function copyOf<Value>(value: Value): Value {
-  if (typeof value !== "object" || value === null) return value;
-  if (ArrayBuffer.isView(value)) return new Uint8Array(value as unknown as Uint8Array) as Value;
-  return (Array.isArray(value) ? value.map(copyOf) : Object.fromEntries(Object.entries(value).map(([name, each]) => [name, copyOf(each)]))) as Value;
+/** copyOf gives exactly the terms that would be signed now, whatever kind of objects hold them: proxies, classes with getters, or heirs of defaults. */
+function copyOf(terms: Terms): Terms {
+  checkTerms(terms);
+  const copy = Reader.whole(encodeTerms(terms), "the terms", (reader) => readTerms(reader));
+  checkTerms(copy); // Some checks see no inherited field.
+  return copy;
 }
 
-/** complete fills in what a draft leaves out. The ledger gives a trade one try however late it enters, so the expiry is brought forward to the give-up time. */
+const copyOfSignature = ({ member, keyVersion, signedAt, signature, path }: Signature): Signature =>
+  ({ member, keyVersion, signedAt, signature: new Uint8Array(signature), ...(path && { path: new Uint8Array(path) }) });
+
+/**
+ * complete fills in what a draft leaves out, in a copy, so that the caller may use its objects again at once.
+ * The ledger gives a trade one try however late it enters, so the expiry is brought forward to the give-up time.
+ */
 export function complete(draft: Draft): Instruction {
-  const { terms: { stamp: _stamp, ...terms }, checked = madeUpAt(terms.ref), expiry = BigInt(Date.now() + defaultLifeMs), signatures = [] } = copyOf(draft);
+  const [terms, signatures] = [copyOf(draft.terms), Array.from(draft.signatures ?? [], copyOfSignature)];
+  const { checked = madeUpAt(terms.ref), expiry = BigInt(Date.now() + defaultLifeMs) } = draft;
   return { terms, checked, expiry: signatures.length === 0 && outlivesGiveUp({ terms, expiry }) ? terms.schedule!.giveUp! : expiry, signatures };
 }
 
 /** sign adds signatures. Members may sign in any order, each on its own machine. */
 export async function sign(chainId: Uint8Array, draft: Draft, ...signers: Signer[]): Promise<Instruction> {
-  checkTerms(draft.terms);
   const instruction = complete(draft);
   const { terms, checked, signatures } = instruction;
   if (signers.some(({ member }) => member === sender(terms)) && checked !== madeUpAt(terms.ref)) {

@@ -99,7 +99,8 @@ export class Nodes {
     check(this.line.length > 0, "a client needs at least one node");
     for (const node of this.line) check(URL.canParse(node), `${node} is not a URL`);
     this.post = post;
-    this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => nodeOf(table, this.listed, validator));
+    const named = new Map(Array.isArray(nodes) ? Array.from(this.numbers, ([node, number]) => [number, node]) : []);
+    this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => named.get(validator) ?? nodeOf(table, this.listed, validator));
     this.patienceMs = patienceMs ?? verifier.history.latest.parameters.block_interval_ms + decisionMs;
     this.gapMs = Math.max(minGapMs, this.patienceMs / (copiesPerWait + 1));
   }
@@ -126,8 +127,8 @@ export class Nodes {
     return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token), identified));
   }
 
-  stream(node: string, method: string, request: object, signal: AbortSignal, token: string): AsyncGenerator<any, never> {
-    return messagesOf(this.post.stream ?? fetchStream, urlOf(node, method), request, signal, headersWith(token));
+  stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {
+    return messagesOf(this.post.stream ?? fetchStream, urlOf(node, method), request, signal, headersWith(token), identified);
   }
 
   async token(signer: Signer, validator: number): Promise<string> {

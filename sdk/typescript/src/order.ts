@@ -34,6 +34,8 @@ export class Order {
   /** Whether its ref is being looked for in the history, and why that got no further, if it didn't. */
   inquiring = false;
   deadEnd?: string;
+  /** Whether the client has found that it can't read the history. */
+  lacksHistory = false;
   /** How many may share its envelope. That falls if relays turn one away whole. */
   mostInEnvelope = Infinity;
   readonly submittedAtMs = Date.now();
@@ -50,9 +52,9 @@ export class Order {
     if (signal.aborted) this.giveUp();
   }
 
+  /** A key that reads the sender's history, which has every use of the ref. It may be unable to sign. */
   get sender(): Signer | undefined {
-    const member = sender(this.instruction.terms);
-    return this.signers.find((each) => each.member === member);
+    return keyOf([...this.signers, ...this.readers], [sender(this.instruction.terms)]);
   }
 
   get unsigned(): Signer[] {
@@ -82,7 +84,8 @@ export class Order {
   /** isBoundBy is false of another copy's refusal, for a cosigner. A sender can use its own ref twice, by signing a false `checked`. */
   isBoundBy(receipt: Receipt): boolean {
     const { checked, signatures } = this.instruction;
-    return receipt.status === "open" || receipt.outcome === "settled" || receipt.instruction.checked === checked || signatures.length < 2 || this.sender !== undefined;
+    const isSender = this.sender !== undefined && (this.signers.length === 0 || this.signers.includes(this.sender));
+    return receipt.status === "open" || receipt.outcome === "settled" || receipt.instruction.checked === checked || signatures.length < 2 || isSender;
   }
 
   /** take passes on a receipt of the instruction that has used the ref. */

@@ -9,6 +9,10 @@ export interface Predecessor {
   chainId: Uint8Array;
   /** Its last height. This chain's go on from there. */
   height: bigint;
+  /** Unless it is 0, the history before this height was given up. */
+  refsSince: bigint;
+  /** That of its last block. */
+  timeMs: bigint;
   /** The members' keys that it brought in. */
   keys: { member: bigint; version: bigint; key: Uint8Array }[];
 }
@@ -32,7 +36,7 @@ export function inherit(old: Parsed, validators: Validator[]): Predecessor {
     check(seat.validator < validators.length, `there is no validator ${seat.validator}`);
     validators[seat.validator].api = seat.api || undefined;
   }
-  return { chainId: fromHex(old.chain_id, "chain_id", 32), height: old.height, keys: parseKeys(old.keys) };
+  return { chainId: fromHex(old.chain_id, "chain_id", 32), height: old.height, refsSince: old.refs_since ?? 0n, timeMs: old.time_ms, keys: parseKeys(old.keys) };
 }
 
 /** encodePredecessor gives what it adds to the chain's id. */

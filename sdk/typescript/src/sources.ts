@@ -1,13 +1,18 @@
 // Reading a member's feed from nodes of which none is trusted.
 //
-// Every page is proven, so a bad node can only be slow. One node is read for as long as it keeps up with the chain. While none
+// Every page is proven, so a bad node can only be slow. But a user that is limited to some accounts gets the other outcomes as
+// hashes, and nothing proves that a user is limited. So such pages count only once credible nodes have all sent one.
+//
+// One node is read for as long as it keeps up with the chain. While none
 // does, another is called every 0.64 s, and whichever brings news first is kept: a stream that brings no news is closed.
 
+import { Undecided } from "./errors.js";
 import { type Cursor, type FeedPage, openFeed } from "./feed.js";
 import type { Signer } from "./instruction.js";
 import { type Nodes, answered, graceMs, waitMs } from "./nodes.js";
 import type { Detail } from "./page.js";
 import { StreamEnded } from "./transport.js";
+import { type Speaker, unconfirmed } from "./trust.js";
 import { firstUser } from "./users.js";
 import { check, fromBase64 } from "./wire.js";
 
@@ -27,17 +32,22 @@ const skipEmptyMs = 600;
 /** A head that is older than this by our clock is no sign of life. */
 const staleMs = 10_000;
 
+/** Withheld is why a node is left that has given outcomes as hashes, while too few others have. */
+class Withheld extends Error {}
+
 /** A Source is one node's stream. */
 interface Source { node: string; call: AbortController; pages: AsyncGenerator<FeedPage>; hasAnswered?: boolean }
 
 async function* pagesAt(nodes: Nodes, node: string, signer: Signer, from: Cursor, { detail = "outcomes", follow }: FeedOptions, signal: AbortSignal): AsyncGenerator<FeedPage> {
   const checkFresh = nodes.freshness();
   const request = { fromNumber: from.number?.toString(), fromHeight: from.height?.toString(), fromTimeMs: from.timeMs?.toString(), detail: `DETAIL_${detail.toUpperCase()}`, follow };
+  const [speaker, token]: [Speaker, string] = [{ node }, await nodes.token(signer, await nodes.numberOf(node, signal))];
   let verifiedAt = -Infinity;
-  for await (const said of nodes.stream(node, "Feed", request, signal, await nodes.token(signer, await nodes.numberOf(node, signal)))) {
+  for await (const said of nodes.stream(node, "Feed", request, signal, token, (key) => (speaker.key = key))) {
     if (BigInt(said.nextNumber ?? 0) === from.number && performance.now() < verifiedAt + skipEmptyMs) continue;
     const page = await nodes.proven(node, signal, () => openFeed(nodes.verifier, fromBase64(said.finality), fromBase64(said.page), from, detail));
     check(page.member === signer.member && (page.withheld.length === 0 || signer.keyVersion >= firstUser), "the history is another member's, or an outcome is withheld");
+    if (page.withheld.length > 0 && !nodes.trust.confirms(`${signer.member} ${signer.keyVersion} is limited`, speaker)) throw new Withheld();
     check(!nodes.isByRetiredTable(page.head), "its newest block is of a table that has retired");
     check(page.atHead || page.entries >= leastPageEntries || said.page.length >= leastPageLength, "it sends too little at a time");
     check(!follow || page.reached >= (from.number ?? 0n), "it has yet to reach the cursor");
@@ -96,6 +106,8 @@ export class FeedReader {
     if (!line.every((node) => this.failures.has(node))) return;
     const refusals = [...this.failures.values()].filter((each) => each instanceof StreamEnded && ["not_found", "unauthenticated"].includes(each.code!));
     if (2 * refusals.length >= line.length) throw new Error(`no node in reach gives the history: ${(refusals[0] as Error).message}`);
+    const withholders = [...this.failures.values()].filter((each) => each instanceof Withheld).length;
+    if (refusals.length + withholders >= line.length) throw new Undecided(`that this key may read only some accounts is ${unconfirmed}`);
   }
 
   private callAnother(): void {

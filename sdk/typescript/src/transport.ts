@@ -56,10 +56,10 @@ export class StreamEnded extends Error {
 const [prefixSize, endFlag] = [5, 2];
 
 /** messagesOf makes a call whose answer is a stream, and always ends by throwing. */
-export async function* messagesOf(stream: Stream, url: string, request: object, signal: AbortSignal, headers: Record<string, string>): AsyncGenerator<any, never> {
+export async function* messagesOf(stream: Stream, url: string, request: object, signal: AbortSignal, headers: Record<string, string>, identified?: (key: string) => void): AsyncGenerator<any, never> {
   const body = join([JSON.stringify(request)]);
   let [unread, size, needed] = [[] as Uint8Array[], 0, prefixSize];
-  for await (const chunk of stream(url, join([u8(0), u32(body.length), body]), signal, { ...headers, "Content-Type": "application/connect+json" })) {
+  for await (const chunk of stream(url, join([u8(0), u32(body.length), body]), signal, { ...headers, "Content-Type": "application/connect+json" }, identified)) {
     unread.push(chunk);
     for (size += chunk.length; size >= needed;) {
       const bytes = unread.length > 1 ? join(unread) : unread[0];

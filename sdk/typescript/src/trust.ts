@@ -14,6 +14,8 @@ export const unconfirmed = "unconfirmed: that takes a node of your own, or nodes
 /** Trust weighs nodes. */
 export class Trust {
   private readonly relaysOfTables = new WeakMap<Table, Map<string, number[]>>();
+  /** The nodes that have made each claim, by their URLs. */
+  private readonly claims = new Map<string, Map<string, Speaker>>();
 
   constructor(
     private readonly own: string[],
@@ -26,6 +28,10 @@ export class Trust {
     return speakers.some(({ node, key }) => this.own.includes(key ?? node));
   }
 
+  lacksOwn(speakers: Speaker[]): boolean {
+    return this.own.some((own) => !speakers.some(({ node, key }) => own === (key ?? node)));
+  }
+
   /** credible is true of the desk's own node, and of validators with so much stake that one of them must be honest. */
   credible(speakers: Speaker[]): boolean {
     const table = this.table();
@@ -33,6 +39,13 @@ export class Trust {
     const spoke = new Set(speakers.flatMap(({ node, key }) => named.get(key ?? node) ?? []));
     const held = [...spoke].reduce((sum, relay) => sum + table.validators[relay].stake, 0n);
     return this.includesOwn(speakers) || 3n * held >= table.totalStake;
+  }
+
+  /** confirms notes a node's claim of something that stays true, and reports whether credible nodes have made it. */
+  confirms(claim: string, speaker: Speaker): boolean {
+    const speakers = (this.claims.get(claim) ?? new Map<string, Speaker>()).set(speaker.node, speaker);
+    this.claims.set(claim, speakers);
+    return this.credible([...speakers.values()]);
   }
 
   /** relaysByName gives the relays that have each key and each URL. It is worked out once for a table. */

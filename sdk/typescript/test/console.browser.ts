@@ -5,8 +5,9 @@ import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { type Page, chromium } from "playwright-core";
-import type { Step, Terms } from "../src/index.js";
+import { type Ending, type Step, type Terms, signerFromSeed, userNumber } from "../src/index.js";
 import { Devnet, trade } from "./devnet.js";
 import { cases, genesisText, unpackRecording } from "./files.js";
 
@@ -163,6 +164,8 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "#page .banner", "Verified: short of securities");
     await search(page, "never sent");
     await shows(page, "#page p", "knows no instruction of yours");
+    await search(page, `~claim-${"0".repeat(24)}`);
+    await shows(page, "#page p", "it may be open or paid");
     devnet.run("deliver", ..."--key members/1.key --ref 7 --from 1/1 --to 3/1 --isin XS0000000017 --quantity 9 --free --no-wait".split(" "));
     devnet.run("cancel", ..."--key members/1.key --ref 8 --target 7".split(" "));
     for (const [ref, verdict] of [["7", /^Verified: cancelled/], ["8", /^Verified: the trade is cancelled/]] as const) {
@@ -199,9 +202,11 @@ test("the console", { timeout: 600_000 }, async (t) => {
     assert.match(verdict, /^Verified: settled[^]*Signed by\s+.+ \(1\)[^]*Signed by\s+.+ \(2\)/);
   });
 
+  let statement: { file: object };
   await step("verifies a statement, and passes no verdict on what it can't check", async () => {
     assert.match(await drop(page, `${JSON.stringify(settledIn)}\n`.repeat(2)), /^Not verified here\s+This page can’t check/);
-    assert.match(await verdictOn(await client.statement(archive, seller)), /^Verified: a statement\s+It has all that .+ \(3\) held[^]*XS0000000017\s+1,000,000/);
+    statement = await client.statement(archive, seller);
+    assert.match(await verdictOn(statement), /^Verified: a statement(?![^]*has retired)\s+It has all that .+ \(3\) held[^]*XS0000000017\s+1,000,000/);
   });
 
   await step("shows the seller's price, if the buyer's was only within the tolerance", async () => {
@@ -340,6 +345,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     assert.ok(ending.block.electorate > 0);
     assert.match(await verdictOn(ending), /^Verified: settled(?![^]*has retired)/);
     assert.match(await verdictOn({ file: settledIn }), /^Verified: settled[^]*has retired/);
+    assert.match(await verdictOn(statement), /^Verified: a statement[^]*has retired/);
   });
 
   await step("fails on an error in the worker", async () => {
@@ -363,6 +369,38 @@ test("the console", { timeout: 600_000 }, async (t) => {
     assert.equal(strays, 0);
     await page.unrouteAll({ behavior: "wait" });
   });
+});
+
+test("the console on a network with a business day", { timeout: 300_000 }, async (t) => {
+  const devnet = await Devnet.start(t, ..."--validators 1 --block-interval 250ms --round-trips 0s --zone Europe/Brussels --dvp-cutoff 23:59".split(" "));
+  const as = (key: string, line: string) => devnet.run(...line.split(" "), "--key", `${key}.key`);
+  const errors: string[] = [];
+  const page = await (await openBrowser(t, errors)).newPage();
+  await visitOnceListening(t, page, /console +(\S+)/.exec(devnet.greeting)![1]);
+  const seed = new Uint8Array(32).fill(7);
+  const [client, key] = [devnet.client(), ed25519.getPublicKey(seed)];
+  await client.transfer({ kind: "ADD_USER", ref: "U-1", by: 2n, key, rights: { name: "anna", role: "instruct", until: 0n, prefix: "", accounts: [], unlimited: false, limits: [] } }, devnet.signer(2));
+  const sweep: Terms = { kind: "SWEEP", ref: "W-1", from: { member: 2n, account: "1" }, to: { member: 1n, account: "WITHDRAWALS" }, cash: { currency: "USD", amount: 100n } };
+  let ending!: Promise<Ending>;
+  await new Promise((onStep, reject) => (ending = client.transfer({ terms: sweep, expiry: 2n ** 62n }, signerFromSeed(2n, userNumber(key), seed), { signal: t.signal, onStep })).catch(reject));
+
+  await t.test("lists trades with the latest times that there can be", async () => {
+    as("members/4", "deliver --ref X-1 --from 4/1 --to 2/1 --isin XS0000000017 --quantity 1 --free --due 9999-12-31T23:59:59Z --no-wait");
+    await page.click("header >> text=Desk");
+    await page.fill("#token", as("members/2", `token --node ${devnet.nodes()[0]}`).trim());
+    await page.press("#token", "Enter");
+    await shows(page, ".listing tr", /^X-1.*due 9999-12-31 23:59:59 UTC/);
+    await shows(page, ".listing tr", /^W-1.*never lapsesawaiting approval/);
+  });
+
+  await t.test("does not say that a cancelled sweep moved nothing, and names its user and its approver", async () => {
+    as("members/2", "approve W-1");
+    as("members/2", "cancel --target W-1");
+    assert.match(await drop(page, JSON.stringify((await ending).file)), /^Verified: cancelled\s+The sweep moves nothing from now on. It may have moved cash/);
+    const { file } = await client.authorisation({ node: devnet.nodes()[0], validator: 0 }, devnet.signer(2), { sender: 2n, ref: "W-1" });
+    assert.match(await drop(page, JSON.stringify(file)), /Signed by\s+.+ \(2\), by its user “anna”\s+Approved by\s+.+ \(2\), with version 0/);
+  });
+  assert.deepEqual(errors, []);
 });
 
 test("the console in emergency mode", { timeout: 180_000 }, async (t) => {

@@ -56,3 +56,17 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
     verifyInGo(proof.file);
   });
 });
+
+test("a feed does not pass over the history that a migration gave up", { timeout: 180_000 }, async (t) => {
+  const directory = unpackRecording();
+  execFileSync(program, ["migrate", "--refs-since", "2", `${directory}/devnet`], { stdio: "pipe" });
+  const devnet = await Devnet.resume(t, `${directory}/devnet`, ...recordedFlags.split(" "));
+  const [client, desk, { timeMs }] = [devnet.client(), devnet.signer(2), devnet.genesis().predecessor!];
+  for (const from of [{}, { number: 0n }, { height: 1n }, { timeMs }]) {
+    await assert.rejects(client.feed(desk, { from, signal: t.signal }).next(), /before height 2 was given up/);
+    await assert.rejects(client.outcomes(desk, from, t.signal).next(), /before height 2 was given up/);
+  }
+  for (const from of [{ number: 1n }, { height: 2n }, { timeMs: timeMs + 1n }]) {
+    for await (const page of client.feed(desk, { from, signal: t.signal })) assert.ok(page.reached > 0n);
+  }
+});

@@ -105,3 +105,18 @@ test("only a cancellation names a closing leg, by the flag that the specificatio
     assert.throws(() => validate({ ...decodeInstruction(bytes), terms: { ...cancel, kind: "HOLD" } }), /only a CANCEL/);
   }
 });
+
+test("terms are signed alike, whatever kind of objects hold them", async () => {
+  const withGetters = (plain: object) => Object.create(Object.create(null, Object.fromEntries(Object.entries(plain).map(([name, value]) => [name, { get: () => value }]))));
+  const disguises = [withGetters, Object.create, (plain: object) => new Proxy({}, { get: (_, name) => Reflect.get(plain, name), has: (_, name) => name in plain })];
+  const dated: Terms = { ...terms, stamp: 5n, schedule: { due: expiry, hold: true, wait: true } };
+  const half = await sign(chainId, { terms: dated, expiry }, signer(5n));
+  const whole = await sign(chainId, { ...half, terms: dated }, signer(2n));
+  for (const disguise of disguises) {
+    const deeply = (value: any): any => (Array.isArray(value) ? value.map(deeply)
+      : value.constructor === Object ? disguise(Object.fromEntries(Object.entries(value).map(([name, each]) => [name, deeply(each)]))) : value);
+    assert.deepEqual(await sign(chainId, { terms: { ...dated, schedule: deeply(dated.schedule) }, expiry }, signer(5n)), half);
+    assert.deepEqual(await sign(chainId, deeply({ ...half, terms: dated }), signer(2n)), whole);
+  }
+  assert.deepEqual(half.terms.schedule, dated.schedule);
+});

@@ -92,7 +92,7 @@ function nearMiss({ step, fields: ours }, all) {
 }
 
 /** when gives a business date for the start of one, and otherwise the time. */
-const when = (calendar, ms) => (calendar.start(calendar.dateAt(BigInt(ms))) === BigInt(ms) ? calendar.dateAt(BigInt(ms)) : utc(ms));
+const when = (calendar, ms) => (calendar.dateAt(BigInt(ms - 1)) !== calendar.dateAt(BigInt(ms)) ? calendar.dateAt(BigInt(ms)) : utc(ms));
 
 /** asItSettles gives the fields of a trade's present leg, with the amount that settles. */
 function asItSettles({ fields, closing, sellersAmount }) {
@@ -118,14 +118,24 @@ function tradeRow({ network, calendar }, trade, me, all) {
     lines(...figuresOf(network, leg),
       trade.settledQuantity > 0 && `${count(BigInt(trade.settledQuantity))} settled so far`),
     lines(rest.trade_date && `traded ${rest.trade_date}`, due && `due ${when(calendar, Date.parse(due))}`, rest.closing_due && `closes ${when(calendar, Date.parse(rest.closing_due))}`,
-      utc(trade.lapseMs).startsWith("9999") ? "never lapses" : `lapses ${utc(trade.lapseMs)}`),
+      trade.lapseMs >= Date.UTC(9999, 0) ? "never lapses" : `lapses ${utc(trade.lapseMs)}`),
     lines(whyOpen(trade, me), nearMiss(trade, all)),
   ];
 }
 
+/** rowOrExcuse keeps a trade that can't be shown from hiding the others, since any member can put one in the list. */
+function rowOrExcuse(view, trade, me, all) {
+  try {
+    return tradeRow(view, trade, me, all);
+  } catch (error) {
+    reportError(error);
+    return [trade.fields.ref, "", "", "", "This page can’t show it. Ask tidewater trades."];
+  }
+}
+
 function openTrades(view, me, trades) {
   const columns = ["Ref", "Accounts", "Terms", "Dates", "Why it is open"];
-  return listingCard("Open trades, in every account that your key reads", trades, columns, (trade) => tradeRow(view, trade, me, trades.rows.slice(0, maxRows)), "tidewater trades");
+  return listingCard("Open trades, in every account that your key reads", trades, columns, (trade) => rowOrExcuse(view, trade, me, trades.rows.slice(0, maxRows)), "tidewater trades");
 }
 
 function form(field, label, action) {
@@ -160,10 +170,11 @@ function signIn(problem) {
 
 const findRef = (value) => form({ id: "ref", placeholder: "One of your refs", value }, "Find", (ref) => ref && go(addressOfRef(ref)));
 
-function withoutReceipt({ stage, forgottenHeight }) {
+function withoutReceipt(ref, { stage, forgottenHeight }) {
+  if (ref.startsWith("~claim-")) return "This is a market claim’s ref. A node finds a claim only for its payer, and only while it is open, so it may be open or paid. Ask tidewater status, which reads your history.";
   if (stage === "STAGE_PENDING" || stage === "STAGE_ATTESTED") return "It is on its way, and has no outcome yet.";
   if (stage === "STAGE_FINAL" || stage === "STAGE_OPEN") return "The ref is used. Either your key may not read its instruction, or this node has pruned the receipt. Ask tidewater status.";
-  return forgottenHeight > 0 ? "This node has no receipt for it, but has forgotten some. Ask tidewater status, which reads your history." : "This node knows no instruction of yours with this ref.";
+  return forgottenHeight > 0 ? "This node has no receipt for it, but has forgotten some. Ask tidewater status, which reads your history." : "This node knows no instruction of yours with this ref. A trade that you have only cosigned has its sender’s ref, and is not looked for here.";
 }
 
 /** refPage shows the newest receipt of one of the member's refs, once that has been verified. */
@@ -173,7 +184,7 @@ export async function refPage(view, ref) {
   const { statuses: [status] = [], message } = await call("GetStatus", token, { refs: [ref] }).catch(ifRefusal);
   if (!status) return signIn(message);
   const proof = status.receipt || status.stepReceipt;
-  const found = proof ? await verdictOn(view, "this node’s answer", Uint8Array.from(atob(proof), (letter) => letter.charCodeAt(0))) : [html("p", {}, withoutReceipt(status))];
+  const found = proof ? await verdictOn(view, "this node’s answer", Uint8Array.from(atob(proof), (letter) => letter.charCodeAt(0))) : [html("p", {}, withoutReceipt(ref, status))];
   return [html("h2", {}, `Ref ${ref}`, html("nav", {}, findRef(ref))), card("Its newest receipt", ...found)];
 }
 

@@ -10,6 +10,9 @@ export const banner = (kind, title, detail) => html("p", { class: `banner ${kind
 /** What took effect and moved nothing has not "settled", in a desk's words. */
 const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", MODIFY: "changed", APPROVE: "approved" };
 
+/** mayHaveSwept is true of the endings that a standing sweep can have. They don't say what it has moved. */
+const mayHaveSwept = ({ kind, outcome }) => kind === "SWEEP" && ["cancelled", "lapsed", "not permitted"].includes(outcome);
+
 function headline({ outcome, step, progress, file }) {
   if (outcome === "settled" && !file.quantity && !file.amount) return banner("settled", `Verified: ${effects[file.kind] ?? "done"}`, "It took effect, and moved nothing itself.");
   if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
@@ -21,6 +24,7 @@ function headline({ outcome, step, progress, file }) {
   if (outcome === "expired" && (file.format.endsWith(" 1") || !file.block_hash)) {
     return banner("unsettled", "Verified: expired", "It came too late, and moved nothing. Under format 1, a copy with a later expiry could still settle.");
   }
+  if (mayHaveSwept(file)) return banner("unsettled", `Verified: ${outcome}`, "The sweep moves nothing from now on. It may have moved cash at earlier cut-offs: tidewater export lists that.");
   if (progress?.total.quantity) return banner("unsettled", `Verified: ${outcome}`, "A part settled, and the rest never will.");
   return banner("unsettled", `Verified: ${outcome}`, "It did not settle, and never will.");
 }
@@ -33,7 +37,7 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
   const both = (movement) => [bonds(movement.quantity), money(movement.amount)].filter(Boolean).join(" for ");
   if (terms.kind === "TOTAL") return [["Total", outcome === "settled" && amount(network, progress ? progress.total.quantity + progress.total.amount : 0, terms.asset)]];
   if (!securities && !cash) return [];
-  if (terms.kind === "SWEEP") return [["Moved", money(moved.amount) || "nothing"], ["Keeps", money(cash.amount) || "nothing"]];
+  if (terms.kind === "SWEEP") return [["Moved this time", money(moved.amount) || "nothing"], ["Keeps", money(cash.amount) || "nothing"]];
   if (terms.kind === "CLAIM") return [["Moved", money(moved.amount) || "nothing"], ["Claimed", `${money(cash.amount)}, the coupon on ${bonds(securities.quantity)}`]];
   if (terms.kind === "INTEREST") return [["Moved", money(moved.amount) || "nothing"], ["For holding", bonds(securities.quantity)]];
   if ("record" in terms) {
@@ -47,11 +51,13 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
     ["Moved", now || "nothing"], ["In all", inAll !== now && inAll], ["Instructed", instructed !== now && instructed]];
 }
 
+const ifRetired = ({ isByRetiredTable }, advice) =>
+  (isByRetiredTable ? html("p", { class: "problem" }, `The validators’ table that signed it has retired, so it is only as good as those old keys are secret. ${advice}`) : "");
+
 export function describeReceipt(network, receipt, signers = []) {
   const { file, block, progress } = receipt;
   const account = (member, number) => member && `${network.firm(member)}, account ${number}`;
-  const warning = "The validators’ table that signed it has retired, so it is only as good as those old keys are secret. A party to it can get a fresh proof with tidewater status.";
-  return [headline(receipt), receipt.isByRetiredTable ? html("p", { class: "problem" }, warning) : "", facts([
+  return [headline(receipt), ifRetired(receipt, "A party to it can get a fresh proof with tidewater status."), facts([
     ["Instruction", `${file.kind} “${file.ref}” by ${network.firm(file.sender)}`],
     ["From", account(file.from_member, file.from_account)],
     ["To", account(file.to_member, file.to_account)],
@@ -60,7 +66,7 @@ export function describeReceipt(network, receipt, signers = []) {
     ["Target", file.target], ["Subject", file.subject && network.firm(file.subject)], ["Name", file.name], ["Asset", file.asset],
     ["Terms", file.minimum && [`in ${file.currency}`, file.maturity && `maturing ${file.maturity}`, `at least ${count(BigInt(file.minimum))}`, `in multiples of ${count(BigInt(file.multiple))}`].filter(Boolean).join(", ")],
     ["Key", file.key],
-    ...signers.map(({ member, keyVersion }) => ["Signed by", `${network.firm(member)}, with version ${keyVersion} of its key`]),
+    ...signers.map(({ deed, member, keyVersion, name }) => [deed, `${network.firm(member)}, ${name ? `by its user “${name}”` : `with version ${keyVersion} of its key`}`]),
     ["Holiday", file.date], ["Business date", file.business_date],
     ["Block", `height ${count(block.height)}, ${file.iteration ? `iteration ${file.iteration}` : "as a later block proves"}`],
     ["Time", utc(block.timeMs)],
@@ -72,10 +78,12 @@ export function describeReceipt(network, receipt, signers = []) {
   ])];
 }
 
-export function describeStatement(network, { member, timeMs, positions }) {
+export function describeStatement(network, statement) {
+  const { member, timeMs, positions } = statement;
   const rows = positions.slice(0, maxPositions).map(({ account, asset, quantity }) => [account, asset, amount(network, quantity, asset)]);
   return [
     banner("settled", "Verified: a statement", `It has all that ${network.firm(member)} held at ${utc(timeMs)}.`),
+    ifRetired(statement, "Its member can have any past day proved afresh with tidewater statement."),
     table(["Account", "Asset", "#Quantity"], rows),
     positions.length > maxPositions ? note(`These are the first ${maxPositions} of ${count(positions.length)}.`) : "",
   ];

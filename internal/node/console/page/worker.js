@@ -22,7 +22,14 @@ async function fetchHandovers() {
   await verifier.history.fetch("this node", list, signal).catch(() => {}); // Then a proof that needs one says so.
 }
 
-const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), isByRetiredTable: epochOf(receipt.block.electorate) < verifier.history.latest.epoch });
+const isByRetiredTable = ({ electorate }) => epochOf(electorate) < verifier.history.latest.epoch;
+const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), isByRetiredTable: isByRetiredTable(receipt.block) });
+
+/** signersOf lists who signed an authorisation, and then who approved it. Only a user has a name. */
+const signersOf = ({ signed, file, approvals }, deed = "Signed by") => [
+  ...signed.signatures.map(({ member, keyVersion }, i) => ({ deed, member, keyVersion, name: file[`signer_${i + 1}_name`] })),
+  ...approvals.flatMap((approval) => signersOf(approval, "Approved by")),
+];
 
 async function examine(bytes) {
   const label = labelOf(bytes);
@@ -39,12 +46,12 @@ async function examine(bytes) {
   if (format === "1" && verifier.genesis.format !== 1) return { unchecked: "It is of format 1. First drop the genesis file that the network had before its migration." };
   await fetchHandovers();
   if (kind === "statement") {
-    const { member, height, timeMs, positions } = verifyStatement(verifier, textOf(bytes, "the statement"));
-    return { statement: { member, height, timeMs, positions } };
+    const { member, height, timeMs, positions, electorate } = verifyStatement(verifier, textOf(bytes, "the statement"));
+    return { statement: { member, height, timeMs, positions, isByRetiredTable: isByRetiredTable({ electorate }) } };
   }
   if (kind !== "authorisation") return { receipt: withMoved(verifier.verify(bytes)) };
-  const { receipt, signed } = verifyAuthorisation(verifier, bytes);
-  return { receipt: withMoved(receipt), signers: signed.signatures };
+  const authorisation = verifyAuthorisation(verifier, bytes);
+  return { receipt: withMoved(authorisation.receipt), signers: signersOf(authorisation) };
 }
 
 async function answer({ name, bytes }) {
