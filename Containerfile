@@ -10,6 +10,8 @@ RUN CGO_CFLAGS='-O2 -D__BLST_PORTABLE__' go build -trimpath -o /tidewater ./cmd/
 
 FROM docker.io/library/debian:bookworm-slim
 RUN useradd --system tidewater && install -d -o tidewater -m 700 /var/lib/tidewater
+# A bucket's endpoint is checked against these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /tidewater /usr/local/bin/
 USER tidewater
 WORKDIR /var/lib/tidewater

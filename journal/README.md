@@ -476,6 +476,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [591](bugs/bug-591-health-ignored-histories.md) | an archive with holes in its members' histories was `healthy` | mended |
 | [597](bugs/bug-597-lost-repaired-blocks-went-unnoticed.md) | an archive that had lost `repaired/` was `healthy` | mended |
 | [611](bugs/bug-611-test-took-another-child.md) | a test took a short-lived child for the ledger node | mended |
+| [622](bugs/bug-622-retired-remote-archive.md) | a retired archive on another machine handed on nothing | mended |
+| [623](bugs/bug-623-damaged-opening-not-named.md) | a damaged `opening.state` was not named | mended |
+| [624](bugs/bug-624-buckets-out-of-reach.md) | a locked bucket, or any over HTTPS from the container, could not be used | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
 | [448](bugs/bug-448-a-release-overtakes-a-link.md) | a release overtakes a link | mended |
 | [449](bugs/bug-449-requests-about-linked-trades-are-overtaken.md) | requests about linked trades are overtaken | mended |

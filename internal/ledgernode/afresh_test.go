@@ -1,11 +1,13 @@
 package ledgernode
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -26,5 +28,14 @@ func TestALedgerThatIsStartedAfreshWaitsForACheckpointIfItCannotReplay(t *testin
 	afresh, err := Open(n.config, func() time.Time { return n.now })
 	if must.Succeed(t, err); !afresh.replica.IsBlank() || afresh.store.Height() != n.store.Height() {
 		t.Error("it has a ledger, or has lost blocks")
+	}
+}
+
+func TestALedgerNodeNamesItsDamagedOpeningPositions(t *testing.T) {
+	n := newTestNode(t)
+	must.Succeed(t, n.Close())
+	n.config.Files.(*disk.Memory).Damage(n.config.Opening, 0)
+	if _, err := Open(n.config, func() time.Time { return n.now }); err == nil || !strings.Contains(err.Error(), n.config.Opening) {
+		t.Errorf("it starts with %v", err)
 	}
 }

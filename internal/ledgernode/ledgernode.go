@@ -215,7 +215,9 @@ func (n *Node) openLedger() (err error) {
 	case !errors.Is(err, fs.ErrNotExist) || c.Observer:
 		return err
 	}
-	n.replica, err = replica.Open(settings)
+	if n.replica, err = replica.Open(settings); errors.Is(err, replica.ErrOpening) {
+		return fmt.Errorf("%w; copy %s again, or on a relay move it aside to start from a peer's checkpoint", err, c.Opening)
+	}
 	// A ledger that is started afresh needn't replay old blocks, and can't if the network has since left a faulty build behind.
 	isAfresh := len(n.store.Checkpoints()) == 0 && n.store.Height() > n.network.Origin.Height+2*uint64(n.network.Parameters.CheckpointInterval)
 	if errors.Is(err, replica.ErrDiverged) && isAfresh && !c.Observer {

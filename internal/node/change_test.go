@@ -211,6 +211,19 @@ func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
 
 // The newcomer has no opening positions, so it starts from a checkpoint and lacks the first blocks.
 func TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired(t *testing.T) {
+	expectOldReceiptAfterRetiring(t, func(*validator) {})
+}
+
+// Only that machine's disk says that it has been an archive.
+func TestARetiredArchiveOnAnotherMachineHandsOnItsHistory(t *testing.T) {
+	expectOldReceiptAfterRetiring(t, func(founder *validator) {
+		founder.home.History.Archive, founder.home.History.KeepBlocks = false, config.MinKeepBlocks
+		founder.moveLedgerNode()
+		founder.home.Ledger.Data = t.TempDir()
+	})
+}
+
+func expectOldReceiptAfterRetiring(t *testing.T, whileStopped func(founder *validator)) {
 	n := startNetwork(t, 1)
 	early := n.transfer("early")
 	founder := n.validators[0]
@@ -225,6 +238,7 @@ func TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired(t *testing.T) {
 	}
 	founder.await("retired", is(v1.Condition_CONDITION_RETIRED))
 	founder.stop()
+	whileStopped(founder)
 	newcomer.stop()
 	newcomer.home.History.Archive = true
 	newcomer.start()

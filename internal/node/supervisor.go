@@ -84,10 +84,15 @@ func (s *supervisor) run(ctx context.Context) error {
 }
 
 // keepsHistory reports whether a validator that is no relay has an archive from when it was one. That archive may have
-// blocks that nobody else has.
+// blocks that nobody else has. If the ledger node is on another machine, only that knows whether it is one.
 func (s *supervisor) keepsHistory() bool {
-	home := &s.Home
-	return s.archive.Load() && s.engine.Status().Stopped == nil && (home.Ledger.IsRemote() || store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data))
+	home, status := &s.Home, s.engine.Status()
+	if status.Stopped != nil {
+		return false
+	} else if home.Ledger.IsRemote() {
+		return s.archive.Load() || s.hasBeenRelay(status.Self)
+	}
+	return s.archive.Load() && store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data)
 }
 
 func (s *supervisor) awaitChange(ctx context.Context, relay bool) error {

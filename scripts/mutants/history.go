@@ -18,6 +18,8 @@ var historyMutants = []mutant{
 		`return len(l.holes) > 0`, `return false`, []string{"internal/ledgernode/catchup"}},
 	{"history: an archive waits for the scrub to find a lost bundle", "internal/ledgernode/store/bundle_list.go",
 		`; !found {`, `; !found && false {`, []string{"internal/ledgernode/catchup"}},
+	{"history: a retired archive on another machine is not started", "internal/node/supervisor.go",
+		` || s.hasBeenRelay(status.Self)`, ``, []string{"internal/node"}},
 	{"history: a new archive takes the bucket's word", "internal/ledgernode/bucket/advance.go",
 		`k.notes.Unread = count`, ``, []string{"internal/ledgernode/bucket"}},
 	{"history: a waiting upgrade stays in version 2", "internal/format1/amendment.go",

@@ -172,8 +172,15 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 	if start, err := r.newestThat(r.loadWhole); start != nil || err != nil {
 		return start, err
 	}
-	return r.loadOpening(opening)
+	start, err := r.loadOpening(opening)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrOpening, err)
+	}
+	return start, nil
 }
+
+// ErrOpening means that there is no checkpoint, and the opening positions are damaged or another chain's.
+var ErrOpening = errors.New("it has no state to start from")
 
 // newestThat returns the newest stored checkpoint that can be loaded in some way, or nil.
 func (r *Replica) newestThat(load func(checkpointFile) (*base, error)) (*base, error) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -79,7 +81,8 @@ func NewS3(settings Settings) (*S3, error) {
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, name string, data []byte) error {
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: s.bucket, Key: &name, Body: bytes.NewReader(data)})
+	sum := md5.Sum(data) // Every store knows this checksum, and a bucket with Object Lock demands one.
+	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: s.bucket, Key: &name, Body: bytes.NewReader(data), ContentMD5: new(base64.StdEncoding.EncodeToString(sum[:]))})
 	return s.explain(err)
 }
 

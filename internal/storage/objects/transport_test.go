@@ -29,3 +29,16 @@ func TestARangeIsRightFromAnyStoreAndSharesNoConnection(t *testing.T) {
 		}
 	}
 }
+
+// A bucket with Object Lock takes no object without it.
+func TestAnObjectIsPutWithItsChecksum(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Content-MD5") != "kAFQmDzST7DWlj99KOF/cg==" {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "a")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "b")
+	must.Succeed(t, must.Get(NewS3(Settings{Endpoint: server.URL, Name: "history"})).Put(t.Context(), "a", []byte("abc")))
+}
