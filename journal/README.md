@@ -461,7 +461,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
 | [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
 | [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed, and the shorter chain still cannot be kept | **open** |
-| [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omits settlements | **open** |
+| [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omitted settlements | mended |
 | [443](bugs/bug-443-afresh-after-a-bad-upgrade.md) | after the second way back from a bad upgrade, a fresh ledger never started | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
 | [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
