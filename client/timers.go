@@ -103,6 +103,8 @@ const (
 	searchDelay = 2 * time.Second
 	// droughtTime is how long blocks may bring no receipt at all before the desk is warned.
 	droughtTime = 15 * time.Second
+	// afreshTime is how long they may do so before the client starts afresh. It doubles twice if that doesn't help.
+	afreshTime = 2 * droughtTime
 	// banTime keeps a node away that sent something provably false, or is no relay.
 	banTime = 10 * time.Minute
 

@@ -6,6 +6,7 @@ import { encodeInstruction } from "./instruction.js";
 import { type Nodes, answered, graceMs, restMs } from "./nodes.js";
 import type { Order } from "./order.js";
 import type { Receipt } from "./receipt.js";
+import { unlessAborted } from "./transport.js";
 import type { Speaker } from "./trust.js";
 import { check, fromBase64, toBase64 } from "./wire.js";
 
@@ -86,7 +87,7 @@ export class Calls<Sent extends Copy> {
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
     try {
       const sendings = firsts.map((copy) => (copy.order.step || !copy.order.dispatcher ? copy.envelope.encoded : dispatch(this.nodes, speaker.node, copy, call.signal)));
-      const instructions = sendings.every((each) => typeof each === "string") ? sendings : await Promise.all(sendings);
+      const instructions = sendings.every((each) => typeof each === "string") ? sendings : await unlessAborted(Promise.all(sendings), call.signal);
       const request = { instructions, waitMs, stepsAfterHeight: String(afterHeight), sharedProofs: count > 1 };
       const { statuses, finals = [], finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key));
       const shared = this.sharedReceipts(finals);

@@ -5,6 +5,7 @@ import type { Genesis } from "./genesis.js";
 import { parseObject } from "./json.js";
 import { listOf, objectOf, text } from "./shape.js";
 import { type Table, applyChange, readChange } from "./table.js";
+import { unlessAborted } from "./transport.js";
 import { Invalid, Reader, check, equal, fromBase64, fromHex, toHex } from "./wire.js";
 
 /** MissingHandover means that a proof names a later table than is known. It may be genuine or forged: extend the history, and try again. */
@@ -21,16 +22,6 @@ interface Entry { table: Table; height: bigint; timeMs: bigint; handover?: Uint8
 
 /** A Source is the line of fetches from one node. Of those that were wanted, so many are covered by one that began later and succeeded. */
 interface Source { last: Promise<void>; wanted: number; covered: number }
-
-/** unlessAborted waits for some work, but no longer than a signal allows. */
-function unlessAborted(work: Promise<void>, signal: AbortSignal): Promise<void> {
-  return new Promise((resolve, reject) => {
-    const abort = () => reject(signal.reason);
-    if (signal.aborted) abort();
-    signal.addEventListener("abort", abort);
-    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
-  });
-}
 
 const format = "tidewater handovers 1";
 const fileShape = objectOf({ format: text, chain_id: text, handovers: listOf(text) });

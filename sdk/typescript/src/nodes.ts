@@ -6,7 +6,7 @@ import { MissingHandover, epochOf } from "./history.js";
 import type { Signer } from "./instruction.js";
 import type { Verifier } from "./receipt.js";
 import { observerNumber, validatorsByKey } from "./table.js";
-import { type Post, StreamEnded, fetchStream, messagesOf, postBy } from "./transport.js";
+import { type Post, StreamEnded, boundedStream, fetchStream, messagesOf, postBy, unlessAborted } from "./transport.js";
 import { Trust } from "./trust.js";
 import { check, fromBase64, join, toBase64URL, u32, u64 } from "./wire.js";
 
@@ -98,7 +98,9 @@ export class Nodes {
     this.followTable();
     check(this.line.length > 0, "a client needs at least one node");
     for (const node of this.line) check(URL.canParse(node), `${node} is not a URL`);
-    this.post = post;
+    // Every call has a deadline, and is then made anew. So none may outlast its signal, even if the transport ignores that.
+    const bounded: Post = (url, body, signal, ...rest) => unlessAborted(post(url, body, signal, ...rest), signal);
+    this.post = Object.assign(bounded, { stream: boundedStream(post.stream ?? fetchStream) });
     const named = new Map(Array.isArray(nodes) ? Array.from(this.numbers, ([node, number]) => [number, node]) : []);
     this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => named.get(validator) ?? nodeOf(table, this.listed, validator));
     this.patienceMs = patienceMs ?? verifier.history.latest.parameters.block_interval_ms + decisionMs;
@@ -128,7 +130,7 @@ export class Nodes {
   }
 
   stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {
-    return messagesOf(this.post.stream ?? fetchStream, urlOf(node, method), request, signal, headersWith(token), identified);
+    return messagesOf(this.post.stream!, urlOf(node, method), request, signal, headersWith(token), identified);
   }
 
   async token(signer: Signer, validator: number): Promise<string> {

@@ -30,6 +30,28 @@ export function postBy(stream: Stream): Post {
   return Object.assign(post, { stream });
 }
 
+/** unlessAborted waits for some work, but no longer than a signal allows. */
+export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    signal.addEventListener("abort", abort);
+    Promise.resolve(work).then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+    if (signal.aborted) queueMicrotask(abort); // Work that is done already still counts.
+  });
+}
+
+/** boundedStream ends with its signal, even if the stream that it reads does not. */
+export function boundedStream(stream: Stream): Stream {
+  return async function* (url, body, signal, ...rest) {
+    const chunks = stream(url, body, signal, ...rest)[Symbol.asyncIterator]();
+    try {
+      for (let chunk; !(chunk = await unlessAborted(chunks.next(), signal)).done;) yield chunk.value;
+    } finally {
+      chunks.return?.().catch(() => {}); // It has been given up.
+    }
+  };
+}
+
 async function* chunksOf({ body }: Response): AsyncGenerator<Uint8Array> {
   const reader = body!.getReader();
   try {

@@ -348,3 +348,14 @@ test("gets a burst's receipts though their proofs are so long that few fit in on
   for (const ending of await Promise.all(burst)) assert.deepEqual(ending.file, ours.file);
   assert.ok(sizes.filter((size) => size > 16).length <= 2, `it sent ${sizes}`);
 });
+
+test("calls anew, though every earlier call hangs for ever and ignores its signal", async () => {
+  const called = new Set<string>();
+  const post = (url: string, _body: string, signal: AbortSignal): Promise<string> => {
+    if (called.has(url)) return behaviours.honest(signal);
+    called.add(url);
+    return new Promise(() => {});
+  };
+  const client = new Client({ genesis, nodes: ["https://a", "https://b"], post });
+  assert.deepEqual((await client.submit({ ...ours.instruction, signatures }, AbortSignal.timeout(120_000))).file, ours.file);
+});
