@@ -45,7 +45,7 @@ func (s *submission) addFlags(command *cobra.Command) {
 	flags.StringVar(&s.ref, "ref", "", "your own name for the instruction, of up to 35 characters; each is used only once")
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "if it reaches no block by then it is expired, and without dates or waiting it lapses then")
 	flags.StringVar(&s.draft, "draft", "", "only reserve the ref, and write this `FILE` for the others to cosign")
-	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
+	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl; if you keep it, send it with the header Tidewater-Sent-At")
 	s.addNoWait(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key")
@@ -117,6 +117,9 @@ func (s *submission) signedSince() int64 {
 	return 0
 }
 
+// freshRequest is for how long what --sign-only prints may be sent without saying when. That allows for a pipe to curl.
+const freshRequest = 10 * time.Second
+
 // write saves the instruction as a draft, or with --sign-only prints it, and doesn't send it.
 func (s *submission) write(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) error {
 	if s.draft != "" {
@@ -127,7 +130,8 @@ func (s *submission) write(command *cobra.Command, in instruction.Instruction, s
 		return err
 	}
 	if s.signOnly {
-		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
+		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds(),
+			"freshUntilMs": time.Now().Add(freshRequest).UnixMilli()})
 	}
 	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
 }

@@ -2,6 +2,10 @@
 
 **Open** for a program that calls the API itself, with an old signature and no dispatch. Its bytes are those of an instruction that was sent in time, so only the clock of the relay that takes them can tell. To demand a dispatch would end plain calls, and drafts that are submitted with no key. `TestAnOldSignatureWithNoDispatchDoesNotSettleAfterItsExpiryAtARelayWithASlowClock` and `TestNothingIsBackdatedThoughARightClockIsCutOff` are expected to fail.
 
+**Why those two must fail.** Take two runs. In the first, all clocks are right, and a desk sends at time T what expires at T + 10 s. In the second, everything happens a minute later, every clock that the deciding validators hear is a minute slow, and the desk sends the same bytes. Each of those nodes gets the same messages at the same readings of its clock, so it acts alike in both. The first run must settle, and so the second does, 50 s after the expiry. Only something that the desk adds as it sends can tell them apart. Neither test's desk adds anything, and in the second the right clock that would make a third of stake is cut off.
+
+**With `--sign-only` and curl,** that something is the header `Tidewater-Sent-At`. The node takes nothing until a final block is later than it, and reads no clock of its own for that. The manual's command has it, and what `--sign-only` prints is refused without it after 10 s. That refusal goes by the node's clock, so it can't stop the case above, but it stops a script that keeps requests on its first ordinary day. To sign with `--send-later` by default would have left curl unable to send at all, and to demand the header always would have broken the safe scripts, which pipe. The header costs up to a second and a block, and a faulty relay can ignore it. `TestAKeptRequestDoesNotSettleAfterItsExpiryThoughAllOtherClocksAreSlow`.
+
 **Otherwise mended** by [the signing time, the dispatch and the client's withholding](../signing-time.md). What follows still holds of blocks' dates, but no longer of what a client sends.
 
 **Known issue.** If over two-thirds of stake has equally wrong clocks, as when all machines were paused together, the first clocks that are put right are outvoted by a poll. What is sent can then count as before a day's end that has passed, and such a relay doesn't hold back what has expired (the clients still do). If the wrong clocks are fast, blocks can be dated further ahead. That lasts until those validators hear that over a third of stake is right: usually a block or two, some minutes for a leaf that fast clocks outvoted, and for as long as the rest of that third is cut off. So after such a pause, set all clocks right before desks send again. Restart a validator that says that it goes by a poll though its clock is right.

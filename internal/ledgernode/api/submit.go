@@ -22,6 +22,9 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 	if refusal := s.checkServing(); refusal != nil {
 		return s.answerEnded(ctx, sent, request, refusal)
 	}
+	if refusal := s.awaitSendingTime(ctx, request); refusal != nil {
+		return s.answerEnded(ctx, sent, request, refusal)
+	}
 	height, err := s.admitWhenCurrent(ctx, sent)
 	if err != nil {
 		return nil, err

@@ -82,3 +82,7 @@ func (t Token) appendClaims(out []byte) []byte {
 // BytesOnlyHeader is an HTTP header. With any value, it asks a node to send only the canonical bytes of things such as
 // receipts, and to leave out the decoded fields that it normally adds.
 const BytesOnlyHeader = "Tidewater-Bytes-Only"
+
+// SentAtHeader is an HTTP header with the time of a Submit call by its caller's clock, in Unix seconds. The node takes the
+// instructions only once a final block is dated after that second.
+const SentAtHeader = "Tidewater-Sent-At"

@@ -665,7 +665,10 @@ type SubmitRequest struct {
 	// If set, a step above this height ends the wait for an instruction, as its ending does.
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
 	// Leaves the receipts and fields out of the statuses, and gives `finals`, in about a tenth of the bytes.
-	SharedProofs  bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
+	SharedProofs bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
+	// If set, then after this time, in Unix milliseconds, the node takes the instructions only with the HTTP header
+	// Tidewater-Sent-At: the caller's time in Unix seconds. With that header it first waits, for up to wait_ms, for a later final block.
+	FreshUntilMs  uint64 `protobuf:"varint,5,opt,name=fresh_until_ms,json=freshUntilMs,proto3" json:"fresh_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +729,13 @@ func (x *SubmitRequest) GetSharedProofs() bool {
 		return x.SharedProofs
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetFreshUntilMs() uint64 {
+	if x != nil {
+		return x.FreshUntilMs
+	}
+	return 0
 }
 
 type SubmitResponse struct {
@@ -4120,12 +4130,13 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"RetryLater\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x19\n" +
-	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"\xbb\x01\n" +
+	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"\xe1\x01\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\finstructions\x18\x01 \x03(\fR\finstructions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
 	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01\x12#\n" +
-	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofsB\x15\n" +
+	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\x12$\n" +
+	"\x0efresh_until_ms\x18\x05 \x01(\x04R\ffreshUntilMsB\x15\n" +
 	"\x13_steps_after_height\"\xa5\x01\n" +
 	"\x0eSubmitResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
