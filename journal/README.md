@@ -627,12 +627,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [601](bugs/bug-601-typescript-drops-a-schedule.md) | TypeScript drops a date or a hold | mended |
 | [602](bugs/bug-602-one-relay-hides-outcomes.md) | one relay hides outcomes from a user's key in TypeScript | mended |
 | [603](bugs/bug-603-feed-after-refs-since.md) | TypeScript's feed omits settlements after `--refs-since` | mended |
+| [604](bugs/bug-604-swept-sweep-did-not-settle.md) | a sweep that moved cash and was cancelled "did not settle" | mended |
 | [605](bugs/bug-605-reader-never-learns-ref-used.md) | TypeScript with `readers` never reports a used ref | mended |
 | [606](bugs/bug-606-feed-ends-early.md) | TypeScript's feed ends early on one relay's word | mended |
 | [607](bugs/bug-607-old-key-gets-no-receipt.md) | after a change of the table, an old key's repeat stays undecided | mended |
 | [608](bugs/bug-608-console-denies-a-claim.md) | the console denies a claim that the member has paid | mended |
 | [609](bugs/bug-609-stranger-shuts-the-desk-page.md) | any member can shut another's Desk page | mended |
 | [610](bugs/bug-610-console-statement-has-no-warning.md) | the console gives no warning for a retired table's statement | mended |
+| [625](bugs/bug-625-each-key-tries-a-wrong-pin.md) | each key of one HSM token tries a wrong PIN again | mended |
 
 | What no design can mend | |
 |---|---|

@@ -101,3 +101,17 @@ R-3;DELIVER;0;0;3;1;%[1]s;100;EUR;2,50;;;FALSE
 		}
 	}
 }
+
+func TestACancelledSweepIsNotSaidToHaveMovedNothing(t *testing.T) {
+	_, expect := openDesk(t, func(file *genesis.File) { file.Settlement.DvPCutOff = 12 * 60 })
+	expect("fund --key 2.key --ref F-1 --to 3/0 --currency EUR --amount 1000", "", "")
+	must.Do(os.WriteFile("sweep.csv", []byte("ref,kind,from_member,from_account,to_member,to_account,currency,amount\nW-1,SWEEP,3,0,2,WITHDRAWALS,EUR,100\n"), 0o600))
+	expect("submit sweep.csv --key 3.key", "1 open", "")
+	for range 2 {
+		expect("cancel --key 3.key --target W-1", "", "")
+	}
+	const warning = "may have moved cash at earlier cut-offs"
+	expect("void --key 3.key --ref W-1", "outcome cancelled", warning)
+	expect("status --key 3.key --wait W-1", "outcome cancelled", warning)
+	expect("submit sweep.csv --key 3.key", "0 refused", warning)
+}

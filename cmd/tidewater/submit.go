@@ -82,11 +82,13 @@ type tally struct {
 	Refused  int `json:"refused"`
 	Rejected int `json:"rejected"`
 	Unknown  int `json:"unknown"`
-	// Partly counts the lines that have ended after a part, or a repo's opening leg, had settled.
+	// Partly counts the lines that have ended after a part, or a repo's opening leg, had settled, and the sweeps that have ended.
 	Partly int           `json:"partly_settled"`
 	Lines  []lineOutcome `json:"lines"`
 	// reused counts those of the refused whose ref other terms have used, and unvoided the VOID lines among the refused.
 	reused, unvoided int
+	// sweeps counts those among Partly.
+	sweeps int
 }
 
 type lineOutcome struct {
@@ -169,7 +171,8 @@ func (t *tally) shortfall() error {
 	}{
 		{t.Refused - t.reused - t.unvoided, "did not settle"},
 		{t.unvoided, "may have stopped nothing: see what became of their refs before you instruct anew"},
-		{t.Partly, "settled only in part: instruct only the rest anew"},
+		{t.Partly - t.sweeps, "settled only in part: instruct only the rest anew"},
+		{t.sweeps, "are sweeps that have ended, and " + sweptBefore},
 		{t.reused, "have a ref that other terms have used: see what became of those before you instruct anew"},
 		{t.Rejected, "were rejected"},
 		{t.Unknown, "are undecided, and may have settled: run the same command again to finish"},
@@ -267,6 +270,8 @@ func (t *tally) noteReceipt(line *lineOutcome, r *receipt.Receipt) {
 	case !r.Outcome.Ended():
 		line.Outcome, line.Step = "open", line.Outcome
 		t.Open++
+	case mayHaveSwept(r):
+		t.Partly, t.sweeps = t.Partly+1, t.sweeps+1
 	case line.part != "":
 		t.Partly++
 	default:

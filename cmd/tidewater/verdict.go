@@ -42,7 +42,7 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 		return j.withdrawal(ctx, serial, r)
 	case r.Progress.Closing:
 		return fmt.Errorf("%w: a repo has opened under the ref, and its closing leg is %q", errNotVoided, r.Outcome.String())
-	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || hasMoved(r)):
+	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || mayHaveMoved(r)):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
 	}
 	if err := j.checkNoNamesake(ctx, in.Ref, instruction.Cancel); err != nil {
@@ -51,8 +51,8 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 	return nil
 }
 
-func hasMoved(r *receipt.Receipt) bool {
-	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{})
+func mayHaveMoved(r *receipt.Receipt) bool {
+	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{}) || mayHaveSwept(r)
 }
 
 // checkNoNamesake fails unless each namesake of a ref is proven to have ended as a Cancel or a Release wants it to.
@@ -69,7 +69,7 @@ func (j judge) checkNoNamesake(ctx context.Context, ref string, request instruct
 		switch r, err := newestReceipt(ctx, j.client, j.signer, other.sender, ref); {
 		case err != nil:
 			return fmt.Errorf("you have cosigned member %d's draft of that ref, which only that member can void, and no ending of it was found (%s)", other.sender, printable(err.Error()))
-		case !r.Outcome.Ended(), request == instruction.Cancel && hasMoved(r), request == instruction.Release && r.Outcome != instruction.Settled:
+		case !r.Outcome.Ended(), request == instruction.Cancel && mayHaveMoved(r), request == instruction.Release && r.Outcome != instruction.Settled:
 			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is %q%s", other.sender, r.Instruction.Kind, r.Outcome.String(), settledPart(r))
 		}
 	}

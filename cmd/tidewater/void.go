@@ -25,7 +25,8 @@ func newVoidCommand() *cobra.Command {
 and no draft that is on its way round. After that it is safe to instruct anew under another ref.
 
 If an instruction has used the ref first, this changes nothing, and prints that instruction's receipt.
-The exit status is 0 only if the ref is void or cancelled. It also ends an instruction that awaits approval.
+The exit status is 0 only if the ref is void, or was cancelled with nothing moved, which a sweep's
+receipt can't show. It also ends an instruction that awaits approval.
 To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
 of that draft, and of any earlier one.
 

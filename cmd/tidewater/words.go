@@ -46,9 +46,19 @@ func nameCounterparties(output io.Writer, file *genesis.File, member uint64, ope
 	}
 }
 
+// mayHaveSwept is true of the endings that a standing sweep can have. They don't say what it has moved.
+func mayHaveSwept(r *receipt.Receipt) bool {
+	return r.Instruction.Kind == instruction.Sweep && (r.Outcome == instruction.Cancelled || r.Outcome == instruction.Lapsed || r.Outcome == instruction.NotPermitted)
+}
+
+const sweptBefore = "may have moved cash at earlier cut-offs: export lists that"
+
 // settledPart is what to add to an outcome's name if the trade has not settled, but assets have moved under it.
 func settledPart(r *receipt.Receipt) (text string) {
 	in, total := &r.Instruction, r.Progress.Total
+	if mayHaveSwept(r) {
+		return "; the sweep " + sweptBefore
+	}
 	if !in.Kind.IsTrade() || r.Outcome == instruction.Settled || r.Outcome == instruction.RepoOpened {
 		return ""
 	}

@@ -62,6 +62,8 @@ var deskMutants = []mutant{
 		`(it.steppedAt > 0 || `, `(`, []string{client}},
 	{"desk: a decimal comma after spaces counts as thousands", "internal/csvfile/number.go",
 		`(?:,\d{3})+`, `(?:[,\p{Zs}]\d{3})+`, []string{"internal/csvfile"}},
+	{"desk: void takes a cancelled sweep to have moved nothing", "cmd/tidewater/verdict.go",
+		` || mayHaveSwept(r)`, ``, []string{"cmd/tidewater"}},
 	{"desk: a trade may enter after its give-up time", "client/order.go",
 		`= in.Deadline(), nil`, `= in.Expiry, nil`, []string{client}},
 	{"desk: cosign signs another's false Checked", "cmd/tidewater/cosign.go",

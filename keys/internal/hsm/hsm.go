@@ -44,6 +44,11 @@ type key struct {
 // opened has every key by its URI, so that none takes a second session.
 var opened = map[string]instruction.Signer{}
 
+// refusedPINs has the PIN that each token has refused since its last login, so that its other keys don't try that too.
+var refusedPINs = map[tokenName]string{}
+
+type tokenName struct{ label, serial string }
+
 // Open finds the key that a URI names.
 func Open(text string) (instruction.Signer, error) { return open(text, false) }
 
@@ -132,6 +137,11 @@ func (k *key) logIn() error {
 		}
 		startClock()
 	}
+	name, wrongPIN := tokenName{token.Label, token.SerialNumber}, fmt.Errorf("wrong PIN for the token %q", token.Label)
+	if k.pin != "" && k.pin == refusedPINs[name] {
+		k.wrongPIN = wrongPIN
+		return wrongPIN
+	}
 	flags := uint(pkcs11.CKF_SERIAL_SESSION)
 	if token.Flags&pkcs11.CKF_WRITE_PROTECTED == 0 {
 		flags |= pkcs11.CKF_RW_SESSION
@@ -143,8 +153,10 @@ func (k *key) logIn() error {
 	case pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN):
 		return nil
 	case pkcs11.Error(pkcs11.CKR_PIN_INCORRECT):
-		k.wrongPIN = fmt.Errorf("wrong PIN for the token %q", token.Label)
-		return k.wrongPIN
+		k.wrongPIN, refusedPINs[name] = wrongPIN, k.pin
+		return wrongPIN
+	case nil:
+		delete(refusedPINs, name)
 	}
 	return err
 }

@@ -87,6 +87,31 @@ func TestAChangedPINIsReadFromItsFile(t *testing.T) {
 	must.Succeed(t, k.try())
 }
 
+func TestTheKeysOfOneTokenTryAWrongPINOnlyOnce(t *testing.T) {
+	token := softhsm.New(t)
+	t.Setenv("SOFTHSM2_CONF", token.Config)
+	generate := func(name string) *key {
+		return must.Get(Generate(token.URI(name, "x-member=7&x-version=2"))).Secret.(*key)
+	}
+	first, second := generate("first"), generate("second")
+	t.Cleanup(func() { first.module.Finalize() })
+	must.Succeed(t, first.module.SetPIN(first.session, first.pin, "another"))
+	first.endSession()
+	second.endSession()
+	slot, _, _ := first.uri.findToken(first.module)
+	for _, k := range []*key{first, second} {
+		err := k.try()
+		if hasTried := must.Get(k.module.GetTokenInfo(slot)).Flags&pkcs11.CKF_USER_PIN_COUNT_LOW != 0; err == nil || hasTried != (k == first) {
+			t.Errorf("it has tried the old PIN: %t, and says %v", hasTried, err)
+		}
+		session := must.Get(k.module.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION))
+		must.Succeed(t, errors.Join(k.module.Login(session, pkcs11.CKU_USER, "another"), k.module.Logout(session))) // This clears the flag.
+	}
+	source, _ := first.uri.GetQueryAttribute("pin-source", false)
+	must.Succeed(t, os.WriteFile(strings.TrimPrefix(source, "file:"), []byte("another"), 0o600))
+	must.Succeed(t, errors.Join(second.try(), first.try()))
+}
+
 func TestNobodyWaitsForATokenThatIsSilent(t *testing.T) {
 	k, _ := newKey(t)
 	answer := make(chan error)
