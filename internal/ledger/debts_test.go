@@ -19,14 +19,14 @@ func TestAPositionThatOwesMoreThanAWordFundsNothing(t *testing.T) {
 	}
 }
 
-func TestARedemptionInABacklogLeavesADueTradeItsBonds(t *testing.T) {
-	if openbug.Fails(t, 415, "short of securities") {
+func TestARevocationInABacklogSparesATradeThatWasDue(t *testing.T) {
+	if openbug.Fails(t, 415, "cancelled") {
 		return
 	}
 	s := newScript(t, 1)
-	s.block("1s", "dated FOP 1>0 bond=100 due=2s\nlater FOP 1>0 bond=1 due=10s")
+	s.block("1s", "anna ADD_USER by=1 user=anna role=instruct unlimited\ndated FOP 1>0 bond=100 due=2s as=anna\nlater FOP 1>0 bond=1 due=10s")
 	s.block("2s", "")
-	s.block("3s", "back REDEEM 1> by=1 bond=1")
+	s.block("3s", "stop REVOKE_USER by=1 user=anna")
 	if s.play.catchUp(); !strings.HasPrefix(s.play.fates["dated"], "settled") {
 		t.Fatalf("a trade that was covered in time has had %q", s.play.fates["dated"])
 	}

@@ -83,7 +83,7 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 	case instruction.Open:
 		return x.Open(p)
 	case instruction.Cancel:
-		if !p.ClosingLeg && (x.vetting.Cancel(p) || p.TargetSender == nil && x.paying.Cancel(instruction.KeyOfRef(p.By, p.Target))) {
+		if !p.ClosingLeg && x.vetting.Cancel(p) {
 			return instruction.Settled
 		}
 		return x.trading.Request(p, body)
@@ -101,10 +101,8 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 		return x.trading.EnterSweep(p, body)
 	case instruction.Total:
 		return x.Total(p, body)
-	case instruction.Issue, instruction.Fund:
-		return x.Create(p)
-	case instruction.Redeem, instruction.Withdraw:
-		return x.Destroy(p)
+	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
+		return x.trading.ChangeSupply(p, body)
 	case instruction.Register:
 		return x.Register(p)
 	case instruction.Admit:

@@ -34,9 +34,7 @@ func (x *execution) suspend(subject uint64) instruction.Outcome {
 	case x.amendments.Started && !x.canSpare(x.amendments.Next, subject):
 		return instruction.NotPermitted
 	}
-	if suspended := x.OwnMembers().Find(subject); !suspended.Suspended {
-		suspended.Suspended, suspended.SuspendedAt = true, x.Height
-	}
+	x.SetSuspended(subject, true)
 	x.amending.RetractListsWith(subject)
 	return instruction.Settled
 }
@@ -85,7 +83,7 @@ func (x *execution) reinstate(subject uint64) instruction.Outcome {
 	if x.Members.Find(subject) == nil {
 		return instruction.UnknownMember
 	}
-	x.OwnMembers().Find(subject).Suspended = false
+	x.SetSuspended(subject, false)
 	return instruction.Settled
 }
 

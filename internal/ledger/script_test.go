@@ -91,7 +91,7 @@ func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 		l := &d.Limits
 		l.Budget = math.MaxInt
 		for name, limit := range map[string]*int{"budget": &l.Budget, "window": &l.Window, "work": &l.Work, "misses": &l.Misses, "places": &l.Places,
-			"owed": &l.Owed, "positions": &l.Positions, "open": &l.Open, "spare": &l.SpareOpen, "borrowed": &l.Borrowed} {
+			"owed": &l.Owed, "positions": &l.Positions, "open": &l.Open, "spare": &l.SpareOpen, "borrowed": &l.Borrowed, "aside": &l.Aside} {
 			command.MaybeScanArgs(t, name, limit)
 		}
 		return d

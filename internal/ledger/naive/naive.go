@@ -43,7 +43,7 @@ type Ledger struct {
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
 type (
-	Limits struct{ Members, Assets, Accounts, Positions, KeyVersions, Open, Payouts, SpareOpen, Borrowed, Unagreed, AssetsMade, SpareAssets, Unsolicited, Work, Window, Misses, Places, Owed, Budget int }
+	Limits struct{ Members, Assets, Accounts, Positions, KeyVersions, Open, Payouts, SpareOpen, Borrowed, Aside, AllAside, Unagreed, AssetsMade, SpareAssets, Unsolicited, Work, Window, Misses, Places, Owed, Budget int }
 	Member struct {
 		ID         uint64
 		Key        instruction.Key

@@ -7,11 +7,9 @@ func (d *day) addTreasury() {
 	from := pick(d, d.accounts...)
 	to := instruction.Account{Member: pick[uint64](d, agent, agent, agent, 0), ID: instruction.Withdrawals}
 	switch choice := d.IntN(5); {
-	case choice == 0:
+	case choice == 0 && (d.next.calm || !d.isContested):
 		d.add(instruction.Instruction{Kind: instruction.Total, By: pick[uint64](d, agent, issuer), Governance: instruction.Governance{Asset: pick(d, currency, d.lastingBond())}})
-	case d.isContested && choice >= 3:
-		d.add(instruction.Instruction{Kind: instruction.AskWithdrawal, From: from, To: to, Currency: currency, Amount: 1 + d.Uint64N(60)})
-	case !d.next.calm:
+	case !d.next.calm && !d.isContested:
 		d.add(instruction.Instruction{Kind: instruction.AskWithdrawal, From: treasury, To: to, Currency: currency, Amount: 1 + d.Uint64N(9)})
 	case choice < 3:
 		for _, other := range d.accounts {

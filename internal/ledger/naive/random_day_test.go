@@ -29,7 +29,7 @@ var treasury, issuersTreasury = instruction.Account{Member: 0, ID: "treasury"}, 
 // show. While the clock may be behind, an instruction debits only a position that nothing else debits, and a hold, release or
 // cancellation is only about a trade that isn't due yet, or for which it awaits its turn. No quota is ever reached.
 //
-// A contested day has no payouts or sweeps, and in return its instructions may debit any position and touch any trade.
+// On a contested day, instructions may debit any position and touch any trade or payout, and members are suspended.
 type day struct {
 	*rand.Rand
 	seed              uint64
@@ -48,7 +48,7 @@ type day struct {
 	claimed map[string]bool
 	// grouped has the refs of the sides of trades that have a link of the kind with.
 	grouped                 map[string]bool
-	coupon                  instruction.Instruction
+	coupon, payout          instruction.Instruction
 	refs, payouts           int
 	isRepaying, hasNewHours bool
 	isContested             bool
@@ -92,6 +92,9 @@ func drawDay(seed uint64, validators []genesis.Validator, isContested bool) *day
 		}
 		for range d.IntN(4) {
 			d.addTreasury()
+		}
+		if d.isContested {
+			pick(d, d.addChangeOfSupply, d.addChangeOfSupply, d.addCancellationOfAPayout, d.addPassingSuspension, d.addTransfers, d.addTransfers)()
 		}
 		if d.coupon.Record != 0 {
 			d.addRequestAboutAClaim()
@@ -144,6 +147,9 @@ func (d *day) add(in instruction.Instruction, operators ...uint64) {
 	d.next.Bodies = append(d.next.Bodies, in.AppendBody(nil))
 	if in.Kind == instruction.Coupon {
 		d.coupon = in
+	}
+	if in.Kind.IsPayout() {
+		d.payout = in
 	}
 	if (in.Scheduled() || in.Kind == instruction.Sweep) && in.From != treasury {
 		d.entered = append(d.entered, in)
@@ -203,7 +209,7 @@ func (d *day) addTrade() {
 
 // mayTouch reports whether the next block may match, hold, release or cancel a trade.
 func (d *day) mayTouch(trade instruction.Instruction) bool {
-	return d.next.calm || d.isContested || (trade.Schedule.Due > d.next.Time || d.grouped[trade.Ref] || trade.Kind == instruction.Sweep) && d.mayName(trade.ISIN)
+	return d.next.calm || (d.isContested || trade.Schedule.Due > d.next.Time || d.grouped[trade.Ref] || trade.Kind == instruction.Sweep) && d.mayName(trade.ISIN)
 }
 
 func (d *day) isClosedFor(trade instruction.Instruction) bool {
@@ -328,7 +334,7 @@ func (d *day) addCredit() {
 }
 
 func (d *day) addPayout() {
-	if d.payouts == 3 || d.isContested {
+	if d.payouts == 3 {
 		return
 	}
 	in := instruction.Instruction{Kind: instruction.Coupon, From: d.accounts[issuer], ISIN: d.bond(), Currency: currency,

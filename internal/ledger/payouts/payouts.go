@@ -67,8 +67,8 @@ type Run struct {
 	payouts *Register
 	// owned says that the register no longer shares its maps with the parent block's.
 	owned bool
-	// debited is for MayDebit, and is nil until that is called.
-	debited map[state.PositionKey]uint64
+	// due is nil until Due is called.
+	due *state.DuePayouts
 }
 
 // Begin starts a block. It also returns the block's own version of the register, which it goes on to change.
@@ -129,8 +129,8 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 		payer: state.Party{Member: from.Member, Account: from.Account}, bond: bond, supply: x.Supplies[bond], deferred: x.Overtaking}
 	_ = p.terms.ParseBody(p.Body) // The body has parsed before. Parsing the copy makes the terms' strings point into it.
 	x.setTimes(p)
-	if all.add(p); x.debited != nil {
-		x.noteDebit(p)
+	if all.add(p); x.due != nil {
+		x.noteDue(p)
 	}
 	if p.deferred {
 		x.Note(state.Event{Kind: state.PayoutDeferred, Subject: p.number<<state.AssetBits | uint64(bond), Value: x.Now})
@@ -161,30 +161,39 @@ func (x *Run) NextClaims() int64 {
 	return x.payouts.NextRecord(x.Clock)
 }
 
-// MayDebit returns what the payouts that are due have yet to take from a position. It may count one that the block
-// has ended: if it asked the outlook, an issuer could have that made afresh for each transfer.
-func (x *Run) MayDebit(from state.PositionKey) uint64 {
-	if x.debited == nil {
-		x.debited = map[state.PositionKey]uint64{}
+// Due returns what the payouts in the backlog may do. It may count one that the block has ended: if it asked the outlook,
+// an issuer could have that made afresh for each transfer.
+func (x *Run) Due() *state.DuePayouts {
+	if x.due == nil {
+		x.due = &state.DuePayouts{Debits: map[state.PositionKey]uint64{}, Currencies: map[uint64]bool{}}
 		for _, p := range x.payouts.byKey {
-			x.noteDebit(p)
+			x.noteDue(p)
 		}
 	}
-	return x.debited[from]
+	return x.due
 }
 
-func (x *Run) noteDebit(p *payout) {
-	if p.step != instruction.Paying && p.due <= x.Time {
-		from := state.PositionKey{Party: p.payer, Asset: state.AssetCode(p.terms.Currency)}
-		if total, fits := p.terms.Entitlement(p.supply.Low); fits {
-			x.debited[from] = min(x.debited[from]+total, state.MaxPosition)
-		}
+func (x *Run) noteDue(p *payout) {
+	if p.due > x.Time {
+		return
+	}
+	from := state.PositionKey{Party: p.payer, Asset: state.AssetCode(p.terms.Currency)}
+	x.due.Currencies[from.Asset] = true
+	if total, fits := p.terms.Entitlement(p.supply.Low); fits && p.step != instruction.Paying {
+		x.due.Debits[from] = min(x.due.Debits[from]+total, state.MaxPosition)
+	}
+	if p.terms.Kind == instruction.Repay || p.deferred || p.terms.Record >= x.Clock {
+		x.due.Claiming = append(x.due.Claiming, &p.terms)
 	}
 }
 
 // permitPayout returns the paying account, if all who signed still have their roles and none is suspended.
 func (x *Run) permitPayout(in *instruction.Instruction) (state.Place, instruction.Outcome) {
-	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.Members.CheckOperators(in.Signatures[1:]) != nil {
+	isSuspended := func(s instruction.Signature) bool {
+		approver, _ := x.Members.Index(s.Member)
+		return x.IsSuspended(approver)
+	}
+	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && slices.ContainsFunc(in.Signatures[1:], isSuspended) {
 		return state.Place{}, instruction.NotPermitted
 	}
 	return x.Locate(in.From)
@@ -304,6 +313,12 @@ func (x *Run) TryDeferred(subject uint64) {
 			return
 		}
 	}
+}
+
+// IsInPlay reports whether a ref is that of a payout which can still be cancelled, but on which the backlog may act.
+func (x *Run) IsInPlay(key instruction.RefKey) bool {
+	p := x.payouts.byKey[key]
+	return p != nil && p.step != instruction.Paying && (p.deferred || p.terms.Record <= x.Now)
 }
 
 // Cancel cancels the payout that has a ref, unless it has begun to pay, and reports whether it did.

@@ -73,6 +73,8 @@ const (
 	cashFigure
 	// OwedFigure is what the open trades would take from a position.
 	OwedFigure
+	// suspendedFigure is 1 if a member is suspended.
+	suspendedFigure
 )
 
 func (at Place) Figure() Figure {

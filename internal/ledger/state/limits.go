@@ -27,6 +27,9 @@ type Limits struct {
 	// their night. The room is lent only to trades that fall due as a later business day starts. Otherwise a member
 	// could refill it all day, and keep the clock behind. But see ImmediateParts.
 	SpareOpen, Borrowed int
+	// Aside is how many of a member's instructions may await their turn without taking any other room, and AllAside how
+	// many of the network's.
+	Aside, AllAside int
 	// Unagreed is how many open trades one member may have that name one other, which has not signed for them. That
 	// other finds them all in its lists.
 	Unagreed int
@@ -58,7 +61,7 @@ var StandardLimits = Limits{
 	Members: 1 << 16, Assets: UnknownAsset, AssetsMade: mostAssetsMade, SpareAssets: UnknownAsset - allAssetsMade,
 	Accounts: genesis.MostAccounts, Positions: genesis.MostPositions, Unsolicited: genesis.MostPositions / 2,
 	KeyVersions: instruction.FirstUser, Open: genesis.DefaultMaxOpen, Unagreed: genesis.DefaultMaxOpen / UnagreedParts,
-	Payouts: 4096, Work: 4096, Window: 1 << 15, Owed: 1 << 47, Budget: standardBudget,
+	Aside: 1 << 17, AllAside: 1 << 20, Payouts: 4096, Work: 4096, Window: 1 << 15, Owed: 1 << 47, Budget: standardBudget,
 }
 
 // The founding members have equal shares of these, unless the genesis file sets their quotas. A fixed share, unlike a

@@ -34,10 +34,31 @@ func (u *Update) parties(first, second uint64) (uint32, uint32, instruction.Outc
 	switch {
 	case !firstKnown || !secondKnown:
 		return 0, 0, instruction.UnknownMember
-	case u.Members.List[a].Suspended || u.Members.List[b].Suspended:
+	case u.IsSuspended(a) || u.IsSuspended(b):
 		return 0, 0, instruction.MemberSuspended
 	}
 	return a, b, Unrefused
+}
+
+// IsSuspended reports whether the member with an index is, as of now.
+func (u *Update) IsSuspended(member uint32) bool {
+	hasChangedSince := u.leadOf(suspendedFigure|Figure(member)).net != Supply{}
+	return u.Members.List[member].Suspended != hasChangedSince
+}
+
+// SetSuspended suspends or reinstates a member. In protocol version 2, a clock that is behind sees that at once.
+func (u *Update) SetSuspended(id uint64, suspended bool) {
+	index, _ := u.Members.Index(id)
+	member, change := &u.OwnMembers().List[index], int64(-1)
+	if member.Suspended == suspended {
+		return
+	}
+	if member.Suspended = suspended; suspended {
+		member.SuspendedAt, change = u.Height, 1
+	}
+	if !u.OldRules {
+		u.noteChange(suspendedFigure|Figure(index), change)
+	}
 }
 
 // An Exchange is securities and cash that move in opposite directions. One of the two may be absent.

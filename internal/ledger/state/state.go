@@ -78,11 +78,22 @@ func (s *Store) Recycle(undo *UndoLog) {
 	*undo = UndoLog{}
 }
 
+// DuePayouts is what the payouts that are due by a block's time may yet do.
+type DuePayouts struct {
+	// Debits is what they have yet to take. Any position in one of the Currencies may be credited.
+	Debits     map[PositionKey]uint64
+	Currencies map[uint64]bool
+	// Claiming are those that may have claims to raise, in no order. It only grows during a block.
+	Claiming []*instruction.Instruction
+}
+
 // A BondWatcher follows who holds the bonds, and may keep one from moving.
 type bondWatcher interface {
 	IsFrozen(bond uint32) bool
-	// MayDebit returns how much the payouts in the backlog may take from a position.
-	MayDebit(from PositionKey) uint64
+	Due() *DuePayouts
+	// IsInPlay reports whether the backlog may act on the payout that has a ref, and Cancel whether it has cancelled one.
+	IsInPlay(key instruction.RefKey) bool
+	Cancel(key instruction.RefKey) bool
 	PositionChanged(at Place, before, after uint64)
 	SupplyChanged(asset uint32, before, after Supply)
 }

@@ -94,6 +94,14 @@ func (u *Update) permit(p *Prepared, s issuance, account instruction.Account) (P
 	return at, refusal
 }
 
+// LocateSupply returns the position of an Issue, a Fund, a Redeem or a Withdraw, also if it is refused as BeingRepaid.
+func (u *Update) LocateSupply(p *Prepared) (Place, instruction.Outcome) {
+	if p.Kind.HasFrom() {
+		return u.permit(p, u.issuanceOf(p), p.From)
+	}
+	return u.permit(p, u.issuanceOf(p), p.To)
+}
+
 // Create issues a bond or funds cash.
 func (u *Update) Create(p *Prepared) instruction.Outcome {
 	s := u.issuanceOf(p)
@@ -147,7 +155,7 @@ func (u *Update) Destroy(p *Prepared) instruction.Outcome {
 		return refusal
 	}
 	held := u.Read(&from)
-	if held < s.quantity {
+	if u.Usable(from, held) < s.quantity {
 		return s.shortage
 	}
 	u.Write(from, held-s.quantity)

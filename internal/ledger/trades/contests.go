@@ -15,6 +15,8 @@ import (
 type flows struct {
 	out sums
 	in  hashtable.Map[int]
+	// credited counts the positions of in, by their member's index plus one.
+	credited hashtable.Map[int]
 }
 
 // pressure is what the backlog may do to each position.
@@ -55,7 +57,10 @@ func (q *Queues) countFlows(f *flows, t *trade, change int) {
 	for leg := range t.moving {
 		f.out.add(q.debts.wordOf(leg.from), leg.quantity, change)
 		to := q.debts.wordOf(leg.to)
-		f.in.Set(to, f.in.Get(to)+change)
+		before, member := f.in.Get(to), uint64(leg.to.Member)+1
+		if f.in.Set(to, before+change); before == 0 || before+change == 0 {
+			f.credited.Set(member, f.credited.Get(member)+change)
+		}
 	}
 	if t.isRepo() && !t.closing { // It may open and close within the backlog.
 		closing := *t
@@ -90,21 +95,41 @@ func (q *Queues) moveHorizon(time int64) {
 	}
 }
 
-// contests reports whether to try a trade ahead of the clock could change its own ending, or that of a due trade or payout.
+// contests reports whether to try a trade ahead of the clock could change its own ending, or anything in the backlog.
 func (x *Run) contests(t *trade) (contested bool) {
+	if t.bond != 0 && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)) {
+		return t.immediate // Any other trade that can't settle is left to the clock as it is.
+	}
 	for leg := range t.moving {
-		held := x.Balance(leg.from)
-		taken, isCredited := x.queues.pressureOn(leg.from, x.Now)
+		held, r := x.Balance(leg.from), x.reachOn(leg.from, leg.from.Asset == t.cash)
 		if held < leg.quantity {
-			return t.immediate && (contested || isCredited) // Any other short trade is left to the clock as it is.
-		}
-		if held-leg.quantity < taken && !isCredited && taken < state.MaxPosition {
-			taken -= x.outOfReach(leg.from, held)
+			return t.immediate && (contested || r.mayCredit)
 		}
 		left := held - leg.quantity
-		contested = contested || left < taken || left-taken < x.BondWatcher.MayDebit(leg.from)
+		if left < r.byTrades && !r.mayCredit && r.byTrades < state.MaxPosition {
+			r.byTrades -= x.outOfReach(leg.from, held)
+		}
+		contested = contested || left < r.byTrades+r.byOthers || x.contestsRoom(x.PlaceOf(leg.to), t.isUnagreed())
 	}
 	return contested
+}
+
+// contestsRoom reports whether a credit would start a position so near its member's quota that the order could matter.
+func (x *Run) contestsRoom(to state.Place, isUnsolicited bool) bool {
+	p := &x.queues.pressure
+	x.queues.moveHorizon(x.Now)
+	most := 1 + p.due.credited.Get(uint64(to.Member)+1)
+	if p.releases > 0 {
+		most += p.held.credited.Get(uint64(to.Member) + 1)
+	}
+	isNearHalf := !x.HasRoomForUnsolicited(to.Member, most) && (isUnsolicited || x.HasRoomForUnsolicited(to.Member, 1))
+	return (isNearHalf || !x.HasRoom(to.Member, most)) && x.Read(&to) == 0
+}
+
+// contestsShare reports whether a trade that may stay open finds no room now, and can wait to see if the backlog makes some.
+func (x *Run) contestsShare(p *state.Prepared, t trade) bool {
+	mayStayOpen := !t.immediate || t.kind.OneSided() || t.isRepo() || p.Schedule.Hold
+	return mayStayOpen && x.hasRoomAside(&t) && !x.findRoom(&t)
 }
 
 // outOfReach sums up the first few trades in a position's queue that what it holds can't cover. If nothing may credit the
@@ -125,8 +150,7 @@ func (x *Run) outOfReach(key state.PositionKey, held uint64) (sum uint64) {
 	return sum
 }
 
-// entryContests is contests for the trade of a new instruction, and the side that it matches, which may be nil. One that
-// has no room to await its turn goes ahead, since a backlog must not have a covered transfer refused.
+// entryContests is contests for the trade of a new instruction, and the side that it matches, which may be nil.
 func (x *Run) entryContests(own, other *trade) bool {
 	if x.OldRules || own.due > x.Now || own.kind.OneSided() && (other == nil || other.held != 0) {
 		return false
@@ -136,9 +160,7 @@ func (x *Run) entryContests(own, other *trade) bool {
 		t = joined(own, other)
 	}
 	x.setCashAccounts(&t)
-	waiting := *own
-	waiting.step = instruction.AwaitingTurn
-	return x.contests(&t) && x.findRoom(&waiting)
+	return x.contests(&t)
 }
 
 // contestingTransfer returns the trade of a plain transfer or an AskWithdrawal that must await its turn, and otherwise nil.

@@ -11,6 +11,10 @@ type debts struct {
 	// owed is what their legs would take. Without a further instruction they may come to want more: feared for the closing
 	// legs of repos that have yet to open, and parts for what netting keeps beside a trade that allows those.
 	owed, feared, parts sums
+	// undelivered is what a payout may raise claims on, by member and bond. sweeps counts the standing orders that debit a
+	// position, and swept those that credit it.
+	undelivered   sums
+	sweeps, swept hashtable.Map[int]
 	// assets has a short number for each asset's code, so that a position fits in a word.
 	assets hashtable.Table
 	// risks is by member index, and may be shorter than the members.
@@ -54,6 +58,8 @@ type risks struct {
 	sweeps       int
 	// turns are the instructions that await their turn, if the member has signed them or a side that they match.
 	turns int
+	// purchases are the member's own among those, which may match at a higher amount than they give.
+	purchases int
 }
 
 func (t *trade) isOwed() bool {
@@ -109,10 +115,11 @@ func (d *debts) count(t *trade, change int) {
 			add(&d.parts, leg.from, leg.quantity)
 		}
 	}
+	d.countIndirect(t, change)
 	switch {
 	case t.awaitsTurn():
 		for _, member := range t.members {
-			if t.sidesOf(member) != 0 || t.extras.turn.matches {
+			if t.sidesOf(member) != 0 || t.extras.turn.matches || changesSupply(t.kind) {
 				d.risksOf(member).turns += change
 			}
 		}

@@ -1,6 +1,8 @@
 package trades
 
 import (
+	"cmp"
+
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -210,6 +212,8 @@ func (d *registerDecoder) body() []byte {
 func (d *registerDecoder) side() (t trade) {
 	if body := d.body(); isRequest(d.in.Kind) {
 		t = tradeOfRequest(&d.in, body, d.members)
+	} else if changesSupply(d.in.Kind) {
+		t = tradeOfSupply(&d.in, body, d.members, d.party(cmp.Or(d.in.From, d.in.To)))
 	} else {
 		t = tradeOf(&d.in, body, state.NameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
 		t.addTaker(&d.in, d.members)

@@ -82,7 +82,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		x.releasedWithinLimits != 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
-		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches))
+		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches, x.turn.isAside))
 	}
 	if t.sellersCash|t.buyersCash != 0 {
 		e.Numbers(uint64(t.sellersCash), uint64(t.buyersCash))
@@ -132,7 +132,7 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	}
 	if t.awaitsTurn() {
 		noted := &turn{names: namesOf(&d.in)}
-		d.Flags(&noted.taken[0], &noted.taken[1], &noted.matches)
+		d.Flags(&noted.taken[0], &noted.taken[1], &noted.matches, &noted.isAside)
 		t.ownExtras().turn = noted
 	} else if isRequest(t.kind) {
 		d.Fail("a request is open as a trade")

@@ -150,9 +150,10 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 	}
 	slices.Sort(numbers)
 	r.byNumber, r.byRef, r.byMember, r.refs, r.borrowed = tip.byNumber.Fork(), tip.byRef, slices.Clone(tip.byMember), tip.refs, tip.borrowed
+	r.aside = tip.aside
 	for member, s := range tip.shares {
 		own := r.ownShare(uint32(member))
-		own.open, own.borrowed, own.claims = s.open, s.borrowed, s.claims
+		own.open, own.borrowed, own.claims, own.aside = s.open, s.borrowed, s.claims, s.aside
 	}
 	for _, number := range slices.Compact(numbers) {
 		old, next := tip.trade(number), loaded.Get([1]uint64{number})

@@ -33,10 +33,10 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	return x.enter(p, &t, lot, nil)
 }
 
-// enter is the rest of Enter. If the instruction has awaited its turn, the trade takes the number and room of waiting.
+// enter is the rest of Enter. If the instruction has awaited its turn, the trade takes the place of waiting.
 func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) instruction.Outcome {
 	other, mustWait := x.liveMatchFor(&p.Instruction, t)
-	if mustWait || x.Overtaking && (other != nil && x.isEntangled(other) || !p.Schedule.Hold && x.entryContests(t, other)) {
+	if mustWait || x.Overtaking && (other != nil && x.isEntangled(other) || !p.Schedule.Hold && x.entryContests(t, other) || other == nil && x.contestsShare(p, *t)) {
 		return x.enterLater(p, new(*t), lot)
 	}
 	if refusal := x.takeLinks(t, p, waiting); refusal != state.Unrefused {
@@ -45,7 +45,7 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	if p.Schedule.Hold {
 		t.held |= t.sidesOf(t.sides[0].Sender)
 	}
-	full := other == nil && waiting == nil && !x.findRoom(t)
+	full := other == nil && (waiting == nil || waiting.isAside()) && !x.findRoom(t)
 	switch {
 	case other != nil:
 		*t = joined(t, other)
@@ -74,9 +74,9 @@ func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) 
 	switch {
 	case waiting != nil && other != nil:
 		x.replace(other, nil)
-	case waiting != nil || outcome.Ended():
-	case full:
+	case full && !outcome.Ended():
 		return instruction.TooManyOpen
+	case waiting != nil || outcome.Ended():
 	default:
 		x.register.numbered++
 		x.reviewLater(t)
@@ -101,6 +101,9 @@ func (x *Run) findRoom(t *trade) bool {
 	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair()) < most }
 	if !x.OldRules { // It never asked for those, and can't cancel them alone.
 		own.open -= own.claims
+	}
+	if x.Overtaking && x.hasRoomAside(t) { // Those that await their turn came first.
+		own.open += own.aside
 	}
 	lent := 0
 	switch {

@@ -229,7 +229,7 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 	if queued != (shortKey{}) && t.priority > instruction.Normal {
 		q.urgent += change
 	}
-	if t != nil && t.isUnagreed() {
+	if t != nil && t.isUnagreed() && !t.isAside() {
 		q.unagreed.Set(t.pair(), q.unagreed.Get(t.pair())+change)
 	}
 }

@@ -18,8 +18,9 @@ type Register struct {
 	byNumber btree.Tree[[1]uint64, *trade]
 	byRef    *refIndex
 	byMember [][]uint64 // by member index; it may be shorter than the members
-	// refs counts the open instructions, the Cancels included, and borrowed the trades in spare room.
-	refs, borrowed int
+	// refs counts the open instructions, the Cancels included, borrowed the trades in spare room, and aside those that await
+	// their turn in room of their own.
+	refs, borrowed, aside int
 
 	shares []share // by member index; it may be shorter than the members
 	// numbered is the highest number that a trade has been given.
@@ -49,8 +50,9 @@ type Register struct {
 
 // A share is what the register knows of one member. It has nothing to do with a member's share of a block.
 type share struct {
-	// open counts the member's open instructions for trades within its share, and borrowed those in spare room.
-	open, borrowed int
+	// open counts the member's open instructions for trades within its share, borrowed those in spare room,
+	// and aside the rest.
+	open, borrowed, aside int
 	// claims counts the market claims among open.
 	claims int
 	// misses and places count those that the member has used since the last regular cycle began.
@@ -99,7 +101,9 @@ func (r *Register) replace(old, next *trade) {
 // count adds a trade to the register's totals if change is 1, and takes it off them if change is -1.
 func (r *Register) count(t *trade, change int) {
 	for i := range t.instructions() {
-		if share := r.ownShare(t.sides[i].Sender); t.borrowed {
+		if share := r.ownShare(t.sides[i].Sender); t.isAside() {
+			share.aside, r.aside = share.aside+change, r.aside+change
+		} else if t.borrowed {
 			share.borrowed += change
 		} else {
 			share.open += change

@@ -71,6 +71,9 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 // cancel ends a trade once every side that agreed to it has asked. If both sides must ask, the first side's Cancel
 // stays open, so that the Cancel's own ending says whether the trade was cancelled.
 func (x *Run) cancel(p *state.Prepared, body []byte) instruction.Outcome {
+	if mayCancelPayout(p) && x.BondWatcher.Cancel(instruction.KeyOfRef(p.By, p.Target)) {
+		return instruction.Settled
+	}
 	old, sides := x.target(p)
 	switch {
 	case sides == 0:
@@ -90,6 +93,10 @@ func (x *Run) cancel(p *state.Prepared, body []byte) instruction.Outcome {
 		x.NoteEnding(p.OwnKey, false)
 	}
 	return state.Reported
+}
+
+func mayCancelPayout(p *state.Prepared) bool {
+	return p.Kind == instruction.Cancel && p.TargetSender == nil && !p.ClosingLeg
 }
 
 // revocationsOf counts the keys that a trade's members have revoked so far.

@@ -14,7 +14,7 @@ import (
 // has yet to treat as it was. Such an instruction awaits its turn, and the clock carries it out at its place on the
 // agenda. So does any later one that it could meet there. Only a trade's own parties can thus keep an instruction waiting.
 //
-// Meanwhile it is kept as a trade that is in no queue, even if it is a request. So it has its ref, its room and the
+// Meanwhile it is kept as a trade that is in no queue, even if it is a request. So it has its ref and the
 // number that it would have had, and is listed and saved.
 
 // A turn is what an instruction that waits has noted in its own block.
@@ -25,6 +25,8 @@ type turn struct {
 	taken [2]bool
 	// matches says that it is a side whose other side was open, or awaited its turn too.
 	matches bool
+	// isAside says that it takes neither spare room nor any of its sender's share.
+	isAside bool
 }
 
 func namesOf(in *instruction.Instruction) (names [2]instruction.RefKey) {
@@ -50,6 +52,8 @@ func tradeOfRequest(in *instruction.Instruction, body []byte, members *state.Mem
 }
 
 func (t *trade) awaitsTurn() bool { return t.step == instruction.AwaitingTurn }
+
+func (t *trade) isAside() bool { return t.awaitsTurn() && t.extras.turn.isAside }
 
 // findEntered is find, but for the instructions that await their turn.
 func (r *Register) findEntered(key instruction.RefKey) (*trade, *state.OpenInstruction) {
@@ -114,7 +118,7 @@ func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
 	}
 	if x.Overtaking && x.requestMustWait(p, target) {
 		// Without room it overtakes the clock, since a hold must never be refused.
-		if t := new(tradeOfRequest(&p.Instruction, body, x.Members)); x.findRoom(t) {
+		if t := new(tradeOfRequest(&p.Instruction, body, x.Members)); x.hasRoomAside(t) || x.findRoom(t) {
 			return x.awaitTurn(p, t, lot)
 		}
 	}
@@ -123,7 +127,9 @@ func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
 
 func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	if target == nil {
-		return instruction.IsClaimRef(p.Target) // The backlog may raise it.
+		key := instruction.KeyOfRef(p.TargetName())
+		return instruction.IsClaimRef(p.Target) || // The backlog may raise it.
+			mayCancelPayout(p) && !x.OldRules && x.BondWatcher.IsInPlay(key)
 	}
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
@@ -142,9 +148,13 @@ func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction
 	return x.setHeld(p)
 }
 
-// enterLater has a new trade await its turn.
+func (x *Run) hasRoomAside(t *trade) bool {
+	return !x.OldRules && x.register.shareOf(t.sides[0].Sender).aside < x.Limits.Aside && x.register.aside < x.Limits.AllAside
+}
+
+// enterLater has a new trade await its turn. Without room it is refused, since to go ahead could cost another trade its cover.
 func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
-	if t.step = instruction.AwaitingTurn; !x.findRoom(t) {
+	if t.step = instruction.AwaitingTurn; !x.hasRoomAside(t) && !x.findRoom(t) {
 		return instruction.TooManyOpen
 	}
 	return x.awaitTurn(p, t, lot)
@@ -152,7 +162,7 @@ func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction
 
 func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
 	own := t.ownExtras()
-	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil || x.queues.awaited.hasOtherSideOf(t)}
+	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil || x.queues.awaited.hasOtherSideOf(t), x.hasRoomAside(t)}
 	if t.step, t.deferredTo = instruction.AwaitingTurn, x.Now; !x.OldRules {
 		x.setCashAccounts(t) // So later instructions see which positions it contests.
 	}
@@ -196,6 +206,8 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 		return state.Reported
 	case p.Kind == instruction.AskWithdrawal:
 		return x.AskWithdrawal(p)
+	case changesSupply(p.Kind):
+		return x.ChangeSupply(p, body)
 	case x.isRepaid(&t):
 		return instruction.Repaid
 	case isPlain && x.isSuspended(&t):

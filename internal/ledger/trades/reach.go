@@ -1,0 +1,98 @@
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// The clock moves assets in four ways: by open trades, by payouts, by the claims that those raise, and by sweeps. A reach
+// bounds all four, and where it can't tell, it takes the worst. Too wide a bound costs a wait, and too narrow a one an ending.
+
+// A reach is the most that the backlog may do to a position.
+type reach struct {
+	// byTrades is what the open trades may take, and byOthers what all else may. Each is at most MaxPosition.
+	byTrades, byOthers uint64
+	mayCredit          bool
+}
+
+func (x *Run) reachOn(key state.PositionKey, isCash bool) (r reach) {
+	if r.byTrades, r.mayCredit = x.queues.pressureOn(key, x.Now); !isCash {
+		return r
+	}
+	d, due := &x.queues.debts, x.BondWatcher.Due()
+	word, risks := d.wordOf(key), d.risksOf(key.Member)
+	sweeps := d.sweeps.Len() > 0 && min(x.Hours().NextCutOff(x.Clock-1), x.NextChangeOfHours(x.Clock-1)) <= x.Now
+	claimed := x.claimable(key.Member, key.Asset)
+	r.byOthers = min(due.Debits[key]+claimed, state.MaxPosition)
+	r.mayCredit = r.mayCredit || due.Currencies[key.Asset] || claimed > 0 || sweeps && d.swept.Get(word) > 0
+	if sweeps && d.sweeps.Get(word) > 0 {
+		r.byOthers = state.MaxPosition
+	}
+	if count := uint64(risks.purchases); count > 0 && r.byTrades > 0 {
+		tolerance := x.Settlement.Tolerance(state.AssetName(key.Asset))
+		r.byOthers = min(r.byOthers+count*min(max(tolerance.Small, tolerance.Large), state.MaxPosition/count), state.MaxPosition)
+	}
+	return r
+}
+
+// A claimsBound is the most that the first few of the block's DuePayouts.Claiming may have a member pay in a currency.
+type claimsBound struct {
+	payouts int
+	sum     uint64
+}
+
+// claimable returns the most that a member may have to pay for claims which the backlog has yet to raise. A repo whose bond
+// is repaid closes for an amount of its own, in any currency, so that has no bound.
+func (x *Run) claimable(member uint32, currency uint64) uint64 {
+	d, claiming, name := &x.queues.debts, x.BondWatcher.Due().Claiming, [2]uint64{uint64(member), currency}
+	risks := d.risksOf(member)
+	if len(x.register.repayments) > 0 && risks.repos > 0 {
+		return state.MaxPosition
+	}
+	bound := x.claimsBounds[name]
+	if bound.payouts == len(claiming) {
+		return bound.sum
+	}
+	for _, payout := range claiming[bound.payouts:] {
+		switch owing := capped(d.undelivered.Get(d.wordOfOwing(member, state.AssetCode(payout.ISIN)))); {
+		case owing == 0:
+		case payout.Kind == instruction.Repay:
+			if risks.repos+risks.turns > 0 {
+				bound.sum = state.MaxPosition
+			}
+		case state.AssetCode(payout.Currency) == currency && (payout.Record != x.Clock || x.register.recording):
+			amount, fits := payout.Entitlement(owing)
+			if !fits {
+				amount = state.MaxPosition
+			}
+			bound.sum = min(bound.sum+amount, state.MaxPosition)
+		}
+	}
+	if x.claimsBounds == nil {
+		x.claimsBounds = map[[2]uint64]claimsBound{}
+	}
+	x.claimsBounds[name] = claimsBound{len(claiming), bound.sum}
+	return bound.sum
+}
+
+func (d *debts) wordOfOwing(member uint32, bond uint64) uint64 {
+	return d.wordOf(state.PositionKey{Party: state.Party{Member: member}, Asset: bond})
+}
+
+// countIndirect is count for what a trade may come to move beside its legs.
+func (d *debts) countIndirect(t *trade, change int) {
+	if t.kind == instruction.Receive && t.awaitsTurn() {
+		d.risksOf(t.buyer.Member).purchases += change
+	}
+	switch {
+	case t.kind == instruction.Sweep:
+		from, to := d.wordOf(t.legs()[1].from), d.wordOf(t.legs()[1].to)
+		d.sweeps.Set(from, d.sweeps.Get(from)+change)
+		d.swept.Set(to, d.swept.Get(to)+change)
+	case t.bond != 0 && (t.agreed == instruction.BothSides || t.awaitsTurn() && t.extras.turn.matches):
+		d.undelivered.add(d.wordOfOwing(t.seller.Member, t.bond), t.remaining().Quantity, change)
+		if t.isRepo() && !t.closing {
+			d.undelivered.add(d.wordOfOwing(t.buyer.Member, t.bond), t.whole.Quantity, change)
+		}
+	}
+}
