@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"math"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
@@ -24,7 +25,11 @@ func (r *registry) paceAt(time int64) state.Pace {
 	case time == r.Time:
 		return r.Agenda.Pace
 	}
-	return r.Agenda.Pace.After(time-r.Time, r.amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds())
+	return r.Agenda.Pace.After(time-r.Time, r.interval())
+}
+
+func (r *registry) interval() int64 {
+	return r.amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds()
 }
 
 // IsLongCycleDue reports whether an empty block may take a while to execute, if it follows the newest block and has the
@@ -127,7 +132,12 @@ func (x *execution) reach(e state.Event) {
 
 // beginLastCall begins the next moment that must come before a block of some time, and reports whether there is one.
 func (x *execution) beginLastCall(block int64) bool {
-	call, cutOff := x.trading.NextLastCall(min(block, x.payouts.NextLastCall())), x.Hours().NextCutOff(x.Clock)
+	stalled, latest := int64(math.MaxInt64), min(block, x.payouts.NextLastCall())
+	if !x.OldRules {
+		stalled = max(x.register.MissesCycleFrom(x.interval()), x.Clock)
+		latest = min(latest, x.payouts.NextLapse(stalled))
+	}
+	call, cutOff := x.trading.NextLastCall(latest), x.Hours().NextCutOff(x.Clock)
 	due := x.trading.NextDue()
 	switch record := min(x.payouts.NextRecord(x.Clock), x.NextChangeOfHours(x.Clock)); {
 	case record <= min(call, due) && record < cutOff:
@@ -138,13 +148,27 @@ func (x *execution) beginLastCall(block int64) bool {
 		x.trading.BeginDue()
 	case x.Clock != 0 && cutOff <= block && cutOff-1 <= call:
 		x.Charge(state.ChangeWork)
-		x.beginMoment(cutOff-1, trades.BeforeCutOff)
+		x.beginCall(cutOff-1, stalled, trades.BeforeCutOff)
 	case call < block:
-		x.beginMoment(call, trades.LastCall)
+		x.beginCall(call, stalled, trades.LastCall)
 	default:
 		return false
 	}
 	return true
+}
+
+// beginCall begins a last call, unless the chain has stalled by then. A last call does only what its own trades pay for, and
+// relies on the closing blocks before it for the rest. So the clock first makes up for those, one at a time.
+func (x *execution) beginCall(time, stalled int64, cycle trades.CycleKind) {
+	if time < stalled {
+		x.beginMoment(time, cycle)
+		return
+	}
+	x.SetClock(time)
+	x.Charge(state.EventWork * (1 + x.payouts.Len()))
+	x.paying.TryDue(false)
+	x.trading.MakeUpCycle(x.interval())
+	x.payHolders()
 }
 
 // CouponsOf implements trades.Rest.

@@ -13,6 +13,7 @@ import (
 // cycles is what one cycle leaves to the next.
 type cycles struct {
 	lastRegular, lastCall int64
+	wasMadeUp             bool
 	// judged is the last due time whose funded trades have settled.
 	judged int64
 	// missed and placed count each member's misses and sure places since the last regular cycle began.
@@ -39,6 +40,9 @@ func (n *Ledger) lastCalls(parentTime int64) {
 		cutOff, change := n.hours().NextCutOff(n.now), n.nextChangeOfHours(n.now)
 		if change <= min(cutOff, blockTime) {
 			n.lastCallsBefore(change-1, change-1)
+			for n.isLastCall() && n.hasStalledBy(n.now) {
+				n.makeUpCycle()
+			}
 			if n.isLastCall() {
 				n.moment(occasion{isCycle: true, isLastCall: true})
 			}
@@ -50,7 +54,9 @@ func (n *Ledger) lastCalls(parentTime int64) {
 		if cutOff > blockTime {
 			break
 		}
-		n.lastCallsBefore(cutOff-1, cutOff-1)
+		for n.lastCallsBefore(cutOff-1, cutOff-1); n.hasStalledBy(n.now); n.lastCallsBefore(cutOff-1, cutOff-1) {
+			n.makeUpCycle()
+		}
 		if !n.oldRules {
 			n.lastCall = n.now
 		}
@@ -63,7 +69,7 @@ func (n *Ledger) lastCalls(parentTime int64) {
 
 func (n *Ledger) isLastCall() bool {
 	return slices.ContainsFunc(n.trades, func(t *trade) bool { return n.getsLastCall(t, n.now) && n.lapse(t) == n.now }) ||
-		slices.ContainsFunc(n.payouts, func(p *payout) bool { return p.step == instruction.AwaitingDate && p.lapse == n.now })
+		slices.ContainsFunc(n.payouts, func(p *payout) bool { return n.callsFor(p, n.now) && p.lapse == n.now })
 }
 
 func (n *Ledger) getsLastCall(t *trade, reached int64) bool {
@@ -80,7 +86,7 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 			n.now = min(n.now, n.lapse(t))
 		}
 		for _, p := range n.payouts {
-			if p.step == instruction.AwaitingDate {
+			if n.callsFor(p, reached) {
 				n.now = min(n.now, p.lapse)
 			}
 		}
@@ -98,15 +104,39 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 		if n.now == end {
 			return
 		}
-		n.moment(occasion{isCycle: true, isLastCall: true})
+		if n.hasStalledBy(n.now) {
+			n.makeUpCycle()
+		} else {
+			n.moment(occasion{isCycle: true, isLastCall: true})
+		}
 	}
+}
+
+func (n *Ledger) callsFor(p *payout, reached int64) bool {
+	return p.step == instruction.AwaitingDate || p.step == instruction.AwaitingCash && p.lapse >= reached && n.hasStalledBy(p.lapse)
+}
+
+func (n *Ledger) cycleGap() int64 {
+	return max(n.Amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds(), 1000)
+}
+
+func (n *Ledger) hasStalledBy(time int64) bool {
+	return !n.oldRules && time-n.lastRegular >= n.cycleGap()+250
+}
+
+func (n *Ledger) makeUpCycle() {
+	n.lastRegular = max(n.lastRegular+n.cycleGap(), n.now-7*n.cycleGap())
+	n.wasMadeUp = true
+	clear(n.missed)
+	clear(n.placed)
+	n.moment(occasion{isCycle: true, isRegular: true, paysHolders: true})
 }
 
 // endBlock is the moment at the block's own time.
 func (n *Ledger) endBlock(isEmpty bool) {
-	isRegular := isEmpty && n.now-n.lastRegular >= 1000
+	isRegular := isEmpty && (n.now-n.lastRegular >= 1000 || n.wasMadeUp)
 	if isRegular {
-		n.lastRegular = n.now
+		n.lastRegular, n.wasMadeUp = n.now, false
 		clear(n.missed)
 		clear(n.placed)
 	}

@@ -18,6 +18,8 @@ type outlook struct {
 	// unpaid are the payouts that have yet to take their cash, by due time. untried are those of them that await
 	// their dates, and are not deferred.
 	unpaid, untried []*payout
+	// short are those that await cash, by their last moments.
+	short []*payout
 	// hasUnreachedCoupon says that a coupon without a record time is deferred.
 	hasUnreachedCoupon bool
 	// due has the first due time of the payouts that have yet to take their cash from a position. reached is the same
@@ -36,6 +38,8 @@ func (all *Register) look() *outlook {
 	slices.Sort(o.records)
 	slices.SortFunc(o.unpaid, func(a, b *payout) int { return cmp.Compare(a.due, b.due) })
 	o.untried = slices.DeleteFunc(slices.Clone(o.unpaid), func(p *payout) bool { return p.step != instruction.AwaitingDate || p.deferred })
+	o.short = slices.DeleteFunc(slices.Clone(o.unpaid), func(p *payout) bool { return p.step != instruction.AwaitingCash })
+	slices.SortFunc(o.short, func(a, b *payout) int { return cmp.Compare(a.lapse, b.lapse) })
 	all.outlook = o
 	return o
 }
@@ -79,6 +83,15 @@ func (all *Register) dueBy(waiting []*payout, time int64) (due []*payout) {
 
 // NextLastCall returns the earliest last moment of any payout that awaits its date, or math.MaxInt64.
 func (all *Register) NextLastCall() int64 { return all.look().lastCall }
+
+// NextLapse returns the first last moment from some time on of a payout that awaits cash, or math.MaxInt64.
+func (all *Register) NextLapse(from int64) int64 {
+	short := all.look().short
+	if next, _ := slices.BinarySearchFunc(short, from, func(p *payout, time int64) int { return cmp.Compare(p.lapse, time) }); next < len(short) {
+		return short[next].lapse
+	}
+	return math.MaxInt64
+}
 
 // IsPaying reports whether any payout has taken its cash.
 func (all *Register) IsPaying() bool { return len(all.look().unpaid) < len(all.byKey) }

@@ -61,7 +61,7 @@ func (r *Register) IsIdle() bool { return r.phase == idle && r.reviewing == 0 }
 func (x *Run) BeginMoment(cycle CycleKind) {
 	r := x.register
 	if r.phase, r.cycle = lapsing, cycle; cycle == RegularCycle {
-		r.lastCycle = x.Now
+		r.lastCycle, r.wasMadeUp = x.Now, false
 		for member := range r.shares {
 			r.shares[member].misses, r.shares[member].places = 0, 0
 		}
@@ -94,8 +94,25 @@ func (x *Run) NoteLastCall() (isFirst bool) {
 	return isFirst
 }
 
+// mostMadeUp is how many missed cycles the clock makes up for at one time. A stall may last for days.
+const mostMadeUp = 8
+
+// MissesCycleFrom returns the time from which a regular cycle is overdue, if blocks should come at some interval.
+func (r *Register) MissesCycleFrom(interval int64) int64 {
+	const jitter = 250
+	return r.lastCycle + max(interval, minCycleGap) + jitter
+}
+
+// MakeUpCycle is BeginMoment for a regular cycle that a stall has left out.
+func (x *Run) MakeUpCycle(interval int64) {
+	gap := max(interval, minCycleGap)
+	missed := max(x.register.lastCycle, x.Now-mostMadeUp*gap) + gap
+	x.BeginMoment(RegularCycle)
+	x.register.lastCycle, x.register.wasMadeUp = missed, true
+}
+
 func (r *Register) CycleAt(time int64) CycleKind {
-	if time-r.lastCycle < minCycleGap {
+	if time-r.lastCycle < minCycleGap && !r.wasMadeUp {
 		return NoCycle
 	}
 	return RegularCycle

@@ -46,6 +46,8 @@ type Register struct {
 	// where that goes on.
 	lastCycle, nextSweep int64
 	swept                shortKey
+	// wasMadeUp says that the last regular cycle was no block's, and so doesn't put off the next block's.
+	wasMadeUp bool
 }
 
 // A share is what the register knows of one member. It has nothing to do with a member's share of a block.
