@@ -44,6 +44,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block (partly superseded) |
 | [funded-trades](funded-trades.md) | Funded trades overtake a backlog, the night costs half, and a larger last window |
 | [debts-outlast-obstacles](debts-outlast-obstacles.md) | How a closing leg or a claim waits for a suspension, a freeze or a quota to pass |
+| [turns](turns.md) | What may go ahead of a clock that is behind, and the exceptions that must stay |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
@@ -622,6 +623,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | mended |
 | [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | **open** |
 | [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
+| [580](bugs/bug-580-stall-lapses-a-covered-circle.md) | a stall lapses a coupon or a circle that was covered in time | mended |
+| [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | **open** |
+| [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
+| [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | **open** |
+| [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | **open** |
+| [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | mended |
+| [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | **open** |
+| [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | **open** |
 | [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | mended |
 | [601](bugs/bug-601-typescript-drops-a-schedule.md) | TypeScript drops a date or a hold | mended |

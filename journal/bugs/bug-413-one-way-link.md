@@ -10,6 +10,8 @@
 
 **Still open** for two separate commands or messages, as in the tester's case. Until the second is sent, the first is the same as a payment that no link will ever name, and that must settle. We weighed letting the second go ahead if the first has just settled, as `after` does. The case would pass, but a trade that says `with` would then settle alone, or wait for cash without its sender learning that the first had gone. So it is refused.
 
+**Why it must stay.** Take two runs that are the same until a covered plain payment has its final receipt, which the brief wants within 10 s. In one nothing follows, so that receipt must say `settled`. In the other a link to it is sent afterwards. The ledger can't tell the two apart, and can't take a receipt back. So the payment has settled alone, and all that is left to choose is the second trade's ending. Refusing it moves nothing more, and tells its sender. To hold every payment for a while would only move the line.
+
 **Cost.** Protocol version 3. Files with links that go one way need mending.
 
 **Test.** The ledger's script `bug-413`, and `TestALinkToALineThatCouldSettleAloneIsRefused`. `TestATradeWaitsForALinkThatIsSentAfterIt` is expected to fail.

@@ -16,15 +16,10 @@ No design keeps both the ending and the wait: which of the two payments gets the
 | Go by all that a position owes, which was known already (argued) | Tomorrow's purchases would hold up today's payments |
 | **Go by what is due, with sums of its own** | Kept |
 
-**Still open.**
+So now do a redemption, a withdrawal, a payout's cancellation, a trade beyond its quota, and a transfer beside a payout, a claim or a sweep. The clock sees a suspension from its own block.
 
-| What | Why |
-|---|---|
-| `REDEEM` and `WITHDRAW`, and a payout's cancellation | They have no form that can await its turn. Totals and record times read the supply at once |
-| A transfer beside a sweep, a payout's proceeds, or a claim that is yet to be raised | Which positions those touch is known only once the clock has done the work. To wait for all that they might touch would let an issuer hold up every transfer |
-| A suspension or a revoked key | It must stop a thief's trades at once, even those in the backlog |
-| Quotas | Waiting takes room, and room is bounded |
+**Still open** for a revoked key, a dismissal, and some limits. [turns.md](../turns.md) says which of those must stay, and why.
 
 **Cost.** Protocol version 3. Those instructions wait for as long as the backlog lasts. Each due or held trade has entries in two more tables, and a night's first transfer has them filled.
 
-**Test.** The ledger's script `contests`, and `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions`. The script `overtaking` now runs in protocol version 2, unchanged. `TestARedemptionInABacklogLeavesADueTradeItsBonds` is expected to fail.
+**Test.** The ledger's script `contests`, and `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions`. The script `overtaking` now runs in protocol version 2, unchanged. `TestARevocationInABacklogSparesATradeThatWasDue` is expected to fail.

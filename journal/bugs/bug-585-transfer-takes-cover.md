@@ -6,4 +6,8 @@
 
 **Cause.** `isCredited` counts trades and not payouts. And a transfer that has no room to wait goes ahead of the clock.
 
-No fix has been tried, and no test shows it.
+**Fix.** One bound covers all that the clock may do to a position, and waiting has room of its own. Without any room a transfer is refused, and never goes ahead. See [turns.md](../turns.md).
+
+**Cost.** While a payout is due in a backlog, a short transfer in its currency waits for its refusal.
+
+**Test.** The ledger's script `contests`, and `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions`, whose days now have payouts.
