@@ -100,17 +100,6 @@ func withCollateral(s *ledgertest.Source) { s.Collateral = true }
 
 func withUsers(s *ledgertest.Source) { s.Staff = new(ledgertest.Staff) }
 
-func staffOf(state *naive.Ledger) *ledgertest.Staff {
-	staff := &ledgertest.Staff{Keys: map[uint64][]instruction.Key{}}
-	for id := range state.Members {
-		staff.Keys[id] = state.UsersKeys(id)
-	}
-	for _, w := range state.Waiting {
-		staff.Awaiting = append(staff.Awaiting, ledgertest.Sent{Instruction: w.Instruction, Height: w.Height})
-	}
-	return staff
-}
-
 func TestAgreesWithNaiveLedgerOnUsersWhoseRefsAreForgotten(t *testing.T) {
 	parameters := genesis.DefaultParameters()
 	parameters.RefsKept = 64
@@ -270,7 +259,7 @@ func (r *trial) apply() {
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
 	if r.source.Height = parent.height + 1; r.source.Staff != nil {
-		r.source.Staff = staffOf(parent.naive)
+		r.source.Staff = ledgertest.StaffOf(parent.naive)
 	}
 	block.Bodies = r.source.Block([]int{10, 40, 40, 306}[r.source.IntN(4)], block.Time, versions)
 	want, effects := parent.naive.After(block.Time, block.Bodies), r.ledger.Apply(block)

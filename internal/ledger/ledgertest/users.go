@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
 )
 
 // Staff is what a source must know of the state before a block, to draw users' instructions that mostly have a point.
@@ -14,6 +15,18 @@ type Staff struct {
 	Keys map[uint64][]instruction.Key
 	// Awaiting are the instructions that await approval.
 	Awaiting []Sent
+}
+
+// StaffOf reads a Staff from the naive ledger.
+func StaffOf(state *naive.Ledger) *Staff {
+	staff := &Staff{Keys: map[uint64][]instruction.Key{}}
+	for id := range state.Members {
+		staff.Keys[id] = state.UsersKeys(id)
+	}
+	for _, w := range state.Waiting {
+		staff.Awaiting = append(staff.Awaiting, Sent{Instruction: w.Instruction, Height: w.Height})
+	}
+	return staff
 }
 
 // Sent is an instruction, and the height of its block.

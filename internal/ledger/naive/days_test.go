@@ -2,6 +2,7 @@ package naive_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -90,7 +91,8 @@ func TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions(t *testing.T) {
 func (d *day) playAtEveryBudget(t *testing.T, seen *sync.Map) {
 	want := d.playNaively(t, seen)
 	for _, budget := range budgets {
-		if err := d.play(t, budget, seen).compare(want); err != nil {
+		got, err := d.play(budget, seen)
+		if err := cmp.Or(err, got.compare(want)); err != nil {
 			t.Fatalf("at a budget of %d, %v", budget, err)
 		}
 	}
@@ -171,7 +173,7 @@ func noteWhatSettled(leaf naive.Leaf, seen *sync.Map) {
 
 // play executes the day among rival blocks that are undone, and restarts. It requires the same leaves in the same blocks as
 // from a ledger that is spared both, since nodes that paused the clock at different points would fork.
-func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
+func (d *day) play(budget int, seen *sync.Map) (stories, error) {
 	l, spared, told, random := d.open(budget), d.open(budget), stories{}, rand.New(rand.NewPCG(d.seed, uint64(budget)))
 	var clock int64
 	for height, block := range d.blocks {
@@ -188,13 +190,15 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 		effects := l.Apply(block.Block)
 		leaves := leavesOf(effects)
 		if want := spared.Apply(block.Block); !slices.Equal(leaves, leavesOf(want)) || effects.Positions != want.Positions || effects.Clock != want.Clock {
-			t.Fatalf("at a budget of %d, an undone block or a restart has changed block %d", budget, height+1)
+			return nil, fmt.Errorf("%s block %d", hasForked, height+1)
 		}
 		if effects.Clock < clock || slices.ContainsFunc(leaves, func(leaf naive.Leaf) bool { return leaf.Progress.AsOf(block.Time) < clock }) {
-			t.Fatalf("at a budget of %d, block %d goes back before the clock's time", budget, height+1)
+			return nil, fmt.Errorf("block %d goes back before the clock's time", height+1)
 		}
 		for _, leaf := range leaves {
-			if leaf.Progress.Clock > effects.Clock {
+			var in instruction.Instruction
+			in.ParseParties([]byte(leaf.Body))
+			if d.answered[in.Kind] = true; leaf.Progress.Clock > effects.Clock {
 				seen.Store("ahead of the clock", true)
 			}
 			if instruction.Kind(leaf.Body[0]) == instruction.Claim {
@@ -212,16 +216,26 @@ func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
 		if l.Commit(); random.IntN(8) == 0 {
 			l = d.restart(l, uint64(height+1))
 		}
+		if d.isRough && !bytes.Equal(checkpointOf(l), checkpointOf(spared)) {
+			return nil, fmt.Errorf("%s the state after block %d", hasForked, height+1)
+		}
 	}
-	return told
+	return told, nil
 }
 
-func (d *day) restart(l *ledger.Ledger, height uint64) *ledger.Ledger {
+const hasForked = "an undone block or a restart has changed"
+
+func checkpointOf(l *ledger.Ledger) []byte {
 	var saved bytes.Buffer
 	snapshot := l.Snapshot()
 	defer snapshot.Release()
 	must.Do(snapshot.Write(&saved))
-	restored, err := ledger.Restore(d.file, height, &saved, int64(saved.Len()))
+	return saved.Bytes()
+}
+
+func (d *day) restart(l *ledger.Ledger, height uint64) *ledger.Ledger {
+	saved := checkpointOf(l)
+	restored, err := ledger.Restore(d.file, height, bytes.NewReader(saved), int64(len(saved)))
 	must.Do(err)
 	restored.Limits = l.Limits
 	return restored

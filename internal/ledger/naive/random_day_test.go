@@ -51,7 +51,9 @@ type day struct {
 	coupon, payout          instruction.Instruction
 	refs, payouts           int
 	isRepaying, hasNewHours bool
-	isContested             bool
+	isContested, isRough    bool
+	// answered has the kinds that a play has given an outcome.
+	answered map[instruction.Kind]bool
 }
 
 type block struct {
@@ -68,7 +70,8 @@ func newDay(seed uint64, validators []genesis.Validator) *day {
 
 func drawDay(seed uint64, validators []genesis.Validator, isContested bool) *day {
 	const pairs = 25
-	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, grouped: map[string]bool{}, claimed: map[string]bool{}, isContested: isContested}
+	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, grouped: map[string]bool{}, claimed: map[string]bool{}, answered: map[instruction.Kind]bool{},
+		isContested: isContested}
 	d.window, d.allowance = pick(d, 8, 16, 40, 1<<15), pick(d, 0, 1, 4, 90)
 	d.found(validators)
 	now, busy := int64(dawn), pick(d, 4, 12, 30)

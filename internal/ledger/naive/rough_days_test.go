@@ -3,6 +3,7 @@ package naive_test
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +25,7 @@ func TestNoDebtIsLostAndNoRestartShowsOnARoughDay(t *testing.T) {
 	for day := range *days {
 		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
 			t.Parallel()
-			for _, loss := range newRoughDay(*firstDay+day, validators, true).lostDebts(t) {
+			for _, loss := range newRoughDay(*firstDay+day, validators, true).lostDebts() {
 				t.Error(loss)
 			}
 		})
@@ -35,10 +36,10 @@ func TestRoughDaysFindTheDebtsThatProtocolVersion2Loses(t *testing.T) {
 	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
 	unseen := []string{instruction.BeingRepaid.String(), instruction.MemberSuspended.String(), instruction.LimitReached.String(),
 		instruction.Overflow.String(), instruction.LinkFailed.String(), "no claim for the dated", "no claim for the undated"}
-	for seed := uint64(0); seed < 400 && len(unseen) > 0; seed++ {
+	for seed := uint64(5); seed < 400 && len(unseen) > 0; seed++ {
 		d := newRoughDay(seed, validators, false)
 		d.file.Version = genesis.OldestVersion
-		losses := strings.Join(d.lostDebts(t), "\n")
+		losses := strings.Join(d.lostDebts(), "\n")
 		unseen = slices.DeleteFunc(unseen, func(kind string) bool { return strings.Contains(losses, kind) })
 	}
 	if len(unseen) > 0 {
@@ -46,25 +47,102 @@ func TestRoughDaysFindTheDebtsThatProtocolVersion2Loses(t *testing.T) {
 	}
 }
 
+func TestRoughDaysFindThatNodesOfProtocolVersion2Disagree(t *testing.T) {
+	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
+	for seed := uint64(5); seed < 400; seed++ {
+		d := newRoughDay(seed, validators, true)
+		if d.file.Version = genesis.OldestVersion; strings.Contains(strings.Join(d.lostDebts(), "\n"), hasForked) {
+			return
+		}
+	}
+	t.Error("no day has shown that")
+}
+
+func TestRoughDaysHaveEveryKindButAmendments(t *testing.T) {
+	validators, unseen := chaintest.New(t, []uint64{1}).Genesis.Validators, []instruction.Kind{}
+	for kind := range instruction.Kind(0x80) {
+		if _, err := instruction.ParseKind(kind.String()); err == nil && kind != instruction.Amend && kind != instruction.Petition && kind != instruction.Retract {
+			unseen = append(unseen, kind)
+		}
+	}
+	for seed := uint64(0); seed < 300 && len(unseen) > 0; seed += 3 {
+		d := newRoughDay(seed, validators, true)
+		must.Get(d.play(budgets[2], new(sync.Map)))
+		unseen = slices.DeleteFunc(unseen, func(kind instruction.Kind) bool { return d.answered[kind] })
+	}
+	if len(unseen) > 0 {
+		t.Errorf("no day had an outcome for %v", unseen)
+	}
+}
+
 // newRoughDay may leave out the sides that differ only in price, over which nodes of protocol version 2 disagree.
 func newRoughDay(seed uint64, validators []genesis.Validator, hasRivalSides bool) *day {
-	d, anything := newDay(seed, validators), ledgertest.NewSource(seed)
-	anything.Schedules, anything.Payouts, anything.Collateral = true, true, true
+	d := drawDay(seed, validators, seed%2 == 0)
+	d.isRough = true
 	d.file.Settlement.MaxPositions, d.file.Settlement.MaxOpen = pick[uint32](d, 0, 0, 8, 12), pick[uint32](d, 0, 0, 12, 40)
 	for i := 0; i < len(d.blocks); i += 2 {
-		d.next = d.blocks[i]
+		if d.next = d.blocks[i]; i == 0 && seed%3 == 0 {
+			d.openSourcesAccounts()
+		}
 		for range d.IntN(4) {
 			pick(d, d.addLoan, d.addLoan, d.addCoupon, d.addCoupon, d.addSuspension, d.addFlood)()
 		}
 		if hasRivalSides && d.IntN(4) == 0 && i+2 < len(d.blocks) {
 			d.addRivalSides(&d.blocks[i+2])
 		}
-		if seed%3 == 0 {
-			d.next.Bodies = append(d.next.Bodies, anything.Block(8, d.next.Time, nil)...)
+		if seed%1500 == 4 && i == len(d.blocks)-10 {
+			d.addDebtsOfAWholeWord(d.blocks[i+1:])
 		}
 		d.blocks[i] = d.next
 	}
+	if seed%3 == 0 {
+		d.addAnything()
+	}
 	return d
+}
+
+// addAnything adds instructions of all kinds, by users too. The naive ledger only says which keys and approvals there are.
+func (d *day) addAnything() {
+	anything, n := ledgertest.NewSource(d.seed), naive.New(d.file, d.holdings, naive.Limits(d.open(math.MaxInt).Limits))
+	anything.Schedules, anything.Payouts, anything.Collateral, anything.Unordered = true, true, true, true
+	for i := range d.blocks {
+		block, versions := &d.blocks[i], map[uint64]uint64{}
+		for id, member := range n.Members {
+			versions[id] = member.KeyVersion
+		}
+		if anything.Staff, anything.Height = ledgertest.StaffOf(n), uint64(i+1); i%2 == 0 {
+			block.Bodies = append(block.Bodies, anything.Block(16, block.Time, versions)...)
+		}
+		n = n.After(block.Time, block.Bodies)
+	}
+}
+
+// openSourcesAccounts gives the accounts that addAnything draws something to trade.
+func (d *day) openSourcesAccounts() {
+	for _, member := range ledgertest.Members[:ledgertest.Founders] {
+		for _, id := range ledgertest.Accounts {
+			gift := instruction.Instruction{From: treasury, To: instruction.Account{Member: member, ID: id}, ISIN: d.lastingBond(), Quantity: 3, Currency: currency, Amount: 3}
+			d.add(instruction.Instruction{Kind: instruction.Open, To: gift.To, Unsolicited: true})
+			d.add(free(gift))
+			d.add(payment(gift))
+		}
+	}
+}
+
+// addDebtsOfAWholeWord has a new position owe 2^64, and later blocks cancel some of that.
+func (d *day) addDebtsOfAWholeWord(later []block) {
+	account := instruction.Account{Member: treasury.Member, ID: "debtor"}
+	d.file.Settlement.MaxOpen, d.next.calm = 0, false
+	d.add(instruction.Instruction{Kind: instruction.Open, To: account})
+	for i := range 1 << 17 {
+		d.add(instruction.Instruction{Kind: instruction.Pay, Ref: fmt.Sprint("debt-", i), From: account, To: account, Currency: currency, Amount: 1 << 47,
+			Schedule: instruction.Schedule{Due: d.midnight() + 100*dayLength}})
+	}
+	for i := 1; i < len(later); i += 2 {
+		d.next, later[i] = later[i], d.next
+		d.add(instruction.Instruction{Kind: instruction.Cancel, By: account.Member, Target: fmt.Sprint("debt-", i)})
+		d.next, later[i] = later[i], d.next
+	}
 }
 
 // addLoan opens a small repo at once, and may hold it, or link a payment to it and cancel that.
@@ -125,7 +203,7 @@ type fate struct {
 	first, last naive.Leaf
 }
 
-func (d *day) lostDebts(t *testing.T) (losses []string) {
+func (d *day) lostDebts() (losses []string) {
 	fates, sentAt := map[instruction.RefKey]fate{}, map[string]int64{}
 	for _, block := range slices.Backward(d.blocks) {
 		for _, body := range block.Bodies {
@@ -133,7 +211,11 @@ func (d *day) lostDebts(t *testing.T) (losses []string) {
 		}
 	}
 	var paidCoupons []fate
-	for body, leaves := range d.play(t, budgets[d.seed%uint64(len(budgets))], new(sync.Map)) {
+	told, err := d.play(budgets[d.seed%uint64(len(budgets))], new(sync.Map))
+	if err != nil {
+		return []string{err.Error()}
+	}
+	for body, leaves := range told {
 		f := fate{must.Get(instruction.DecodeBody([]byte(body))), leaves[0], leaves[len(leaves)-1]}
 		if !f.Kind.IsProceeds() {
 			fates[f.RefKey()] = f
