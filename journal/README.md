@@ -442,6 +442,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [416](bugs/bug-416-late-terms-locked-a-bond.md) | an issuer alone could lock up a bond | mended |
 | [417](bugs/bug-417-claims-filled-a-share.md) | coupons used up another member's share | mended |
 | [418](bugs/bug-418-funded-trades-waited.md) | funded trades waited for a stranger's backlog | mended |
+| [598](bugs/bug-598-links-slowed-a-block.md) | one member's links or contests made a block take many seconds | mended |
+| [599](bugs/bug-599-repos-took-spare-room-all-day.md) | repos took spare room at any time of day | mended |
 | [419](bugs/bug-419-short-bundle-undid-a-trade.md) | a migration undid a confirmed trade | mended |
 | [420](bugs/bug-420-old-backup-voted-twice.md) | a backup from before the migration got a fresh signing record | mended |
 | [421](bugs/bug-421-migration-took-heights-back.md) | a migration lowered the final height | mended |

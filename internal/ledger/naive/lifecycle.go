@@ -187,7 +187,7 @@ func (n *Ledger) fitsSpareRoom(t *trade) bool {
 	if t.step == instruction.Unmatched && s.Due == 0 && s.GiveUp == 0 && !s.Wait && !t.hasLinks() && !t.isOpening() {
 		return len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed/32, n.limits.Borrowed/32/8)
 	}
-	isForANight := t.due > n.now && calendar.IsEndOfDay(t.due) || t.isOpening() && !s.Wait && calendar.IsEndOfDay(s.Repo.Due)
+	isForANight := t.due > n.now && calendar.IsEndOfDay(t.due) || t.isOpening() && !s.Wait && calendar.IsEndOfDay(s.Repo.Due) && (t.due <= n.now || n.oldRules)
 	return isForANight && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
 }
 

@@ -106,7 +106,7 @@ func (x *Run) contests(t *trade) (contested bool) {
 			return t.immediate && (contested || r.mayCredit)
 		}
 		left := held - leg.quantity
-		if left < r.byTrades && !r.mayCredit && r.byTrades < state.MaxPosition {
+		if left < r.byTrades && !r.mayCredit && r.byTrades < state.MaxPosition && !x.hasWorkedEnough() {
 			r.byTrades -= x.outOfReach(leg.from, held)
 		}
 		contested = contested || left < r.byTrades+r.byOthers || x.contestsRoom(x.PlaceOf(leg.to), t.isUnagreed())
@@ -138,6 +138,7 @@ func (x *Run) outOfReach(key state.PositionKey, held uint64) (sum uint64) {
 	const mostSeen = 32
 	next, found := x.queues.seekShort(queueHead(key))
 	for seen := 0; found && seen < mostSeen; seen++ {
+		x.chargeExtra(2 * state.SeekWork)
 		t := x.register.trade(next.number())
 		mayGetCheaper := t.partial && t.lacking == instruction.AwaitingCash
 		for leg := range t.moving {

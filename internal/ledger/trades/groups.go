@@ -22,8 +22,7 @@ func (x *Run) groupOf(t *trade) (group []*trade, whole bool) {
 			if l.after || x.isAmong(group, l.key) {
 				continue
 			}
-			x.Charge(state.SeekWork)
-			if next, open := x.register.findEntered(l.key); next != nil && open != next.request {
+			if next := x.follow(l); next != nil {
 				group = append(group, next)
 			} else {
 				whole = false
@@ -32,6 +31,15 @@ func (x *Run) groupOf(t *trade) (group []*trade, whole bool) {
 	}
 	slices.SortFunc(group, func(a, b *trade) int { return cmp.Compare(a.number, b.number) })
 	return group, whole
+}
+
+// follow returns the open trade that a link names, or nil.
+func (x *Run) follow(l link) *trade {
+	x.chargeExtra(state.SeekWork)
+	if next, open := x.register.findEntered(l.key); next != nil && open != next.request {
+		return next
+	}
+	return nil
 }
 
 // isAmong reports whether a ref is that of a trade in a group. The ref of a Cancel that waits for one of them is not.
@@ -60,8 +68,7 @@ func (x *Run) awaitedBy(group []*trade) []*trade {
 	all := slices.Clone(group)
 	for i := 0; i < len(all); i++ {
 		for _, l := range all[i].extra().links {
-			x.Charge(state.SeekWork)
-			if next, open := x.register.findEntered(l.key); next != nil && open != next.request && !x.isAmong(group, l.key) && !slices.Contains(all, next) {
+			if next := x.follow(l); next != nil && !x.isAmong(group, l.key) && !slices.Contains(all, next) {
 				all = append(all, next)
 			}
 		}

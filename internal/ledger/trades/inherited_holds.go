@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // An inheritance is the holds that a claim has only because its trade was held. A release of the trade lifts them, or
@@ -64,7 +65,7 @@ func (x *Run) firstHeir(of *trade, sides instruction.Sides) (first *trade) {
 // releaseHeirs follows the release of some sides of a trade.
 func (x *Run) releaseHeirs(of *trade, released instruction.Sides) {
 	for old := x.firstHeir(of, released); old != nil; old = x.firstHeir(of, released) {
-		if x.stopUnlessLive(old) {
+		if x.chargeExtra(state.CandidateWork); x.stopUnlessLive(old) {
 			continue
 		}
 		t, from := new(*old), old.extras.inherited

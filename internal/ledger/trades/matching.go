@@ -27,7 +27,7 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	if max(t.due, x.Now) > t.giveUp {
 		return instruction.Lapsed
 	}
-	if x.Overtaking && (p.Schedule.Links != instruction.Links{} || x.IsNamed(p.OwnKey) || x.queues.awaited.hasTermsOf(&t)) {
+	if x.isAhead() && (p.Schedule.Links != instruction.Links{} || x.IsNamed(p.OwnKey) || x.queues.awaited.hasTermsOf(&t)) {
 		return x.enterLater(p, new(t), lot)
 	}
 	return x.enter(p, &t, lot, nil)
@@ -107,7 +107,7 @@ func (x *Run) findRoom(t *trade) bool {
 	}
 	lent := 0
 	switch {
-	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due):
+	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due) && (t.due <= x.Now || x.OldRules):
 		lent = limits.Borrowed
 	case t.immediate && t.kind.OneSided() && !t.isRepo() && !t.hasLinks() && !t.awaitsTurn():
 		lent = limits.Borrowed / state.ImmediateParts

@@ -36,6 +36,8 @@ type Run struct {
 	some []*trade
 	// cleared counts the dead sides that the block's instructions have ended.
 	cleared int
+	// extraWork is what they have been charged by chargeExtra.
+	extraWork int
 	// claimsBounds is by member and currency, so that a block goes through the payouts only once for each.
 	claimsBounds map[[2]uint64]claimsBound
 }

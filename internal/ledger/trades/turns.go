@@ -116,7 +116,7 @@ func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
 	if target != nil {
 		lot = x.Terms.Of(x.Assets.Index(target.bond)).Lot
 	}
-	if x.Overtaking && x.requestMustWait(p, target) {
+	if x.isAhead() && x.requestMustWait(p, target) {
 		// Without room it overtakes the clock, since a hold must never be refused.
 		if t := new(tradeOfRequest(&p.Instruction, body, x.Members)); x.hasRoomAside(t) || x.findRoom(t) {
 			return x.awaitTurn(p, t, lot)
