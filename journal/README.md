@@ -616,7 +616,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [577](bugs/bug-577-a-cancellation-waits-for-a-stuck-partner.md) | a cancellation waits for a stuck partner | mended |
 | [578](bugs/bug-578-cancelled-before-the-opening-is-final.md) | cancellations that are signed before a repo's opening is final make it a sale | mended |
 | [579](bugs/bug-579-early-release-pays-a-claim.md) | a limited user's early release of a sale makes its claim pay | mended |
-| [580](bugs/bug-580-stall-lapses-a-covered-circle.md) | a stall lapses a coupon or a circle that was covered in time | **open** |
+| [580](bugs/bug-580-stall-lapses-a-covered-circle.md) | a stall lapses a coupon or a circle that was covered in time | mended |
 | [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | mended |
 | [593](bugs/bug-593-another-chains-signing-record.md) | a validator took another chain's signing record for its own | mended |
 | [594](bugs/bug-594-members-fill-a-relay-together.md) | several members together could fill a relay's memory | mended |
@@ -631,7 +631,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | **open** |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | **open** |
 | [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | mended |
-| [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | **open** |
+| [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | **open** |
 | [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | mended |
