@@ -129,16 +129,21 @@ func (d *day) openSourcesAccounts() {
 	}
 }
 
-// addDebtsOfAWholeWord has a new position owe 2^64, and later blocks cancel some of that.
+// addDebtsOfAWholeWord has a new position come to owe 2^64 in a backlog, and later blocks cancel some of that.
 func (d *day) addDebtsOfAWholeWord(later []block) {
 	account := instruction.Account{Member: treasury.Member, ID: "debtor"}
-	d.file.Settlement.MaxOpen, d.next.calm = 0, false
+	d.file.Settlement.MaxOpen, later[1].calm = 0, false
 	d.add(instruction.Instruction{Kind: instruction.Open, To: account})
+	for range 100 {
+		d.add(instruction.Instruction{Kind: instruction.Pay, From: treasury, To: treasury, Currency: currency, Amount: 1, Schedule: instruction.Schedule{Due: later[1].Time}})
+	}
+	d.next, later[1] = later[1], d.next
 	for i := range 1 << 17 {
 		d.add(instruction.Instruction{Kind: instruction.Pay, Ref: fmt.Sprint("debt-", i), From: account, To: account, Currency: currency, Amount: 1 << 47,
 			Schedule: instruction.Schedule{Due: d.midnight() + 100*dayLength}})
 	}
-	for i := 1; i < len(later); i += 2 {
+	d.next, later[1] = later[1], d.next
+	for i := 3; i < len(later); i += 2 {
 		d.next, later[i] = later[i], d.next
 		d.add(instruction.Instruction{Kind: instruction.Cancel, By: account.Member, Target: fmt.Sprint("debt-", i)})
 		d.next, later[i] = later[i], d.next
