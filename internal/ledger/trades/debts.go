@@ -11,10 +11,10 @@ type debts struct {
 	// owed is what their legs would take. Without a further instruction they may come to want more: feared for the closing
 	// legs of repos that have yet to open, and parts for what netting keeps beside a trade that allows those.
 	owed, feared, parts sums
-	// undelivered is what a payout may raise claims on, by member and bond. sweeps counts the standing orders that debit a
-	// position, and swept those that credit it.
-	undelivered   sums
-	sweeps, swept hashtable.Map[int]
+	// undelivered is what a payout may raise claims on, by member and bond, and lent counts the repos among that. sweeps
+	// counts the standing orders that debit a position, and swept those that credit it.
+	undelivered         sums
+	lent, sweeps, swept hashtable.Map[int]
 	// assets has a short number for each asset's code, so that a position fits in a word.
 	assets hashtable.Table
 	// risks is by member index, and may be shorter than the members.

@@ -10,7 +10,7 @@ func (q *Queues) Keys() int {
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
 		q.awaited.counts.Len() + q.untried.Len() + q.debts.owed.Len() + q.debts.feared.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
 		q.pressure.due.out.Len() + q.pressure.due.in.Len() + q.pressure.held.out.Len() + q.pressure.held.in.Len() +
-		q.debts.undelivered.Len() + q.debts.sweeps.Len() + q.debts.swept.Len()
+		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.

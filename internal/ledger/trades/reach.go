@@ -54,13 +54,13 @@ func (x *Run) claimable(member uint32, currency uint64) uint64 {
 		return bound.sum
 	}
 	for _, payout := range claiming[bound.payouts:] {
-		switch owing := capped(d.undelivered.Get(d.wordOfOwing(member, state.AssetCode(payout.ISIN)))); {
-		case owing == 0:
+		word := d.wordOfOwing(member, state.AssetCode(payout.ISIN))
+		switch owing := capped(d.undelivered.Get(word)); {
 		case payout.Kind == instruction.Repay:
-			if risks.repos+risks.turns > 0 {
+			if d.lent.Get(word) > 0 {
 				bound.sum = state.MaxPosition
 			}
-		case state.AssetCode(payout.Currency) == currency && (payout.Record != x.Clock || x.register.recording):
+		case owing > 0 && state.AssetCode(payout.Currency) == currency && (payout.Record != x.Clock || x.register.recording):
 			amount, fits := payout.Entitlement(owing)
 			if !fits {
 				amount = state.MaxPosition
@@ -90,9 +90,13 @@ func (d *debts) countIndirect(t *trade, change int) {
 		d.sweeps.Set(from, d.sweeps.Get(from)+change)
 		d.swept.Set(to, d.swept.Get(to)+change)
 	case t.bond != 0 && (t.agreed == instruction.BothSides || t.awaitsTurn() && t.extras.turn.matches):
-		d.undelivered.add(d.wordOfOwing(t.seller.Member, t.bond), t.remaining().Quantity, change)
+		seller, buyer := d.wordOfOwing(t.seller.Member, t.bond), d.wordOfOwing(t.buyer.Member, t.bond)
+		if d.undelivered.add(seller, t.remaining().Quantity, change); t.isRepo() {
+			d.lent.Set(seller, d.lent.Get(seller)+change)
+			d.lent.Set(buyer, d.lent.Get(buyer)+change)
+		}
 		if t.isRepo() && !t.closing {
-			d.undelivered.add(d.wordOfOwing(t.buyer.Member, t.bond), t.whole.Quantity, change)
+			d.undelivered.add(buyer, t.whole.Quantity, change)
 		}
 	}
 }

@@ -201,6 +201,8 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 		return x.request(p, body, noted.lot)
 	case p.Kind == instruction.Sweep && x.isLinkedTo(p.OwnKey):
 		return instruction.LinksContradict
+	case p.Kind == instruction.Sweep && waiting.isAside() && !x.findRoom(&t):
+		return instruction.TooManyOpen
 	case p.Kind == instruction.Sweep:
 		x.advanceAgain(waiting, &t)
 		return state.Reported
