@@ -623,16 +623,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |
 | [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | mended |
-| [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | **open** |
-| [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
-| [580](bugs/bug-580-stall-lapses-a-covered-circle.md) | a stall lapses a coupon or a circle that was covered in time | mended |
-| [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | **open** |
-| [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
-| [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | **open** |
-| [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | **open** |
 | [585](bugs/bug-585-transfer-takes-cover.md) | a transfer takes a due trade's cover in a backlog | mended |
 | [586](bugs/bug-586-cancellation-passes-through-afte.md) | a cancellation passes a release through an AFTE link | mended |
-| [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | **open** |
 | [600](bugs/bug-600-a-thousand-times-too-much.md) | `submit` pays a thousand times too much | mended |
 | [587](bugs/bug-587-cosigners-own-ref.md) | a cosigner's request is answered for its own ref | mended |
 | [601](bugs/bug-601-typescript-drops-a-schedule.md) | TypeScript drops a date or a hold | mended |
