@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
@@ -33,7 +34,9 @@ const (
 	archiveDirectory = "archive"
 	// archiveSumsFile lists that directory's files as sha256sum does, so that a copy which lacks any is noticed.
 	archiveSumsFile = "archive.sha256"
-	lastProofFile   = "last-block.proof"
+	// quietFile has the height up to which the archive saw that nothing more happened. Archives differ in that, so the genesis can't.
+	quietFile     = "quiet-to"
+	lastProofFile = "last-block.proof"
 )
 
 // A bundle is a directory from which homes are converted. The chain id of its genesis commits to the rest, so that is
@@ -108,6 +111,16 @@ func (b *bundle) archiveSums() (sums []byte, err error) {
 	return sums, err
 }
 
+// quietTo is for a home that has pruned or skipped blocks after the bundle's last. It is 0 if the home was given only the genesis.
+func (b *bundle) quietTo() uint64 {
+	text, _ := os.ReadFile(b.path(quietFile))
+	height, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil {
+		return 0
+	}
+	return height
+}
+
 func (b *bundle) listArchive() error {
 	sums, err := b.archiveSums()
 	if err != nil {
@@ -151,6 +164,7 @@ func (s *site) makeBundle(ctx context.Context, old *stored.Chain, dir string, op
 			func() error { return durable.MakeDirectory(c.into.path(KeptDirectory)) },
 			func() error { return c.run(ctx) },
 			c.into.listArchive,
+			func() error { return durable.WriteFile(c.into.path(quietFile), fmt.Append(nil, old.Height)) },
 			func() error { return discard(dir) },
 			func() error { return move(c.into.dir, dir) })
 	}

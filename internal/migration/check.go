@@ -32,21 +32,22 @@ func (s *site) check(b *bundle, whole bool) error {
 	if whole {
 		return nil
 	}
+	end, quietTo := b.genesis.Predecessor, b.quietTo()
 	return sideBySide(s.homes, func(h *home) error {
-		return cmp.Or(h.data.checkNothingAfter(b.genesis.Predecessor), h.ledger.checkNothingAfter(b.genesis.Predecessor))
+		return cmp.Or(h.data.checkNothingAfter(end, quietTo), h.ledger.checkNothingAfter(end, quietTo))
 	})
 }
 
-func (d dataDirectory) checkNothingAfter(old *genesis.Predecessor) error {
+func (d dataDirectory) checkNothingAfter(old *genesis.Predecessor, quietTo uint64) error {
 	if !d.isOld() || d.hasBegun() {
 		return nil
 	}
 	const advice = "Nothing has been changed here. Convert no further home, and follow \"If a home refuses the bundle\" in docs/compatibility.md"
-	switch later, err := stored.LaterIn(string(d), old); {
+	switch later, err := stored.LaterIn(string(d), old, quietTo); {
 	case err != nil:
 		return err
 	case later.Event > 0:
-		return fmt.Errorf("%s shows that something happened at height %d, which is after the bundle's last block. %s", d, later.Event, advice)
+		return fmt.Errorf("%s shows that something happened at height %d, or lacks that block, which is after the bundle's last block. %s", d, later.Event, advice)
 	case later.Final > old.Height:
 		return fmt.Errorf("%s has height %d as final, and the new chain would use the heights after %d again. %s", d, later.Final, old.Height, advice)
 	}

@@ -19,7 +19,7 @@ func TestAnOutcomeAfterTheBundlesLastBlockIsNoticedBelowTheNewChainsFirstHeight(
 		block := must.Get(blocks.Block(last))
 		end := &genesis.Predecessor{Block: block.Hash(), Time: block.Time, Height: 1000}
 		for _, directory := range []string{"/data", "/ledger"} {
-			if err := dataDirectory(home + directory).checkNothingAfter(end); isShort != (err != nil) {
+			if err := dataDirectory(home+directory).checkNothingAfter(end, 0); isShort != (err != nil) {
 				t.Errorf("of a bundle that ends with block %d, %s says %v", last, directory, err)
 			}
 		}
@@ -33,7 +33,7 @@ func TestTheNewChainUsesNoHeightThatWasFinal(t *testing.T) {
 		t.Errorf("height %d leaves no room for nodes that ran longer than the archive", file.Predecessor.Height)
 	}
 	file.Predecessor.Height = 456
-	if dataDirectory(home+"/ledger").checkNothingAfter(file.Predecessor) == nil {
+	if dataDirectory(home+"/ledger").checkNothingAfter(file.Predecessor, 0) == nil {
 		t.Error("a node lets its final height fall")
 	}
 }
@@ -75,4 +75,17 @@ func TestAConvertedHomeGoesBackAsTheManualSays(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Nothing happened after height 457.
+func TestAHomeNeedsNoBlockThatTheArchiveHasSeenToBeEmpty(t *testing.T) {
+	devnet, bundle := recordedDevnet(t), t.TempDir()
+	archive, pruned, longer := onItsOwn(devnet, "validators/0"), onItsOwn(devnet, "validators/1"), onItsOwn(devnet, "validators/2")
+	stopAt(archive, 480)
+	must.Get(MakeBundle(t.Context(), archive, bundle, Options{}))
+	loseBlocks(longer+"/ledger", 1, 481)
+	expectRefusal(t, longer, bundle, "height 481")
+	loseBlocks(pruned+"/ledger", 1, 480)
+	_, err := Run(t.Context(), pruned, bundle, Options{})
+	must.Succeed(t, err)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// restateOpen gives each open instruction whose first block is given up an outcome at the origin, which repeats its step and
+// restateOpen gives each open instruction that is in none of the kept blocks an outcome at the origin, which repeats its step and
 // uses its ref. Desks go by their histories once the ledger has forgotten a ref, so without that it could settle twice.
 func (c *conversion) restateOpen() error {
 	block := &stored.Block{RawBlock: new(stored.RawBlock)}
@@ -33,13 +33,14 @@ func (c *conversion) restateOpen() error {
 	return c.past.Block(block.Height, block.Time, c.convertOutcomes(block))
 }
 
-// noteKept follows which open instructions have their first outcome in the blocks that are kept.
+// noteKept has each instruction use its ref at its first outcome in the blocks that are kept, and follows which of those are open.
 func (c *conversion) noteKept(block *stored.Block) {
 	for i := range block.Leaves {
 		leaf := &block.Leaves[i]
-		if key := instruction.KeyOfRef(leaf.Sender(), leaf.Ref); leaf.First && !leaf.Outcome.Ended() {
+		key, hasRef := instruction.KeyOfRef(leaf.Sender(), leaf.Ref), !leaf.IsVoid() && !leaf.Kind.IsProceeds()
+		if leaf.First = leaf.First || hasRef && !c.begun[key]; leaf.First && !leaf.Outcome.Ended() {
 			c.begun[key] = true
-		} else if leaf.Outcome.Ended() && !leaf.IsVoid() && !leaf.Kind.IsProceeds() {
+		} else if leaf.Outcome.Ended() && hasRef {
 			delete(c.begun, key)
 		}
 		c.secret = sha256.Sum256(append(c.secret[:], leaf.Salt[:]...))

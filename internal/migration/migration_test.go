@@ -310,6 +310,24 @@ func TestEveryOpenInstructionUsesItsRefInTheHistoryThoughItsBlockIsGivenUp(t *te
 	}
 }
 
+func TestEveryInstructionInTheKeptHistoryUsesItsRefAtItsFirstOutcomeThere(t *testing.T) {
+	for _, since := range []uint64{100, 200, 300, 384} {
+		devnet, used := recordedDevnet(t), map[refs.Name]bool{}
+		must.Get(Run(t.Context(), devnet, "", Options{RefsSince: since}))
+		r := openReplica(t, devnet)
+		for height := since; height <= r.Final().Height; height++ {
+			block := must.Get(r.InheritedContents(height))
+			for index := range block.Count {
+				leaf := block.Leaf(index)
+				name := refs.NameOf(instruction.NameOf(leaf.Body))
+				if used[name] = used[name] || leaf.UsesRef; !used[name] && !instruction.Kind(leaf.Body[0]).IsProceeds() {
+					t.Errorf("since height %d: %s is %v at height %d, but its ref is free", since, name.Ref, leaf.Outcome, height)
+				}
+			}
+		}
+	}
+}
+
 func TestAHomeKeepsTheFoundersAddressesAndLosesTheOldChainsHandovers(t *testing.T) {
 	devnet, addresses := recordedDevnet(t), []epoch.Addresses{{Peer: "north.example:7400"}}
 	home := devnet + "/validators/1"
@@ -335,20 +353,26 @@ func TestAnUpgradeThatWasWaitingGoesOnInTheNewestVersion(t *testing.T) {
 	}
 }
 
-func TestWithoutTheFirstBlocksTheRefsMustBeGivenUpInSoManyWords(t *testing.T) {
-	devnet := recordedDevnet(t)
-	const firstKept = 200
-	for _, segment := range must.Get(filepath.Glob(devnet + "/*/*/*/chain/*")) {
+func loseBlocks(directories string, first, last uint64) {
+	for _, segment := range must.Get(filepath.Glob(directories + "/chain/*")) {
 		data := must.Get(os.ReadFile(segment))
 		must.Get(record.Scan(bytes.NewReader(data), 0, func(offset int64, kind byte, payload []byte) error {
 			const kindBlock, kindUnread = 5, 2
-			if kind == kindBlock && chain.ReadFinalBlock(wire.NewReader(payload)).Height < firstKept {
+			if kind != kindBlock {
+				return nil
+			} else if height := chain.ReadFinalBlock(wire.NewReader(payload)).Height; first <= height && height <= last {
 				copy(data[offset:], record.Append(nil, kindUnread, payload))
 			}
 			return nil
 		}))
 		must.Do(os.WriteFile(segment, data, 0o600))
 	}
+}
+
+func TestWithoutTheFirstBlocksTheRefsMustBeGivenUpInSoManyWords(t *testing.T) {
+	devnet := recordedDevnet(t)
+	const firstKept = 200
+	loseBlocks(devnet+"/*/*/*", 1, firstKept-1)
 	expectRefusal(t, devnet, "", fmt.Sprint("--refs-since ", firstKept))
 	file := must.Get(Run(t.Context(), devnet, "", Options{RefsSince: firstKept})).Genesis
 

@@ -20,6 +20,8 @@ var historyMutants = []mutant{
 		`; !found {`, `; !found && false {`, []string{"internal/ledgernode/catchup"}},
 	{"history: a retired archive on another machine is not started", "internal/node/supervisor.go",
 		` || s.hasBeenRelay(status.Self)`, ``, []string{"internal/node"}},
+	{"history: what ended in the kept history leaves its ref free", "internal/migration/lost_blocks.go",
+		`leaf.First || hasRef && !c.begun[key]`, `leaf.First || false`, []string{"internal/migration"}},
 	{"history: a new archive takes the bucket's word", "internal/ledgernode/bucket/advance.go",
 		`k.notes.Unread = count`, ``, []string{"internal/ledgernode/bucket"}},
 	{"history: a waiting upgrade stays in version 2", "internal/format1/amendment.go",

@@ -19,21 +19,24 @@ type Later struct {
 	Final uint64
 }
 
-// LaterIn compares a data directory with the end that a new genesis gives the chain.
-func LaterIn(path string, end *genesis.Predecessor) (Later, error) {
+// LaterIn compares a data directory with the end that a new genesis gives the chain. Nothing happened from there up to the
+// height quietTo.
+func LaterIn(path string, end *genesis.Predecessor, quietTo uint64) (Later, error) {
 	voted, final, votedErr := readSigningRecord(path)
 	directory, openErr := OpenDirectory(path)
 	height, err := directory.Height()
 	if err := cmp.Or(votedErr, openErr, err); err != nil {
 		return Later{}, err
 	}
-	event, err := directory.lastEventAfter(end, height)
+	event, err := directory.lastEventAfter(end, height, quietTo)
 	return Later{Event: max(event, lastOutcomesVoted(voted, end)), Final: max(height, final)}, err
 }
 
-func (d *Directory) lastEventAfter(end *genesis.Predecessor, height uint64) (uint64, error) {
+func (d *Directory) lastEventAfter(end *genesis.Predecessor, height, quietTo uint64) (uint64, error) {
 	for ; height > 0; height-- {
 		switch block, err := d.Block(height); {
+		case err == nil && block == nil && height <= quietTo:
+			return 0, nil
 		case err != nil || block == nil: // Anything may have happened in that block.
 			return height, err
 		case block.Hash() == end.Block || block.Time < end.Time || isParentOfEnd(block.Finality.Headers, end):

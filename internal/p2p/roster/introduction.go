@@ -82,6 +82,9 @@ func (r *Roster) Introduce(q Question, newest *chain.Finality) (i Introduction) 
 // Check verifies an introduction, and extends a history with as much of it as is sound. It may take seconds. If the
 // introduction proves a fork, the error has the verified *chain.Fork.
 func (i Introduction) Check(history *epoch.History) error {
+	if i.Fork != nil && i.Fork.IsResolved(history.First()) { // Its handovers may be those of the chain that was given up.
+		return errors.New("that node is still halted for a fork that has been resolved")
+	}
 	for _, handover := range i.Handovers {
 		if err := history.Extend(handover); errors.Is(err, epoch.ErrConflict) {
 			return errors.Join(err, proven(history.ForkWith(handover), history))

@@ -153,6 +153,18 @@ func TestAnIntroductionIsBelievedOnlyAsFarAsItIsProven(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsStillHaltedForAResolvedForkTeachesNoHandover(t *testing.T) {
+	n, genesisOnly := found(t)
+	halted := introduce(n)
+	halted.Fork = &chain.Fork{Lower: halted.Handovers[0].Seal, Higher: halted.Handovers[1].Seal}
+	for resolvedTo, learnt := range map[uint64]uint32{5: 3, 50: 0} { // The proof of a later fork may need them.
+		history := genesisOnly.Fork()
+		if history.ResolveForks(resolvedTo); halted.Check(history) == nil || history.Latest().Number != learnt {
+			t.Errorf("with forks resolved to %d, it is in epoch %d", resolvedTo, history.Latest().Number)
+		}
+	}
+}
+
 func FuzzIntroduction(f *testing.F) {
 	n, genesisOnly := found(f)
 	f.Add(introduce(n).Append(nil))
