@@ -1,5 +1,6 @@
 // Package recording gives tests a whole devnet and a gateway as release 0.1 left them, killed straight after a transfer.
-// record.sh says what had happened. record-format2.sh does so for a second one, of format 2 in protocol version 2.
+// record.sh says what had happened. record-format2.sh does so for a second one, of format 2 in protocol version 2, and
+// record-bucket.sh for a third.
 // Never change a recording: if a test of it fails, mend the code.
 package recording
 
@@ -16,12 +17,19 @@ var format1 []byte
 //go:embed format2.tar.gz
 var format2 []byte
 
+//go:embed bucket.tar.gz
+var bucket []byte
+
 // Unpack returns a new directory with four in it: devnet, gateway, the proofs that desks had kept, and the books as the
 // old commands printed them.
 func Unpack(t testing.TB) string { return unpack(t, format1) }
 
 // UnpackFormat2 is Unpack for the second recording, which has no books.
 func UnpackFormat2(t testing.TB) string { return unpack(t, format2) }
+
+// UnpackBucket returns a new directory with an archive of protocol version 2 that was killed in a backlog, its bucket's objects,
+// and their keys.
+func UnpackBucket(t testing.TB) string { return unpack(t, bucket) }
 
 func unpack(t testing.TB, archive []byte) string {
 	dir := t.TempDir()

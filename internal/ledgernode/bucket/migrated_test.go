@@ -32,10 +32,8 @@ import (
 // Migrate is set in migrate_test.go.
 var Migrate func(ctx context.Context, devnet string) error
 
-// migratedWorld continues the recorded devnet of format 1. Its plain archive is a validator's, as the migration left that.
-func migratedWorld(t *testing.T) *world {
-	devnet := filepath.Join(recording.Unpack(t), "devnet")
-	must.Do(Migrate(t.Context(), devnet))
+// worldOf has a devnet's chain and keys, and an empty store.
+func worldOf(t *testing.T, devnet string) *world {
 	epochs := must.Get(epoch.NewHistory(must.Get(genesis.Load(devnet+"/genesis.json")), chain.BLS()))
 	w := &world{TB: t, Network: &chaintest.Network{Network: epochs.First(), History: epochs, Keyring: chain.Signers{}}, bucket: new(objects.Memory), key: vault.NewKey()}
 	w.opening = must.Get(os.ReadFile(devnet + "/opening.state"))
@@ -44,6 +42,24 @@ func migratedWorld(t *testing.T) *world {
 			w.Keyring[bls.NewSecretKey(key.Vote).Public()] = bls.NewSecretKey(key.Vote)
 		}
 	}
+	return w
+}
+
+func (a *archive) addEmptyBlocks(count uint32) {
+	for range count {
+		parent := a.Final()
+		next := a.Child(parent.Block, a.Results())
+		final := a.world.Finalize(next, a.Child(next, must.Get(a.Execute(next, nil))))
+		must.Do(a.Replica.Finalize(final))
+		a.upkeep()
+	}
+}
+
+// migratedWorld continues the recorded devnet of format 1. Its plain archive is a validator's, as the migration left that.
+func migratedWorld(t *testing.T) *world {
+	devnet := filepath.Join(recording.Unpack(t), "devnet")
+	must.Do(Migrate(t.Context(), devnet))
+	w := worldOf(t, devnet)
 	must.Do(Create(t.Context(), w.bucket, w.Network.Network, w.key, Limits{Heights: 16, Bytes: 1 << 20}, must.Get(age.GenerateHybridIdentity()).Recipient()))
 	w.plain = &archive{world: w, files: disk.OS{}, directory: devnet + "/validators/0/ledger", options: store.Options{Archive: true, Origin: w.Origin.Height}}
 	w.plain.start()
@@ -55,13 +71,7 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 	t.Parallel()
 	w := migratedWorld(t)
 	first := w.plain
-	for range 2 * w.Parameters.CheckpointInterval {
-		parent := first.Final()
-		next := w.Child(parent.Block, first.Results())
-		final := w.Finalize(next, w.Child(next, must.Get(first.Execute(next, nil))))
-		must.Do(first.Replica.Finalize(final))
-		first.upkeep()
-	}
+	first.addEmptyBlocks(2 * w.Parameters.CheckpointInterval)
 	name := refs.NameOf(2, "free")
 	answers := func(a *archive) string {
 		use := must.Get(a.FindInherited(name))
