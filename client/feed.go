@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -33,6 +34,8 @@ type FeedRequest struct {
 	// AllowWithheld is for a user that may be limited to some accounts. If nodes with a third of stake say that it is, the
 	// feed goes on, and the other accounts' outcomes have no Receipt. That those are not the user's is then one node's word.
 	AllowWithheld bool
+	// AllowGivenUp lets From lie in blocks that a migration has given up. The history shows those as empty.
+	AllowGivenUp bool
 }
 
 // ErrSomeAccounts means that the answer takes a member's whole history, and the key may read only some accounts.
@@ -41,11 +44,13 @@ var ErrSomeAccounts = errors.New("this key may read only some accounts, and the 
 // Feed calls each with the pages of the signer's history, in order. Each page is proven under the newest stake table that
 // the client knows, to be true and to leave nothing out. So no node is trusted: Feed leaves one that lies, lags or
 // stalls, and looks for an archive if it must. It fails with ErrPruned if no node in reach goes back far enough.
-// If a migration has given up the blocks before genesis.Predecessor.RefsSince, the history begins there.
 //
 // Unless it follows, it returns nil at a head that is no older than any block which the client had verified. To stop
 // sooner, return an error from each.
 func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request FeedRequest, each func(*receipt.FeedPage) error) (err error) {
+	if old := c.options.Genesis.Predecessor; !request.AllowGivenUp && mayBeGivenUp(old, request.From) {
+		return fmt.Errorf("the history before height %d was given up in a migration: ask from that height", old.RefsSince)
+	}
 	request.Detail = cmp.Or(request.Detail, receipt.Outcomes)
 	f := &feedReader{FeedRequest: request, sources: sources{client: c}, signer: signer, each: each}
 	if !request.Follow {
@@ -59,6 +64,11 @@ func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request Fe
 		return f.read(ctx, from)
 	}
 	return err
+}
+
+// mayBeGivenUp reports whether a cursor may lie in blocks that a migration gave up. Only what was kept has a number.
+func mayBeGivenUp(old *genesis.Predecessor, from receipt.Cursor) bool {
+	return old != nil && from.Number == 0 && from.Height < old.RefsSince && from.Time <= old.Time
 }
 
 // freshFloor returns the highest height that the client can learn of. Unlike knownFinal it makes do with too few nodes
@@ -201,7 +211,7 @@ func (c *Client) Reprove(ctx context.Context, signer instruction.Signer, old *re
 		return old, nil
 	}
 	wanted := old.LeafHash()
-	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, AllowWithheld: true}, func(page *receipt.FeedPage) (bool, error) {
+	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) (bool, error) {
 		for _, outcome := range page.Outcomes {
 			if outcome.Hash != wanted {
 				continue

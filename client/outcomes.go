@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"time"
 
@@ -43,8 +42,6 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 	}
 	if from.Height > last {
 		return nil
-	} else if from.Height < c.refs.givenUpBefore {
-		return fmt.Errorf("the history before height %d was given up in a migration: ask from that height", c.refs.givenUpBefore)
 	}
 	var next Cursor
 	return c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: from.Height}, Detail: receipt.Receipts}, func(page *receipt.FeedPage) (bool, error) {

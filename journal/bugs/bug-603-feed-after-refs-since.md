@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 422 guarded `export` and statements, but neither client.
 
-**Fix.** `feed` and `outcomes` in TypeScript, and `History` and `Outcomes` in Go, refuse a start that may lie in those blocks. Go's `Feed` still begins with what was kept, and says so, since the gateway and the search for refs read it from the start.
+**Fix.** `feed` and `outcomes` in TypeScript, and `Feed`, `History` and `Outcomes` in Go, refuse a start that may lie in those blocks. A caller that sees to the gap itself, as the gateway and statements do, sets `AllowGivenUp`.
 
 **Cost.** On such a network a program must say where to start.
 

@@ -64,6 +64,8 @@ var deskMutants = []mutant{
 		`(?:,\d{3})+`, `(?:[,\p{Zs}]\d{3})+`, []string{"internal/csvfile"}},
 	{"desk: void takes a cancelled sweep to have moved nothing", "cmd/tidewater/verdict.go",
 		` || mayHaveSwept(r)`, ``, []string{"cmd/tidewater"}},
+	{"desk: a feed passes over what a migration gave up", "client/feed.go",
+		`!request.AllowGivenUp && `, `false && `, []string{client}},
 	{"desk: a trade may enter after its give-up time", "client/order.go",
 		`= in.Deadline(), nil`, `= in.Expiry, nil`, []string{client}},
 	{"desk: cosign signs another's false Checked", "cmd/tidewater/cosign.go",

@@ -277,6 +277,8 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   },
 };
 
+const fieldNames = Object.keys(codecs) as (keyof Fields)[];
+
 /** fieldsOf lets code that serves every kind reach whichever fields these terms have. */
 export const fieldsOf = (terms: Terms): Partial<Fields> => terms;
 
@@ -302,7 +304,8 @@ function checkTerms(terms: Terms): void {
   const optional = ["stamp", ...(wanted.includes("from") && (wanted.includes("to") || wanted.includes("record")) ? ["schedule"] : [])];
   optional.push(...(terms.kind === "END_PLEDGE" ? ["securities", "cash"] : [extraOf(terms.kind) ?? "stamp"]));
   // A field that was dropped in silence could turn a payment into a gift.
-  for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
+  const given = [...Object.keys(terms), ...fieldNames.filter((field) => fieldsOf(terms)[field] !== undefined)];
+  for (const field of given) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
   check(terms.kind !== "REGISTER" || hasExtra(terms) === terms.asset.length > 3, "a bond needs bondTerms, and a currency has none");

@@ -117,6 +117,7 @@ test("terms are signed alike, whatever kind of objects hold them", async () => {
       : value.constructor === Object ? disguise(Object.fromEntries(Object.entries(value).map(([name, each]) => [name, deeply(each)]))) : value);
     assert.deepEqual(await sign(chainId, { terms: { ...dated, schedule: deeply(dated.schedule) }, expiry }, signer(5n)), half);
     assert.deepEqual(await sign(chainId, deeply({ ...half, terms: dated }), signer(2n)), whole);
+    await assert.rejects(sign(chainId, { terms: deeply({ ...terms, kind: "FOP" }) }, signer(5n)), /FOP has no cash/);
   }
   assert.deepEqual(half.terms.schedule, dated.schedule);
 });
