@@ -119,6 +119,9 @@ func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 // Parameters returns the network's, as the newest handover that the client knows has left them.
 func (c *Client) Parameters() genesis.Parameters { return c.Verifier().History().Latest().Parameters }
 
+// ProtocolVersion returns the network's, by the same handover as Parameters.
+func (c *Client) ProtocolVersion() uint32 { return c.Verifier().History().Latest().Version }
+
 // agreedPage returns a page of a list that seldom changes. It clears the page's height, so that nodes at different
 // heights can agree.
 func agreedPage[Page interface {

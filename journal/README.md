@@ -506,6 +506,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [465](bugs/bug-465-an-absent-hsm-stops-the-gateway.md) | an absent HSM stops the gateway | mended |
 | [595](bugs/bug-595-a-broken-read-looks-like-a-fork.md) | a gateway takes a broken read for a fork | mended |
 | [596](bugs/bug-596-cash-statement-of-given-up-history.md) | a `camt.053` covers history that was given up | mended |
+| [626](bugs/bug-626-restart-drops-statements.md) | a restart drops a day's statements | mended |
+| [627](bugs/bug-627-stand-in-holds-agreed-trades.md) | a waiting cancellation holds an agreed trade | mended |
+| [628](bugs/bug-628-closing-cancellation-jams.md) | a closing leg's cancellation jams in version 2 | mended |
+| [629](bugs/bug-629-advised-amount-rejected.md) | a cancellation with the advised amount is rejected | mended |
+| [630](bugs/bug-630-request-renewed-twice.md) | a request that was renewed twice is called a repeat | mended |
 | [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | mended |
 | [467](bugs/bug-467-statements-lack-a-proof-or-are-late.md) | statements lack a proof or are late | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |

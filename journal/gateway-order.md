@@ -38,4 +38,12 @@ At `13152dee`, 17 of 600 failed. It found two gaps in the new rules as well:
 - A trade that was `WITH` another joined it, though in order that would already have settled. It now also waits for what the other comes after.
 - A cancellation passed the instruction that its trade named, which then settled alone: [bug 566](bugs/bug-566-a-cancellation-frees-a-linked-trade.md).
 
-Of 10,000, three more showed bug 576, and three the open bug 577.
+Of 10,000, three more showed bug 576, and three bug 577. It missed 584 and 586, so it now gives trades both links, `ModCxlAllwd` and a colleague's side, lets the queue stick, and checks that each stop has acted meanwhile.
+
+With links drawn at random it still missed 449 and 586: most tangles contradict themselves, or are cancelled too soon. So a quarter of the sequences have just three trades, of which one names both others.
+
+| Rule | Sequences that show a bug |
+|---|---|
+| That of `13152dee` | 535 (bug 448), 1715 and 2715 (449), 145 (450) |
+| The first with `precedence.go` | 357 (577), 3479 (586) |
+| Today's | None of 10,000 |

@@ -30,3 +30,25 @@ func TestABuyersStatusHasTheAmountThatSettlesWhereverATurnEnds(t *testing.T) {
 		o.expectIn(len(o.received), ">200020.00<")
 	}
 }
+
+func TestABuyerMayCancelWithEitherAmountAndIsToldTheSellers(t *testing.T) {
+	for amount, isRight := range map[string]bool{"200000.00": true, "200020.00": true, "200026.00": false} {
+		o := newOffice(t, disk.NewMemory(), "gateway", genesis.Tolerance{Currency: "USD", Small: 25_00, Large: 25_00})
+		buy := o.purchase("BUY", 5)
+		buy.From, buy.To, buy.Amount = buy.To, buy.From, 200_000_00
+		sell := buy
+		sell.Kind, sell.Ref, sell.Amount = instruction.Deliver, "SELL", 200_020_00
+		o.offer(buy)
+		o.offerAndSettle(sell)
+		o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "C", By: 2, Target: "SELL"})
+		o.restart()
+		o.sendAndSettle("a", o.request(cancel, "BUY", "DELI", "RECE", "</SctiesTxCxlReq>",
+			`<TxDtls><SttlmAmt><Amt Ccy="USD">`+amount+`</Amt><CdtDbtInd>DBIT</CdtDbtInd></SttlmAmt></TxDtls>$0`))
+		if !isRight {
+			o.expectIn(len(o.received), "SttlmAmt does not agree")
+			continue
+		}
+		o.expectLast("sese.024 CANI\nsese.027.a CANI")
+		o.expectIn(len(o.received)-1, ">200020.00<")
+	}
+}

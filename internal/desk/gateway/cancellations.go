@@ -7,20 +7,29 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 )
 
-// needsStandIn reports whether an entry is a cancellation that would end its trade if it were sent now. One that the other
-// member has yet to agree to stops nothing, so no hold may. Nor can a trade be held before it is approved.
+// needsStandIn reports whether an entry is a cancellation that would end its trade if it were sent now. Nothing lifts the hold,
+// and the trade's entry may be far behind the ledger. So the nodes are asked too.
 func (g *Gateway) needsStandIn(e *entry) bool {
-	if e.instruction().Kind != instruction.Cancel || e.HasStandIn {
+	in, trade := e.instruction(), g.Entries.rows[e.Target]
+	if in.Kind != instruction.Cancel || e.HasStandIn || trade != nil && trade.answered() && !wouldEnd(in, trade.instruction(), trade.Standing, trade.Cancelling) {
 		return false
 	}
-	trade := g.Entries.rows[e.Target]
-	if trade == nil {
-		return true
+	r, err := g.newestReceipt(g.standings, in.Target)
+	if r == nil {
+		return unlessWaiting(err) != nil // A needless hold can be lifted, and a delivery can't be undone.
 	}
-	terms := trade.instruction()
-	needsConsent := terms.Kind.OneSided() && !isTwoSided(terms) && isMatched(trade.Outcome) && trade.Cancelling == 0
-	namesItsLeg := e.instruction().ClosingLeg == trade.Opened
-	return namesItsLeg && !needsConsent && !trade.Outcome.Ended() && trade.Outcome != instruction.AwaitingApproval
+	return wouldEnd(in, &r.Instruction, standingBy(r), r.Progress.Cancelling)
+}
+
+// wouldEnd is false if the other member has yet to agree. It is also false before approval, when a trade can't be held.
+func wouldEnd(cancellation, terms *instruction.Instruction, standing iso20022.Standing, cancelling instruction.Sides) bool {
+	step, theirs := standing.Outcome, instruction.FromSide
+	if terms.From.Member == cancellation.By {
+		theirs = instruction.ToSide
+	}
+	isAgreed := terms.Kind == instruction.DVP || terms.Kind == instruction.Claim || terms.Kind.OneSided() && isMatched(step)
+	needsConsent := isAgreed && terms.From.Member != terms.To.Member && cancelling != theirs
+	return cancellation.ClosingLeg == standing.Opened && !needsConsent && !step.Ended() && step != instruction.AwaitingApproval
 }
 
 // standIn enters a hold for a cancellation that waits for another trade. It takes its place in the order just after the

@@ -84,6 +84,7 @@ type Network interface {
 	OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (client.OpenTrades, error)
 	Calendar(context.Context) (genesis.Calendar, error)
 	Parameters() genesis.Parameters
+	ProtocolVersion() uint32
 	Users(ctx context.Context, signer instruction.Signer) (client.Users, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)
 	AdmissionOfBIC(ctx context.Context, signer instruction.Signer, bic string) (*receipt.Receipt, error)
@@ -129,11 +130,11 @@ type Gateway struct {
 	// has posed a question.
 	running, patience context.Context
 	hasAsked          bool
-	// statuses are asked for instructions, and targets for requests, so that the first can't crowd out the second.
-	statuses, targets statuses
-	admissions        questions[iso20022.Party, *receipt.Receipt]
-	cashAccounts      facts[string, string]
-	hours             hours
+	// statuses are asked for instructions, targets for requests, and standings for stand-ins, so that none crowds out another.
+	statuses, targets, standings statuses
+	admissions                   questions[iso20022.Party, *receipt.Receipt]
+	cashAccounts                 facts[string, string]
+	hours                        hours
 
 	// unanswered are the entries that have no receipt yet, oldest first.
 	unanswered []*entry
@@ -158,7 +159,7 @@ func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}
 func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err error) {
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now, lookout: new(lookout)}
 	g.start = g.workers.Go
-	g.statuses, g.targets, g.admissions = statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
+	g.statuses, g.targets, g.standings, g.admissions = statuses{}, statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
 	g.cashAccounts, g.hours.facts = newFacts[string, string](), newFacts[struct{}, genesis.Calendar]()
 	if g.lock, err = g.folders.prepare(); err != nil {
 		return nil, err
@@ -275,6 +276,7 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	defer g.statuses.endTurn()
 	defer g.admissions.endTurn()
 	defer g.targets.endTurn()
+	defer g.standings.endTurn()
 	defer g.cashAccounts.asked.endTurn()
 	defer g.hours.asked.endTurn()
 	if trouble := g.introduce(); trouble != nil {

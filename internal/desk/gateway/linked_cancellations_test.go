@@ -133,3 +133,39 @@ func TestAWaitingCancellationHoldsARepoOnlyIfItNamesThePresentLeg(t *testing.T) 
 		}
 	}
 }
+
+func TestAWaitingCancellationHoldsNoTradeThatItCouldNotEnd(t *testing.T) {
+	for name, agree := range map[string]func(*office){
+		"that matched as it came": func(o *office) {
+			o.offerAndSettle(o.purchase("P", 5000))
+			o.feedIsDown = true
+			o.send("a", o.sale("S", "500.00", "5000"))
+		},
+		"that has opened unseen": func(o *office) {
+			message, theirs := o.offerRepo(false), o.pool
+			o.pool = nil
+			o.sendAndSettle("a", message)
+			o.pool, o.feedIsDown = theirs, true
+		},
+		"that the member has asked to cancel before": func(o *office) {
+			o.offer(o.purchase("P", 5000))
+			o.sendAndSettle("a", o.sale("S", "500.00", "5000"))
+			o.sendAndSettle("a", o.request(cancel, "S"))
+		},
+		"that is cosigned": func(o *office) {
+			transfer := o.purchase("S", 5000)
+			transfer.Kind = instruction.DVP
+			o.offer(transfer, 2)
+		},
+	} {
+		o := inMemory(t)
+		agree(o)
+		o.run(3)
+		o.needArchive = []string{"STUCK"}
+		o.send("b", o.sale("STUCK", append(linked("WITH", "S"), linked("AFTE", "X")...)...))
+		o.send("c", o.request(cancel, "S"))
+		if o.run(6); o.useOf(1, "S").Progress.Held != 0 || o.useOf(1, "S").Outcome.Ended() || repliesTo("c", o.received) != nil {
+			t.Errorf("a trade %s is held, or its cancellation doesn't wait:\n%s", name, o.summary())
+		}
+	}
+}

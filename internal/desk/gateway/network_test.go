@@ -172,6 +172,8 @@ func (n *network) CashAccount(_ context.Context, signer instruction.Signer, id s
 
 func (n *network) Parameters() genesis.Parameters { return n.file.Parameters }
 
+func (n *network) ProtocolVersion() uint32 { return genesis.NewestVersion }
+
 func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
 	if n.turnAway != nil {
 		return n.turnAway

@@ -169,6 +169,24 @@ func TestAHoldThatWasTakenUnderAnOldKeyIsAnsweredUnderTheNew(t *testing.T) {
 	}
 }
 
+func TestAHoldThatActedUnderTheSecondOfThreeKeysIsAnswered(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	o.turnAway = instruction.ErrCannotSign
+	o.send("b", o.request(hold, "S"))
+	o.run(2)
+	o.turnAway, o.feedIsDown = nil, true
+	for _, user := range []uint64{8, 9} {
+		o.restart()
+		o.gateway.Signer.KeyVersion = ledgertest.Key(user, 0).UserNumber()
+		o.gateway.Network = prefixed{o.network, o.gateway.Signer}
+		o.run(2)
+	}
+	o.feedIsDown = false
+	o.settle()
+	o.expect("sese.024.a CMIS\nsese.024.a CMIS PREA\nsese.031.b Cmpltd")
+}
+
 // A prunedSteps is a network that has no history, and no receipt of any trade that is open.
 type prunedSteps struct{ *network }
 

@@ -35,13 +35,14 @@ type sequence struct {
 	fixed     map[string]bool
 	otherSide map[string]string
 	// isTangled makes links, matches and cancellations likelier, and has the requests follow all instructions.
-	// hasHub instead gives one trade both its links, among a few sales.
-	hasClaim, isTangled, hasHub, mayFix bool
+	// hasHub instead gives one trade both its links, among a few sales. With isAgreed all are matched, and none is cancelled.
+	hasClaim, isTangled, hasHub, isAgreed, mayFix bool
 }
 
 func newSequence(seed uint64) *sequence {
 	return &sequence{Rand: rand.New(rand.NewPCG(seed, 0)), early: map[string]instruction.Instruction{}, late: map[string]instruction.Instruction{},
-		fixed: map[string]bool{}, otherSide: map[string]string{}, hasClaim: seed%4 == 0, isTangled: seed%2 == 1, hasHub: seed%8 == 7, mayFix: seed%3 == 0}
+		fixed: map[string]bool{}, otherSide: map[string]string{}, hasClaim: seed%4 == 0, isTangled: seed%2 == 1, hasHub: seed%4 == 3,
+		isAgreed: seed%8 == 3, mayFix: seed%3 == 0}
 }
 
 // newOffice returns an office before the first message, and the TxId of its market claim, if it has one.
@@ -72,7 +73,9 @@ func (s *sequence) draw(o *office, claim string) {
 		s.txIDs = append(s.txIDs, claim)
 	}
 	requests := []string{"hold", "hold", "release", "release", "release", "hurry", "cancel"}
-	if s.isTangled {
+	if s.isAgreed {
+		requests = append(requests[:len(requests)-1], "hurry")
+	} else if s.isTangled {
 		requests = append(requests[1:], "cancel", "cancel")
 	}
 	for i := range 2 + s.IntN(10) {
@@ -119,9 +122,12 @@ func (s *sequence) drawTrades(o *office) map[string][]byte {
 	messages := map[string][]byte{}
 	deliver, receive := inMemory(o.T).ownTrade("false")
 	kinds, count := []string{"EARLY", "LATE", "LATE", "FREE", "PLEDGE", "LONE", "OWN", "OWN"}, 2+s.IntN(3)
-	if s.hasHub {
+	switch {
+	case s.isAgreed:
+		kinds, count = []string{"EARLY"}, 3
+	case s.hasHub:
 		kinds, count = []string{"EARLY", "LATE"}, 3
-	} else if s.isTangled {
+	case s.isTangled:
 		kinds, count = append(kinds, "EARLY", "EARLY", "EARLY"), count+1
 	}
 	for i := range count {

@@ -85,7 +85,7 @@ func (g *Gateway) underTxID(r *receipt.Receipt) *receipt.Receipt {
 // entryOf returns the entry for a receipt of an instruction that the member sent, and marks the entry as changed. If
 // the instruction was sent without the gateway, it makes one.
 func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
-	in, name := &r.Instruction, g.nameOf(r.Instruction.Ref)
+	in, name := &r.Instruction, g.nameOf(g.presentRef(&r.Instruction))
 	e := g.Entries.rows[name]
 	switch {
 	case e != nil && e.Body != nil && e.instruction().SameTerms(in):
@@ -111,8 +111,9 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Message) {
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
 	ref, acted := r.Instruction.Ref, g.reading.acted
+	e.SellersAmount = cmp.Or(g.reading.sellersAmount(r.Receipt), e.SellersAmount)
 	background := iso20022.Background{Previous: e.Outcome, Modified: e.Modified || acted[act{instruction.Modify, ref}],
-		Unasked: !acted[act{instruction.Cancel, ref}], SellersAmount: g.reading.sellersAmount(r.Receipt)}
+		Unasked: !acted[act{instruction.Cancel, ref}], SellersAmount: e.SellersAmount}
 	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, background) {
 		// A gateway of format 1 may have confirmed it without a number, and with one it would look new.
 		if migratedAt, _ := g.Genesis.Origin(); r.Height > migratedAt {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 )
@@ -58,6 +59,20 @@ func (g *Gateway) renew(e *entry) {
 	_, marked, _ := strings.Cut(in.Ref, ".")
 	in.Ref = g.Signer.OwnRef(fmt.Sprintf("~%d.%s", g.newestHeight(), marked))
 	g.changeRef(e, &in)
+}
+
+// presentRef returns the ref of the entry that stands for an instruction, which for a request may have been renewed many times.
+func (g *Gateway) presentRef(in *instruction.Instruction) string {
+	mark := instruction.MarkIn(in.Ref)
+	if mark == "" || g.Entries.rows[g.nameOf(in.Ref)] != nil || g.requested[g.nameOf(in.Target)] == 0 {
+		return in.Ref
+	}
+	for _, e := range g.unanswered {
+		if !e.answered() && instruction.MarkIn(e.Ref) == mark && e.instruction().Kind == in.Kind {
+			return e.Ref
+		}
+	}
+	return in.Ref
 }
 
 // changeRef has an entry stand for its request under another ref. It keeps its name.
@@ -150,6 +165,10 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 	if t.terms != nil && t.terms.Sender() != in.By {
 		in.TargetSender = new(t.terms.Sender())
 	}
+	isTooEarly := false
+	if in.ClosingLeg && g.Network.ProtocolVersion() == genesis.OldestVersion { // There a cancellation ends whichever leg is open.
+		in.ClosingLeg, isTooEarly = false, !t.standing.Opened
+	}
 	in.Ref = g.refOfRequest(a, index, &in)
 	isKnown := func(name string) bool {
 		return slices.Contains(g.requestsAbout(id), markOf(name, index, in.Target))
@@ -163,6 +182,8 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 		g.reject(a, index, repeatsRequest)
 	case t.standing.Outcome.Ended(), t.terms == nil && in.Kind != instruction.Hold:
 		g.reply(a.label, a.Answer(index, instruction.NotOpen, t.standing))
+	case isTooEarly:
+		g.reply(a.label, a.Answer(index, instruction.NothingToCancel, iso20022.Standing{Outcome: cmp.Or(t.standing.Outcome, instruction.Unmatched)}))
 	case a.PossibleDuplicate && in.Kind == instruction.Release && t.mayHaveBeenReleased:
 		g.reject(a, index, mayRepeatRelease)
 	default:

@@ -46,6 +46,7 @@ type waiting struct {
 	Taken []int `json:",omitzero"`
 }
 
+// A progress is saved whole in each record. A field that was left out at zero would get an earlier record's value back.
 type progress struct {
 	Format int
 	// Owner keeps a directory from being used for another member or chain.
@@ -53,31 +54,31 @@ type progress struct {
 	// ID is random, and keeps this gateway's own refs and ids apart from any other's.
 	ID string
 	// File is the journal that this was saved in, by which a copy is told from it.
-	File disk.Identity `json:",omitzero"`
+	File disk.Identity
 	// Cursor is the next outcome to read. All blocks below its Height have been read.
 	Cursor receipt.Cursor
 	// Root is that of the member's history as far as it has been read. If RootAt is beyond the Cursor's number, as in the middle
 	// of a page, that is the number of the next outcome.
-	Root   genesis.Hash `json:",omitzero"`
-	RootAt uint64       `json:",omitzero"`
+	Root   genesis.Hash
+	RootAt uint64
 	// Read and Written count the files taken from the inbox and made for the outbox.
 	Read, Written uint64
 	// Serial counts the entries, postings and queries, to order them.
 	Serial uint64
-	// ReplayedFrom is the Options.ReplayFrom of the first start.
+	// ReplayedFrom is the Options.ReplayFrom of the first start. It never changes, and the zero Date has no JSON.
 	ReplayedFrom instruction.Date `json:",omitzero"`
 	// ReplayEnd is the first height that was not yet final when a replay began.
-	ReplayEnd uint64 `json:",omitzero"`
+	ReplayEnd uint64
 	// PeriodStart is the end of the last day that has had its statement, or the time of the first start.
 	PeriodStart int64
 	// Stated and Filed count the pages and the postings' receipts that have been written for that period's day.
-	Stated, Filed int `json:",omitzero"`
+	Stated, Filed int
 	// CashSince is the time from which the postings include all cash. A gateway of format 1 kept none.
-	CashSince int64 `json:",omitzero"`
+	CashSince int64
 	// CashKeptFrom is the time from which the history is known to be whole, if a migration has given up some of a period's.
-	CashKeptFrom int64 `json:",omitzero"`
+	CashKeptFrom int64
 	// HalfMatched is the name of an entry whose match has been noted, while that of its other side is still to be.
-	HalfMatched string `json:",omitzero"`
+	HalfMatched string
 }
 
 // An allegement has the other member's encoded instruction, unless a gateway of format 1 noted it.
@@ -104,6 +105,8 @@ type entry struct {
 	Ref string `json:",omitzero"`
 	iso20022.Standing
 	Held, Cancelling instruction.Sides `json:",omitzero"`
+	// SellersAmount, unless it is 0, settles in place of this buyer's own.
+	SellersAmount uint64 `json:",omitzero"`
 	// HasStandIn says that a hold has been entered for this cancellation.
 	HasStandIn bool `json:",omitzero"`
 	// Target is the TxId that a request is about.

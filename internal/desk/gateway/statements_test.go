@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -133,5 +135,17 @@ func TestAHoldDoesNotWaitForADaysStatementsAndARestartRepeatsNone(t *testing.T) 
 	if got = slices.DeleteFunc(got, func(line string) bool { return !strings.HasPrefix(line, "semt.002") }); !slices.Equal(got, want) {
 		t.Errorf("%d statements are not the %d that were due", len(got), len(want))
 	}
-	o.expectCash("camt.053 10000.00C 10000.00C")
+	o.restart()
+	o.now = midnight.Add(24 * time.Hour)
+	o.settle()
+	o.expectLast("semt.017 1000 1007 7\nsemt.002 1007")
+	o.expectCash("camt.053 10000.00C 10000.00C\ncamt.053 10000.00C 10000.00C")
+}
+
+func TestEachRecordOfTheJournalHasAllOfTheProgress(t *testing.T) {
+	var saved map[string]any
+	must.Do(json.Unmarshal(must.Get(json.Marshal(progress{ReplayedFrom: 1})), &saved))
+	if want := reflect.TypeFor[progress]().NumField(); len(saved) != want {
+		t.Errorf("of %d fields only %v are saved at zero, so a restart would bring back the others' earlier values", want, saved)
+	}
 }

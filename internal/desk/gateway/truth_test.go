@@ -90,6 +90,42 @@ func TestOnlyACancellationWithTheClosingLegsDirectionEndsThatLeg(t *testing.T) {
 	o.expectLast("sese.027.c CANI")
 }
 
+// An inVersion2 is a network that turns away a cancellation which names a closing leg.
+type inVersion2 struct{ *network }
+
+func (inVersion2) ProtocolVersion() uint32 { return 2 }
+
+func (n inVersion2) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
+	if in.ClosingLeg {
+		return &client.UndecidedError{Field: "closing_leg"}
+	}
+	return n.network.SubmitForFirst(ctx, in, done)
+}
+
+func TestInVersion2AClosingLegsCancellationIsSentAndKeepsNoHoldWaiting(t *testing.T) {
+	o := inMemory(t)
+	o.gateway.Network = inVersion2{o.network}
+	o.sendAndSettle("a", o.offerRepo(false))
+	o.send("b", o.request(cancel, "S", "DELI", "RECE"))
+	o.sendAndSettle("c", o.request(hold, "S"))
+	if o.expectLast("sese.031.c Cmpltd"); o.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.Cancel }) == nil {
+		t.Error("the cancellation was not sent")
+	}
+}
+
+func TestAClosingLegsCancellationLeavesARepoThatHasYetToOpenAndSaysSo(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		o := inMemory(t)
+		if isOld {
+			o.gateway.Network = inVersion2{o.network}
+		}
+		o.sendAndSettle("a", o.offerRepo(true))
+		o.sendAndSettle("b", o.request(cancel, "S", "DELI", "RECE"))
+		o.expectLast("sese.027.b Dnd OTHR")
+		o.expectOnLedger("S", instruction.OnHold)
+	}
+}
+
 // A shortPages is a network that gives each outcome a page of its own.
 type shortPages struct{ *network }
 

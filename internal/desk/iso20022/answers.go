@@ -89,6 +89,8 @@ func (m *Message) statusOfRequest(outcome instruction.Outcome, target Standing) 
 		return reasons("Dnd", Fault{"DCAN", "The instruction has already ended without settling."})
 	case outcome == instruction.NotOpen && target.Outcome == instruction.AwaitingApproval:
 		return reasons("Dnd", Fault{"OTHR", "The instruction awaits approval. It can be cancelled, but not yet held or released."})
+	case outcome == instruction.NothingToCancel && target.Outcome != 0:
+		return reasons("Dnd", Fault{"OTHR", "This has not cancelled the instruction, which is still open. Until a repo has opened, name it by the SctiesMvmntTp of its opening leg."})
 	case tooLate:
 		return reasons("Rjctd", Fault{"NRGN", "You have no open instruction with that reference."})
 	}

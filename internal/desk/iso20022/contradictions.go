@@ -128,7 +128,9 @@ func (c comparison) comparePayment(payment *element) {
 	if amount == nil || in.Amount == 0 {
 		return
 	}
-	if units, valid := cashIn(amount); !valid || amount.currency != in.Currency || units != in.Amount {
+	units, valid := cashIn(amount)
+	mayBeSellers := in.Kind == instruction.Receive && c.Network.Settlement.Tolerance(in.Currency).Allows(units, in.Amount)
+	if !valid || amount.currency != in.Currency || units != in.Amount && !mayBeSellers {
 		c.differs("OTHR", "SttlmAmt", in.Currency+" "+instruction.FormatAmount(in.Currency, in.Amount))
 	}
 	c.compareText("OTHR", "CdtDbtInd", payment.textAt("CdtDbtInd"), cashDirection(c.named.receives))
