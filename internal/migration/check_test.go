@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
+	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -88,4 +90,16 @@ func TestAHomeNeedsNoBlockThatTheArchiveHasSeenToBeEmpty(t *testing.T) {
 	loseBlocks(pruned+"/ledger", 1, 480)
 	_, err := Run(t.Context(), pruned, bundle, Options{})
 	must.Succeed(t, err)
+}
+
+func TestAConvertedHomeIsBoundToTheNewChainBeforeItsFirstStart(t *testing.T) {
+	devnet, otherPath := recordedDevnet(t), filepath.Join(t.TempDir(), genesisFile)
+	other := must.Get(Run(t.Context(), devnet, "", Options{})).Genesis
+	other.Name += " 2"
+	must.Do(other.Save(otherPath))
+	for path, isOwn := range map[string]bool{otherPath: false, filepath.Join(devnet, genesisFile): true} {
+		if _, _, err := genesiscache.Open(path, disk.OS{}, devnet+"/validators/0/data"); isOwn != (err == nil) {
+			t.Errorf("%s gives %v", path, err)
+		}
+	}
 }

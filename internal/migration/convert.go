@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
@@ -81,7 +82,7 @@ func refillsOf(h *home, b *bundle, isOwn bool) (refills []refill) {
 		ledger = h.data
 	} else if h.data.isOld() {
 		refills = append(refills, refill{h.data, func(into string) error {
-			return cmp.Or(h.beginSigningRecord(into, isOwn), h.carryAddresses(into), h.keepOwnHandovers())
+			return cmp.Or(h.beginSigningRecord(into, isOwn), b.bind(into), h.carryAddresses(into), h.keepOwnHandovers())
 		}})
 	}
 	switch {
@@ -108,6 +109,15 @@ func (h *home) beginSigningRecord(into string, mayBeCopy bool) error {
 		return err
 	}
 	return engine.Found(disk.OS{}, into)
+}
+
+// bind makes a data directory refuse any other chain's genesis file.
+func (b *bundle) bind(data string) error {
+	_, save, err := genesiscache.Open(b.path(genesisFile), disk.OS{}, data)
+	if err != nil {
+		return err
+	}
+	return save()
 }
 
 // carryAddresses is for a validator that joined without a list. The peer that gave it the founders' addresses may be gone.
