@@ -556,7 +556,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [505](bugs/bug-505-made-up-ref-needs-an-archive.md) | a made-up ref can need an archive | **open** |
 | [506](bugs/bug-506-console-hid-a-stall.md) | the console hid a stall on most pages | mended |
 | [510](bugs/bug-510-lanes-shut-or-starved.md) | one request shut the bulk lanes, and a large envelope starved | mended |
-| [512](bugs/bug-512-weights-hardly-counted.md) | a member's weight hardly counts | **open** |
+| [512](bugs/bug-512-weights-hardly-counted.md) | a member's weight hardly counts | mended |
 | [531](bugs/bug-531-void-of-an-opened-repo.md) | `void` gave status 0 for a repo that had opened | mended |
 | [529](bugs/bug-529-a-mistyped-claim-wedges-the-gateway.md) | a mistyped claim wedges the gateway | mended |
 | [530](bugs/bug-530-what-has-moved-is-said-not-to-have-settled.md) | what has moved is said not to have settled | mended |
@@ -566,7 +566,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | **open** |
 | [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
-| [511](bugs/bug-511-one-file-on-narrow-links.md) | on narrow links, one member's file delays every other | **open** |
+| [511](bugs/bug-511-one-file-on-narrow-links.md) | on narrow links, one member's file delays every other | mended |
 | [483](bugs/bug-483-specification-refuses-true-files.md) | a verifier that followed the specification refused true files, and TypeScript's overflowed its stack | mended |
 | [513](bugs/bug-513-standbys-never-link.md) | standbys that had taken over never linked to each other | mended |
 | [514](bugs/bug-514-takeover-strands-blocks.md) | a takeover stranded the newest blocks, or never came | mended |

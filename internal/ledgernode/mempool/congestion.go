@@ -10,11 +10,15 @@ import (
 // queues for seconds. Each relay then lacks some of every candidate and asks for it again, through the same queues, and
 // no candidate is ever held by enough relays.
 //
-// So while the links are congested, a batcher whose batches are slow to be replicated takes less from desks, and a relay
+// By the time that congestion shows, one cut can have filled a narrow line for half a minute. So a batcher starts slowly: it
+// has no more on its way than its links have been seen to carry in flightTime.
+//
+// And while the links are congested, a batcher whose batches are slow to be replicated takes less from desks, and a relay
 // is slow to ask for what may be on its way. Only the kernel says what is congested, so none of this happens for slow
 // processors or silent peers. And it takes the links to over half of the relays' stake, which faulty relays can't feign.
 const (
-	congestionPoll = 250 * time.Millisecond
+	// The kernel shows a link that loses packets as congested only now and then, so a finding lasts for congestionMemory.
+	congestionPoll, congestionMemory = 250 * time.Millisecond, 2 * time.Second
 	// slowReplication is how long a batch may go without being replicated before congestion is blamed.
 	slowReplication = 400 * time.Millisecond
 	// While the links are congested, a fetch waits congestedWait before its first try, and twice as long before each of the next three.
@@ -23,27 +27,46 @@ const (
 	backOff, cutMemory = 0.8, 4
 	// leastRoom, in load, lets a slowed batcher take something, and so find out when the links have room.
 	leastRoom = 1 << 10
+	// firstFlight is the load that may be on its way before anything is known of the links. One that arrives at once shows
+	// that they carry flightGrowth times as much.
+	firstFlight, flightGrowth = 128 << 10, 8
+	flightTime                = 500 * time.Millisecond
+	// trickle is a few single transfers, which don't wait for what others have on its way.
+	trickle = 4 << 10
 	// A slowed batcher's room doubles in one paceDoubling, is 16 times as large after two, and has no limit after paceLifetime.
 	paceDoubling, paceLifetime = 3 * time.Second, 15 * time.Second
 )
 
 // congestion is what the kernel last said of the links.
 type congestion struct {
-	found    bool
-	lookedAt time.Time
+	lookedAt, foundAt time.Time
 }
 
 func (s *surroundings) isCongested() bool {
 	if s.Congested != nil && s.now.Sub(s.congestion.lookedAt) >= congestionPoll {
-		s.congestion = congestion{2*s.Network.Table.Sum(s.Congested()) > s.Network.Table.Sum(s.mesh), s.now}
+		if s.congestion.lookedAt = s.now; 2*s.Network.Table.Sum(s.Congested()) > s.Network.Table.Sum(s.mesh) {
+			s.congestion.foundAt = s.now
+		}
 	}
-	return s.congestion.found
+	return s.now.Sub(s.congestion.foundAt) < congestionMemory
 }
 
 // A pace is the load that a batcher may queue for one cut.
 type pace struct {
 	usual, slowedTo float64
 	slowedAt        time.Time
+	// proven is the load that the links have been seen to carry in flightTime. Only congestion lowers it.
+	proven int
+}
+
+// noteArrival takes the time in which some load was replicated.
+func (p *pace) noteArrival(load int, took time.Duration, isCongested bool) {
+	carried := int(float64(load) * float64(flightTime) / float64(max(took, flightTime/flightGrowth)))
+	if carried > p.proven {
+		p.proven = carried
+	} else if isCongested && took > flightTime {
+		p.proven = max(carried, p.proven/2)
+	}
 }
 
 func (p *pace) note(cut []*heldBatch) {
@@ -61,13 +84,41 @@ func (p *pace) room(now time.Time) int {
 	return int(min(p.slowedTo*math.Exp2(age*age), math.MaxInt32))
 }
 
-// outrunsLinks reports whether a payer must wait because the links are full. The room is shared as in fitsBulk.
-func (p *Pool) outrunsLinks(payer uint64) bool {
+// outrunsLinks reports whether a payer's load must wait because the links are full. The room is shared as in fitsBulk.
+func (p *Pool) outrunsLinks(payer uint64, load int) bool {
+	queued, inFlight, weight := &p.submissions.queued, p.inFlight(), p.shares.weight(payer)
+	own, cut := queued.byPayer[payer]+min(p.batched.byPayer[payer], inFlight), min(queued.total, p.submissions.queuedForBulk+p.limits.express)
 	isSlow := func(h *heldBatch) bool { return !h.own.isReplicated && p.now.Sub(h.checkedAt) > slowReplication }
 	if slices.ContainsFunc(p.ownWaiting(), isSlow) && p.isCongested() {
 		p.pace.slowedTo, p.pace.slowedAt = max(backOff*p.pace.usual, leastRoom), p.now
-		return true
+		return own+load+cut > trickle
 	}
-	queued := &p.submissions.queued
-	return queued.byPayer[payer]/p.weight(payer) >= p.pace.room(p.now)-min(queued.total, p.submissions.queuedForBulk+p.limits.express)
+	return own > firstFlight/4 && own/weight >= 2*p.pace.proven-inFlight-cut || queued.byPayer[payer]/weight >= p.pace.room(p.now)-cut
+}
+
+// inFlight returns the load of this relay's batches that are on their way. One that a later cut has overtaken was lost.
+func (p *Pool) inFlight() (load int) {
+	for _, h := range p.ownWaiting() {
+		if !p.hasArrived(h) && (h.own.isReplicated || !h.checkedAt.Before(p.replicatedCutAt)) {
+			load += h.Load
+		}
+	}
+	return load
+}
+
+// hasArrived reports whether one of this relay's batches has left its line. On a full line a few connections run far ahead
+// of the rest, so there it takes most of the relays that it was sent to.
+func (p *Pool) hasArrived(h *heldBatch) bool {
+	recipients := len(p.others)
+	if p.routes.groups != nil {
+		recipients = len(p.routes.groups)
+	}
+	return h.own.isReplicated && (h.own.isTimed || !p.isCongested() || 3*h.own.witnesses.Len() > 2*recipients)
+}
+
+func (p *Pool) timeArrival(h *heldBatch) {
+	if !h.own.isTimed && p.hasArrived(h) {
+		h.own.isTimed = true
+		p.pace.noteArrival(h.own.flight, p.now.Sub(h.checkedAt), p.isCongested())
+	}
 }

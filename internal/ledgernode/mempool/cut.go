@@ -101,7 +101,9 @@ func (p *Pool) pickExpress(queue []*submission) (express, rest []*submission) {
 		queued.add(s.payer, ExpressForm(s.Envelope).Load()+framingLoad)
 		byPayer[s.payer] = append(byPayer[s.payer], s)
 	}
-	length := func(payer uint64) int { return (queued.byPayer[payer] + p.batched.byPayer[payer]) / p.weight(payer) }
+	length := func(payer uint64) int {
+		return (queued.byPayer[payer] + p.batched.byPayer[payer]) / p.shares.weight(payer)
+	}
 	payers := slices.SortedFunc(maps.Keys(byPayer), func(a, b uint64) int { return cmp.Or(cmp.Compare(length(a), length(b)), cmp.Compare(a, b)) })
 	room, picked := p.expressRoom(), map[*submission]bool{}
 	if s := p.firstOverdue(payers, byPayer); s != nil && room > 0 {
@@ -182,6 +184,7 @@ func (p *Pool) makeBatch(slot Slot, contents []*submission) *heldBatch {
 	}
 	p.lanes.add(h)
 	p.dispatches.spend(h)
+	h.own.flight = p.inFlight()
 	for _, s := range contents {
 		s.batch = h
 		p.batched.add(s.payer, s.load)

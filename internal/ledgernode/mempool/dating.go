@@ -85,6 +85,6 @@ func (p *Pool) isHeldBack(s *submission) bool {
 // is held may be queued at once, so the share is what one cut is sure to take.
 func (p *Pool) holdsTooMuchFor(e *instruction.Envelope) bool {
 	payer := payerOf(e.Sender())
-	return p.submissions.held.byPayer[payer] >= p.weight(payer)*firstBulk &&
+	return p.submissions.held.byPayer[payer] >= p.shares.weight(payer)*firstBulk &&
 		p.submissions.byKey[keyOf(e.Contents)] == nil && int64(p.FinalTime) < p.lateUntil(e)
 }

@@ -317,6 +317,10 @@ func TestTheOnlyHolderOfARatifiedBlocksBatchFindsItOnItsDisk(t *testing.T) {
 	holder, batcher := w.relays[0], w.relays[1]
 	block := w.blockOf(1, w.plant(batcher, 1, sound, holder))
 	w.run(second)
+	for range 150 {
+		junk, digest := w.batchOf(batcher, w.makeUpMany(1, 100)...)
+		holder.disk[digest] = PeekAt(junk).Batches[0]
+	}
 	batcher.paused, w.relays[2].paused, holder.changes = true, true, 0
 	holder.boot()
 	holder.do(func() { holder.pool.Ratified(w.now, []*chain.Block{block}) })

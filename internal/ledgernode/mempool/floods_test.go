@@ -58,6 +58,13 @@ func TestTenMembersThatFloodEveryRelayDelayOnlyThemselves(t *testing.T) {
 	if flooded := w.countOrdered(flooders[0]); flooded < 15_000 {
 		t.Errorf("a flooder had only %d ordered", flooded)
 	}
+	var counts []int
+	for _, member := range flooders {
+		counts = append(counts, w.countOrdered(member))
+	}
+	if slices.Max(counts) > slices.Min(counts)*5/4 {
+		t.Errorf("equal flooders had %v ordered", counts)
+	}
 	if stats := w.relays[0].pool.Stats(); stats.DuplicateBytes > 0 {
 		t.Errorf("the backlog made more work: %+v", stats)
 	}
@@ -73,7 +80,9 @@ func TestMembersThatWantMoreShareALaneByWeightAndByLoad(t *testing.T) {
 	}
 	w.run(6 * second)
 	plain, heavy, waiting := w.countOrdered(flooders[0]), w.countOrdered(flooders[1]), w.countOrdered(flooders[2])
-	if heavy < 3*plain/2 || plain < 5*waiting/4 {
+	loadOf := func(member uint64) int { return sealedOf(w.enclose(w.makeUpMany(member, 400)...).encoded)[0].Load() }
+	plainLoad, waitingLoad := plain*loadOf(flooders[0]), waiting*loadOf(flooders[2])
+	if 10*heavy < 24*plain || 10*heavy > 36*plain || plain < 2*waiting || max(plainLoad, waitingLoad) > min(plainLoad, waitingLoad)*5/4 {
 		t.Errorf("a member had %d ordered, one with three times its weight %d, and one whose trades wait %d", plain, heavy, waiting)
 	}
 }

@@ -49,6 +49,9 @@ type label struct {
 
 // ownBatch is how far one of this relay's batches has spread.
 type ownBatch struct {
+	// flight is the load that was on its way once this had been cut. isTimed is set once it has arrived.
+	flight  int
+	isTimed bool
 	// isReplicated is set once enough witnesses have acknowledged it, or a block has named it.
 	isReplicated bool
 	witnesses    stake.Set

@@ -66,8 +66,9 @@ func (p *Pool) receiveListing(from stake.Index, m message) {
 
 // pull asks a relay for what it has listed, and is missing here. A relay that is short of time may have the batches in
 // its queue already, so it heeds only their batchers, and only if they have taken the trouble to announce them.
+// On full links it waits for a block to name them.
 func (p *Pool) pull(from stake.Index, slots []Slot, isAnnouncement bool) {
-	if len(slots) == 0 || p.CatchingUp(p.now) || !isAnnouncement && p.lag() > settleTime/2 {
+	if len(slots) == 0 || p.CatchingUp(p.now) || p.isCongested() || !isAnnouncement && p.lag() > settleTime/2 {
 		return
 	}
 	var wanted []Slot
@@ -100,10 +101,12 @@ func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
 	p.acknowledgedAt = p.now
 	p.spreader.acknowledged(from, m.stamp, m.slots)
 	for _, slot := range m.slots {
-		if h := p.lanes.waiting[slot]; h != nil && h.own != nil && !h.own.isReplicated {
-			h.own.witnesses.Add(from)
-			p.reviewWitnesses(h)
-			p.planAnnouncement()
+		if h := p.lanes.waiting[slot]; h != nil && h.own != nil && !h.own.isTimed {
+			if h.own.witnesses.Add(from); !h.own.isReplicated {
+				p.reviewWitnesses(h)
+				p.planAnnouncement()
+			}
+			p.timeArrival(h)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -140,7 +141,7 @@ func TestFaultyRelaysCannotSlowABatcherByFeigningCongestion(t *testing.T) {
 func TestASlowedBatcherRefusesAFloodAndStillTakesAnotherMembersTransfer(t *testing.T) {
 	w := newStalledWorld(t, 4)
 	n := w.relays[0]
-	n.pool.pace = pace{slowedTo: 64 << 10, slowedAt: w.now}
+	n.pool.pace.slowedTo, n.pool.pace.slowedAt = 64<<10, w.now
 	for refused := false; !refused; {
 		flood := w.makeUp(1, sound)
 		n.submit(flood)
@@ -149,5 +150,31 @@ func TestASlowedBatcherRefusesAFloodAndStillTakesAnotherMembersTransfer(t *testi
 	other := w.makeUp(2, sound)
 	if n.submit(other); other.refused || n.pool.submissions.queued.total > 64<<10 {
 		t.Errorf("%d bytes are queued, and the other member was refused: %v", n.pool.submissions.queued.total, other.refused)
+	}
+}
+
+func TestOneMembersFileOnNarrowLinksKeepsNoOtherWaiting(t *testing.T) {
+	testkit.Slow(t)
+	for _, c := range []struct{ relays, used, kilobits int }{{10, 10, 5000}, {10, 3, 5000}, {10, 10, 2000}, {36, 16, 10_000}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, c.relays)
+			for _, n := range w.relays {
+				n.egress = c.kilobits * 1000 / 8
+			}
+			for range 16 {
+				w.flood(flooders[:1], 1000, 20*second, w.relays[:c.used]...)
+			}
+			turn := 0
+			w.every(300*ms, 20*second, func() {
+				turn++
+				w.relays[turn%c.relays].insist(w.makeUpMany(uint64(turn), 1), func(*transfer) {})
+			})
+			w.run(30 * second)
+			w.expectWithin(8*second, w.honest(), inBlock)
+			if ordered := w.countOrdered(flooders[0]); ordered < 10*c.kilobits {
+				t.Errorf("only %d of the file's lines were ordered", ordered)
+			}
+		})
 	}
 }

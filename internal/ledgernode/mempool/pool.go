@@ -8,6 +8,7 @@
 // same messages. In the order in which an envelope meets them, the files are:
 //
 //	submit, submissions   whether there is room for it, and seeing it into a final block
+//	shares                which members have had more than their weights' worth
 //	speed                 how much all relays together let wait
 //	congestion            taking and asking for less while the links are full
 //	timetable, cut        when to make a batch, and which lane it goes in
@@ -157,9 +158,7 @@ type Pool struct {
 	stats       Stats
 
 	submissions submissions
-	weights     map[uint64]uint32
-	// refusedAt has the members with more than the least weight that have lately found no room in the bulk lane.
-	refusedAt map[uint64]time.Time
+	shares      shares
 	// batched is what waits in this relay's own batches, and lastBulk what its last cut put in the bulk lane.
 	batched   lines
 	lastBulk  int
@@ -193,8 +192,8 @@ func New(config Config, now time.Time) *Pool {
 		chain:       chainView{tip: config.Final, tipAt: now, ordered: map[chain.Hash]uint64{}, retired: map[chain.Hash]uint64{}},
 		faults:      faults{map[chain.Hash]error{}, map[chain.Hash]bool{}, map[stake.Index]uint64{}},
 		submissions: submissions{byKey: map[key]*submission{}},
-		weights:     map[uint64]uint32{},
-		refusedAt:   map[uint64]time.Time{},
+		shares:      newShares(s),
+		pace:        pace{proven: firstFlight},
 		timetable:   timetable{surroundings: s, opening: now, proposer: config.Self, closingTook: 2 * longestRoundTrip},
 		routes:      routes{surroundings: s, excusedUntil: map[stake.Index]time.Time{}},
 		pulls:       map[Slot]pull{},
@@ -205,9 +204,6 @@ func New(config Config, now time.Time) *Pool {
 	p.spreader = spreader{surroundings: s, routes: &p.routes, forwarder: &p.forwarder, waste: &p.waste}
 	p.fetcher = fetcher{surroundings: s, blocks: p, shelf: &p.shelf, requests: &p.requests, repeats: newRepeats()}
 	p.server = newServer(s, &p.shelf, &p.lanes)
-	for _, member := range config.Network.Genesis.Members {
-		p.weights[member.ID] = member.Weight
-	}
 	p.Follow(now, config.Network, config.Network.Relays())
 	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, timeToSpare: p.timeToGather, speed: newSpeedometer(p.limits.unpaid / 2)}
 	p.executing = newSpeedometer(4 * p.limits.unpaid)

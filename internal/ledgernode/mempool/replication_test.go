@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // slack is the way to the farthest proposer, the margin for its check, and the way from it to a quorum.
@@ -317,6 +318,32 @@ func TestWhatDesksSendAgainAfterAPowerCutIsOrdered(t *testing.T) {
 	if w.waits(w.transfers, inBlock); w.copies > 0 {
 		t.Errorf("blocks have %d copies", w.copies)
 	}
+	w.expectDrained()
+}
+
+// A pool starts empty, so what desks send again is batched and checked afresh.
+func TestAfterAPowerCutWhatWasStoredIsOrderedOnce(t *testing.T) {
+	if openbug.Fails(t, 522, "0 copies, and 401 checks") {
+		return
+	}
+	w := newWorld(t, 7)
+	w.stalled = true
+	w.load(200, 2*second, w.relays[:3]...)
+	w.run(3 * second)
+	for _, n := range w.relays {
+		n.checked = 0
+		n.boot()
+	}
+	w.relays[0].paused, w.relays[1].paused = true, true
+	for _, transfer := range w.transfers {
+		w.relays[4].submit(transfer)
+	}
+	w.stalled = false
+	w.run(second)
+	if w.copies > 0 || w.relays[5].checked > 0 {
+		t.Errorf("%d copies, and %d checks", w.copies, w.relays[5].checked)
+	}
+	w.waits(w.transfers, inBlock)
 	w.expectDrained()
 }
 

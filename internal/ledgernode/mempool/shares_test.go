@@ -10,12 +10,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // expectSharesByWeight floods for 6 s after some time, and counts only those.
-func expectSharesByWeight(t *testing.T, after time.Duration) {
-	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[len(f.Members)-9].Weight = 3 })
+func expectSharesByWeight(t *testing.T, weight uint32, after time.Duration) {
+	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[len(f.Members)-9].Weight = weight })
 	for range 24 { // Each offers more than any can have.
 		w.flood(flooders[:2], 400, after+6*second, w.relays...)
 	}
@@ -23,24 +22,34 @@ func expectSharesByWeight(t *testing.T, after time.Duration) {
 	plain, heavy := w.countOrdered(flooders[0]), w.countOrdered(flooders[1])
 	w.run(6 * second)
 	plain, heavy = w.countOrdered(flooders[0])-plain, w.countOrdered(flooders[1])-heavy
-	if ratio := float64(heavy) / float64(plain); ratio < 2.4 || ratio > 3.6 {
-		t.Errorf("weights of 3 and 1 had %d and %d ordered", heavy, plain)
+	if ratio := float64(heavy) / float64(plain) / float64(weight); ratio < 0.8 || ratio > 1.2 {
+		t.Errorf("weights of %d and 1 had %d and %d ordered", weight, heavy, plain)
 	}
 }
 
 func TestInALastingBacklogMembersShareBlocksByWeight(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	expectSharesByWeight(t, 6*second)
+	expectSharesByWeight(t, 3, 6*second)
+	expectSharesByWeight(t, 10, 6*second)
+}
+
+func TestAFlooderWithTheGreatestWeightDelaysNoQuietMember(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[len(f.Members)-9].Weight = 1000 })
+	w.load(300, 8*second, w.relays...)
+	for range 24 {
+		w.flood(flooders[:2], 400, 8*second, w.relays...)
+	}
+	w.run(14 * second)
+	w.expectWithin(w.interval()+slack, w.honest(), inBlock)
 }
 
 func TestFromTheStartOfABacklogMembersShareBlocksByWeight(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if openbug.Fails(t, 512, "weights of 3 and 1 had") {
-		return
-	}
-	expectSharesByWeight(t, 0)
+	expectSharesByWeight(t, 3, 0)
 }
 
 // submitBare hands a relay envelopes with no dispatch, in one request.

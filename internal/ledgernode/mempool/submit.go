@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -42,6 +41,9 @@ func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicat
 		if h := p.shelf.byEnvelope[k]; h != nil && p.chain.retired[h.Digest] > 0 {
 			continue
 		}
+		if p.submissions.byKey[k] == nil && !p.carries(p.shelf.byEnvelope[k]) {
+			p.shares.noteTaken(payerOf(e.Sender()), e.Load()+framingLoad)
+		}
 		s := p.submissions.enter(e, k, now, p.lateUntil(e))
 		if replicated != nil {
 			p.submissions.await(s, w)
@@ -78,7 +80,7 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 	}
 	for payer, load := range bare.byPayer {
 		// What has no other lane may take several cuts, if its payer has nothing else queued.
-		if p.isStuck() || p.outrunsLinks(payer) || !p.fitsExpress(payer, load) && (p.submissions.queued.byPayer[payer] > 0 || p.expressRoom() <= 0) {
+		if p.isStuck() || p.outrunsLinks(payer, load) || !p.fitsExpress(payer, load) && (p.submissions.queued.byPayer[payer] > 0 || p.expressRoom() <= 0) {
 			return true
 		}
 	}
@@ -87,7 +89,15 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 
 // Room reports whether the relay would take so much load from a member, with dispatches that are addressed to it.
 func (p *Pool) Room(member uint64, load int) bool {
-	return !p.isStuck() && !p.outrunsLinks(member) && (p.fitsBulk(member) || p.fitsExpress(member, load))
+	if p.isStuck() {
+		return false
+	}
+	isOverPar := p.shares.isOverPar(member)
+	hasRoom := !p.outrunsLinks(member, load) && (p.fitsBulk(member, isOverPar) || !isOverPar && p.fitsExpress(member, load))
+	if !hasRoom {
+		p.shares.noteRefused(member)
+	}
+	return hasRoom
 }
 
 // isStuck reports whether the relay is in no state to get a batch into the next block. It is cut off if nobody has
@@ -130,31 +140,19 @@ func (p *Pool) fitsExpress(payer uint64, more int) bool {
 
 // fitsBulk reports whether a payer may add to the bulk lane. It may have its weight times what is free: in the window, in the
 // lane, and in the cut. So n that flood get 1/(n+1) each, and the last part stays free for anyone else.
-//
-// Room that fills from empty would go to whoever comes first. So what is due to a heavier payer that has lately been
-// refused doesn't count as free.
-func (p *Pool) fitsBulk(payer uint64) bool {
-	queued, lane, window, weight := p.submissions.queued, p.ownLane(true).due, p.window(), p.weight(payer)
-	maps.DeleteFunc(p.refusedAt, func(_ uint64, at time.Time) bool { return p.now.Sub(at) > p.limits.interval })
-	fits := func(waiting map[uint64]int, room, queues int) bool {
-		used := func(payer uint64) int { return waiting[payer] + queues*queued.byPayer[payer] }
-		for other := range p.refusedAt {
-			if p.weight(other) > weight {
-				room -= max(0, used(payer)*p.weight(other)/weight-used(other))
-			}
+// For one that is over par, only half of each counts. That still keeps blocks busy if the others go away.
+func (p *Pool) fitsBulk(payer uint64, isOverPar bool) bool {
+	queued, lane, window := p.submissions.queued, p.ownLane(true).due, p.window()
+	fits := func(waiting, size, used, queues int) bool {
+		if isOverPar {
+			size /= 2
 		}
-		return used(payer) < weight*(room-queues*p.submissions.queuedForBulk)
+		return waiting+queues*queued.byPayer[payer] < p.shares.weight(payer)*(size-used-queues*p.submissions.queuedForBulk)
 	}
-	hasRoom := fits(p.lanes.byPayer, window-p.lanes.load, min(len(p.others)+1, deskRelays)) &&
-		fits(p.batched.byPayer, p.limits.bulk-lane.load, 1) &&
-		fits(nil, min(max(firstBulk, 3*p.lastBulk, 2*window/(len(p.others)+1)), (p.limits.slots-lane.count)*MaxSize), 1)
-	if !hasRoom && weight > 1 {
-		p.refusedAt[payer] = p.now
-	}
-	return hasRoom
+	return fits(p.lanes.byPayer[payer], window, p.lanes.load, min(len(p.others)+1, deskRelays)) &&
+		fits(p.batched.byPayer[payer], p.limits.bulk, lane.load, 1) &&
+		fits(0, min(max(firstBulk, 3*p.lastBulk, 2*window/(len(p.others)+1)), (p.limits.slots-lane.count)*MaxSize), 0, 1)
 }
-
-func (p *Pool) weight(payer uint64) int { return int(max(p.weights[payer], 1)) }
 
 // carries reports whether a batch, which may be nil, is on its way into a final block.
 func (p *Pool) carries(h *heldBatch) bool {
