@@ -628,6 +628,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [581](bugs/bug-581-version-without-a-standby.md) | a version starts though a standby that is down has the old build | mended |
 | [593](bugs/bug-593-another-chains-signing-record.md) | a validator took another chain's signing record for its own | mended |
 | [594](bugs/bug-594-members-fill-a-relay-together.md) | several members together could fill a relay's memory | mended |
+| [612](bugs/bug-612-restart-undid-a-takeover.md) | a validator's restart undid a takeover for good | mended |
+| [613](bugs/bug-613-standby-behind-a-hung-twin.md) | a standby that was behind never replaced a hung twin | mended |
+| [614](bugs/bug-614-slow-takeover-after-a-stall.md) | after a stall, a takeover took over 100 s | mended |
+| [615](bugs/bug-615-standbys-without-first-machines.md) | standbys never linked while their first machines stayed down | mended |
+| [616](bugs/bug-616-takeover-after-a-silent-cut.md) | a takeover after a silent cut took 18 s | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |
 | [583](bugs/bug-583-file-again-after-a-holiday.md) | a file that is run again after a holiday leaves a side unmatched | mended |

@@ -93,10 +93,14 @@ func (n *Node) applyRoster(now time.Time) {
 // up. Until then it needs few links, and the relays that never left dial it. So when hundreds return together, their
 // handshakes with each other are spread over the time that they take to catch up.
 func (n *Node) keepLinks() {
-	if n.meshed || !n.relay {
+	if n.isMeshed() || !n.relay {
 		n.config.Transport.Keep(n.peers())
 	}
 }
+
+// isMeshed reports whether the node keeps links to all relays. One that may have a standby must know from the start whether
+// it is cut off.
+func (n *Node) isMeshed() bool { return n.meshed || n.config.Remote }
 
 func (n *Node) updateDirectory() {
 	n.config.Transport.Update(n.withTwin(n.roster.LedgerDirectory(n.self, n.key, n.asksRetired)))
@@ -135,7 +139,7 @@ func (n *Node) isIsolated() bool {
 		}
 	}
 	voters := n.electorate()
-	return n.relay && n.meshed && !stake.Weigh(voters.Table, linked).Reaches(voters.Threshold(chain.Statement{Kind: chain.Check, Electorate: voters.Electorate}))
+	return n.relay && n.isMeshed() && !stake.Weigh(voters.Table, linked).Reaches(voters.Threshold(chain.Statement{Kind: chain.Check, Electorate: voters.Electorate}))
 }
 
 // A validator that retires is shut out, but its ledger node may be the only archive that has some old blocks. So a

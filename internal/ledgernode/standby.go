@@ -26,6 +26,13 @@ func (n *Node) withTwin(directory peer.Directory) peer.Directory {
 		if n.follows != link.NotListening {
 			twin.Addresses = []string{n.follows}
 		}
+	} else {
+		// Nobody may know this node's address. If the same goes for a peer, that can be called only through its validator.
+		for _, relay := range n.roster.Relays {
+			for _, at := range n.roster.Addresses(relay) {
+				directory.Peers[relay].Addresses = append(directory.Peers[relay].Addresses, at.Peer)
+			}
+		}
 	}
 	directory.Peers[n.self], directory.HasTwin = twin, true
 	return directory

@@ -154,6 +154,27 @@ func TestAStandbyTakesOverFromALedgerNodeWhoseMachineIsLost(t *testing.T) {
 	n.transfer("with the first machine again")
 }
 
+// Neither ledger node has enough stake to vouch for a block alone.
+func TestStandbysReachEachOtherThoughTheirFirstMachinesStayDown(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 2)
+	var firsts []*validator
+	for _, v := range n.validators {
+		v.stop()
+		first := v.moveLedgerNode()
+		first.stop()
+		firsts, v.home.Listen.API = append(firsts, first), "127.0.0.1:0"
+	}
+	for i, v := range n.validators {
+		standby := v.addStandby(firsts[i])
+		standby.stop()
+		standby.home.Listen.API = firsts[i].home.Listen.API
+		standby.run(node.ServeLedgerNodes)
+		v.start()
+	}
+	n.transfer("between standbys")
+}
+
 func (v *validator) awaitStandby() {
 	v.Helper()
 	for began := time.Now(); v.metric("standby_ready") != "1"; time.Sleep(50 * time.Millisecond) {

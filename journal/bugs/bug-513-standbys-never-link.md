@@ -12,6 +12,6 @@
 
 **Not chosen.** Going back to the first machine whenever it is ready would cost a takeover in good times. Publishing two addresses would change the table's format.
 
-**Limit.** While both of their first machines are down, two standbys still have no link to each other.
+**What was left** is in bugs [612](bug-612-restart-undid-a-takeover.md), [614](bug-614-slow-takeover-after-a-stall.md) and [615](bug-615-standbys-without-first-machines.md).
 
 **Test.** `TestLedgerNodesThatAreStuckTakeEverLongerTurns`

@@ -24,6 +24,8 @@ type path struct {
 	queueing time.Duration
 	// losing says that the connection is sending lost packets again.
 	losing bool
+	// probing says that it can't send at all, and that the kernel's probes go unanswered.
+	probing bool
 	// quietFor is the time since anything was acknowledged.
 	quietFor time.Duration
 }

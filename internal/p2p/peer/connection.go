@@ -40,7 +40,7 @@ type connection struct {
 }
 
 func newConnection(l *link, s *stream, from origin) *connection {
-	s.socket.linked = true
+	s.socket.linked, s.socket.opening = true, nil
 	c := &connection{link: l, stream: s, origin: from, opened: time.Now(), nods: s.peerNods(), signal: make(chan struct{}, 1)}
 	c.ended, c.close = context.WithCancel(l.transport.lifetime)
 	context.AfterFunc(c.ended, s.close)

@@ -117,10 +117,13 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		return err
 	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if t.passOn(&s.socket, hello.SupportedProtos, visit) {
+			return nil, errPassedOn
+		}
 		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil {
 			return nil, err
 		}
-		if b, found := t.bearerOf(hello.SupportedProtos); found && visit.sit(b) {
+		if b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction); found && visit.sit(b) {
 			return nil, nil
 		}
 		s.socket.shift.pause()

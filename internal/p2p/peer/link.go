@@ -69,9 +69,8 @@ type link struct {
 	nextDial     time.Time
 	bannedUntil  time.Time
 	introducedAt time.Time
-	// failedDials counts the dials that have failed, so that each dial tries the peer's next address. Only the
-	// goroutine that is dialling uses it.
-	failedDials int
+	// failedDials counts the dials that have failed or been hung up on, so that each dial tries the peer's next address.
+	failedDials atomic.Uint32
 }
 
 func newLink(t *Transport, peer stake.Index) *link {
@@ -220,12 +219,12 @@ func (l *link) dial() (succeeded bool) {
 		return false
 	}
 	t.sleep(4 * delay) // TCP and TLS take a round trip each
-	stream, err := l.open(l.failedDials, nil)
+	stream, err := l.open(int(l.failedDials.Load()), nil)
 	if err == nil {
 		l.attach(stream, dialled, nil)
 		return true
 	}
-	l.failedDials++
+	l.failedDials.Add(1)
 	least, most := minBackoff, maxBackoff
 	refused := errors.Is(err, syscall.ECONNREFUSED)
 	if refused {
@@ -347,6 +346,9 @@ func (l *link) backOffIfBrief(c *connection) {
 func (l *link) detach(c *connection, cause error) {
 	l.change(func() bool {
 		broke := !c.retired
+		if broke && c.origin == dialled && time.Since(c.opened) < settleTime { // In TLS a caller hears of a refusal only after its handshake.
+			l.failedDials.Add(1)
+		}
 		l.retireLocked(c)
 		if l.connections[c.origin] == c {
 			l.connections[c.origin] = nil

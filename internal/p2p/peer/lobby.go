@@ -50,9 +50,9 @@ type bearer struct {
 	protocol string
 }
 
-// bearerOf returns whose pass is among the protocols that a caller offers, if there is a good one.
-func (t *Transport) bearerOf(offered []string) (b bearer, found bool) {
-	if len(offered) != 2 || len(offered[1]) != len(b.key)+ed25519.SignatureSize {
+// bearerOf returns whose pass is among the protocols that a caller offers, if there is a good one for a protocol that is spoken.
+func (t *Transport) bearerOf(offered []string, spoken ...string) (b bearer, found bool) {
+	if len(offered) != 2 || !slices.Contains(spoken, offered[0]) || len(offered[1]) != len(b.key)+ed25519.SignatureSize {
 		return b, false
 	}
 	known, pass := t.directory.Load(), []byte(offered[1])
@@ -61,8 +61,7 @@ func (t *Transport) bearerOf(offered []string) (b bearer, found bool) {
 		callee = whoever
 	}
 	_, found = t.holderOf(known, b)
-	spoken := slices.Contains([]string{t.protocols.link, t.protocols.introduction}, b.protocol)
-	return b, found && spoken && voi.Verify(b.key[:], passMessage(b.protocol, callee), pass[len(b.key):])
+	return b, found && voi.Verify(b.key[:], passMessage(b.protocol, callee), pass[len(b.key):])
 }
 
 // holderOf returns whose key a caller shows. A key that has been replaced is good only for an introduction.

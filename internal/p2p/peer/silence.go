@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 // Silence alone doesn't end a connection, since the peer may be paused or starved, or its line full. It starts a second
 // call. Only if the peer answers that, and the old connection stays silent even then, is the handshake finished and the old
 // connection replaced. Otherwise the caller hangs up before the peer has taken the call for a link.
+// If not even its kernel answers either of them, the peer is out of reach, and the link is down.
 
 // nodsMark in a certificate says that its holder sends nods and understands them. Older builds would ban their sender.
 const nodsMark = "nods"
@@ -103,14 +105,18 @@ func prolong(lasted time.Duration, goesOn bool) time.Duration {
 
 func (c *connection) expectsAnswer() bool {
 	if !c.nods { // Only its kernel owes us one.
-		found, _ := pathOf(c.stream.socket.Conn)
-		return found.losing && found.quietFor >= pulseGap
+		return c.isUnacknowledged()
 	}
 	if !c.writing.TryLock() { // A write that waits for room may have begun before the last bytes arrived.
 		return true
 	}
 	defer c.writing.Unlock()
 	return c.stream.socket.pulse.awaited.Load()
+}
+
+func (c *connection) isUnacknowledged() bool {
+	found, _ := pathOf(c.stream.socket.Conn)
+	return (found.losing || found.probing) && found.quietFor >= pulseGap
 }
 
 // replaceUnlessHeard calls the peer until it answers, or the connection has ended or had more than so many arrivals.
@@ -137,6 +143,8 @@ func (c *connection) replaceUnlessHeard(arrivals uint64) {
 					t.config.Logger.Warn("a connection went silent though its peer is in reach, and was replaced: check firewalls and proxies", "peer", l.peer)
 				})
 				l.attach(s, dialled, c)
+			} else if failure, is := errors.AsType[*net.OpError](err); is && failure.Op == "dial" && c.isUnacknowledged() && isSilent() {
+				c.close()
 			}
 			return !isSilent()
 		})

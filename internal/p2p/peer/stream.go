@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -99,6 +100,16 @@ type corkedSocket struct {
 	// shift is nil once the handshake is over. A handshake never waits to write, since the kernel has room for all of it.
 	shift *shift
 	pulse pulse
+	// opening is what the handshake has read. Once the socket is passedOn, TLS may neither write to it nor close it.
+	opening  []byte
+	passedOn atomic.Bool
+}
+
+func (s *corkedSocket) Close() error {
+	if s.passedOn.Load() {
+		return nil
+	}
+	return s.Conn.Close()
 }
 
 func (s *corkedSocket) Read(into []byte) (int, error) {
@@ -106,7 +117,9 @@ func (s *corkedSocket) Read(into []byte) (int, error) {
 	defer s.shift.resume()
 	s.pulse.listening.Store(true)
 	read, err := s.Conn.Read(into)
-	if s.pulse.listening.Store(false); read > 0 && s.linked {
+	if s.pulse.listening.Store(false); !s.linked {
+		s.opening = append(s.opening, into[:read]...)
+	} else if read > 0 {
 		s.pulse.noteBytes()
 	}
 	return read, err
@@ -127,6 +140,8 @@ func (s *corkedSocket) Write(data []byte) (int, error) {
 	case s.buffer != nil:
 		s.buffer = append(s.buffer, data...)
 		return len(data), nil
+	case s.passedOn.Load():
+		return 0, errPassedOn
 	case s.linked:
 		s.Close()
 		return 0, net.ErrClosed

@@ -83,6 +83,7 @@ type Transport struct {
 	firstDials, redials, refusedRedials turns
 	handshakes                          workbench
 
+	passage    atomic.Pointer[passage]
 	introducer Introducer
 	caller     atomic.Value
 	// introductions limits the bytes of all answers together.

@@ -65,6 +65,7 @@ func pathOf(socket net.Conn) (found path, known bool) {
 			found, known = path{
 				queueing: (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
 				losing:   info.Ca_state >= recovering,
+				probing:  info.Probes > 1,
 				quietFor: time.Duration(info.Last_ack_recv) * time.Millisecond,
 			}, true
 		}

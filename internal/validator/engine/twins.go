@@ -23,8 +23,9 @@ const (
 	longestSilence = 3 * time.Second
 	// mostLag is how many heights a ledger node may be behind, and still count as current.
 	mostLag = 8
-	// firstTurn is how long the active ledger node may be stuck. That doubles with each turn that doesn't help, at most mostDoublings times.
-	firstTurn, mostDoublings = 3 * time.Second, 5
+	// firstTurn is how long the active ledger node may be stuck. That doubles with each turn that doesn't help, so that slow
+	// work still ends: at most mostDoublings times for a block, and dialDoublings times for making links.
+	firstTurn, mostDoublings, dialDoublings = 3 * time.Second, 5, 2
 )
 
 // A Twin is the link to one of a validator's ledger nodes.
@@ -76,11 +77,10 @@ type Twins struct {
 	seats           seats
 	log             *slog.Logger
 	active, standby *Twin
-	// executed is as of the last Review. fineAt and stuckAt are when the active one was last seen so.
-	executed        uint64
-	fineAt, stuckAt time.Time
-	// turns counts those that have ended since a ledger node was last fine for a whole one.
-	turns int
+	// executed is as of the last Review.
+	executed uint64
+	// cutOff and stuck time the active one's isolation, and its failure to execute the next block.
+	cutOff, stuck trouble
 	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
 	// warnedOf is the last version that the log has said they hold up.
@@ -127,7 +127,7 @@ func (t *Twins) Join(now time.Time, twin *Twin) {
 }
 
 func (t *Twins) activate(now time.Time, twin *Twin) {
-	t.active, twin.heardAt, t.fineAt = twin, now, now
+	t.active, twin.heardAt, t.cutOff.fineAt, t.stuck.fineAt = twin, now, now, now
 	t.seats.Attach(now, twin.LedgerLink)
 }
 
@@ -178,8 +178,9 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 	}
 }
 
-// Review replaces an active ledger node that is silent or stuck, or has fallen behind the final height, unless the standby is
-// further behind still. One that has yet to catch up is left to do so, or the two would keep interrupting each other.
+// Review replaces an active ledger node that is silent or cut off, by any standby, which can then catch up from its
+// peers. One that is only stuck or behind gives way to a standby that is no further behind. One that has yet to catch up is
+// left to do so, or the two would keep interrupting each other.
 // Call it several times a second.
 func (t *Twins) Review(now time.Time, final uint64) {
 	active, standby := t.active, t.standby
@@ -194,34 +195,54 @@ func (t *Twins) Review(now time.Time, final uint64) {
 	}
 	isBehind := isOpen && active.final+mostLag < final
 	active.wasCurrent = active.wasCurrent || isOpen && !isBehind
-	hadItsTurn := t.hasHadItsTurn(now, isBehind || !isOpen)
-	if !t.HasStandby() {
-		return
+	state, doublings := t.seats.ledgerState(), dialDoublings
+	if active.Unpublished { // Desks can't call it, and its peers may be on their standbys too.
+		doublings = 0
 	}
-	if hadItsTurn {
-		t.turns++
-	}
-	if hadItsTurn || now.Sub(active.heardAt) >= longestSilence || isBehind && (active.wasCurrent || active.final+mostLag < standby.final) {
+	lacksBlock := isOpen && !isBehind && !state.isolated && state.executed < state.ratified && state.executed == t.executed
+	t.executed = state.executed
+	isCutOff, isStuck := t.cutOff.hasLastedATurn(now, isOpen && state.isolated, doublings), t.stuck.hasLastedATurn(now, lacksBlock, mostDoublings)
+	switch silence := now.Sub(active.heardAt); {
+	case standby == nil || standby.address == "":
+	case isCutOff:
+		t.cutOff.turns++
+		t.Leave(now, active)
+	case silence >= 2*longestSilence:
+		t.Leave(now, active)
+	case !t.HasStandby():
+	case isStuck:
+		t.stuck.turns++
+		t.Leave(now, active)
+	case silence >= longestSilence, isBehind && (active.wasCurrent || active.final+mostLag < standby.final):
 		t.Leave(now, active)
 	}
 }
 
-// hasHadItsTurn reports whether the active ledger node has been isolated, or unable to execute the next block, for a whole turn.
-func (t *Twins) hasHadItsTurn(now time.Time, isExcused bool) bool {
-	state, turn := t.seats.ledgerState(), firstTurn<<min(t.turns, mostDoublings)
-	if state.isolated && t.active.Unpublished { // Its peers may be on their standbys too, and then no wait would help.
-		turn = firstTurn
+// A trouble is one way in which the active ledger node can fail where its twin may not.
+type trouble struct {
+	// fineAt is when it was last absent, and lastedAt when it had last gone on for a firstTurn.
+	fineAt, lastedAt time.Time
+	// turns counts those that it has ended. They are forgotten once it has been no more than brief for two firstTurns.
+	turns int
+}
+
+func (t *trouble) hasLastedATurn(now time.Time, isPresent bool, doublings int) bool {
+	if !isPresent {
+		if t.fineAt = now; now.Sub(t.lastedAt) >= 2*firstTurn {
+			t.turns = 0
+		}
+	} else if now.Sub(t.fineAt) >= firstTurn {
+		t.lastedAt = now
 	}
-	lacksBlock := state.executed < state.ratified && state.executed == t.executed
-	t.executed = state.executed
-	if !isExcused && (state.isolated || lacksBlock) {
-		t.stuckAt = now
-		return now.Sub(t.fineAt) >= turn
+	return now.Sub(t.fineAt) >= firstTurn<<min(t.turns, doublings)
+}
+
+// HiddenAddress returns the active ledger node's, if no peer knows that and there is no twin to go back to.
+func (t *Twins) HiddenAddress() string {
+	if t.active == nil || !t.active.Unpublished || t.HasStandby() {
+		return ""
 	}
-	if t.fineAt = now; now.Sub(t.stuckAt) >= turn {
-		t.turns = 0
-	}
-	return false
+	return t.active.address
 }
 
 // HasStandby reports whether a second ledger node is ready to take over.

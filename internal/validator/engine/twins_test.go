@@ -75,7 +75,8 @@ func TestWhenTheActiveLedgerNodeIsReplaced(t *testing.T) {
 		"a stall":                             {100, 100, 100, 100, false, time.Hour, "first"},
 		"a short silence":                     {100, 100, 100, 100, true, longestSilence - 1, "first"},
 		"a long one":                          {100, 100, 100, 100, true, longestSilence, "second"},
-		"a standby that is far behind":        {100, 50, 100, 100, true, time.Hour, "first"},
+		"a standby that is far behind":        {100, 50, 100, 100, true, 2*longestSilence - 1, "first"},
+		"and a twin that hangs":               {100, 50, 100, 100, true, 2 * longestSilence, "second"},
 		"a little lag":                        {100, 100, 100, 100 + mostLag, false, time.Second, "first"},
 		"more":                                {100, 100, 100, 101 + mostLag, false, time.Second, "second"},
 		"both have yet to catch up":           {10, 10, 100, 200, false, time.Hour, "first"},
@@ -144,8 +145,37 @@ func TestAVersionIsSupportedOnlyIfBothLedgerNodesSaySo(t *testing.T) {
 
 func TestAnIsolatedLedgerNodeThatNobodyCanCallNeverGetsALongTurn(t *testing.T) {
 	pair := twinsAt(10, 10)
-	pair.first.Unpublished, pair.twins.turns, pair.state.isolated = true, mostDoublings, true
+	pair.first.Unpublished, pair.twins.cutOff.turns, pair.state.isolated = true, mostDoublings, true
 	if pair.reviewAfter(firstTurn) != "second" {
 		t.Error("it is still active")
+	}
+}
+
+func TestALedgerNodeThatIsCutOffIsReplacedHoweverFarBehindEitherIs(t *testing.T) {
+	for _, heights := range [][2]uint64{{10, 10}, {100, 10}, {50, 10}} {
+		pair := twinsAt(heights[0], heights[1])
+		pair.state.isolated = true
+		if pair.twins.Review(pair.now.Add(firstTurn), 100); pair.attached != "second" {
+			t.Errorf("at the heights %v, it is still active", heights)
+		}
+	}
+}
+
+func TestATakeoverIsAsQuickAfterALongStall(t *testing.T) {
+	for _, state := range []ledgerState{{executed: 10, ratified: 12}, {executed: 10, ratified: 10, isolated: true}} {
+		pair := twinsAt(10, 10)
+		for second := range 200 {
+			if pair.state = state; second >= 190 {
+				pair.state = ledgerState{executed: 10, ratified: 10}
+			}
+			active := pair.twins.active
+			if pair.reviewAfter(time.Second); pair.twins.active != active {
+				pair.twins.Join(pair.now, active)
+			}
+		}
+		before := pair.attached
+		if pair.state = state; pair.reviewAfter(firstTurn) == before {
+			t.Errorf("%+v: it is still active", state)
+		}
 	}
 }
