@@ -17,3 +17,10 @@ It leaves out exactly a third, as with one validator of three. `L` could then go
 Only someone who knows more can end the stall: operators who have asked the desks for their newest receipts, or who trust each other. `tidewater override-record` is how they say so.
 
 `TestTheChainResumesByItselfAfterOverAThirdLoseTheirDisks` plays the first run, and is expected to fail.
+
+## Fewer records, beside an outage
+
+The same holds wherever lost and absent stake together are over a third. Let `A` (28%) be away, `L` (6%) have lost its record, and `M` and `H` have 33% each.
+
+In one run `A` is simply down. In another, `M` is malicious, and `A`, `L` and `M` sealed height 102 while `H` was cut off. Then `A` was cut off, `L` lost its disk, and `M` says that nothing happened.
+Again `L` and `H` see the same in both. To go on in the first is to reverse a confirmed transfer in the second. So a validator without its record can't count towards the 70% until the chain has moved: [bug 518](bugs/bug-518-lost-disk-in-an-outage.md).

@@ -4,4 +4,10 @@
 
 **How it shows.** If the quorum needs a validator that has just lost its disk, the chain stalls, even with 72% of stake connected. That validator may not vote until the chain has moved on.
 
-No fix has been tried, and no test shows it.
+**Cause.** It may have voted for a block that only absent and malicious stake has seen. [No rule can let it vote safely on every table](../limit-lost-records.md#fewer-records-beside-an-outage), so the promise of 10 s gives way to the promise that nothing is reversed.
+
+**What is mended.** The status had blamed only offline stake. Each relay that hears from such a validator now names it, and the remedy.
+
+**Not built.** The table on which it was found, 28, 22, 22, 22 and 6, is so lumpy that any two quorums share two validators beside the last, and there it could vote safely. To know that of a table takes a search through its subsets, and it is not so of one with many small stakes.
+
+**Test.** `TestAStallForWantOfASigningRecordIsBlamedOnItAndEndsWhenStakeReturns`. `TestTransfersGoOnThoughANeededValidatorLosesItsDiskInAnOutage` is expected to fail.

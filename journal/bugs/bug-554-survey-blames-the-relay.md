@@ -4,6 +4,8 @@
 
 **How it shows.** A row waits 12 s while a needed validator is paused. The survey names the relay that gave the receipt.
 
-**Cause.** Probably the paused validator had just made the block's seal, and the survey counts a milestone when the first node reaches it. Counting the milestones of later heights made no difference.
+**Cause.** The survey counted a vote when it was signed. The validator was paused after it had signed, and before the vote was on disk and could leave.
 
-**Test.** `TestAWaitForAReceiptIsPutDownToTheValidatorThatTheQuorumLacked`, marked as expected to fail.
+**Fix.** Such a vote counts once it is on disk, as it does for the judge.
+
+**Test.** `TestAWaitForAReceiptIsPutDownToTheValidatorThatTheQuorumLacked`

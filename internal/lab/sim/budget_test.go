@@ -100,7 +100,15 @@ func holdToBudget(w *world) {
 		return true
 	}
 	b.proved = map[*machine]map[string]bool{}
-	w.onRead, w.onProof = b.countRead, b.allowProof
+	w.onRead, w.onProof, w.onFinal = b.countRead, b.allowProof, b.allowFinal
+}
+
+// allowFinal lets a validator verify once the proof of a block that its ledger node has fetched, since it takes none on trust.
+func (b *budget) allowFinal(validator *process, height uint64) {
+	if first := (item{to: validator, what: height}); !b.seen[first] && b.proved[validator.machine] != nil {
+		b.seen[first] = true
+		b.checks[validator.machine] += checksInAProof
+	}
 }
 
 // allowProof lets a machine verify once each certificate that it fetches in bulk, which no message of consensus brings.

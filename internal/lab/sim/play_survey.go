@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
 // sampleEvery is how often every validator is looked at.
@@ -70,14 +71,14 @@ func isVoting(state string) bool {
 	return state == stateOpening || state == stateFetching || state == stateVoting
 }
 
-// surveyedSigner shows the survey every vote as it is signed.
+// surveyedSigner shows the survey every vote that needs no record, as it is signed. The others count once they are on disk.
 type surveyedSigner struct {
 	chain.Signer
 	machine *machine
 }
 
 func (s surveyedSigner) Sign(message []byte) bls.Signature {
-	if statement, isVote := s.machine.world.statementOf(message); isVote {
+	if statement, isVote := s.machine.world.statementOf(message); isVote && !consensus.IsRecorded(statement.Kind) {
 		s.machine.world.play.noteVote(s.machine, statement)
 	}
 	return s.Signer.Sign(message)

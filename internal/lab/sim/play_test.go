@@ -130,9 +130,7 @@ func TestTheLongestWaitIsPutDownToTheValidatorThatTheQuorumLacked(t *testing.T) 
 
 func TestAWaitForAReceiptIsPutDownToTheValidatorThatTheQuorumLacked(t *testing.T) {
 	t.Parallel()
-	if !openbug.Fails(t, 554, "For:its receipt") {
-		expectWaitForPausedValidator(t, genesis.NewestVersion)
-	}
+	expectWaitForPausedValidator(t, genesis.NewestVersion)
 }
 
 func expectWaitForPausedValidator(t *testing.T, version genesis.Version) {

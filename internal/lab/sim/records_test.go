@@ -5,8 +5,10 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,6 +197,45 @@ func TestTheChainResumesByItselfAfterOverAThirdLoseTheirDisks(t *testing.T) {
 		release()
 	}
 	expectTransfer(t, w, time.Minute)
+}
+
+// loseDiskInAnOutage leaves 72% connected, of which the last validator's 6% has no record.
+func loseDiskInAnOutage(t *testing.T, stakes ...uint64) (w *world, bringBack func()) {
+	w = running(t, 4, slices.Concat([]uint64{28}, stakes, []uint64{6})...)
+	bringBack = w.machines[0].holdDown()
+	expectTransfer(t, w, promisedWait)
+	last := w.machines[len(stakes)+1]
+	release := last.holdDown()
+	last.loseDisk(w.newDrive().Memory, false)
+	release()
+	w.run(30 * time.Second)
+	return w, bringBack
+}
+
+// journal/limit-lost-records.md says why it would not be safe to go on.
+func TestTransfersGoOnThoughANeededValidatorLosesItsDiskInAnOutage(t *testing.T) {
+	if !openbug.Fails(t, 518, "not within 10s: a transfer is confirmed") {
+		w, _ := loseDiskInAnOutage(t, 33, 33)
+		expectTransfer(t, w, promisedWait)
+	}
+}
+
+func TestAStallForWantOfASigningRecordIsBlamedOnItAndEndsWhenStakeReturns(t *testing.T) {
+	for role, stakes := range map[string][]uint64{"relay": {33, 33}, "leaf": {22, 22, 22}} {
+		t.Run(role, func(t *testing.T) {
+			w, bringBack := loseDiskInAnOutage(t, stakes...)
+			for range 60 {
+				w.run(time.Second)
+				for _, m := range w.machines[1 : 1+len(stakes)] {
+					if reason := m.ledgerNode.ledger.Status().Reason(); !strings.Contains(reason, fmt.Sprintf("validator %d is connected, but", len(stakes)+1)) {
+						t.Fatalf("%v says: %s", m, reason)
+					}
+				}
+			}
+			bringBack()
+			expectTransfer(t, w, promisedWait)
+		})
+	}
 }
 
 // keepSecondChain follows "An alarm" in docs/recovery.md.

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func smallStudy(t *testing.T, validators int) Study {
@@ -78,13 +77,15 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			study, seeds := study, seeds
 			study.Strategy, study.prepare = strategy, holdToBudget
 			if strings.HasSuffix(t.Name(), "ProductionClient/flicker") {
-				t.Run("version 3", func(t *testing.T) {
-					if !openbug.Fails(t, 553, "has had reason to verify") {
-						_, err := study.Attack(0)
-						must.Succeed(t, err)
+				t.Run("version 2", func(t *testing.T) {
+					study := study
+					study.Version = genesis.OldestVersion
+					results, err := Each(0, seeds, study.Attack)
+					must.Succeed(t, err)
+					if summary := Summarize(results); summary.Worst >= promisedWait || results[0].Bans > 0 {
+						t.Fatalf("%+v", summary)
 					}
 				})
-				study.Version = genesis.OldestVersion
 			}
 			if strategy == falseReady && tricks[strategy] != "" {
 				seeds = 12 // Its trick needs an attacker to propose at the right moment, which about one seed in three gives.

@@ -131,7 +131,9 @@ func (v *voteWatch) releaseSaved() {
 		if v.lacks(vote) != "" {
 			return false
 		}
-		v.world.judge.signed(v.process, vote.statement)
+		if v.world.judge.signed(v.process, vote.statement); v.world.play != nil {
+			v.world.play.noteVote(v.machine, vote.statement)
+		}
 		return true
 	})
 }
