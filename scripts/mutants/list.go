@@ -970,7 +970,7 @@ var mutants = []mutant{
 	{"out of touch: a search that was cut short shows a lie", observer + "/fork.go",
 		`if errors.Is(ctx.Err(), context.DeadlineExceeded) {`, `if false {`, []string{observer}},
 	{"out of touch: a stuck ledger node stays active", engine + "/twins.go",
-		`if hadItsTurn || `, `if `, []string{engine}},
+		`case isStuck:`, `case isStuck && false:`, []string{engine}},
 	{"out of touch: a version starts without a ledger node", engine + "/twins.go",
 		`genesis.OldestVersion) < version`, `genesis.OldestVersion)+1 < version`, []string{engine}},
 }
