@@ -36,6 +36,8 @@ type FeedRequest struct {
 	AllowWithheld bool
 	// AllowGivenUp lets From lie in blocks that a migration has given up. The history shows those as empty.
 	AllowGivenUp bool
+	// seeksProofs is for a reader that concludes nothing from what is withheld, and so needs no credible nodes.
+	seeksProofs bool
 }
 
 // ErrSomeAccounts means that the answer takes a member's whole history, and the key may read only some accounts.
@@ -60,6 +62,9 @@ func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request Fe
 	}
 	from := func(n *Connection) (bool, error) { return f.readFrom(ctx, n) }
 	if err = f.read(ctx, from); request.AllowWithheld && errors.Is(err, ErrSomeAccounts) {
+		if !request.seeksProofs && !c.believes(f.refused) {
+			return fmt.Errorf("that this key may read only some accounts is %w", ErrUnconfirmed)
+		}
 		f.sources, f.limited = sources{client: c}, true
 		return f.read(ctx, from)
 	}
@@ -211,7 +216,7 @@ func (c *Client) Reprove(ctx context.Context, signer instruction.Signer, old *re
 		return old, nil
 	}
 	wanted := old.LeafHash()
-	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) (bool, error) {
+	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, AllowWithheld: true, AllowGivenUp: true, seeksProofs: true}, func(page *receipt.FeedPage) (bool, error) {
 		for _, outcome := range page.Outcomes {
 			if outcome.Hash != wanted {
 				continue

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // limitedUser returns a user of member 1's account "1", and the instruction that adds it.
@@ -86,6 +87,21 @@ func TestALimitedUsersReceiptIsProvenAgainAfterAChangeOfTheTable(t *testing.T) {
 		}
 		if _, err := c.Pledged(testContext(t), user); connect.CodeOf(err) != connect.CodePermissionDenied {
 			t.Errorf("to list what is pledged to its member gives %v", err)
+		}
+	})
+}
+
+func TestAUserIsTakenForLimitedOnlyOnTheWordOfCredibleNodes(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		user, add := limitedUser(chain)
+		settleDirectly(chain, add, chain.Transfer("T-1", 1))
+		chain.Run(testInterval / 2)
+		for count, want := range map[int]error{1: ErrUnconfirmed, 2: nil} {
+			c := warmClient(t, chain, nodesOf(chain)[:count])
+			if err := c.Feed(testContext(t), user, FeedRequest{AllowWithheld: true}, func(*receipt.FeedPage) error { return nil }); !errors.Is(err, want) {
+				t.Errorf("from %d of 4 nodes: %v", count, err)
+			}
 		}
 	})
 }
