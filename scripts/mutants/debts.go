@@ -46,6 +46,8 @@ var debtMutants = []mutant{
 		`hasLimits && !x.OldRules`, `false`, []string{ledger}},
 	{"debts: a stall's cycles are not made up", ledger + "/trades/moment.go",
 		`const mostMadeUp = 8`, `const mostMadeUp = 1`, []string{ledger}},
+	{"debts: one side ends a trade during a suspension", ledger + "/trades/obstacles.go",
+		` || t.wait && t.isAgreedByTwo()`, ``, []string{ledger}},
 	{"debts: a request stops a trade that has settled", ledger + "/trades/turns.go",
 		`target.due <= x.Now && !x.OldRules`, `false`, []string{ledger}},
 	{"debts: an issuer alone sets a minimum late", ledger + "/state/terms.go",

@@ -73,7 +73,7 @@ func (n *Ledger) isLastCall() bool {
 }
 
 func (n *Ledger) getsLastCall(t *trade, reached int64) bool {
-	waits := t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash || t.step == instruction.AwaitingLink
+	waits := t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash || t.step == instruction.AwaitingLink || t.step == instruction.Failing
 	return t.step == instruction.AwaitingDate || waits && n.lapse(t) > n.lastCall && n.lapse(t) >= reached && !n.oldRules
 }
 

@@ -52,8 +52,12 @@ func partiesOf(in *instruction.Instruction) (from, to uint64) {
 
 func (n *Ledger) isDebt(t *trade) bool { return (t.progress.Closing || t.isClaim()) && !n.oldRules }
 
-// obstruct has a debt wait for its next try. No ledger here has so many that they wait longer.
+func (n *Ledger) waitsForObstacles(t *trade) bool {
+	return n.isDebt(t) || t.waits() && !t.isOneMembers() && !n.oldRules
+}
+
+// obstruct has a trade wait for its next try. No ledger here has so many that they wait longer.
 func (n *Ledger) obstruct(t *trade, step instruction.Outcome) {
 	t.park()
-	t.step, t.wakes = step, n.now+2000
+	t.step, t.wakes = step, max(min(n.now+2000, n.lapse(t)), n.now+1)
 }

@@ -288,7 +288,7 @@ func isShortage(outcome instruction.Outcome) bool {
 
 // answer turns a try's shortage into a step, if the trade waits, and likewise any refusal of a debt.
 func (n *Ledger) answer(t *trade, tried instruction.Outcome) instruction.Outcome {
-	if n.isDebt(t) && tried.Refused() && !isShortage(tried) {
+	if n.waitsForObstacles(t) && tried.Refused() && !isShortage(tried) {
 		n.obstruct(t, instruction.Failing)
 		return t.step
 	}

@@ -273,7 +273,7 @@ func (n *Ledger) parkAllBut(c *carrier, trades []*trade) {
 func (n *Ledger) settleGroup(group []*trade) {
 	var started []position
 	for _, t := range group {
-		if refusal := n.refuseInGroup(t, group, &started); refusal != 0 && n.isDebt(t) {
+		if refusal := n.refuseInGroup(t, group, &started); refusal != 0 && n.waitsForObstacles(t) {
 			n.parkAllBut(nil, group)
 			n.obstruct(t, instruction.AwaitingLink)
 			return

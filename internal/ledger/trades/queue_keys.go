@@ -55,7 +55,7 @@ func (k alarmKey) number() uint64 { return k[1] }
 
 // lastMomentKey is zero unless a trade is due, and waits for cover or for a link. The trade may be nil.
 func (t *trade) lastMomentKey() alarmKey {
-	if t == nil || t.step != instruction.AwaitingSecurities && t.step != instruction.AwaitingCash && t.step != instruction.AwaitingLink {
+	if t == nil || t.step != instruction.AwaitingSecurities && t.step != instruction.AwaitingCash && t.step != instruction.AwaitingLink && t.step != instruction.Failing {
 		return alarmKey{}
 	}
 	return alarmKey{uint64(t.lapse), t.number}

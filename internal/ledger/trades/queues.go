@@ -48,7 +48,7 @@ type Queues struct {
 	lastMoments btree.Set[alarmKey]
 	// heirs has the claims that have inherited a hold.
 	heirs btree.Set[heirKey]
-	// restingDebts counts the closing legs and claims that have a time to wake.
+	// restingDebts counts the trades that wait for obstacles, and have a time to wake.
 	restingDebts int
 }
 
@@ -212,7 +212,7 @@ func rekey[Key btree.Words](index *btree.Set[Key], old, next Key) bool {
 }
 
 func (q *Queues) count(t *trade, queued shortKey, change int) {
-	if t != nil && t.wakes != 0 && t.isDebt() {
+	if t != nil && t.wakes != 0 && t.waitsForObstacles() {
 		q.restingDebts += change
 	}
 	switch {
