@@ -168,6 +168,8 @@ func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text
 		text = "a linked trade"
 	case t.Step == instruction.Standing:
 		text = "each cut-off, to sweep all but the amount"
+	case t.Step == instruction.Failing:
+		text = "the next business day, or an obstacle to pass (failing)"
 	case t.Step.IsFailing():
 		text = fmt.Sprintf("the next business day (%v)", t.Step)
 	case t.Step == instruction.Paying:

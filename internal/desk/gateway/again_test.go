@@ -37,15 +37,19 @@ func TestATxIdThatWasUsedSomeOtherWayStaysInUse(t *testing.T) {
 
 func TestATradeThatWasOpenEndsAsCancelledAndKeepsItsTxId(t *testing.T) {
 	for partial, first := range map[string]string{
-		"PART": "sese.025.a 1000\nsese.024.a Mtchd PART LACK",
-		"NPAR": "sese.024.a Mtchd LACK",
+		"PART": "sese.025.a 1000\nsese.024.a Mtchd PART LACK\nsese.024.a Mtchd PART CYCL",
+		"NPAR": "sese.024.a Mtchd LACK\nsese.024.a Mtchd CYCL",
 	} {
 		o := inMemory(t)
-		o.offer(o.purchase("P", 1500))
+		purchase, givesUp := o.purchase("P", 1500), o.now.Add(time.Hour)
+		purchase.Schedule.GiveUp = givesUp.UnixMilli()
+		o.offer(purchase)
 		o.sendAndSettle("a", o.sale("S", "500.00", "1500", "NPAR", partial))
 		o.offer(instruction.Instruction{Kind: instruction.Suspend, Ref: "X", By: 0, Subject: 2}, 3)
 		o.settle()
 		o.offer(instruction.Instruction{Kind: instruction.Issue, Ref: "I", By: 1, To: instruction.Account{Member: 1, ID: "1"}, ISIN: bond, Quantity: 500})
+		o.settle()
+		o.now = givesUp.Add(time.Second)
 		o.settle()
 		o.sendAndSettle("b", o.sale("S"))
 		o.expect("sese.028\n" + first + "\nsese.024.a CANS\nsese.024.b REFE")

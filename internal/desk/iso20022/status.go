@@ -191,7 +191,8 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 	add(shortOfSecurities && !delivers, "CLAC", "The other side is short of the securities.")
 	add(shortOfCash && pays, "MONY", "Your account is short of the cash.")
 	add(shortOfCash && !pays, "CMON", "The other side is short of the cash.")
-	add(why == nil && (r.Outcome == instruction.AwaitingDate || r.Outcome == instruction.Failing), pick(isFailing, "CYCL", "FUTU"), "It waits for the next business day.")
+	add(r.Outcome == instruction.Failing && r.Progress.Held == 0, "CYCL", "It waits for the next business day, or for a suspension, a freeze or a full quota to end.")
+	add(why == nil && r.Outcome == instruction.AwaitingDate, pick(isFailing, "CYCL", "FUTU"), "It waits for the next business day.")
 	return reasons(pick(isFailing, "SttlmSts/Flng", "SttlmSts/Pdg"), why...)
 }
 
