@@ -138,8 +138,7 @@ func (r *reading) add(number int, fields map[string]string) error {
 	if err != nil {
 		return err
 	}
-	if isAboutCash := in.Kind == instruction.ShareCash || in.Kind == instruction.AskWithdrawal; !isAboutCash &&
-		(in.Kind.ByOperators() || in.Kind == instruction.ReplaceKey || in.Kind >= instruction.Amend) {
+	if !Takes(in.Kind) {
 		return fmt.Errorf("kind: a %v has a command of its own", in.Kind)
 	}
 	if earlier, used := r.refs[name{in.Sender(), in.Ref}]; used {
@@ -149,6 +148,12 @@ func (r *reading) add(number int, fields map[string]string) error {
 	signers, err := r.signersOf(&in)
 	r.lines = append(r.lines, Line{Number: number, Instruction: in, Leeway: leeway, signers: signers})
 	return err
+}
+
+// Takes reports whether a file may have a kind.
+func Takes(kind instruction.Kind) bool {
+	isAboutCash := kind == instruction.ShareCash || kind == instruction.AskWithdrawal
+	return isAboutCash || !kind.ByOperators() && kind != instruction.ReplaceKey && kind < instruction.Amend
 }
 
 func (r *reading) signersOf(in *instruction.Instruction) (signers []instruction.Signer, _ error) {
