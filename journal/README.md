@@ -564,7 +564,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [537](bugs/bug-537-dead-sides-slowed-a-block.md) | one member's overdue sides made a block take 12 s | mended |
 | [469](bugs/bug-469-edited-statement-verifies.md) | anyone could edit a day's statement | mended |
 | [470](bugs/bug-470-retired-table-postdates.md) | a retired table could vouch for later dates | mended |
-| [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | **open** |
+| [472](bugs/bug-472-operators-locked-out.md) | the operators could be locked out for good | mended |
 | [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
 | [511](bugs/bug-511-one-file-on-narrow-links.md) | on narrow links, one member's file delays every other | mended |

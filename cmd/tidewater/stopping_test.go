@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -86,6 +87,7 @@ func TestAnAmendmentsDraftPromisesOnlyWhatItsApprovalsKeep(t *testing.T) {
 func TestOperatorsWhoseKeysAreRestoredCanStillAmend(t *testing.T) {
 	chain := apitest.StartWithArchives(t, 2, 0, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
 	expect := openDeskOn(t, chain)
+	startFirstChange(t, chain)
 	restoring := " --key 0.key --key 1.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
 	expect("announce-key --ref N"+restoring, "outcome settled", "")
 	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
@@ -134,6 +136,7 @@ func TestTheSameAddressesAgainMakeNoRotation(t *testing.T) {
 func TestRestoringAgainBringsNoReplacedKeyBack(t *testing.T) {
 	chain := apitest.StartWithArchives(t, 2, 0, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
 	expect := openDeskOn(t, chain)
+	startFirstChange(t, chain)
 	restoring := " --key 0.key --key 1.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
 	expect("announce-key --ref N"+restoring, "outcome settled", "")
 	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
@@ -153,4 +156,29 @@ func TestACosignersVoidDoesNotPassForTheEndOfADraft(t *testing.T) {
 	if _, notSettled := runLine(t.Context(), "cosign sale --submit"); notVoided == nil && notSettled == nil {
 		t.Error("the draft has settled after its cosigner's void succeeded")
 	}
+}
+
+// startFirstChange stands in for the validators, once the ledger proposes a change.
+func startFirstChange(t *testing.T, chain *apitest.Chain) {
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for ticks := time.Tick(10 * time.Millisecond); t.Context().Err() == nil && !chain.StartProposedChange(); {
+			<-ticks
+		}
+	})
+	t.Cleanup(watching.Wait)
+}
+
+func TestTheDraftOfAnOperatorsRestorationWaitsForTheTable(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 0, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
+	expect := openDeskOn(t, chain)
+	startFirstChange(t, chain)
+	restoring := " --key 0.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
+	expect("announce-key --ref N --key 1.key"+restoring, "outcome settled", "")
+	expect("restore-key --ref K --draft K"+restoring, "", "")
+	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
+	expect("status K --key 0.key", "status unknown", "")
+	expect("cosign K.operators --key 0.key --submit", "outcome settled", "")
+	expect("cosign K --submit", "outcome settled", "")
+	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
 }

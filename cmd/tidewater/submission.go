@@ -30,6 +30,8 @@ type submission struct {
 	schedule map[string]string
 	// complete, unless it is nil, fills in the terms that follow from others.
 	complete func(*instruction.Instruction)
+	// prepare, unless it is nil, does what must come before the sending.
+	prepare func() error
 }
 
 // command returns a command that submits the given instruction, once its flags have filled it in.
@@ -84,6 +86,11 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	}
 	s.noteCosignatures(command, cosignaturesOf(&in, signers))
 	if s.draft == "" && !s.signOnly {
+		if s.prepare != nil {
+			if err := s.prepare(); err != nil {
+				return err
+			}
+		}
 		return s.send(command, in, signers...)
 	}
 	if in.Ref == "" {

@@ -52,6 +52,13 @@ func (p presentMembers) IsPresentKey(id uint64, key genesis.Key) bool {
 	return (*p.at).IsPresentKey(id, key) && p.users.RevokedAt(id, uint64(len((*p.at).Find(id).Keys)-1)) == 0
 }
 
+func (p presentMembers) DueKey(id uint64, now int64) (genesis.Key, bool) {
+	if member := (*p.at).Find(id); member != nil && member.Notice != nil && now > member.Notice.Until {
+		return genesis.Key(member.Notice.Key), true
+	}
+	return genesis.Key{}, false
+}
+
 // authorise checks that an instruction's signers may speak for it. For a validator's petition, that
 // means that it is signed with the validator's network key.
 func (r *registry) authorise(in *instruction.Instruction) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 var seriesCount = flag.Uint64("series", 60, "how many series of operators' steps to play")
@@ -24,6 +23,7 @@ type series struct {
 	*council
 	random    *rand.Rand
 	gone      map[genesis.Key]bool
+	restored  map[genesis.Key]bool
 	suspended map[uint64]bool
 	// drafts have never been accepted. voided has the serials of those that an approver has voided.
 	drafts []instruction.Instruction
@@ -32,7 +32,7 @@ type series struct {
 
 func newSeries(t *testing.T, seed uint64) *series {
 	return &series{council: newCouncil(t, 1), random: rand.New(rand.NewPCG(seed, 0)),
-		gone: map[genesis.Key]bool{}, suspended: map[uint64]bool{}, voided: map[uint64]bool{}}
+		gone: map[genesis.Key]bool{}, restored: map[genesis.Key]bool{}, suspended: map[uint64]bool{}, voided: map[uint64]bool{}}
 }
 
 func (s *series) keyOf(member uint64) genesis.Key {
@@ -68,23 +68,49 @@ func (s *series) settles(in instruction.Instruction) bool {
 	return len(outcomes) > 0 && outcomes[len(outcomes)-1] == instruction.Settled
 }
 
-func (s *series) restore(member uint64) {
-	s.gone[s.keyOf(member)] = true
-	version := s.versions[member] + 1
-	in := instruction.Instruction{Kind: instruction.AnnounceKey, Subject: member, Key: ledgertest.Key(member, version), Governance: instruction.Governance{Version: version}}
+func (s *series) announce(member uint64, key instruction.Key) (restoration instruction.Instruction) {
+	in := instruction.Instruction{Kind: instruction.AnnounceKey, Subject: member, Key: key, Governance: instruction.Governance{Version: s.versions[member] + 1}}
 	s.settles(in)
 	s.now += 3000
-	if in.Kind = instruction.RestoreKey; !s.settles(in) {
-		s.Fatalf("member %d's key can't be restored", member)
-	}
-	s.versions[member] = version
+	in.Kind = instruction.RestoreKey
+	return in
 }
 
-// canLose is the one assumption: no key is lost that the operators in office can't do without.
+// restore does no more than the ledger demands.
+func (s *series) restore(member uint64) {
+	s.gone[s.keyOf(member)] = true
+	in := s.announce(member, ledgertest.Key(member, s.versions[member]+1))
+	if !s.settles(in) {
+		if s.putInTable(member, genesis.Key(in.Key)); !s.settles(in) {
+			s.Fatalf("member %d's key can't be restored", member)
+		}
+	}
+	s.versions[member]++
+	s.restored[s.keyOf(member)] = true
+}
+
+// putInTable gives one operator another key, and leaves out those whose keys are gone.
+func (s *series) putInTable(member uint64, key genesis.Key) {
+	s.tidyUp()
+	table := s.Membership().Succession().Epoch
+	if _, sits := table.Operator(member); !sits {
+		return
+	}
+	list := s.operators(table.Threshold, slices.DeleteFunc(s.deciders(table), func(other uint64) bool { return other == member })...)
+	list.Operators = append(list.Operators, epoch.Operator{Member: member, Key: key})
+	if s.draft(list); len(s.drafts) > 0 && s.handIn(len(s.drafts)-1) {
+		s.moveOn()
+	}
+}
+
+// canLose is the one assumption: no key is lost that the operators in office can't do without. One whose key was restored
+// counts as having its key.
 func (s *series) canLose(member uint64) bool {
 	now := s.Membership().Succession()
 	return !slices.ContainsFunc([]*epoch.Epoch{now.Epoch, now.Base()}, func(e *epoch.Epoch) bool {
-		return len(slices.DeleteFunc(s.amenders(e), func(other uint64) bool { return other == member })) < int(e.Threshold)
+		return len(slices.DeleteFunc(s.deciders(e), func(other uint64) bool {
+			return other == member || !s.restored[s.keyOf(other)] && !slices.Contains(s.amenders(e), other)
+		})) < int(e.Threshold)
 	})
 }
 
@@ -168,8 +194,8 @@ func (s *series) step() {
 	}
 }
 
-// canAmend lets all that waits take effect, and then does what the operators would.
-func (s *series) canAmend() bool {
+// tidyUp lets all that waits take effect, and then does what the operators would before they amend.
+func (s *series) tidyUp() {
 	finish := func() {
 		for s.Membership().Succession().Change != nil {
 			s.moveOn()
@@ -182,6 +208,10 @@ func (s *series) canAmend() bool {
 		s.rekey(member)
 	}
 	finish()
+}
+
+func (s *series) canAmend() bool {
+	s.tidyUp()
 	s.drafts = nil
 	s.draft(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 11}}})
 	return len(s.drafts) > 0 && s.handIn(0)
@@ -215,12 +245,33 @@ func TestARestoredKeyCountsAsLostUntilItIsInTheTable(t *testing.T) {
 }
 
 func TestRestorationsAloneKeepTheOperatorsAbleToAmend(t *testing.T) {
-	if openbug.Fails(t, 472, "can't amend") {
-		return
-	}
 	s := newSeries(t, 0)
 	s.restore(3)
 	if s.restore(1); !s.canAmend() {
 		t.Error("all three hold their present keys, and can't amend")
+	}
+}
+
+func TestAnObjectionToAKeyThatIsInTheTableLocksNobodyOut(t *testing.T) {
+	s := newSeries(t, 0)
+	restoration := s.announce(3, ledgertest.Key(99, 0))
+	needsIt := s.operators(3, 0, 1, 3)
+	needsIt.Operators[2].Key = genesis.Key(restoration.Key)
+	s.expect(instruction.AmendmentRefused, s.approved(needsIt, 0, 1))
+	s.putInTable(3, genesis.Key(restoration.Key))
+	s.gone[genesis.Key(restoration.Key)] = true
+	if !s.settles(instruction.Instruction{Kind: instruction.Object, By: 3}) || s.settles(restoration) || !s.canAmend() {
+		t.Error("the objection has failed, or nobody can amend")
+	}
+}
+
+func TestAMemberGetsItsKeyBackThoughTheTableHasLostTooMany(t *testing.T) {
+	s := newSeries(t, 0)
+	restoration := s.announce(3, ledgertest.Key(3, 1))
+	if s.settles(restoration) {
+		t.Fatal("it is restored before the table has it")
+	}
+	if s.announce(1, ledgertest.Key(1, 1)); !s.settles(restoration) {
+		t.Error("it waits for a list that nobody can approve")
 	}
 }

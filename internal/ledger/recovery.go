@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 // Giving a member a new key gives away all that it holds. So the operators must first put up a notice, which anyone can
@@ -18,6 +20,12 @@ func (x *execution) announceKey(p *state.Prepared) instruction.Outcome {
 	}
 	until := x.block.Time + x.Members.Roles.KeyRecoveryDelay().Milliseconds()
 	x.OwnMembers().Find(p.Subject).Notice = &Notice{Member: p.Subject, Key: p.Key, Version: p.Version, Until: until}
+	if !x.OldRules { // A list that needs a lost key must not come into force while the notice stands.
+		x.amending.RetractListsUnless(func(list *epoch.Epoch) bool {
+			_, names := list.Operator(p.Subject)
+			return !names || x.canSpare(x.withPresentKeys(list), p.Subject)
+		})
+	}
 	return instruction.Settled
 }
 
@@ -35,6 +43,8 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 		return instruction.NotAnnounced
 	case x.block.Time <= notice.Until:
 		return instruction.TooSoon
+	case !x.OldRules && x.awaitsTable(notice):
+		return instruction.NotPermitted
 	}
 	outcome := x.addKey(p.Subject, p)
 	if outcome == instruction.Settled {
@@ -44,6 +54,28 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 		}
 	}
 	return outcome
+}
+
+// awaitsTable reports whether an operator's new key must first be put in the table. The ledger can't do that itself, since
+// leaves take only the operators' own approvals. If it could be left undone, the lost key would stay there, and after a few
+// restorations nobody could amend. The exception is for a table that has lost too many keys already: that must not
+// cost a member its assets too.
+func (x *execution) awaitsTable(notice *Notice) bool {
+	table := x.amendments.Base()
+	if listed, sits := table.Operator(notice.Member); !sits || listed.Key == genesis.Key(notice.Key) {
+		return false
+	}
+	var kept uint32
+	for _, operator := range table.Operators {
+		_, isKept := x.ownKey(operator.Member)
+		if key, isDue := x.amending.Members.DueKey(operator.Member, x.block.Time); isDue {
+			isKept = key == operator.Key
+		}
+		if isKept {
+			kept++
+		}
+	}
+	return kept >= table.Threshold
 }
 
 // revokeKey replaces a key that was stolen. It also stops whatever the thief may have signed and left waiting: the

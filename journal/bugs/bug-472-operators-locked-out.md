@@ -8,8 +8,12 @@
 
 **Fix.** From version 3 a revocation retracts any waiting list that needs the key, and a restoration any that names its subject. An operator whose key in the table is an earlier one no longer counts among those that a revocation must leave. `restore-key` goes on to `set-operators`; through a draft, `cosign` writes that amendment's draft and fails until it is accepted.
 
-**Still open.** The ledger doesn't force that second step, so a key counts as lost until it is taken. It can't take the step itself, since leaves accept only the operators' own signatures of a list. Refusing to restore an operator's key before the list was considered, and not built: a network that is locked already could then not even give the member its assets back. A full fix is an amendment that carries the restoration's signatures, which every verifier of handovers would have to learn.
+That left the second step to the operators' care. The ledger can't take it itself, since leaves accept only the operators' own signatures. So version 3 turns the order round: a list may name the key of a notice that has run out, and an operator's key is restored only once that list has started. A restoration then always leaves the table whole. A notice also retracts any waiting list that needs the lost key. If notices or revocations show that the table has lost too many keys already, keys are restored without a list, so that members still get their assets back.
 
-**Cost.** Restoring an operator's key makes an epoch.
+An amendment that carries the restoration's signatures was weighed, and not built. It fails if a user has signed for an operator, since leaves know no users' keys.
 
-**Test.** `TestAListNeverComesIntoForceThatNeedsARevokedKey`, `TestARestoredKeyCountsAsLostUntilItIsInTheTable`, `TestOperatorsWhoseKeysAreRestoredCanStillAmend`, and `TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect`, whose flag `-series` gives the number of seeds. It passed with 10,000, and failed in 2 of 60 before the rules on restored keys. It assumes that no key is lost which the table can't do without. `TestRestorationsAloneKeepTheOperatorsAbleToAmend` is expected to fail.
+**What must stay.** If more of the table's keys are lost at one time than its threshold can spare, nobody can amend. Leaves and verifiers know the operators only by those keys, so any other way in would be one for a thief too. Version 2 keeps its old order.
+
+**Cost.** Restoring an operator's key makes an epoch, and waits for it to start. So validators that block every change also delay that restoration.
+
+**Test.** `TestAListNeverComesIntoForceThatNeedsARevokedKey`, `TestRestorationsAloneKeepTheOperatorsAbleToAmend`, `TestAnObjectionToAKeyThatIsInTheTableLocksNobodyOut`, `TestAMemberGetsItsKeyBackThoughTheTableHasLostTooMany`, `TestTheDraftOfAnOperatorsRestorationWaitsForTheTable`, and `TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect`, whose flag `-series` gives the number of seeds. It assumes that no key is lost which the table can't do without, and counts a restored key as held.

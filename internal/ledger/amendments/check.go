@@ -255,7 +255,11 @@ func (c *check) screenOperators() error {
 		named = append(named, epoch.Operator{Member: approval.Member, Key: operator.Key})
 	}
 	if terms, appoints := c.amendment.Terms.(*epoch.SetOperators); appoints {
-		named = append(named, terms.Operators...)
+		present := slices.DeleteFunc(slices.Clone(terms.Operators), c.isAboutToBeRestored)
+		if len(present) < min(len(terms.Operators), int(terms.Threshold)) {
+			return errors.New("the list must reach its threshold without the keys that have yet to be restored")
+		}
+		named = append(named, present...)
 	}
 	for _, operator := range named {
 		if !c.members.IsPresentKey(operator.Member, operator.Key) || c.members.IsSuspended(operator.Member) {
@@ -263,6 +267,13 @@ func (c *check) screenOperators() error {
 		}
 	}
 	return c.checkApprovalsStand()
+}
+
+// isAboutToBeRestored reports whether a list gives a sitting operator the key of a notice that has run out.
+func (c *check) isAboutToBeRestored(named epoch.Operator) bool {
+	_, sits := c.amendments.Base().Operator(named.Member)
+	key, isDue := c.members.DueKey(named.Member, c.now)
+	return sits && isDue && key == named.Key && c.amendments.Epoch.GuardsAmendments()
 }
 
 // verify makes the same checks of the amendment, signatures included, that every validator will later make of the

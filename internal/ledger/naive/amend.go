@@ -247,7 +247,19 @@ func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 		}
 	}
 	terms, appoints := amendment.Terms.(*epoch.SetOperators)
-	return !appoints || !slices.ContainsFunc(terms.Operators, func(operator epoch.Operator) bool { return !good(operator.Member, operator.Key) })
+	if !appoints {
+		return true
+	}
+	awaited := 0
+	for _, operator := range terms.Operators {
+		_, sits := n.Amendments.base().Operator(operator.Member)
+		if pending, announced := n.notices[operator.Member]; sits && announced && n.now > pending.until && pending.key == instruction.Key(operator.Key) && n.Amendments.Epoch.GuardsAmendments() {
+			awaited++
+		} else if !good(operator.Member, operator.Key) {
+			return false
+		}
+	}
+	return awaited == 0 || len(terms.Operators)-awaited >= int(terms.Threshold)
 }
 
 func (a *PendingAmendments) passes(amendment *epoch.Amendment, now int64) bool {

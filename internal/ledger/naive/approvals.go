@@ -173,3 +173,13 @@ func (n *Ledger) retractListsThatNeed(id uint64) {
 		}
 	}
 }
+
+func (n *Ledger) hasTableLostTooMany() bool {
+	table := n.Amendments.base()
+	return len(slices.DeleteFunc(slices.Clone(table.Operators), func(operator epoch.Operator) bool {
+		if pending, announced := n.notices[operator.Member]; announced && n.now > pending.until {
+			return pending.key != instruction.Key(operator.Key)
+		}
+		return n.revoked[n.ownKey(operator.Member)]
+	})) < int(table.Threshold)
+}

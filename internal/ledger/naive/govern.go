@@ -38,6 +38,9 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 			return instruction.NotPermitted
 		}
 		n.notices[in.Subject] = notice{in.Key, now + n.roles.KeyRecoveryDelay().Milliseconds()}
+		if !n.oldRules {
+			n.retractListsThatNeed(in.Subject)
+		}
 	case instruction.Object:
 		if _, announced := n.notices[in.By]; !announced {
 			return instruction.NotAnnounced
@@ -49,6 +52,9 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		}
 		if now <= pending.until {
 			return instruction.TooSoon
+		}
+		if listed, sits := n.Amendments.base().Operator(in.Subject); sits && instruction.Key(listed.Key) != in.Key && !n.oldRules && !n.hasTableLostTooMany() {
+			return instruction.NotPermitted
 		}
 		outcome := n.giveKey(in.Subject, in.Key)
 		if outcome == instruction.Settled {

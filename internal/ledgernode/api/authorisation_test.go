@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
@@ -55,7 +56,7 @@ func TestAPartyLearnsWhoSignedWhateverHasBecomeOfTheKeys(t *testing.T) {
 }
 
 func TestAKeyThatWasRestoredIsProvenOnlyByItsRestoration(t *testing.T) {
-	d := newDesk(t)
+	d := newDesk(t, func(file *genesis.File) { file.Roles.Operators = []uint64{3, 0} })
 	byOperators := func(kind instruction.Kind, ref string) (*receipt.Receipt, []byte) {
 		in := &instruction.Instruction{Kind: kind, Ref: ref, Expiry: 1 << 50, By: 3, Subject: 1, Key: ledgertest.Key(1, 1)}
 		in.Version = 1

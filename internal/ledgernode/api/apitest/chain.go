@@ -53,7 +53,8 @@ type Chain struct {
 	tip      *chain.Block
 	batches  []*mempool.Batch
 	// changingTo is the epoch of the last change that was started.
-	changingTo uint32
+	changingTo      uint32
+	isLedgersChange bool
 
 	mutex   sync.Mutex
 	pending [][]byte

@@ -29,9 +29,20 @@ func (c *Chain) StartChange(amendments ...*epoch.Amendment) {
 	c.changingTo = c.Propose(amendments...).Number
 }
 
-// nameNext moves the electorate on at even heights, where a ledger takes no notice.
+// StartProposedChange is StartChange for the one that the ledger has proposed, and reports whether there is one.
+func (c *Chain) StartProposedChange() bool {
+	c.stepping.Lock()
+	defer c.stepping.Unlock()
+	change := c.Nodes[0].ledger.Governance().Change
+	if change != nil {
+		c.changingTo, c.isLedgersChange = c.Propose(change.Amendments...).Number, true
+	}
+	return change != nil
+}
+
+// nameNext moves the electorate on. Unless the change is the ledger's, that is at even heights, where it takes no notice.
 func (c *Chain) nameNext(header *chain.Header) {
-	if chain.IsClosing(header.Height) && header.Electorate < chain.Alone(c.changingTo) {
+	if chain.IsClosing(header.Height) != c.isLedgersChange && header.Electorate < chain.Alone(c.changingTo) {
 		header.Next = max(header.Electorate+1, chain.Jointly(c.changingTo))
 	}
 }
