@@ -76,13 +76,39 @@ func (s search) run(ctx context.Context, all []*inquiry) {
 
 	madeUp, others := split(own, func(q *inquiry) bool { return MadeUpAt(q.in.Ref) > 0 })
 	try(madeUp, func() error {
-		err := s.scan(ctx, madeUp, func(q *inquiry) uint64 { return MadeUpAt(q.in.Ref) + 1 }, false)
-		if errors.Is(err, ErrSomeAccounts) || errors.Is(err, ErrPruned) { // The cache may have the pruned keys.
-			return s.inKeys(ctx, madeUp, s.network.floorNow())
-		}
-		return err
+		start := func(q *inquiry) uint64 { return MadeUpAt(q.in.Ref) + 1 }
+		return sparingNewer(madeUp, start, func(some []*inquiry) error {
+			err := s.scan(ctx, some, start, false)
+			if errors.Is(err, ErrSomeAccounts) || errors.Is(err, ErrPruned) { // The cache may have the pruned keys.
+				return s.inKeys(ctx, some, s.network.floorNow())
+			}
+			return err
+		})
 	})
 	try(others, func() error { return s.inKeys(ctx, others, s.network.floorNow()) })
+}
+
+// sparingNewer reads for some inquiries together. If the history is pruned, that is the failure only of those that start
+// too early, which it finds by halving.
+func sparingNewer(all []*inquiry, start func(*inquiry) uint64, read func([]*inquiry) error) error {
+	err := read(all)
+	if !errors.Is(err, ErrPruned) {
+		return err
+	}
+	older := slices.SortedFunc(slices.Values(all), func(a, b *inquiry) int { return cmp.Compare(start(a), start(b)) })
+	if newer := older[len(all)/2:]; start(older[0]) < start(older[len(all)-1]) {
+		older = older[:len(all)/2]
+		if err := sparingNewer(newer, start, read); err != nil {
+			return err
+		}
+		if !errors.Is(newer[0].failure, ErrPruned) {
+			return sparingNewer(older, start, read)
+		}
+	}
+	for _, q := range older {
+		q.failure = err
+	}
+	return nil
 }
 
 func report(all []*inquiry, err error) {
@@ -177,7 +203,8 @@ func (s search) asCosigner(ctx context.Context, all []*inquiry) error {
 	_, rest := split(all, func(q *inquiry) bool {
 		return q.found != nil && q.found.Outcome.Ended() && bindsCosigner(q.found, &q.in)
 	})
-	return s.scan(ctx, rest, func(q *inquiry) uint64 { return q.in.Checked + 1 }, false)
+	start := func(q *inquiry) uint64 { return q.in.Checked + 1 }
+	return sparingNewer(rest, start, func(some []*inquiry) error { return s.scan(ctx, some, start, false) })
 }
 
 // bindsCosigner reports whether a receipt with an instruction's terms is an answer for one who has only cosigned it. A

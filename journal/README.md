@@ -652,6 +652,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [609](bugs/bug-609-stranger-shuts-the-desk-page.md) | any member can shut another's Desk page | mended |
 | [610](bugs/bug-610-console-statement-has-no-warning.md) | the console gives no warning for a retired table's statement | mended |
 | [625](bugs/bug-625-each-key-tries-a-wrong-pin.md) | each key of one HSM token tries a wrong PIN again | mended |
+| [633](bugs/bug-633-a-pruned-ref-failed-its-batch.md) | one old ref failed the others of its batch | mended |
+| [634](bugs/bug-634-voided-amendment-seemed-undecided.md) | an amendment under a voided ref seemed undecided | mended |
 
 | What no design can mend | |
 |---|---|

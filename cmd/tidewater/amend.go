@@ -118,9 +118,9 @@ func (d *delivery) sendAmendment(command *cobra.Command, draft *drafts.Draft, ke
 		if err == nil {
 			return d.conclude(command, c, r)
 		}
-		if rejection, is := errors.AsType[*client.UndecidedError](err); !is {
+		if rejection, is := errors.AsType[*client.UndecidedError](err); !is && !errors.As(err, new(*client.RefUsedError)) {
 			return fmt.Errorf("it may still be accepted: run the same command again to find out (%w)", err)
-		} else if rejection.Reason != instruction.AmendmentOvertaken {
+		} else if is && rejection.Reason != instruction.AmendmentOvertaken {
 			return errors.New(printable(err.Error()))
 		}
 		if now, _ := governance.Glance(ctx, c); now != nil && governance.Contains(now.Accepted(), draft.Amendment()) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -176,4 +177,18 @@ func TestAFileThatIsRunAgainAfterAHolidayMatchesAllEqualSides(t *testing.T) {
 			t.Error(printed)
 		}
 	}
+}
+
+func TestAnUpgradeThatIsRunAgainAfterAVoidIsToldWhatHappened(t *testing.T) {
+	_, expect := openDesk(t)
+	const upgrade = "upgrade --parameter observers=true --key 0.key"
+	refOf := func(line string) string { return regexp.MustCompile(`AMEND-\S+`).FindString(expect(line, "", "")) }
+	expect("void --key 0.key --ref "+refOf(upgrade+" --key 1.key --draft first"), "outcome cancelled", "")
+	expect("cosign first --submit", "", "has voided this draft")
+	ref := refOf(upgrade + " --key 1.key")
+	expect("void --key 0.key --ref "+ref, "", "has been accepted")
+	expect("void --key 1.key --ref "+ref, "", "has been accepted")
+	expect("void --key 0.key --ref "+refOf("set-stake 1=90 --key 0.key --draft later"), "outcome cancelled", "")
+	expect(upgrade+" --key 1.key", "outcome settled", "")
+	expect("upgrade --parameter observers=true --key 1.key --key 0.key", "", "accepted already")
 }
