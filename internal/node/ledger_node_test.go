@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -282,4 +283,40 @@ func TestALedgerNodeWhoseValidatorIsSilentSaysNothingOfThePresent(t *testing.T) 
 		t.Errorf("it answers %v, and its status is %v", err, status)
 	}
 	v.awaitVoting(n.transfer("after").Height)
+}
+
+func TestASilentLinkToALedgerNodeIsMadeAfresh(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	proxy := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer proxy.Close()
+	// A connection keeps the locks that it began with, one for each direction.
+	var locks atomic.Pointer[[2]sync.Mutex]
+	locks.Store(new([2]sync.Mutex))
+	carry := func(to, from net.Conn, lock *sync.Mutex) {
+		io.Copy(heldWriter{to, lock}, from)
+		to.Close()
+	}
+	go func() {
+		for near, err := proxy.Accept(); err == nil; near, err = proxy.Accept() {
+			if far, err := net.Dial("tcp", machine.home.Ledger.Link); err == nil {
+				go carry(near, far, &locks.Load()[0])
+				go carry(far, near, &locks.Load()[1])
+			} else {
+				near.Close()
+			}
+		}
+	}()
+	v.home.Ledger.Link = proxy.Addr().String()
+	v.start()
+	n.transfer("before")
+	for direction, ref := range []string{"reports are lost", "notices are lost"} {
+		lock := &locks.Swap(new([2]sync.Mutex))[direction]
+		lock.Lock()
+		defer lock.Unlock()
+		n.transfer(ref)
+	}
 }

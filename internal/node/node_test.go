@@ -46,7 +46,7 @@ func TestAValidatorRefusesItsDataWithAnotherChainsGenesis(t *testing.T) {
 	v := n.validators[0]
 	v.stop()
 	other, options := *n.cluster.Genesis, v.options()
-	other.Time--
+	other.Time++
 	options.Home.Paths.Genesis = filepath.Join(t.TempDir(), "genesis.json")
 	n.check(other.Save(options.Home.Paths.Genesis))
 	ctx, stop := context.WithCancel(t.Context())

@@ -189,7 +189,7 @@ func (s *supervisor) runChild(ctx context.Context, relay bool) error {
 	}
 	hung := make(chan error, 1)
 	go func() { hung <- s.killIfHung(alive, process) }()
-	linkErr := s.link(ctx, ours, relay, "")
+	linkErr := s.link(ctx, ours, relay, "", func(*validatorEnd) {})
 	// A ledger node ends by itself when its link does, unless it is stuck or is showing an alarm. Give it time for the
 	// alarm, and then stop it.
 	defer time.AfterFunc(alarmTime+stopPatience, stop).Stop()
@@ -262,18 +262,21 @@ func (s *supervisor) linkRemote(field, address string) func(ctx context.Context,
 		stream, err := socket.Dial(ctx, address, key.Network.Ed25519(), s.versions...)
 		if err == nil {
 			s.log.Info("linked to a ledger node", "at", field)
-			err = s.link(ctx, stream, relay, field)
+			err = s.link(ctx, stream, relay, field, func(end *validatorEnd) { end.EndIfSilent(address, key.Network.Ed25519()) })
 		}
 		return fmt.Errorf("%s: %w", field, err)
 	}
 }
 
+type validatorEnd = socket.End[link.Notice, link.Report]
+
 // link carries reports to the engine until the link ends. If the validator has become a relay or a leaf since this
-// ledger node was started, it closes the link at once.
-func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name string) error {
+// ledger node was started, it closes the link at once. watch runs beside it.
+func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name string, watch func(*validatorEnd)) error {
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
 	defer end.Close()
+	go watch(end)
 	twin := &engine.Twin{LedgerLink: end, Name: name, Version: socket.SharedVersion(stream), Unpublished: name == standbyField}
 	s.loop.urgently(func(now time.Time) {
 		if s.engine.Status().Relay == relay {

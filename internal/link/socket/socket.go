@@ -46,9 +46,12 @@ type End[Out, In any] struct {
 	reader   *bufio.Reader
 	greeting string
 	greeted  bool
-	maxFrame uint32
-	write    func([]byte, Out) []byte
-	read     func(*wire.Reader) In
+	// nods says that both ends know nods. leads says that this one sends them unprompted.
+	nods, leads bool
+	pulse       pulse
+	maxFrame    uint32
+	write       func([]byte, Out) []byte
+	read        func(*wire.Reader) In
 
 	// ctx ends with the link, and its cause says why.
 	ctx context.Context
@@ -62,7 +65,7 @@ type End[Out, In any] struct {
 // ValidatorEnd starts a validator's end of a link, which lasts at most as long as ctx.
 func ValidatorEnd(ctx context.Context, stream net.Conn, chainID chain.Hash, now func() time.Time) *End[link.Notice, link.Report] {
 	e := &End[link.Notice, link.Report]{
-		maxFrame: maxReportFrame, read: link.ReadReport,
+		leads: true, maxFrame: maxReportFrame, read: link.ReadReport,
 		write: func(out []byte, notice link.Notice) []byte { return link.AppendNotice(out, notice, now()) },
 	}
 	e.start(ctx, stream, chainID)
@@ -81,6 +84,7 @@ func LedgerEnd(ctx context.Context, stream net.Conn, chainID chain.Hash, now fun
 
 func (e *End[Out, In]) start(ctx context.Context, stream net.Conn, chainID chain.Hash) {
 	e.stream, e.reader, e.stirred = stream, bufio.NewReader(stream), make(chan struct{}, 1)
+	e.nods = SharedVersion(stream) != 0
 	e.greeting = fmt.Sprintf("tidewater link %04d %v", version, chainID)
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	context.AfterFunc(e.ctx, func() { stream.Close() })
@@ -114,8 +118,17 @@ func (e *End[Out, In]) fail(err error) error {
 func (e *End[Out, In]) keepWriting() error {
 	_, err := io.WriteString(e.stream, e.greeting)
 	var frame []byte
-	for err == nil {
+	var nodDue <-chan time.Time
+	if e.nods {
+		nodDue = time.Tick(nodGap)
+	}
+	for arrivals := uint64(0); err == nil; {
 		select {
+		case <-nodDue:
+			if e.leads || !e.pulse.isSilentSince(arrivals) {
+				arrivals = e.pulse.arrivals.Load()
+				_, err = e.stream.Write(make([]byte, lengthSize))
+			}
 		case <-e.stirred:
 		case <-e.ctx.Done():
 			return e.ctx.Err()
@@ -145,6 +158,9 @@ func (e *End[Out, In]) fill(frame []byte, messages []Out) ([]byte, []Out) {
 // Receive waits for the next messages, and returns at least one. After an error the link has ended. Calls may not overlap.
 func (e *End[Out, In]) Receive() (messages []In, err error) {
 	frame, err := e.readFrame()
+	for e.nods && err == nil && len(frame) == 0 {
+		frame, err = e.readFrame()
+	}
 	if err != nil {
 		return nil, e.fail(err)
 	}
@@ -190,6 +206,9 @@ func (e *End[Out, In]) checkGreeting() error {
 
 func (e *End[Out, In]) take(size int) ([]byte, error) {
 	taken := make([]byte, size)
+	e.pulse.listening.Store(true)
 	_, err := io.ReadFull(e.reader, taken)
+	e.pulse.arrivals.Add(1)
+	e.pulse.listening.Store(false)
 	return taken, err
 }

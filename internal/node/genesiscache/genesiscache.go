@@ -7,7 +7,7 @@
 // The genesis file alone decides which chain a node is on. The copy is used only if it was made from the very same
 // text. If it is missing, stale or damaged, the node parses the file and makes another.
 //
-// A sound copy of another chain's genesis shows that the data directory is that chain's, and the node refuses to start. A
+// A sound copy of another chain's genesis shows that any signing record beside it is that chain's, and the node refuses to start. A
 // validator would otherwise trust a signing record that lacks its votes on this chain, and erase those on the other.
 package genesiscache
 
@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
 // FileName is the copy's name in a data directory.
@@ -60,9 +61,9 @@ func Open(path string, files disk.FS, data string) (history *epoch.History, save
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if before != nil && before.First().ID != history.First().ID {
+	if before != nil && before.First().ID != history.First().ID && engine.HasRecord(files, data) {
 		return nil, nil, fmt.Errorf("%s is the genesis of chain %v, but %s has the data of another chain, %v. Put that chain's genesis file back, "+
-			"or give this one a new home; nothing has been changed", path, history.First().ID, data, before.First().ID)
+			"or give this one a new home. Only if the validator has never run on that chain, delete %s", path, history.First().ID, data, before.First().ID, cache)
 	}
 	copied = encode(sha256.Sum256(text), history.First(), keys.Uncompressed())
 	return history, func() error { return disk.WriteFile(files, cache, copied) }, nil

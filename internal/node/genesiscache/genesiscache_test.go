@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
 const cache = "data/" + genesiscache.FileName
@@ -38,6 +39,10 @@ func TestTheCopyServesOnlyTheGenesisThatItWasMadeFrom(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "genesis.json")
 	must.Succeed(t, other.Genesis.Save(path))
+	if _, _, err := genesiscache.Open(path, files, "data"); err != nil {
+		t.Errorf("with no signing record: %v", err)
+	}
+	must.Succeed(t, engine.Found(files, "data"))
 	if _, _, err := genesiscache.Open(path, files, "data"); err == nil {
 		t.Error("another chain may use the data directory")
 	}

@@ -18,6 +18,12 @@ const SigningDirectory = "signing"
 // NotePath returns that of the signing record's note, which lies beside the data directory.
 func NotePath(data string) string { return filepath.Clean(data) + ".signing-note" }
 
+// HasRecord reports whether a data directory has a signing record, sound or not.
+func HasRecord(files disk.FS, data string) bool {
+	names, _ := files.List(filepath.Join(data, SigningDirectory)) // Opening the record reports any error.
+	return len(names) > 0
+}
+
 // signingRecord keeps the core's records on disk. Once the engine is open, only jobs of the Record lane use it.
 type signingRecord struct {
 	log *signing.Log
