@@ -71,6 +71,9 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 			return fmt.Errorf("--receipt: %w", err)
 		}
 	}
+	if command.Flags().Changed("own-node") && len(d.ownNodes) == 0 {
+		return errors.New("--own-node: the value is empty; give one, or leave the flag out")
+	}
 	file, err := d.loadGenesis()
 	if err != nil {
 		return err

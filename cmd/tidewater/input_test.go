@@ -87,3 +87,8 @@ func TestAFlagThatSaysToSendNothingIsNeverPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyOwnNodeIsNotTakenForTheRelays(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("positions --key 1.key --own-node=", "", "the value is empty")
+}

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -104,5 +106,30 @@ func TestTheSpecificationHasEveryNameOfAProofAndNoneCanBeChanged(t *testing.T) {
 			}
 		})
 		before = file
+	}
+}
+
+func TestAnEditedFileOfHandoversIsRefusedOrStillTrue(t *testing.T) {
+	chain, expect := openDesk(t)
+	for _, number := range []uint64{1, 2} {
+		chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 1 + number}}}))
+		for !t.Failed() && !strings.Contains(expect("handovers", "", ""), fmt.Sprint("reaches epoch ", number)) {
+		}
+	}
+	var file any
+	must.Succeed(t, json.Unmarshal(must.Get(os.ReadFile("handovers.json")), &file))
+	accepted := 0
+	eachEdit(file, nil, "", func(path string, edited any) {
+		verifier := must.Get(receipt.NewVerifier(chain.Genesis))
+		if verifier.ReadHandovers(must.Get(json.Marshal(edited))) != nil {
+			return
+		}
+		if first, _ := chain.History.Epoch(1); verifier.History().Latest().ID != first.ID {
+			t.Errorf("it verifies with an edit of %s", path)
+		}
+		accepted++
+	})
+	if accepted != 1 {
+		t.Errorf("%d edits verify, and only dropping the last handover should", accepted)
 	}
 }
