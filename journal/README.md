@@ -483,7 +483,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [622](bugs/bug-622-retired-remote-archive.md) | a retired archive on another machine handed on nothing | mended |
 | [623](bugs/bug-623-damaged-opening-not-named.md) | a damaged `opening.state` was not named | mended |
 | [624](bugs/bug-624-buckets-out-of-reach.md) | a locked bucket, or any over HTTPS from the container, could not be used | mended |
-| [619](bugs/bug-619-rival-handover-learnt-again.md) | the way back from a fork stalled if operators took it one after another | mended |
+| [619](bugs/bug-619-rival-handover-learnt-again.md) | the way back from a fork stalled if operators took it one after another | **open** |
 | [621](bugs/bug-621-settled-in-kept-history-paid-twice.md) | after `--refs-since`, a payment that had settled in the kept history could pay twice | mended |
 | [618](bugs/bug-618-pruned-relay-refused-every-bundle.md) | after a quiet time, a relay refused every true bundle | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |

@@ -8,6 +8,8 @@
 
 **Fix.** A validator takes nothing from a node that is halted for a fork which it counts as resolved. Observers and desks ask without such a proof, so the manual has them wait until all validators are mended.
 
+A test of that fix got the same stall from a node of the other chain that had never halted. So the rule by which a start sets handovers aside now guards `History.Extend` too, whoever offers them. **One part is open.** A validator with an empty disk has no block to judge by. It can still take the other chain's handover, and must then be emptied again. It can no longer pass that on to the kept chain's nodes.
+
 **Cost.** None.
 
-**Test.** `TestANodeThatIsStillHaltedForAResolvedForkTeachesNoHandover`
+**Test.** `TestANodeThatIsStillHaltedForAResolvedForkTeachesNoHandover`, `TestANodeOfTheKeptChainTakesNoHandoverOfTheOther`. `TestANodeWithAnEmptyDiskTakesNoHandoverOfAChainThatWasGivenUp` is expected to fail.

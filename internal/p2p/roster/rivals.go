@@ -11,7 +11,7 @@ import (
 )
 
 // SetAsideRivals moves away the handovers of a chain that the operator has given up, which ended by resolvedTo. A node learns
-// them with the proof of the fork. Its own final block shows which they are: it is no lower, and yet of an earlier table.
+// them with the proof of the fork. Its own final block shows which they are.
 func SetAsideRivals(files disk.FS, data string, final *chain.Header, resolvedTo uint64) error {
 	directory := filepath.Join(data, HandoverDirectory)
 	names, err := files.List(directory)
@@ -20,7 +20,7 @@ func SetAsideRivals(files disk.FS, data string, final *chain.Header, resolvedTo 
 	}
 	first := slices.IndexFunc(names, func(name string) bool {
 		h, err := readHandover(files, filepath.Join(directory, name)) // OpenHandovers reports any error.
-		return err == nil && h.Header.Height <= min(final.Height, resolvedTo) && final.Electorate < h.Header.Electorate
+		return err == nil && h.IsGivenUp(final, resolvedTo)
 	})
 	if first < 0 {
 		return err

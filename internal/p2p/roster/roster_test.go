@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // found has the relays 0 and 1, the leaf 2, and 3 with no stake yet.
@@ -225,5 +226,31 @@ func TestOnlyTheHandoversOfAChainThatWasGivenUpAreSetAside(t *testing.T) {
 		if must.Get(OpenHandovers(files, "/data", history, log)); uint64(history.Latest().Number) != c.kept {
 			t.Errorf("%+v: it is in epoch %d", c, history.Latest().Number)
 		}
+	}
+}
+
+// hearOtherChain returns the epoch that a node is in, once one that never halted has shown it handovers at the heights 10, 20 and 30.
+func hearOtherChain(t *testing.T, final chain.Header) uint32 {
+	n, history := found(t)
+	history.ResolveForks(50)
+	history.Keep(final)
+	_ = introduce(n).Check(history) // It takes as much as it believes.
+	return history.Latest().Number
+}
+
+func TestANodeOfTheKeptChainTakesNoHandoverOfTheOther(t *testing.T) {
+	for height, want := range map[uint64]uint32{15: 3, 60: 1} {
+		if got := hearOtherChain(t, chain.Header{Height: height, Electorate: chain.Alone(1)}); got != want {
+			t.Errorf("with height %d final in epoch 1, it is in epoch %d", height, got)
+		}
+	}
+}
+
+func TestANodeWithAnEmptyDiskTakesNoHandoverOfAChainThatWasGivenUp(t *testing.T) {
+	if openbug.Fails(t, 619, "it is in epoch 3") {
+		return
+	}
+	if got := hearOtherChain(t, chain.Header{}); got != 0 {
+		t.Errorf("it is in epoch %d", got)
 	}
 }

@@ -40,6 +40,7 @@ type History struct {
 	built      *networks
 	checked    *atomic.Pointer[Epoch]
 	resolvedTo atomic.Uint64
+	kept       atomic.Pointer[chain.Header]
 
 	mutex sync.Mutex
 	// entries begin with the genesis. Their numbers rise.
@@ -263,7 +264,12 @@ func (h *History) Complete(header chain.Header, seal *chain.Certificate) (*Hando
 
 // Extend checks a handover and adds it. It ignores the handover of a change that is done already. If an earlier
 // handover is needed first, it fails with ErrOtherBase.
-func (h *History) Extend(handover *Handover) error { return h.extend(handover, h.verify) }
+func (h *History) Extend(handover *Handover) error {
+	if kept := h.kept.Load(); kept != nil && handover.IsGivenUp(kept, h.ResolvedTo()) {
+		return ErrGivenUp
+	}
+	return h.extend(handover, h.verify)
+}
 
 // Recall is like Extend, but skips the signatures. It is for a handover that has passed Extend before, and has been
 // kept safe since.

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -66,3 +67,15 @@ func (h *History) ResolveForks(height uint64) { h.resolvedTo.Store(height) }
 
 // ResolvedTo implements chain.Directory.
 func (h *History) ResolvedTo() uint64 { return h.resolvedTo.Load() }
+
+// ErrGivenUp means that a handover is of a chain that was given up.
+var ErrGivenUp = errors.New("the handover is of a chain that was given up")
+
+// IsGivenUp reports whether a final block of the chain that was kept shows a handover to be of another, which ended by
+// resolvedTo. That block is no lower, and yet of an earlier table.
+func (h *Handover) IsGivenUp(kept *chain.Header, resolvedTo uint64) bool {
+	return h.Header.Height <= min(kept.Height, resolvedTo) && kept.Electorate < h.Header.Electorate
+}
+
+// Keep takes a final block of the chain that was kept. From then on Extend refuses the handovers that it shows to be given up.
+func (h *History) Keep(final chain.Header) { h.kept.Store(&final) }

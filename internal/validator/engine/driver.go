@@ -29,6 +29,7 @@ func (e *Engine) openRecord() ([]consensus.Record, error) {
 	}
 	e.final = newestFinal(e.network.Origin, records)
 	if resolvedTo := c.History.ResolvedTo(); resolvedTo > 0 {
+		c.History.Keep(e.final.Header)
 		err = roster.SetAsideRivals(c.Files, c.Data, &e.final.Header, resolvedTo)
 	}
 	return records, err
