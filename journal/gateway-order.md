@@ -44,6 +44,6 @@ With links drawn at random it still missed 449 and 586: most tangles contradict 
 
 | Rule | Sequences that show a bug |
 |---|---|
-| That of `13152dee` | 535 (bug 448), 1715 and 2715 (449), 145 (450) |
-| The first with `precedence.go` | 357 (577), 3479 (586) |
+| That of `13152dee` | 535 (bug 448), 1715 and 2715 (449), 37 (450) |
+| The first with `precedence.go` | 1653 (577), 4557 (584), 3479 (586) |
 | Today's | None of 10,000 |

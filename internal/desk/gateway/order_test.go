@@ -125,6 +125,17 @@ func TestACancellationBetweenOwnAccountsDoesNotWaitForAnotherTrade(t *testing.T)
 	o.expectOnLedger("D", instruction.Cancelled)
 }
 
+func TestTheReleaseOfAMatchedSideDoesNotWaitForAnEqualSide(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("true")
+	o.instructOwnSides([]string{"D", "R"}, deliver, receive)
+	o.needArchive = []string{"EQUAL"}
+	o.send("a", messagetest.Change(t, receive, ">R<", ">EQUAL<"))
+	o.send("b", o.requests("1", "D", toRelease, "R", toRelease))
+	o.run(4)
+	o.expectOnLedger("D", instruction.Settled)
+}
+
 func TestAHoldDoesNotWaitForQueries(t *testing.T) {
 	o := inMemory(t)
 	o.sendAndSettle("a", o.sale("S"))

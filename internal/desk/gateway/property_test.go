@@ -233,6 +233,11 @@ func (s *sequence) playInHaste(o *office) (replies []file) {
 			o.Log("a pause")
 			o.run(2 * len(sent))
 		}
+		if s.fixed[next.txID] && next.message != nil && s.IntN(2) == 0 {
+			o.Log("the queue sticks before it")
+			o.run(4)
+			o.calendarIsDown = true
+		}
 		sent = append(sent, next.label)
 		o.send(next.label, o.messageFor(next.label, s.under(next.label)...))
 		switch mishap := s.IntN(200); {
