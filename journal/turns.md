@@ -28,5 +28,5 @@ A suspension is not: it ends the other member's trade for good, and can be lifte
 
 ## What could still be mended
 
-- A fifth payout of a bond is refused, though the backlog would have ended one of the four. So is a credit that would overflow a position which the backlog lowers.
+- A credit is refused if it would overflow a position, though the backlog would have lowered that.
 - The clock goes by a member's present number of positions and open trades. Turns keep later instructions from taking its room, but a later match takes room without asking, and an emptied position makes some.

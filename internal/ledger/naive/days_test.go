@@ -32,7 +32,7 @@ var budgets = []int{1, 3_000, 20_000, 100_000, 1_000_000}
 
 // seeds returns those that the flags ask for, and those of days that once failed.
 func seeds() []uint64 {
-	all := []uint64{175, 579, 1904, 3392, 3727, 6485}
+	all := []uint64{175, 579, 1340, 1904, 3392, 3727, 6485}
 	for day := range *days {
 		all = append(all, *firstDay+day)
 	}
@@ -80,10 +80,10 @@ func TestTheSameHoldsOnADayThatIsUpgradedHalfway(t *testing.T) {
 
 func TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions(t *testing.T) {
 	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
-	for day := range *days {
-		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
+	for _, seed := range seeds() {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			drawDay(*firstDay+day, validators, true).playAtEveryBudget(t, new(sync.Map))
+			drawDay(seed, validators, true).playAtEveryBudget(t, new(sync.Map))
 		})
 	}
 }

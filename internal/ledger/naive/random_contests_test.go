@@ -29,6 +29,17 @@ func (d *day) addCancellationOfAPayout() {
 	if d.payout.Ref != "" && d.IntN(2) == 0 {
 		d.add(instruction.Instruction{Kind: instruction.Cancel, By: issuer, Target: d.payout.Ref})
 	}
+	if d.payout.Ref != "" && d.refs%5 == 0 && d.seed%2 == 1 { // It is announced again, perhaps more often than its bond allows.
+		for range 1 + d.refs%2*3 {
+			again := d.payout
+			again.Ref, again.Signatures = "", nil
+			if again.Schedule.GiveUp = d.midnight() + dayLength; again.Record != 0 {
+				again.Record = d.midnight()
+			}
+			d.add(again)
+		}
+		d.payout, d.payouts = instruction.Instruction{}, 3
+	}
 }
 
 func (d *day) addPassingSuspension() {

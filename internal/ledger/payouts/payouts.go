@@ -108,8 +108,7 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 		return refusal
 	}
 	bond := x.Assets.Index(in.Bond)
-	others := x.payouts.byBond[bond]
-	isRepayment := func(key instruction.RefKey) bool { return x.payouts.byKey[key].terms.Kind == instruction.Repay }
+	others, count := x.payouts.byBond[bond], x.payouts.counts[from.Member]
 	switch {
 	case in.Record != 0 && in.Record <= x.Time:
 		return instruction.RecordPassed
@@ -118,10 +117,11 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 		return instruction.RecordWithinDay
 	case in.Schedule.GiveUp != 0 && max(x.dueTimeOf(&in.Instruction), x.Now) > in.Schedule.GiveUp:
 		return instruction.Lapsed
-	case in.Kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
-		return instruction.BeingRepaid
-	case len(others) >= maxPayoutsOfBond || x.payouts.counts[from.Member] >= x.Limits.Payouts:
-		return instruction.TooManyOpen
+	}
+	// The backlog may end the others, so the clock decides, unless there are twice too many.
+	isLeftToClock := x.Overtaking && !x.OldRules && len(others) < 2*maxPayoutsOfBond && count < 2*x.Limits.Payouts
+	if refusal := x.checkRoom(in.Kind, others, count); refusal != state.Unrefused && !isLeftToClock {
+		return refusal
 	}
 	all := x.ownPayouts()
 	all.numbered++
@@ -137,6 +137,32 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	}
 	x.tryFirst(p)
 	return state.Reported
+}
+
+// checkRoom judges a new payout by its bond's others, and the count of its issuer's.
+func (x *Run) checkRoom(kind instruction.Kind, others []instruction.RefKey, count int) instruction.Outcome {
+	isRepayment := func(key instruction.RefKey) bool { return x.payouts.byKey[key].terms.Kind == instruction.Repay }
+	switch {
+	case kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
+		return instruction.BeingRepaid
+	case len(others) >= maxPayoutsOfBond || count >= x.Limits.Payouts:
+		return instruction.TooManyOpen
+	}
+	return state.Unrefused
+}
+
+// countOlder counts the issuer's payouts before one, unless they can't reach its limit.
+func (x *Run) countOlder(p *payout) (count int) {
+	if x.payouts.counts[p.payer.Member] <= x.Limits.Payouts {
+		return 0
+	}
+	x.Charge(len(x.payouts.byKey) * 4 * state.ScanWork)
+	for _, other := range x.payouts.byKey {
+		if other.payer.Member == p.payer.Member && other.number < p.number {
+			count++
+		}
+	}
+	return count
 }
 
 // tryFirst is advancePayout at a payout's own place in the chain, where a coupon without a record time raises its claims.
@@ -302,11 +328,13 @@ func (x *Run) TryDue(isLastCall bool) {
 
 // TryDeferred tries the payout that an event names by its number and its bond, unless it has ended.
 func (x *Run) TryDeferred(subject uint64) {
-	for _, key := range x.payouts.byBond[uint32(subject&state.UnknownAsset)] {
+	for i, key := range x.payouts.byBond[uint32(subject&state.UnknownAsset)] {
 		if x.payouts.byKey[key].number == subject>>state.AssetBits {
 			p := x.ownPayout(key)
 			if p.deferred, x.payouts.outlook = false, nil; x.Terms.Of(p.bond).Repaid {
 				x.reportPayout(p, instruction.Repaid, instruction.Progress{})
+			} else if refusal := x.checkRoom(p.terms.Kind, x.payouts.byBond[p.bond][:i], x.countOlder(p)); refusal != state.Unrefused {
+				x.reportPayout(p, refusal, instruction.Progress{})
 			} else {
 				x.tryFirst(p)
 			}

@@ -152,7 +152,7 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	if hasClaims {
 		own := t.ownExtras()
 		own.claimed = d.Number()
-		for range d.Count(maxClaims) {
+		for range d.Count(2 * maxClaims) { // In a backlog, a bond may have twice as many coupons.
 			own.claims = append(own.claims, instruction.RefKey(d.Take(len(instruction.RefKey{}))))
 		}
 	}
