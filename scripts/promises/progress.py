@@ -7,7 +7,8 @@ import clock
 from record import Verdict, is_quorum, waits_until
 
 # How a ledger node may end in the 40 s after a fault that is meant to end it.
-EXCUSES, EXCUSED_MS = {"stop_ledger": "hangs", "starve": "hangs", "kill_ledger": "killed", "fill_ledger_disk": "file too large|exit status 1", "rot": ""}, 40_000
+EXCUSES, EXCUSED_MS = {"stop_ledger": "hangs", "starve": "hangs", "kill_ledger": "killed", "fill_ledger_disk": r"file too large|exit status 1\b"}, 40_000
+PANIC = re.compile(r"panic: |fatal error: |exit status 2\b")
 
 
 def debts(record):
@@ -92,11 +93,13 @@ def first_votes(record):
 
 
 def is_excused(record, crash):
+    if PANIC.search(crash.get("reason", "")):
+        return False
     for failure in record.notes("machines-failed"):
         if crash["validators"][0] in failure["validators"] and -100 <= crash["at_ms"] - failure["at_ms"] < failure["for_ms"] and f'("{failure["setting"]}:' in crash["reason"]:
             return True
     causes = (fault for fault in record.faults if fault["action"] in EXCUSES and crash["validators"][0] in fault["validators"])
-    return any(-100 <= crash["at_ms"] - fault["at_ms"] < EXCUSED_MS and re.search(EXCUSES[fault["action"]], crash["reason"].split("its log ends")[0]) for fault in causes)
+    return any(-100 <= crash["at_ms"] - fault["at_ms"] < EXCUSED_MS and re.search(EXCUSES[fault["action"]], crash["reason"].split("; its log ends")[0]) for fault in causes)
 
 
 def conduct(record):

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
@@ -68,9 +66,4 @@ func (r *run) putOffUntil(o *order) (until millis) {
 		}
 	}
 	return until
-}
-
-// hasCutAnyOff reports whether a cut-off has ended or put off any order.
-func (r *run) hasCutAnyOff() bool {
-	return slices.ContainsFunc(r.orders, func(o *order) bool { return r.putOffUntil(o) != 0 || o.answer != nil && r.mayHaveMissedCutOff(o) })
 }

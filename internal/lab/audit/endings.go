@@ -3,7 +3,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
@@ -22,30 +22,22 @@ func (r *run) checkBothSides(t *Tally) {
 	}
 }
 
-// checkExpected compares each ending with the one that the workload gives. A workload can be sure of a dated trade's
-// ending only if the trades that it depends on are there when it falls due. So a bond is left out if any of its dated
-// rows with an expected ending was not seen to await its date. Nor does a workload know of cut-offs.
+// checkExpected compares each ending with the one that the workload gives.
 func (r *run) checkExpected(t *Tally) {
-	unsure, leftOut, isCutOff := map[string]bool{}, 0, r.hasCutAnyOff()
-	awaitsDate := func(step *record.Step) bool { return step.Step == "awaiting date" || step.Step == repoOpened }
-	for _, o := range r.orders {
-		if o.Expected != 0 && o.Due > o.At && o.rival == o && !slices.ContainsFunc(o.steps, awaitsDate) {
-			unsure[o.ISIN] = true
-		}
-	}
+	upset, leftOut := sync.OnceValue(r.upsetOrders), 0
 	for _, o := range r.executed {
 		if o.Expected == 0 {
 			continue
 		}
 		differs := cmp.Or(o.answer.Reason, string(o.answer.Outcome)) != o.Expected.String()
-		if differs && (unsure[o.ISIN] || isCutOff) {
+		if differs && upset()[o] {
 			leftOut++
 		} else if t.fails(differs) {
 			t.example("%s, but was to end as %v", describeAnswer(o.answer), o.Expected)
 		}
 	}
 	if leftOut > 0 {
-		t.Note = fmt.Sprintf("%d more ended otherwise, after a cut-off or in bonds whose trades had not all entered when they fell due", leftOut)
+		t.Note = fmt.Sprintf("%d more ended otherwise, since they or trades that they depend on met a cut-off or entered late", leftOut)
 	}
 }
 
