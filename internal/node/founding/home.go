@@ -38,7 +38,7 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if err != nil {
 		return validator, err
 	}
-	if err := cmp.Or(checkStarted(file, home.Paths.Genesis), checkUnused(home.Paths.Key, file), fitToRole(&home, file, validator)); err != nil {
+	if err := cmp.Or(checkStarted(file, home.Paths.Genesis), checkUnused(home.Paths.Key, file, validator), fitToRole(&home, file, validator)); err != nil {
 		return validator, err
 	}
 	if err := home.Write(dir); err != nil {
