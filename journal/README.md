@@ -574,6 +574,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [514](bugs/bug-514-takeover-strands-blocks.md) | a takeover stranded the newest blocks, or never came | mended |
 | [515](bugs/bug-515-standby-saves-no-checkpoint.md) | a standby never finished a large checkpoint | mended |
 | [516](bugs/bug-516-relink-takes-4-gib.md) | a remote ledger node took 4 GiB when its validator linked again | mended |
+| [631](bugs/bug-631-a-starting-ledger-node-cleared-4-gib.md) | a ledger node could clear 4 GiB as it started | mended |
+| [620](bugs/bug-620-init-took-a-rotated-key.md) | `init` took a key that had voted, after a rotation or a migration | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
 | [518](bugs/bug-518-lost-disk-in-an-outage.md) | one lost disk in an outage stops the chain | **open** |
 | [519](bugs/bug-519-silent-links.md) | silent links are not dialled again | mended |

@@ -36,7 +36,6 @@ type ledgerNode struct {
 // until ctx ends, until its validator closes the link, or until it can't go on safely.
 func RunLedgerNode(ctx context.Context, options Options) error {
 	defer options.shieldLog()()
-	options.prepareHeap()
 	stream, err := socket.FromFile(os.NewFile(linkDescriptor, "link"))
 	if err != nil {
 		return fmt.Errorf("a ledger node is started by its validator, unless ledger.link puts it on a machine of its own: %w", err)
@@ -48,7 +47,6 @@ func RunLedgerNode(ctx context.Context, options Options) error {
 // makes, until ctx ends or a ledger node can't go on safely. A new link ends the previous link's ledger node first.
 func ServeLedgerNodes(ctx context.Context, options Options) error {
 	defer options.shieldLog()()
-	options.prepareHeap()
 	key, err := config.ReadLinkKey(options.Home.Ledger.LinkKey)
 	if err != nil {
 		return err
@@ -62,13 +60,6 @@ func ServeLedgerNodes(ctx context.Context, options Options) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	return runForEach(ctx, options, socket.Accept(ctx, listener, key.Network.Ed25519(), options.supported().List()...))
-}
-
-// prepareHeap must be called only once, as the process starts: see useHugePages.
-func (o *Options) prepareHeap() {
-	if o.OwnsProcess {
-		useHugePages()
-	}
 }
 
 func runForEach(ctx context.Context, options Options, links <-chan net.Conn) (err error) {

@@ -6,6 +6,6 @@
 
 **Cause.** Each link reserved addresses for huge pages by allocating them. That touches no memory on a fresh heap, but Go clears a range of which any part has been used.
 
-**Fix.** It is done once, as the process starts.
+**Fix.** It is done once, as the process starts. That was not enough: see [bug 631](bug-631-a-starting-ledger-node-cleared-4-gib.md).
 
-**Test.** `TestALinkReservesNoHeap`
+**Test.** `TestALedgerNodeReservesNoHeap`

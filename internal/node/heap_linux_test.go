@@ -11,7 +11,7 @@ import (
 )
 
 // A ledger node that owns its process changes that process's priority, so the test runs in one of its own.
-func TestALinkReservesNoHeap(t *testing.T) {
+func TestALedgerNodeReservesNoHeap(t *testing.T) {
 	const alone = "TIDEWATER_TEST_ALONE"
 	if os.Getenv(alone) == "" {
 		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
@@ -22,8 +22,9 @@ func TestALinkReservesNoHeap(t *testing.T) {
 		return
 	}
 	stream, _ := net.Pipe()
-	if runLedgerNode(t.Context(), Options{OwnsProcess: true, Now: time.Now, Log: io.Discard}, new(Wiring), stream) == nil {
-		t.Fatal("it ran without a genesis file")
+	options := Options{OwnsProcess: true, Now: time.Now, Log: io.Discard}
+	if ServeLedgerNodes(t.Context(), options) == nil || runLedgerNode(t.Context(), options, new(Wiring), stream) == nil {
+		t.Fatal("it ran without a key or a genesis file")
 	}
 	var memory runtime.MemStats
 	if runtime.ReadMemStats(&memory); memory.TotalAlloc > 256<<20 {
