@@ -44,6 +44,7 @@ func TestNothingElseMayUseARunningValidatorsData(t *testing.T) {
 func TestAValidatorRefusesItsDataWithAnotherChainsGenesis(t *testing.T) {
 	n := startNetwork(t, 1)
 	v := n.validators[0]
+	v.awaitFinal()
 	v.stop()
 	other, options := *n.cluster.Genesis, v.options()
 	other.Time++
