@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAValidatorRefusesItsDataWithAnotherChainsGenesis`. `TestTheCopyServesOnlyTheGenesisThatItWasMadeFrom` now expects a refusal where it expected a fresh copy.
+
+The copy of a genesis with one validator could never be read back, so the first fix missed such a network. The decoder of keys took its table for an amendment's key.

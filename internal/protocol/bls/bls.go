@@ -100,8 +100,8 @@ func (d *Decoder) decode(keys []PublicKey) ([]*keyPoint, error) {
 			return nil, fmt.Errorf("key %d is not a BLS12-381 public key", i)
 		}
 	}
-	// A single key is from an amendment that is being checked. It is no table, so the last table is kept.
-	if len(keys) > 1 {
+	// After the first table, a single key is from an amendment that is being checked. It is no table, so the last table is kept.
+	if len(keys) > 1 || d.keys == nil {
 		d.keys, d.points = keys, points
 	}
 	return points, nil
