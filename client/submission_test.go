@@ -117,6 +117,16 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 	}
 }
 
+func TestAConnectionThatOnlyBringsNewsIsGivenUpIfNoRelayHeedsTheClient(t *testing.T) {
+	now := time.Now()
+	l := link{serving: true, heardAt: now, unacknowledged: []request{{sent: now.Add(-answerTimeout - 1)}}}
+	for _, anyHeeds := range []bool{false, true} {
+		if l.isLost(now, anyHeeds) == anyHeeds {
+			t.Errorf("it is lost: %t", anyHeeds)
+		}
+	}
+}
+
 // crowdOfLinks gives an offline client that many working links.
 func (c *Client) crowdOfLinks(count int) {
 	for validator := len(c.links); validator < count; validator++ {
