@@ -50,9 +50,8 @@ func TestAValidatorRefusesItsDataWithAnotherChainsGenesis(t *testing.T) {
 	other.Time++
 	options.Home.Paths.Genesis = filepath.Join(t.TempDir(), "genesis.json")
 	n.check(other.Save(options.Home.Paths.Genesis))
-	ctx, stop := context.WithCancel(t.Context())
+	ctx, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
-	options.Voted = stop
 	if err := node.Run(ctx, options); err == nil || !strings.Contains(err.Error(), "has the data of another chain") {
 		t.Errorf("it ended with %v", err)
 	}

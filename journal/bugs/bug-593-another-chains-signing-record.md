@@ -8,7 +8,7 @@
 
 **Fix.** A validator refuses to start if its data directory has a signing record and a sound `genesis-cache` of another chain. `init` and `migrate` write that file. We chose it over a new mark because every directory that has ever run has it already. With that file lost or damaged too, the mistake goes unnoticed.
 
-**What failed.** At first any start bound any directory, and `migrate` didn't. An independent model-run test showed that one start with a wrong file then made an emptied or migrated home refuse the right one.
+**What failed.** At first any start bound any directory, and `migrate` didn't. An independent model-run test showed that one start with a wrong file then made an emptied or migrated home refuse the right one. And the copy was unreadable for a lone validator, and for a genesis of version 2, so those had no guard.
 
 **Cost.** None.
 

@@ -5,7 +5,7 @@ func init() { mutants = append(mutants, networkMutants...) }
 // networkMutants each let a validator vote on a false record, or some members shut out the rest.
 var networkMutants = []mutant{
 	{"network: a node takes another chain's data", "internal/node/genesiscache/genesiscache.go",
-		`before.First().ID != history.First().ID`, `false`, []string{"internal/node/genesiscache"}},
+		`before.ChainID() != history.First().ID`, `false`, []string{"internal/node/genesiscache"}},
 	{"network: a few members fill a relay's memory", mempool + "/submissions.go",
 		`max(free, assuredMemory)`, `free`, []string{mempool}},
 }

@@ -42,9 +42,10 @@ func Open(path string, files disk.FS, data string) (history *epoch.History, save
 		return nil, nil, err
 	}
 	copied, _ := disk.ReadFile(files, cache) // If it can't be read, decode fails below.
-	before, madeFrom := decode(copied)
-	if before != nil && madeFrom == textHash {
-		return before, func() error { return nil }, nil
+	before, recalled, madeFrom := decode(copied)
+	if recalled != nil && madeFrom == textHash {
+		history, err = epoch.NewHistory(before, chain.BLSWith(recalled))
+		return history, func() error { return nil }, err
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -61,9 +62,9 @@ func Open(path string, files disk.FS, data string) (history *epoch.History, save
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if before != nil && before.First().ID != history.First().ID && engine.HasRecord(files, data) {
+	if before != nil && before.ChainID() != history.First().ID && engine.HasRecord(files, data) {
 		return nil, nil, fmt.Errorf("%s is the genesis of chain %v, but %s has the data of another chain, %v. Put that chain's genesis file back, "+
-			"or give this one a new home. Only if the validator has never run on that chain, delete %s", path, history.First().ID, data, before.First().ID, cache)
+			"or give this one a new home. Only if the validator has never run on that chain, delete %s", path, history.First().ID, data, before.ChainID(), cache)
 	}
 	copied = encode(sha256.Sum256(text), history.First(), keys.Uncompressed())
 	return history, func() error { return disk.WriteFile(files, cache, copied) }, nil
@@ -94,17 +95,17 @@ func encode(textHash genesis.Hash, network *chain.Network, keys []byte) []byte {
 	return append(out, keys...)
 }
 
-// decode reads what encode wrote. It returns no history if the copy is damaged. It needs no
+// decode reads what encode wrote. It returns no file, or no keys, if those are damaged. It needs no
 // checksum to find damage: the chain's ID is a hash of all that is in the file, and each uncompressed key is checked
 // against its compressed form.
-func decode(copied []byte) (_ *epoch.History, madeFrom genesis.Hash) {
+func decode(copied []byte) (_ *genesis.File, _ *bls.Decoder, madeFrom genesis.Hash) {
 	var chainID genesis.Hash
-	var file genesis.File
+	file := genesis.File{Version: genesis.OldestVersion} // As in genesis.Parse.
 	reader := wire.NewReader(copied)
 	reader.Fill(madeFrom[:])
 	reader.Fill(chainID[:])
 	if json.Unmarshal(reader.Bytes(math.MaxInt), &file) != nil {
-		return nil, madeFrom
+		return nil, nil, madeFrom
 	}
 	file.Validators = make([]genesis.Validator, reader.Count(reader.Remaining()/len(bls.PublicKey{})))
 	voteKeys := make([]bls.PublicKey, len(file.Validators))
@@ -116,13 +117,12 @@ func decode(copied []byte) (_ *epoch.History, madeFrom genesis.Hash) {
 		reader.Fill(validator.NetworkKey[:])
 		voteKeys[i] = validator.VoteKey
 	}
-	var keys bls.Decoder
-	if !keys.Recall(voteKeys, reader.Take(reader.Remaining())) {
-		return nil, madeFrom
+	if file.Validate() != nil || file.ChainID() != chainID {
+		return nil, nil, madeFrom
 	}
-	history, err := epoch.NewHistory(&file, chain.BLSWith(&keys))
-	if err != nil || history.First().ID != chainID {
-		return nil, madeFrom
+	keys := new(bls.Decoder)
+	if !keys.Recall(voteKeys, reader.Take(reader.Remaining())) { // A lone validator's key is never kept.
+		keys = nil
 	}
-	return history, madeFrom
+	return &file, keys, madeFrom
 }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -47,6 +48,13 @@ func TestTheCopyServesOnlyTheGenesisThatItWasMadeFrom(t *testing.T) {
 		t.Error("another chain may use the data directory")
 	}
 	if !start(t, network, files) {
+		t.Error("the copy was not used")
+	}
+}
+
+func TestTheCopyOfAGenesisThatNamesNoVersionIsRead(t *testing.T) {
+	network, files := chaintest.New(t, []uint64{1, 1, 1}, func(f *genesis.File) { f.Version = genesis.OldestVersion }), disk.NewMemory()
+	if start(t, network, files); !start(t, network, files) {
 		t.Error("the copy was not used")
 	}
 }
