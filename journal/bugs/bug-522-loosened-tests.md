@@ -2,6 +2,10 @@
 
 **Found by** an independent model-run review of the tests and documents.
 
-**How it shows.** 19 tests and checks were loosened with no replacement as strict. Five fail with their old limits.
+**How it shows.** 19 tests and checks were loosened with no replacement as strict. Five failed with their old limits.
 
-No fix has been tried, and no test shows it.
+**Put back.** The poll's test awaits every node again. [Bug 512](bug-512-weights-hardly-counted.md) has the mempool's tests.
+
+**Tried.** The fork's test sends each amendment eight times. With one copy it fails in its setup, since a relay of the other chain may get that copy. What it asserts is unchanged.
+
+**Open.** The others have not been tried: the leaves of `TestSmallTrials`, the judge's budget of work, the console's repeated stall, the archive's retries, the backlog's envelopes, the tutorial's coupon, the checker's allowances, and the night's 60 s.

@@ -222,7 +222,7 @@ func TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt(t *testing
 		c := newCluster(t)
 		b := c.validators[relayB]
 		b.jump = 48 * time.Hour
-		c.mustPlay("poll", "await b attested 4.*")
+		c.mustPlay("poll", "await all attested 4.*")
 		b.jump += 2 * time.Second // So that it asks again.
 		proof := b.proofOf(c.now.Add(test.ahead))
 		b.jump -= 2 * time.Second
