@@ -4,7 +4,7 @@ An independent model-run test of the gateway's fixes found it. Nodes in version 
 
 **Cause.** With the fix of bug 578 the gateway named the leg in any version, and had no answer for the wrong leg of an open repo.
 
-**Fix.** In version 2 it leaves the leg out, and sends the cancellation only if it knows that the repo has opened. One that is too early gets `Dnd`.
+**Fix.** In version 2 it leaves the leg out, and sends the cancellation only if the nodes say that the repo has opened. A first try went by the gateway's entry, and a second test showed that this lags. One that is too early gets `Dnd`.
 
 **Cost.** None.
 

@@ -4,8 +4,8 @@ An independent model-run test of the gateway's fixes found it. A buyer repeated 
 
 **Cause.** The fix of bug 493 left out the check of requests, and endings.
 
-**Fix.** A buyer's request may give any amount within the tolerance. The entry keeps the seller's.
+**Fix.** The entry keeps the seller's amount, and a request may give either. A first try took any amount within the tolerance, and a second test cancelled a trade with one that neither side gave.
 
-**Cost.** A slip within the tolerance is not noticed.
+**Cost.** None.
 
 **Test.** `TestABuyerMayCancelWithEitherAmountAndIsToldTheSellers`.

@@ -32,7 +32,7 @@ func TestABuyersStatusHasTheAmountThatSettlesWhereverATurnEnds(t *testing.T) {
 }
 
 func TestABuyerMayCancelWithEitherAmountAndIsToldTheSellers(t *testing.T) {
-	for amount, isRight := range map[string]bool{"200000.00": true, "200020.00": true, "200026.00": false} {
+	for amount, isRight := range map[string]bool{"200000.00": true, "200020.00": true, "200010.00": false} {
 		o := newOffice(t, disk.NewMemory(), "gateway", genesis.Tolerance{Currency: "USD", Small: 25_00, Large: 25_00})
 		buy := o.purchase("BUY", 5)
 		buy.From, buy.To, buy.Amount = buy.To, buy.From, 200_000_00
@@ -41,6 +41,8 @@ func TestABuyerMayCancelWithEitherAmountAndIsToldTheSellers(t *testing.T) {
 		o.offer(buy)
 		o.offerAndSettle(sell)
 		o.offerAndSettle(instruction.Instruction{Kind: instruction.Cancel, Ref: "C", By: 2, Target: "SELL"})
+		o.loseState()
+		o.settle()
 		o.restart()
 		o.sendAndSettle("a", o.request(cancel, "BUY", "DELI", "RECE", "</SctiesTxCxlReq>",
 			`<TxDtls><SttlmAmt><Amt Ccy="USD">`+amount+`</Amt><CdtDbtInd>DBIT</CdtDbtInd></SttlmAmt></TxDtls>$0`))

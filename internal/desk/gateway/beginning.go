@@ -58,7 +58,7 @@ func (g *Gateway) begin(ctx context.Context) (trouble error) {
 		return fmt.Errorf("listing the open trades: %w", err)
 	}
 	for _, trade := range open.Trades {
-		g.adopt(stepOf(trade, &receipt.Block{Height: open.Height, Time: g.final.Time}), isNew)
+		g.adopt(stepOf(trade, &receipt.Block{Height: open.Height, Time: g.final.Time}), trade.SellersAmount, isNew)
 	}
 	if g.desk.Unmatched = g.indexUnmatched(); isNew {
 		p.Cursor.Height, p.PeriodStart = open.Height+1, dated
@@ -69,10 +69,10 @@ func (g *Gateway) begin(ctx context.Context) (trouble error) {
 }
 
 // adopt notes a trade that is listed as open. A replay gives notice only of the allegements that it comes to.
-func (g *Gateway) adopt(step *receipt.Receipt, isNew bool) {
+func (g *Gateway) adopt(step *receipt.Receipt, sellersAmount uint64, isNew bool) {
 	switch in := &step.Instruction; {
 	case g.isOwn(in):
-		e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil), Listed: true}
+		e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil), SellersAmount: sellersAmount, Listed: true}
 		g.setEntry(in.Ref, e)
 		g.advance(e, step.Outcome, step.Progress)
 	case step.Outcome == instruction.Unmatched:

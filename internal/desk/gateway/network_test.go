@@ -200,7 +200,13 @@ func (n *network) OpenTrades(_ context.Context, signer instruction.Signer, _ *ui
 	open.Height = uint64(len(n.blocks))
 	for _, trade := range n.ledger.OpenTrades(signer.Member) {
 		if in := must.Get(instruction.DecodeBody(trade.Body)); !slices.Contains(n.unlisted, in.Ref) {
-			open.Trades = append(open.Trades, client.OpenTrade{Instruction: in, Step: trade.Step, Progress: n.useOf(in.Sender(), in.Ref).Progress})
+			r := n.useOf(in.Sender(), in.Ref)
+			listed := receipt.OpenInstruction{Instruction: in, Step: r.Outcome, Progress: r.Progress}
+			if r.Order > 0 {
+				before := n.blocks[r.Height-1].receipts[r.Order-1]
+				listed.TakeSellersAmount(&receipt.OpenInstruction{Instruction: before.Instruction, Step: before.Outcome})
+			}
+			open.Trades = append(open.Trades, client.OpenTrade{Instruction: in, Step: trade.Step, Progress: r.Progress, SellersAmount: listed.SellersAmount})
 		}
 	}
 	return open, nil

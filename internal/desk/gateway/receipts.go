@@ -100,7 +100,7 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 		e = &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil)}
 	}
 	if e.Listed && r.Height < g.Progress.ReplayEnd { // The replay goes through its earlier steps.
-		e.Standing = iso20022.Standing{}
+		e.Standing, e.SellersAmount = iso20022.Standing{}, 0
 	}
 	e.Listed = false
 	g.setEntry(name, e)

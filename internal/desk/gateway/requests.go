@@ -155,8 +155,21 @@ func (g *Gateway) checkRequest(request *iso20022.Request) (t target, trouble err
 		return t, nil
 	}
 	in.ClosingLeg = g.desk.NamesClosingLeg(*request, t.terms, t.source)
+	if g.mustDropLeg(in) && !t.standing.Opened { // The entry may be behind the ledger.
+		if r, err := g.newestReceipt(g.targets, t.terms.Ref); r != nil {
+			t.standing = standingBy(r)
+		} else if err = unlessNeedless(err, in.Kind); err != nil {
+			return t, err
+		}
+	}
+	request.SellersAmount = cmp.Or(g.Entries.rows[in.Target], new(entry)).SellersAmount
 	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
 	return t, unlessNeedless(trouble, in.Kind)
+}
+
+// mustDropLeg reports whether a cancellation names a leg on a network that would refuse that. There it ends whichever is open.
+func (g *Gateway) mustDropLeg(in *instruction.Instruction) bool {
+	return in.ClosingLeg && g.Network.ProtocolVersion() == genesis.OldestVersion
 }
 
 func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target) {
@@ -166,7 +179,7 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 		in.TargetSender = new(t.terms.Sender())
 	}
 	isTooEarly := false
-	if in.ClosingLeg && g.Network.ProtocolVersion() == genesis.OldestVersion { // There a cancellation ends whichever leg is open.
+	if g.mustDropLeg(&in) {
 		in.ClosingLeg, isTooEarly = false, !t.standing.Opened
 	}
 	in.Ref = g.refOfRequest(a, index, &in)

@@ -105,8 +105,12 @@ func (n inVersion2) SubmitForFirst(ctx context.Context, in *instruction.Instruct
 func TestInVersion2AClosingLegsCancellationIsSentAndKeepsNoHoldWaiting(t *testing.T) {
 	o := inMemory(t)
 	o.gateway.Network = inVersion2{o.network}
-	o.sendAndSettle("a", o.offerRepo(false))
+	o.feedIsDown = true // So the gateway has not seen the repo open.
+	o.send("a", o.offerRepo(false))
+	o.run(3)
 	o.send("b", o.request(cancel, "S", "DELI", "RECE"))
+	o.run(3)
+	o.feedIsDown = false
 	o.sendAndSettle("c", o.request(hold, "S"))
 	if o.expectLast("sese.031.c Cmpltd"); o.newest(func(in *instruction.Instruction) bool { return in.Kind == instruction.Cancel }) == nil {
 		t.Error("the cancellation was not sent")

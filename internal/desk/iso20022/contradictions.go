@@ -18,6 +18,7 @@ func (d *Desk) Contradictions(request Request, terms *instruction.Instruction, s
 	}
 	c := comparison{&reader{Desk: d}, d.trade(terms, source)}
 	if request.Instruction.ClosingLeg {
+		request.SellersAmount = 0
 		c.named = c.named.closingLeg(&statement.AsLeg(&receipt.Receipt{Instruction: *terms, Progress: instruction.Progress{Closing: true}}).Instruction)
 	}
 	body := request.message.body
@@ -27,7 +28,7 @@ func (d *Desk) Contradictions(request Request, terms *instruction.Instruction, s
 	if details := body.at("TxDtls"); details != nil {
 		c.compareSecurities(details, quantityIn(details.at("SttlmQty")), "OTHR")
 		c.compareDates(details)
-		c.comparePayment(details.at("SttlmAmt"))
+		c.comparePayment(details.at("SttlmAmt"), request.SellersAmount)
 		for _, of := range []side{deliverers, receivers} {
 			c.checkDepository(details.at(of.chain))
 			c.compareParties(of, details.at(of.chain+"/Pty1"), details.at(of.chain+"/Pty2"))
@@ -123,14 +124,14 @@ func (c comparison) compareDates(details *element) {
 }
 
 // comparePayment checks an amount, unless the trade is free of payment: its amount is then only a value.
-func (c comparison) comparePayment(payment *element) {
+func (c comparison) comparePayment(payment *element, sellers uint64) {
 	in, amount := c.named.in, payment.at("Amt")
 	if amount == nil || in.Amount == 0 {
 		return
 	}
 	units, valid := cashIn(amount)
-	mayBeSellers := in.Kind == instruction.Receive && c.Network.Settlement.Tolerance(in.Currency).Allows(units, in.Amount)
-	if !valid || amount.currency != in.Currency || units != in.Amount && !mayBeSellers {
+	isSellers := sellers != 0 && units == sellers
+	if !valid || amount.currency != in.Currency || units != in.Amount && !isSellers {
 		c.differs("OTHR", "SttlmAmt", in.Currency+" "+instruction.FormatAmount(in.Currency, in.Amount))
 	}
 	c.compareText("OTHR", "CdtDbtInd", payment.textAt("CdtDbtInd"), cashDirection(c.named.receives))

@@ -15,6 +15,8 @@ type Request struct {
 	Instruction instruction.Instruction
 	// Faults are the reasons to reject it, whatever its trade. See also Desk.Contradictions.
 	Faults Faults
+	// SellersAmount is for the caller to set, if the trade settles at another amount than its own. The request may give either.
+	SellersAmount uint64
 
 	message   *Message
 	details   *element
@@ -42,7 +44,7 @@ func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 			r.readModification(details)
 		}
 		r.screen(string(m.Kind))
-		requests = append(requests, Request{r.in, r.faults, m, details, r.body.all("AddtlInf")})
+		requests = append(requests, Request{r.in, r.faults, 0, m, details, r.body.all("AddtlInf")})
 	}
 	return requests, whole.err
 }
