@@ -8,7 +8,7 @@
 
 **Fix.** Whoever is sent something answers within 1.5 s, with an empty frame if need be. After 2.5 s of silence the sender calls again, and replaces the connection only if the peer answers the call while the old one stays silent. A build that sends no such frames says so by its certificate, and is judged by its kernel's acknowledgements. That covers a firewall, but not a proxy.
 
-An independent model-run test then found the same on the link from a validator to a remote ledger node or a standby, which now has the same rule: `TestASilentLinkToALedgerNodeIsMadeAfresh`.
+An independent model-run test then found the same on the link from a validator to a remote ledger node or a standby, which now has the same rule and mark. We first took any build that names its versions to know nods, and that broke links with one that didn't: `TestASilentLinkToALedgerNodeIsMadeAfresh`.
 
 **Not chosen.** A plain timeout drops the links of paused and starved peers, with all that is on its way. A ping waits behind the data on a slow line. Heartbeats on idle links would outnumber the votes.
 

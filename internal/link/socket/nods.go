@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,14 +15,20 @@ import (
 
 // A link between machines can go silent without breaking, as one between peers can: see package peer. So the validator
 // keeps sending nods, which are empty frames, and the ledger node nods back. It does that too while it reads nothing.
-// A build that names no version in its handshake knows no nods.
 const (
-	nodGap = 500 * time.Millisecond
+	// nodsMark in a certificate says that its holder knows nods. An older build would take one for a malformed message.
+	nodsMark = "nods"
+	nodGap   = 500 * time.Millisecond
 	// missedNods is how many it takes to doubt the link.
 	missedNods = 5
 )
 
 var errSilent = errors.New("it has gone silent, though that machine answers calls: check firewalls and proxies")
+
+func knowsNods(stream net.Conn) bool {
+	secured, is := stream.(*gate.Conn)
+	return is && slices.Contains(secured.State().PeerCertificates[0].Subject.OrganizationalUnit, nodsMark)
+}
 
 type pulse struct {
 	// listening is set while a read waits, and arrivals counts those that have ended.

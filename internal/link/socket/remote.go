@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"net"
@@ -139,7 +140,7 @@ func sharing(key ed25519.PrivateKey, versions []uint32) *tls.Config {
 	for _, version := range slices.Backward(versions) {
 		newestFirst = append(newestFirst, fmt.Sprintf(versionName, version))
 	}
-	template := new(x509.Certificate)
+	template := &x509.Certificate{Subject: pkix.Name{OrganizationalUnit: []string{nodsMark}}}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
 	return &tls.Config{
 		NextProtos:             newestFirst,

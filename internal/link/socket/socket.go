@@ -84,7 +84,7 @@ func LedgerEnd(ctx context.Context, stream net.Conn, chainID chain.Hash, now fun
 
 func (e *End[Out, In]) start(ctx context.Context, stream net.Conn, chainID chain.Hash) {
 	e.stream, e.reader, e.stirred = stream, bufio.NewReader(stream), make(chan struct{}, 1)
-	e.nods = SharedVersion(stream) != 0
+	e.nods = knowsNods(stream)
 	e.greeting = fmt.Sprintf("tidewater link %04d %v", version, chainID)
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	context.AfterFunc(e.ctx, func() { stream.Close() })

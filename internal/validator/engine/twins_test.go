@@ -179,3 +179,17 @@ func TestATakeoverIsAsQuickAfterALongStall(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyCanBeCalledOnceItHasDoneBetterThanACutOffTwin(t *testing.T) {
+	pair := twinsAt(10, 10)
+	pair.second.Unpublished, pair.state.isolated = true, true
+	pair.reviewAfter(firstTurn)
+	pair.twins.Join(pair.now, pair.first)
+	if pair.reviewAfter(time.Second); pair.twins.HiddenAddress() != "" {
+		t.Error("it can be called, though both may be cut off, and desks know only its twin")
+	}
+	pair.state.isolated = false
+	if pair.reviewAfter(2 * firstTurn); pair.twins.HiddenAddress() != "second:1" {
+		t.Error("it can't be called")
+	}
+}
