@@ -64,4 +64,4 @@ A new client was answered at once, so an old one now does what a restart would. 
 
 The TypeScript client holds nothing across calls but its list of those under way. A call whose transport or signer ignored its deadline stayed on that list for ever, and its node was never called again. Every call now ends at its deadline.
 
-Neither shows what the cause was.
+Neither shows what the cause was. Four more runs of `tag-team`, with 180 real clients, 20 validators and 300 rows a second, answered every row, and no client had to start afresh. The first was without the change. They shared four cores with other work, and 145 to 7,128 of their 33,000 rows were late.
