@@ -16,4 +16,4 @@ It is older than the client's new rules for overload. We played the first 14 s o
 | `13152dee` | 10.6, 8.6, 7.1, 9.2, 8.5 | 7, 0, 0, 0, 0 |
 | `d2a52d7b` | 8.4, 10.4, 7.4, 9.3, 7.4 | 0, 1, 0, 1, 0 |
 
-**Test.** None fails each time. `scripts/promises/play.py desks-forgotten DIR --seed 544995 --validators 18 --clients 6` plays it.
+**Test.** In the simulator such a cut costs up to 7.2 s on idle cores, and 15 s on busy ones: `TestRowsAreOnTimeOnBusyCoresAsAOneWayCutBegins` is expected to fail. Its cause may not be this one. `scripts/promises/play.py desks-forgotten DIR --seed 544995 --validators 18 --clients 6` plays it.

@@ -9,4 +9,4 @@ At `dae06831`, with 18 validators, 43 such waits were late, and the worst took 1
 
 **Cause.** Not traced. Validators took five of the ten cores on average, so bug 77 is not a sure explanation.
 
-**Test.** None fails each time. `scripts/promises/play.py siege-3000 DIR --seed 41608` plays it.
+**Test.** In the simulator censors cost 5.3 s on idle cores, and 13.6 s on busy ones: `TestRowsAreOnTimeOnBusyCoresUnderCensorship` is expected to fail. Its cause may not be this one. `scripts/promises/play.py siege-3000 DIR --seed 41608` plays it.

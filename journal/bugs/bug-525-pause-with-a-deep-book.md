@@ -4,4 +4,4 @@
 
 **How it shows.** Once, with a deep book and 36 ledger nodes on 32 cores, the chain paused for 11 s with no fault. The first checkpoint is a suspect.
 
-No fix has been tried, and no test shows it.
+No fix has been tried, and no test shows it. In the simulator, 18 relays on four cores with the checkpoints' cost for 20 million positions kept no row waiting for over 3.6 s.

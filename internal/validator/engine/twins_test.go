@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 type namedLink struct {
@@ -192,4 +193,22 @@ func TestAStandbyCanBeCalledOnceItHasDoneBetterThanACutOffTwin(t *testing.T) {
 	if pair.reviewAfter(2 * firstTurn); pair.twins.HiddenAddress() != "second:1" {
 		t.Error("it can't be called")
 	}
+}
+
+func TestStandbysThatNeedEachOtherCanBeCalledBesideCutOffTwins(t *testing.T) {
+	if openbug.Fails(t, 637, "it can never be called") {
+		return
+	}
+	pair := twinsAt(10, 10)
+	pair.second.Unpublished, pair.state.isolated = true, true
+	for range 60 {
+		active := pair.twins.active
+		if pair.reviewAfter(time.Second); pair.twins.active != active {
+			pair.twins.Join(pair.now, active)
+		}
+		if pair.twins.HiddenAddress() != "" {
+			return
+		}
+	}
+	t.Error("it can never be called")
 }

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+// onBusyCores has 20 validators share four cores, which their load nearly fills.
+func onBusyCores(faults ...workload.Fault) Play {
+	play := playOf(20, 12*time.Second, faults...)
+	play.Parameters, play.Deployment = withRelays(20), Deployment{Computers: 1, Cores: 4, Slowness: 1.5, Spread: 1}
+	play.Costs.Weigh(18)
+	return play
+}
+
+// expectOnTimeInSpiteOf first plays it without the trouble, to show that the cores are not simply too few. So near the limit,
+// any change of the draws may decide either run.
+func expectOnTimeInSpiteOf(t *testing.T, bug int, play Play, atZero func(*world), trouble ...workload.Fault) {
+	testkit.Slow(t)
+	t.Parallel()
+	if openbug.MayFail(t, bug, "with the trouble, [0-9]+ rows are late") {
+		return
+	}
+	if got := must.Get(play.Run(2)); got.Late > 0 {
+		t.Fatalf("a row waits %v anyway", got.Worst)
+	}
+	play.Workload.Faults = append(play.Workload.Faults, trouble...)
+	w := must.Get(play.newWorld(2))
+	w.play.atZero = func() { atZero(w) }
+	if got := must.Get(w.play.run()); got.Late > 0 {
+		t.Errorf("with the trouble, %d rows are late, and one waits %v", got.Late, got.Worst)
+	}
+}
+
+// The strangers are played only as the quarter of a core that each relay's API allows them.
+func TestRowsAreOnTimeOnBusyCoresWhileStrangersFloodEveryRelay(t *testing.T) {
+	outage := workload.Fault{At: 1_000, Action: workload.Kill, Validators: []int{0, 1, 2, 3, 4, 5}}
+	expectOnTimeInSpiteOf(t, 46, onBusyCores(outage), func(w *world) {
+		const step = 10 * time.Millisecond
+		for _, m := range w.machines[len(outage.Validators):] {
+			strangers := m.ledgerNode.program.NewQueue()
+			for at := time.Duration(0); at < grace; at += step {
+				w.after(at, func() { strangers.Run(step/4, func() {}) })
+			}
+		}
+	})
+}
+
+func TestRowsAreOnTimeOnBusyCoresAsAOneWayCutBegins(t *testing.T) {
+	play := onBusyCores()
+	all := play.Workload.Everyone()
+	cut := workload.Fault{At: 3_000, Action: workload.Partition, OneWay: true, Sides: [][]int{all[:6], all[6:]}}
+	expectOnTimeInSpiteOf(t, 298, play, func(*world) {}, cut)
+}
+
+func TestRowsAreOnTimeOnBusyCoresUnderCensorship(t *testing.T) {
+	censors := workload.Fault{At: 1_000, Action: workload.Byzantine, Behaviour: workload.Censor, Validators: []int{0, 1, 2, 3, 4, 5}}
+	expectOnTimeInSpiteOf(t, 299, onBusyCores(), func(*world) {}, censors)
+}

@@ -1,0 +1,11 @@
+# Bug 637: standbys that need each other never link beside cut-off twins
+
+**Found by** an independent model-run test of the fix of bug 615, on real processes.
+
+**How it shows.** Three of four first machines lose their peers, and still follow their standbys. The twins change places without end, and no receipt came in 45 s. With two, it is mended.
+
+**Cause.** A validator passes calls on to its standby only once that has done better than its twin. These can't until they reach each other.
+
+**Not chosen.** To pass calls on always would mend it. But after a cut of all ledger nodes had healed, every relay might stay on a standby that no desk knows. What is left to try is a standby that tests its own reach while it stands by, so that turns need no guessing.
+
+**Test.** `TestStandbysThatNeedEachOtherCanBeCalledBesideCutOffTwins` is expected to fail.
