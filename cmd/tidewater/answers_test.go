@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -96,4 +97,11 @@ func TestAVoidLineThatWorksCountsAsSettled(t *testing.T) {
 	_, expect := openDesk(t)
 	clitest.WriteText(t, ".", "void.csv", "ref,kind\nV,VOID\n")
 	expect("submit void.csv --key 1.key", "1 settled", "")
+}
+
+func TestSignOnlyPrintsNothingThatANodeOfVersion2Refuses(t *testing.T) {
+	_, expect := openDesk(t, func(file *genesis.File) { file.Version = genesis.OldestVersion })
+	if printed := expect("transfer --ref A --sign-only "+fiveOfTheBond, "instructions", ""); strings.Contains(printed, "freshUntilMs") {
+		t.Error(printed)
+	}
 }

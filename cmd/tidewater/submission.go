@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
@@ -137,8 +138,11 @@ func (s *submission) write(command *cobra.Command, in instruction.Instruction, s
 		return err
 	}
 	if s.signOnly {
-		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds(),
-			"freshUntilMs": time.Now().Add(freshRequest).UnixMilli()})
+		request := map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()}
+		if draft.Epoch.Version > genesis.OldestVersion { // Until then a node may have a build that refuses the field.
+			request["freshUntilMs"] = time.Now().Add(freshRequest).UnixMilli()
+		}
+		return cli.PrintJSON(command.OutOrStdout(), request)
 	}
 	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
 }

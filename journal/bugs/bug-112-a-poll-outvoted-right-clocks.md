@@ -6,6 +6,8 @@
 
 **With `--sign-only` and curl,** that something is the header `Tidewater-Sent-At`. The node takes nothing until a final block is later than it, and reads no clock of its own for that. The manual's command has it, and what `--sign-only` prints is refused without it after 10 s. That refusal goes by the node's clock, so it can't stop the case above, but it stops a script that keeps requests on its first ordinary day. To sign with `--send-later` by default would have left curl unable to send at all, and to demand the header always would have broken the safe scripts, which pipe. The header costs up to a second and a block, and a faulty relay can ignore it. `TestAKeptRequestDoesNotSettleAfterItsExpiryThoughAllOtherClocksAreSlow`.
 
+An independent model-run test found two faults in that. The last release's nodes refused the new field, so it is now printed only from protocol version 3, and version 2 has no such default. And a call could take its whole wait twice. `TestSignOnlyPrintsNothingThatANodeOfVersion2Refuses`, `TestACallThatGivesItsTimeWaitsNoLongerThanItAsks`.
+
 **Otherwise mended** by [the signing time, the dispatch and the client's withholding](../signing-time.md). What follows still holds of blocks' dates, but no longer of what a client sends.
 
 **Known issue.** If over two-thirds of stake has equally wrong clocks, as when all machines were paused together, the first clocks that are put right are outvoted by a poll. What is sent can then count as before a day's end that has passed, and such a relay doesn't hold back what has expired (the clients still do). If the wrong clocks are fast, blocks can be dated further ahead. That lasts until those validators hear that over a third of stake is right: usually a block or two, some minutes for a leaf that fast clocks outvoted, and for as long as the rest of that third is cut off. So after such a pause, set all clocks right before desks send again. Restart a validator that says that it goes by a poll though its clock is right.

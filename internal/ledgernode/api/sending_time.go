@@ -21,7 +21,7 @@ import (
 var errKept = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
 	`this copy was not taken: the request was made ready a while ago, so it must say when it is sent. Give curl -H "%s: $(date +%%s)"`, access.SentAtHeader))
 
-// awaitSendingTime returns an error unless a request's instructions may be taken now.
+// awaitSendingTime returns an error unless a request's instructions may be taken now. It takes its own wait off the request's.
 func (s *Server) awaitSendingTime(ctx context.Context, request *v1.SubmitRequest) error {
 	chainTime := func() int64 { return int64(s.backend.Ledger.Final().Time) }
 	said := callOf(ctx).sentAt
@@ -36,12 +36,14 @@ func (s *Server) awaitSendingTime(ctx context.Context, request *v1.SubmitRequest
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s: must be a time in Unix seconds", access.SentAtHeader))
 	}
 	hasCome := func() bool { return chainTime() >= (second+1)*1000 }
+	began := time.Now()
 	_, err = s.await(ctx, request.WaitMs, nil, 1, func(int, *v1.InstructionStatus) *v1.InstructionStatus {
 		if hasCome() {
 			return &v1.InstructionStatus{Stage: v1.Stage_STAGE_FINAL}
 		}
 		return new(v1.InstructionStatus)
 	})
+	request.WaitMs -= uint32(min(time.Since(began).Milliseconds(), int64(request.WaitMs)))
 	if err == nil && !hasCome() {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("this copy was not taken, since the chain's time is %v behind %s: send it again, with a longer wait_ms",
 			time.Unix(second+1, 0).Sub(time.UnixMilli(chainTime())), access.SentAtHeader))

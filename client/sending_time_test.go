@@ -1,0 +1,30 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+func TestACallThatGivesItsTimeWaitsNoLongerThanItAsks(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 1)
+		chain.Run(testInterval)
+		c, held := warmClient(t, chain, nodesOf(chain)), chain.Transfer("held", 1)
+		held.Schedule.Hold = true
+		ctx, call := connect.NewClientContext(testContext(t))
+		began := time.Now() // The bubble's clock is simulated.
+		call.RequestHeader().Set(access.SentAtHeader, fmt.Sprint(began.Unix()+3))
+		response := must.Get(c.Connect(nodesOf(chain)[0]).Service().Submit(ctx, &v1.SubmitRequest{Instructions: [][]byte{signedNow(chain, held).Encode()}, WaitMs: 6000}))
+		if took := time.Since(began); took > 7*time.Second || response.Statuses[0].Stage != v1.Stage_STAGE_OPEN {
+			t.Errorf("after %v it is at %v", took, response.Statuses[0].Stage)
+		}
+	})
+}
