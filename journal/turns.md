@@ -28,5 +28,5 @@ A suspension is not: it ends the other member's trade for good, and can be lifte
 
 ## What could still be mended
 
-- A credit is refused if it would overflow a position, though the backlog would have lowered that.
+- A credit is refused if it would overflow a position, though the backlog would have lowered that. So is a ninth open payout of a bond.
 - The clock goes by a member's present number of positions and open trades. Turns keep later instructions from taking its room, but a later match takes room without asking, and an emptied position makes some.

@@ -166,7 +166,9 @@ func (n *Ledger) moment(at occasion) {
 
 func (n *Ledger) drainAll() {
 	n.drain(instruction.Normal)
-	for _, t := range n.where(func(t *trade) bool { return t.queued && t.step == instruction.AwaitingLink }) {
+	for _, t := range n.where(func(t *trade) bool {
+		return t.queued && (t.step == instruction.AwaitingLink || t.step == instruction.Failing)
+	}) {
 		n.tellWhatItLacks(t)
 	}
 }
@@ -194,8 +196,12 @@ func (n *Ledger) soundAlarms() {
 			n.sweepCash(t)
 		case n.cutOffOf(t) <= n.now:
 			n.fail(t)
-		case t.hasLinks() || t.step == instruction.AwaitingLink || t.step == instruction.Failing:
+		case t.hasLinks() || t.step == instruction.AwaitingLink:
 			n.consider(t, false)
+		case t.step == instruction.Failing && t.transfer().Quantity == 0:
+			t.wakes, t.queued, t.lacking, t.need = 0, true, instruction.AwaitingCash, t.transfer().Amount
+		case t.step == instruction.Failing:
+			t.wakes, t.queued, t.lacking, t.need = 0, true, instruction.AwaitingSecurities, t.least(t.allowsParts())
 		default:
 			t.wakes, t.queued = 0, true
 		}
@@ -273,10 +279,10 @@ func (n *Ledger) retry(t *trade) {
 		return
 	}
 	outcome, moved := n.try(t, t.allowsParts())
-	if !isShortage(outcome) {
-		n.report(t, n.answer(t, outcome), moved)
-	} else {
+	if before := t.step; isShortage(outcome) {
 		n.tellWhatItLacks(t)
+	} else if answer := n.answer(t, outcome); answer != before {
+		n.report(t, answer, moved)
 	}
 	if !outcome.Ended() || isShortage(outcome) {
 		n.miss(t)

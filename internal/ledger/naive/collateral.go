@@ -59,5 +59,5 @@ func (n *Ledger) waitsForObstacles(t *trade) bool {
 // obstruct has a trade wait for its next try. No ledger here has so many that they wait longer.
 func (n *Ledger) obstruct(t *trade, step instruction.Outcome) {
 	t.park()
-	t.step, t.wakes = step, max(min(n.now+2000, n.lapse(t)), n.now+1)
+	t.step, t.wakes = step, max(min(n.now-n.now%2000+2000, n.lapse(t), n.cutOffOf(t)-1), n.now+1)
 }

@@ -343,10 +343,11 @@ func (x *Run) TryDeferred(subject uint64) {
 	}
 }
 
-// IsInPlay reports whether a ref is that of a payout which can still be cancelled, but on which the backlog may act.
+// IsInPlay reports whether a ref is that of a payout which can still be cancelled. The backlog may act on it, or
+// refuse another because of it.
 func (x *Run) IsInPlay(key instruction.RefKey) bool {
 	p := x.payouts.byKey[key]
-	return p != nil && p.step != instruction.Paying && (p.deferred || p.terms.Record <= x.Now)
+	return p != nil && p.step != instruction.Paying
 }
 
 // Cancel cancels the payout that has a ref, unless it has begun to pay, and reports whether it did.

@@ -60,6 +60,8 @@ type risks struct {
 	turns int
 	// purchases are the member's own among those, which may match at a higher amount than they give.
 	purchases int
+	// issues are its own too, and make its payouts dearer.
+	issues int
 }
 
 func (t *trade) isOwed() bool {
@@ -119,7 +121,7 @@ func (d *debts) count(t *trade, change int) {
 	switch {
 	case t.awaitsTurn():
 		for _, member := range t.members {
-			if t.sidesOf(member) != 0 || t.extras.turn.matches || changesSupply(t.kind) {
+			if t.sidesOf(member) != 0 || t.extras.turn.matches {
 				d.risksOf(member).turns += change
 			}
 		}

@@ -141,8 +141,10 @@ func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
 	}
 }
 
-// isUntried reports whether a trade carries a group that was covered when it joined its queue.
-func (t *trade) isUntried() bool { return t.step == instruction.AwaitingLink && t.lacking != 0 }
+// isUntried reports whether a trade carries a group that was covered when it joined its queue, or has just been requeued.
+func (t *trade) isUntried() bool {
+	return (t.step == instruction.AwaitingLink || t.step == instruction.Failing) && t.lacking != 0
+}
 
 // tellNextCarrier follows a drain, and tells the next such trade that others have taken what it needs. It reports false if
 // there is none.

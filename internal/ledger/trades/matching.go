@@ -98,12 +98,14 @@ func (x *Run) setCashAccounts(t *trade) {
 // room if it may, so that a member's night leaves it its whole share for the day.
 func (x *Run) findRoom(t *trade) bool {
 	limits, own := x.Limits, x.register.shareOf(t.sides[0].Sender)
-	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair()) < most }
+	earlier := 0
+	if x.Overtaking && x.hasRoomAside(t) { // Those that await their turn came first, and may need any kind of room.
+		earlier = own.aside
+	}
+	own.open, own.borrowed = own.open+earlier, own.borrowed+earlier
+	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair())+earlier < most }
 	if !x.OldRules { // It never asked for those, and can't cancel them alone.
 		own.open -= own.claims
-	}
-	if x.Overtaking && x.hasRoomAside(t) { // Those that await their turn came first.
-		own.open += own.aside
 	}
 	lent := 0
 	switch {

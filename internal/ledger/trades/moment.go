@@ -209,8 +209,10 @@ func (x *Run) ringNextAlarm() bool {
 		x.sweep(old)
 	case old.cutOff != 0 && old.cutOff <= x.Now:
 		x.fail(old)
-	case old.hasLinks() || old.step == instruction.AwaitingLink || old.step == instruction.Failing:
+	case old.hasLinks() || old.step == instruction.AwaitingLink:
 		x.consider(old, false)
+	case old.step == instruction.Failing:
+		x.requeue(old)
 	default:
 		t := new(*old)
 		t.wakes = 0

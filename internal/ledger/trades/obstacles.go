@@ -23,8 +23,21 @@ func (x *Run) awaitObstacle(t *trade, step instruction.Outcome) {
 	t.leaveQueue()
 	if t.step, t.deferredTo = step, deferredTo; deferredTo == 0 {
 		rest := max(firstRest, int64(x.queues.restingDebts/retriedPerMillisecond))
-		t.wakes = x.Now + max(min(rest, t.lapse-x.Now), 1)
+		t.wakes = min((x.Now+rest)/firstRest*firstRest, t.lapse) // Rounding has rivals wake together.
+		if t.cutOff != 0 {
+			t.wakes = min(t.wakes, t.cutOff-1)
+		}
+		t.wakes = max(t.wakes, x.Now+1)
 	}
+}
+
+// requeue has a trade that has waited for an obstacle tried in its turn among its rivals.
+func (x *Run) requeue(old *trade) {
+	t := new(*old)
+	t.awaitDate()
+	t.step, t.fresh, t.wakes = old.step, false, 0
+	x.replace(old, t)
+	x.register.stir(t.lacks(), t.priority)
 }
 
 // refuse returns the outcome of a try that has met anything but a shortage.

@@ -25,7 +25,7 @@ func (x *Run) reachOn(key state.PositionKey, isCash bool) (r reach) {
 	claimed := x.claimable(key.Member, key.Asset)
 	r.byOthers = min(due.Debits[key]+claimed, state.MaxPosition)
 	r.mayCredit = r.mayCredit || due.Currencies[key.Asset] || claimed > 0 || sweeps && d.swept.Get(word) > 0
-	if sweeps && d.sweeps.Get(word) > 0 {
+	if _, paysOut := due.Debits[key]; paysOut && risks.issues > 0 || sweeps && d.sweeps.Get(word) > 0 {
 		r.byOthers = state.MaxPosition
 	}
 	if count := uint64(risks.purchases); count > 0 && r.byTrades > 0 {
@@ -85,6 +85,8 @@ func (d *debts) countIndirect(t *trade, change int) {
 		d.risksOf(t.buyer.Member).purchases += change
 	}
 	switch {
+	case t.kind == instruction.Issue:
+		d.risksOf(t.sides[0].Sender).issues += change
 	case t.kind == instruction.Sweep:
 		from, to := d.wordOf(t.legs()[1].from), d.wordOf(t.legs()[1].to)
 		d.sweeps.Set(from, d.sweeps.Get(from)+change)

@@ -129,7 +129,7 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	if target == nil {
 		key := instruction.KeyOfRef(p.TargetName())
 		return instruction.IsClaimRef(p.Target) || // The backlog may raise it.
-			mayCancelPayout(p) && !x.OldRules && (x.BondWatcher.IsInPlay(key) || x.queues.awaited.hasRef(key))
+			mayCancelPayout(p) && !x.OldRules && x.BondWatcher.IsInPlay(key)
 	}
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
