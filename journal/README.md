@@ -515,6 +515,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [628](bugs/bug-628-closing-cancellation-jams.md) | a closing leg's cancellation jams in version 2 | mended |
 | [629](bugs/bug-629-advised-amount-rejected.md) | a cancellation with the advised amount is rejected | mended |
 | [630](bugs/bug-630-request-renewed-twice.md) | a request that was renewed twice is called a repeat | mended |
+| [640](bugs/bug-640-sellers-amount-before-the-match-is-read.md) | the seller's amount is rejected while the gateway is behind | **open** |
 | [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | mended |
 | [467](bugs/bug-467-statements-lack-a-proof-or-are-late.md) | statements lack a proof or are late | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestABuyersStatusHasTheAmountThatSettlesWhereverATurnEnds(t *testing.T) {
@@ -53,4 +54,22 @@ func TestABuyerMayCancelWithEitherAmountAndIsToldTheSellers(t *testing.T) {
 		o.expectLast("sese.024 CANI\nsese.027.a CANI")
 		o.expectIn(len(o.received)-1, ">200020.00<")
 	}
+}
+
+func TestABuyerMayCancelWithTheSellersAmountBeforeTheMatchIsReported(t *testing.T) {
+	if openbug.Fails(t, 640, "sese.027.a OTHR") {
+		return
+	}
+	o := newOffice(t, disk.NewMemory(), "gateway", genesis.Tolerance{Currency: "USD", Small: 25_00, Large: 25_00})
+	buy := o.purchase("BUY", 5000)
+	buy.From, buy.To, buy.Amount = buy.To, buy.From, 100_00
+	o.offerAndSettle(buy)
+	sell := buy
+	sell.Kind, sell.Ref, sell.Amount, o.feedIsDown = instruction.Deliver, "SELL", 101_00, true
+	o.offer(sell)
+	o.send("a", o.request(cancel, "BUY", "DELI", "RECE", "</SctiesTxCxlReq>", `<TxDtls><SttlmAmt><Amt Ccy="USD">101.00</Amt></SttlmAmt></TxDtls>$0`))
+	o.run(3)
+	o.feedIsDown = false
+	o.settle()
+	o.expectOnLedger("BUY", instruction.CancellationRequested)
 }
