@@ -120,3 +120,15 @@ func TestMembersThatFillARelaysMemoryTogetherShutOutNoOther(t *testing.T) {
 		t.Errorf("%d bytes are used, and another member was refused: %v", n.pool.submissions.memory.total, other.refused)
 	}
 }
+
+func TestAMemberThatIsOverParMayStillSendASingleTransfer(t *testing.T) {
+	w := newStalledWorld(t, 4, smallBlocks)
+	p := w.relays[0].pool
+	p.shares.noteTaken(1, 10*leastShare)
+	p.shares.noteTaken(2, leastShare)
+	p.shares.noteRefused(2)
+	p.lanes.load = p.window()
+	if single, file := p.Room(1, 1<<10), p.Room(1, 32<<10); !single || file {
+		t.Errorf("there is room for a single transfer: %t, and for a file: %t", single, file)
+	}
+}

@@ -92,7 +92,7 @@ func (p *Pool) Room(member uint64, load int) bool {
 	if p.isStuck() {
 		return false
 	}
-	isOverPar := p.shares.isOverPar(member)
+	isOverPar := load > trickle && p.shares.isOverPar(member) // A member's single transfers don't wait for its files.
 	hasRoom := !p.outrunsLinks(member, load) && (p.fitsBulk(member, isOverPar) || !isOverPar && p.fitsExpress(member, load))
 	if !hasRoom {
 		p.shares.noteRefused(member)
