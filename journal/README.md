@@ -579,6 +579,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [516](bugs/bug-516-relink-takes-4-gib.md) | a remote ledger node took 4 GiB when its validator linked again | mended |
 | [631](bugs/bug-631-a-starting-ledger-node-cleared-4-gib.md) | a ledger node could clear 4 GiB as it started | mended |
 | [620](bugs/bug-620-init-took-a-rotated-key.md) | `init` took a key that had voted, after a rotation or a migration | mended |
+| [641](bugs/bug-641-the-audit-did-not-know-turns.md) | the audit called a transfer that awaited its turn a broken promise | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
 | [518](bugs/bug-518-lost-disk-in-an-outage.md) | one lost disk in an outage stops the chain | **open** |
 | [519](bugs/bug-519-silent-links.md) | silent links are not dialled again | mended |

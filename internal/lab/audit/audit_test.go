@@ -165,6 +165,8 @@ var doctorings = []struct {
 	{"a trade that waits enters as of before it was sent", "backdating", func(s *soundRun) { s.Steps[0].BlockTime-- }},
 	{"the clock settles a trade as of before it was sent", "backdating", func(s *soundRun) { s.Answers[rowNetted].Clock = 73_999 }},
 	{"a step after the ending", "steps", func(s *soundRun) { s.Steps[1].Height, s.Steps[1].BlockHash = 50, s.hashes[50] }},
+	{"a transfer awaits its turn", "", func(s *soundRun) { s.awaitTurn(0) }},
+	{"a transfer that awaited its turn counts as of a later time", "steps", func(s *soundRun) { s.awaitTurn(1) }},
 	{"a step that the terms don't allow", "steps", func(s *soundRun) { s.Steps[1].Step = "awaiting cash" }},
 	{"refused, though it was to wait", "outcomes waiting", func(s *soundRun) { s.Answers[rowLapsed].Reason = "short of securities" }},
 	{"lapsed, though long covered", "waiting", func(s *soundRun) {

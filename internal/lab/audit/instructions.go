@@ -63,7 +63,7 @@ func (o *order) mayHaveOutcomeAt(place *record.Place) bool {
 		return wellFormed(o.Transfer)
 	}
 	order := comparePlaces(place, &o.answer.Place)
-	return !o.lostRef() && (order == 0 || order < 0 && o.MayStayOpen())
+	return !o.lostRef() && (order == 0 || order < 0 && (o.MayStayOpen() || o.answer.Clock != 0))
 }
 
 func (r *run) checkAdmission(t *Tally) {

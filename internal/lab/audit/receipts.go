@@ -94,7 +94,7 @@ func (r *run) provenBy(kept keptReceipt, row *workload.Transfer) *record.Answer 
 		proven.Reason = refUsed
 		return proven
 	}
-	if row.MayStayOpen() {
+	if row.MayStayOpen() || kept.Progress.Clock != 0 {
 		proven.BlockTime, proven.Clock, proven.Netted = r.onWorkloadsClock(int64(kept.Time)), r.onWorkloadsClock(kept.Progress.Clock), kept.Progress.Netted
 	}
 	if kept.Outcome == instruction.Settled {

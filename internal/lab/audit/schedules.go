@@ -11,6 +11,9 @@ import (
 // retryHeights is how long a waiting trade may stay covered without settling: ten seconds of a healthy chain.
 const retryHeights = 10
 
+// awaitingTurn is the step of whatever a backlog could change. It is carried out later, as of its own block.
+const awaitingTurn = "awaiting its turn"
+
 // entered is when the order's first step was verified.
 func (o *order) entered() millis {
 	first := never
@@ -101,6 +104,7 @@ func (r *run) faultOfStep(o *order, step *record.Step) string {
 		"unmatched":                      o.Kind == workload.Matched,
 		repoOpened:                       o.ClosingAmount != 0 && step.AsOf() < o.Due,
 		"awaiting date":                  step.AsOf() < o.Due || isClosed,
+		awaitingTurn:                     true,
 		"failing":                        isClosed,
 		"failing for lack of securities": isClosed && o.Waits() && o.Kind != workload.Pay,
 		"failing for lack of cash":       isClosed && o.Waits() && o.Kind != workload.FOP,
@@ -116,6 +120,8 @@ func (r *run) faultOfStep(o *order, step *record.Step) string {
 		return ""
 	case ending.Reason == refUsed || ending.Height < step.Height || ending.Height == step.Height && step.IsExact() && ending.Order <= step.Order:
 		return "but " + describeAnswer(ending)
+	case step.Step == awaitingTurn && !o.MayStayOpen() && ending.IsExact() && ending.AsOf() != step.AsOf():
+		return "but it ended as of " + seconds(ending.AsOf()) + ", and not of that block"
 	}
 	return ""
 }

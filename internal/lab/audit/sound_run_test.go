@@ -79,6 +79,14 @@ func (s *soundRun) writeSchedules() {
 	rows[rowDated].Expected, s.Buyers = instruction.Settled, []record.Answer{s.Answers[rowDated]}
 }
 
+// awaitTurn has an immediate row wait a height for the settlement clock, which ends it so much later than its own block.
+func (s *soundRun) awaitTurn(later millis) {
+	ending, at := &s.Answers[21], s.workload.Transfers[21].At
+	place := record.Place{Height: ending.Height - 1, BlockHash: s.hashes[ending.Height-1], BlockTime: at}
+	s.Steps = append(s.Steps, record.Step{Row: ending.Row, Answered: at + 100, Step: awaitingTurn, Place: place})
+	ending.BlockTime, ending.Clock = at+500, at+later
+}
+
 // makeCircle has the netted rows pass a million bonds there and back, which neither could alone.
 func (s *soundRun) makeCircle() (there, back *workload.Transfer) {
 	there, back = &s.workload.Transfers[rowNetted], &s.workload.Transfers[rowNetted+1]

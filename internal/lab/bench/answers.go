@@ -21,7 +21,7 @@ func (d *desk) noteStep(row sentRow, verified *receipt.Receipt) {
 
 func (d *desk) placeOf(row sentRow, verified *receipt.Receipt) record.Place {
 	place := record.Place{Height: verified.Height, Order: verified.Order, BlockHash: verified.BlockHash}
-	if row.mayStayOpen {
+	if row.mayStayOpen || verified.Progress.Clock != 0 || !verified.Outcome.Ended() { // Any row may await its turn.
 		place.BlockTime, place.Netted = d.onClock(int64(verified.Time)), verified.Progress.Netted
 		if clock := verified.Progress.Clock; clock != 0 {
 			place.Clock = d.onClock(clock)

@@ -104,10 +104,7 @@ func (d *desk) send(ctx context.Context, sender *client.Client, order *order) {
 		d.buy(ctx, sender, order.Sending, in, func(ending *receipt.Ending, err error) { d.noteBuyer(row, ending.AsReceipt(), err) })
 		return
 	}
-	options := routeOf(order.Sending)
-	if row.mayStayOpen {
-		options = append(options, client.OnStep(func(step receipt.Step) { d.noteStep(row, step.Receipt) }))
-	}
+	options := append(routeOf(order.Sending), client.OnStep(func(step receipt.Step) { d.noteStep(row, step.Receipt) }))
 	d.sent.Add(1)
 	d.submit(ctx, sender, &in, func(ending *receipt.Ending, err error) { d.note(row, ending.AsReceipt(), err) }, options...)
 }

@@ -95,7 +95,7 @@ type Place struct {
 	// Order sorts the block's outcomes as they were executed. It has gaps.
 	Order     uint32       `json:"order,omitempty"`
 	BlockHash genesis.Hash `json:"block_hash,omitzero"`
-	// The rest is set only for a row that may stay open. Both times are on the workload's clock.
+	// The rest is set only for a row that may stay open, or has awaited its turn. Both times are on the workload's clock.
 	BlockTime workload.Millis `json:"block_ms,omitempty"`
 	// Clock is the settlement clock's time, if that clock brought the outcome about.
 	Clock workload.Millis `json:"clock_ms,omitempty"`
