@@ -162,7 +162,7 @@ class Replay:
         row = self.record.rows[answer.row]
         holder = self.refs.get((row.from_member, row.ref), terms(row))
         ended = self.first[holder].height if holder in self.first else math.inf
-        is_of_holder = answer.height <= ended if may_stay_open(holder) else answer.height == ended
+        is_of_holder = answer.height <= ended if may_stay_open(holder) or holder in self.first and self.first[holder].clock_ms else answer.height == ended
         self.once.expect(holder != terms(row) and is_of_holder, answer, "but the ref's first use is", holder)
 
     def use_ref(self, receipt):

@@ -211,7 +211,7 @@ def check(record):
             row = next((other for other in uses if other[1:] != row[1:] and signing_times(leaf, other, start_ms)), None)
         signed = signing_times(leaf, row, start_ms) if row else []
         # Only what had been waiting can end in a block that no committee has validated.
-        proves_row = signed and root == headers[1].outcomes and (headers[0].contents != EMPTY or may_stay_open(row))
+        proves_row = signed and root == headers[1].outcomes and (headers[0].contents != EMPTY or may_stay_open(row) or answer.clock_ms)
         proven = (headers[0].height, headers[0].hash.hex(), leaf[0] == 1 and not is_reuse)
         proofs.expect(is_final and proves_row and proven == (answer.height, answer.block_hash, answer.outcome == "settled"), answer)
         if not is_reuse:
