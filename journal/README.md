@@ -114,6 +114,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
+| [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
 | [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |
 | [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |
@@ -612,7 +613,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
 | [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
-| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | mended |
+| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | **open** |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |
 | [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |

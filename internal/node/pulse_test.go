@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent(t *testing.T) {
@@ -30,4 +32,16 @@ func TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent(t *testing.T) {
 	expect("with a new block", uint64(now.UnixMilli()), false)
 	beatFor(wakingTime)
 	expect("if no block comes", before, false)
+}
+
+func TestANodeIsInDoubtAfterAShortPauseToo(t *testing.T) {
+	if openbug.Fails(t, 569, "it speaks of the present") {
+		return
+	}
+	var p pulse
+	paused := time.Unix(1e9, 0)
+	p.beat(paused, paused)
+	if !p.isInDoubt(paused.Add(3*time.Second), uint64(paused.UnixMilli())) {
+		t.Error("it speaks of the present, though it has slept through three blocks")
+	}
 }

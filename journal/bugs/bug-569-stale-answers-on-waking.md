@@ -6,7 +6,9 @@
 
 **Cause.** What was queued during the pause counted as fresh word when it was read.
 
-**Fix.** After over 4 s without a notice, a ledger node or an observer says nothing of the present until it has a final block that is dated after the silence. If none comes, it speaks again after 8 s, as a node that is cut off does. A shorter pause is not noticed, and is like any other delay.
+**Fix.** After over 4 s without a notice, a ledger node or an observer says nothing of the present until it has a final block that is dated after the silence. If none comes, it speaks again after 8 s, as a node that is cut off does.
+
+**Open.** A shorter pause is not noticed. After one of 3 s, a confirmed transfer was unknown for up to 0.12 s. `TestANodeIsInDoubtAfterAShortPauseToo` is expected to fail.
 
 **Cost.** Such questions get `unavailable` for about a block longer after a pause. Submissions and receipts don't wait.
 

@@ -1,0 +1,52 @@
+# Leads
+
+These are suspected bugs, from independent model-run tests and from our own notes. A number is that of the bug which the lead became. "Read" means that nothing was run.
+
+| Part | Lead | Verdict | Evidence |
+|---|---|---|---|
+| Ledger | The search for a circle of links is outside the budget | 598 | `BenchmarkWorstBlock` |
+| | Repos take spare room, whatever their due time | 599 | The script `spare-room` |
+| | A long stall does what bug 404's night did | Refuted | Under 0.9 s in `BenchmarkWorstBlock` |
+| | New cut-offs in a backlog change an ending | Refuted | Random days draw them at five budgets |
+| | Links make a row of over 1 MiB | Refuted for version 3 | Read |
+| | Nodes differ after a wrapped sum, or an undone block | 402, 401 | Rough days |
+| | An own repo's link, an issuer's overflow, a payee's quota, a colleague's key | 408, 409, 412 | Their cases |
+| | New cut-offs hold a funded trade back | True, and in the manual | Read |
+| | The agenda has no bound of its own | True, unchanged | Read |
+| | A dated trade that enters late is refused, though its block later covers it | Not traced | The audit reports one row in 400,000, at 20,000 a second, also at `13152dee` |
+| | A zone's change of clocks, and migrated trades | Not tried | |
+| History | Two failed reads delete a sound manifest | 589 | Its test |
+| | A checkpoint's piece is not in the store | 590 | Its test |
+| | `/health` ignores holes in `histories/` | 591 | Its test |
+| | An archive is long in checking its bucket | 592 is one cause | The runs were not repeated |
+| | Only the block that was read is repaired | Refuted for damage in one stretch | Its test passes unchanged |
+| | An archive is healthy with files that were emptied in place | True until the scrub gets there | Seen once |
+| | A retired archive on another machine is not started | 622 | Its test |
+| | A damaged `opening.state` is not named | 623. `init` still doesn't check it | Its test |
+| | Object Lock, and the container's certificates | 624 | Neither was tried for real |
+| | A migration of nodes that stop at random, under load | Refuted | Of eight runs, four migrated, and four refused and ran again |
+| | An archive's standby is ready without the history | Not traced | Old receipts took 60 s after a takeover, once |
+| | Two rotations at once, a standby's migration, a genesis with no operator, a limit of 1,024 files | Not tried | |
+| Gateway | `camt.053` lacks cash that a migration gave up | 596 | A unit test only |
+| | `sese.024` gives the buyer's own amount | 493 | Its test |
+| | A request that is renewed twice is called a repeat | 630 | A unit test only |
+| | A replay announces a claim again, and forgets `ModCxlAllwd` | True, and in the manual | Read |
+| | A part is confirmed before its acceptance | True, unchanged | Read |
+| | A gateway that stopped within a block repeats it after `migrate` | True. `migrate` only warns | Read |
+| | Two equal instructions for a holiday are both accepted | Not traced | Seen once |
+| | Power cuts, observers, another user's inbox | Not tried | |
+| Desks | A pruned ref fails its whole batch | 633 | Its test |
+| | `upgrade` fails after a `void` | 634 | Its test |
+| | An empty `--own-node` uses the relays | 636 | Its test |
+| | A `--send-later` cancellation ends a closing leg | 578 | Read |
+| | The console omits an approver | 610 | Its test |
+| | TypeScript refuses an `addresses.csv` that Go reads | Mended | `addresses.test.ts` |
+| | Each key of an HSM tries a wrong PIN | 625 | Its test |
+| | A spreadsheet turns the ref `0042` into `42`, a desk with an observer also lists relays, or every operator is needed | Only a warning stands in the way | Read |
+| | TypeScript in a stall, and slow recovery after a cut | Not tried | |
+| Network | Several members fill a relay's memory | 594 | Its test |
+| | A signing record is used with another chain's genesis | 593 | Its test |
+| | A relay whose only fellow is down never leaves its slow start | True, unchanged | One file took 10 s in place of 6 |
+| | A demoted relay with a dead standby is never ready for a new version | Not tried | |
+| | With 240 refs kept, a simulated run left 615 of 3,600 rows unanswered | Not traced | Seen once |
+| | An observer whose permit has just ended refuses a desk that reconnects for that receipt | Not traced | Two tests failed so, on starved cores |
