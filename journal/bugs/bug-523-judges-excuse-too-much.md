@@ -13,3 +13,5 @@
 **Open.** The 21 checks need cases of two to five minutes each, on the real clock. We have not tried to make those small enough. `TestTheQuickCaseExercisesEveryCheck` is expected to fail.
 
 By reading, `scripts/promises/market.py` has the opposite fault: it may reject a trade that is rightly `failing` at a time that is no cut-off.
+
+Both checkers allow the step `awaiting its turn` without asking whether the settlement clock was behind. The simulator's budget of signatures keeps its allowance for a catch-up after that has ended.

@@ -8,6 +8,6 @@
 
 **Fix.** The node no longer asks for huge pages. Go has no supported way to do that, and the kernel's setting `always` gives them anyway.
 
-**Cost.** With the setting `madvise`, executing takes about a tenth longer, by the figures in [hot-path](../hot-path.md). We didn't measure it again.
+**Cost.** With the setting `madvise`, executing takes about a tenth longer, by the figures in [hot-path](../hot-path.md). We didn't measure that alone again. With every fix up to `faa8d3c7`, a bench of 16 validators at 20,000 rows a second took 441, 450 and 455 s of the processor, against 429, 431 and 474 s at `13152dee`, in alternating runs on 32 cores.
 
 **Test.** `TestALedgerNodeReservesNoHeap`

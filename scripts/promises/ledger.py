@@ -271,7 +271,8 @@ def steps(record):
         is_due = not row.due_ms or as_of(step) >= row.due_ms
         # While the clock is behind, a dated trade that is short is left to it, even one that doesn't wait.
         may_wait = waits(row) or row.due_ms and ending and ending.clock_ms
-        fits = may_wait and is_due if step.step in SHORT_STEPS else {"unmatched": row.kind == "MATCHED", "awaiting date": not is_due, "awaiting its turn": True}.get(step.step)
+        keeps_its_time = may_stay_open(row) or not (ending and ending.block_hash) or as_of(ending) == as_of(step)
+        fits = may_wait and is_due if step.step in SHORT_STEPS else {"unmatched": row.kind == "MATCHED", "awaiting date": not is_due, "awaiting its turn": keeps_its_time}.get(step.step)
         verdict.expect(fits and (not ending or place(step) < place(ending)), step, "of", row, "with", ending)
     return verdict
 
