@@ -6,7 +6,7 @@
 
 **Cause.** No peer knows a standby's address.
 
-**Fix.** A remote ledger node also calls a peer's validator, which passes the connection on to its standby. It does so only while there is no sound first machine to go back to, since desks know only that one. A second test showed that one which is cut off, but still follows its standby, must not count as sound. It doesn't once the standby has kept its own peers for 6 s.
+**Fix.** A remote ledger node also calls a peer's validator, which passes the connection on to its standby. It does so only while there is no first machine to go back to, since desks know only that one.
 
 **Not chosen.** A second published address would change the table's format. Telling peers the address of the link would fail where that is private. We first had only a ledger node that had taken over make such calls, but one that is active from its start doesn't know that it is the standby.
 

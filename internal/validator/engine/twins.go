@@ -46,8 +46,6 @@ type Twin struct {
 	wasCurrent bool
 	// takesOver is set from when it is made active until it says that it is. What it says meanwhile is a standby's.
 	takesOver bool
-	// replacedCutOff says that it took over from a twin that was cut off. didBetter is set once it has then kept its own peers.
-	replacedCutOff, didBetter bool
 }
 
 // seats is the part of an Engine that Twins uses.
@@ -204,12 +202,10 @@ func (t *Twins) Review(now time.Time, final uint64) {
 	lacksBlock := isOpen && !isBehind && !state.isolated && state.executed < state.ratified && state.executed == t.executed
 	t.executed = state.executed
 	isCutOff, isStuck := t.cutOff.hasLastedATurn(now, isOpen && state.isolated, doublings), t.stuck.hasLastedATurn(now, lacksBlock, mostDoublings)
-	active.didBetter = active.didBetter || active.replacedCutOff && t.cutOff.turns == 0
 	switch silence := now.Sub(active.heardAt); {
 	case standby == nil || standby.address == "":
 	case isCutOff:
 		t.cutOff.turns++
-		standby.replacedCutOff = true
 		t.Leave(now, active)
 	case silence >= 2*longestSilence:
 		t.Leave(now, active)
@@ -241,9 +237,9 @@ func (t *trouble) hasLastedATurn(now time.Time, isPresent bool, doublings int) b
 	return now.Sub(t.fineAt) >= firstTurn<<min(t.turns, doublings)
 }
 
-// HiddenAddress returns the active ledger node's, if no peer knows that and there is no sound twin to go back to.
+// HiddenAddress returns the active ledger node's, if no peer knows that and there is no twin to go back to.
 func (t *Twins) HiddenAddress() string {
-	if t.active == nil || !t.active.Unpublished || t.HasStandby() && !t.active.didBetter {
+	if t.active == nil || !t.active.Unpublished || t.HasStandby() {
 		return ""
 	}
 	return t.active.address

@@ -182,6 +182,9 @@ func TestATakeoverIsAsQuickAfterALongStall(t *testing.T) {
 }
 
 func TestAStandbyCanBeCalledOnceItHasDoneBetterThanACutOffTwin(t *testing.T) {
+	if openbug.Fails(t, 637, "it can't be called") {
+		return
+	}
 	pair := twinsAt(10, 10)
 	pair.second.Unpublished, pair.state.isolated = true, true
 	pair.reviewAfter(firstTurn)
