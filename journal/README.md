@@ -446,7 +446,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [598](bugs/bug-598-links-slowed-a-block.md) | one member's links or contests made a block take many seconds | mended |
 | [632](bugs/bug-632-repayment-overtook-a-cancellation.md) | a repayment overtook the cancellation of the one before it | mended |
 | [638](bugs/bug-638-turns-out-of-order.md) | later instructions changed the endings of those that waited | mended |
-| [639](bugs/bug-639-after-an-obstacle.md) | after an obstacle, a trade lost its priority or missed its cut-off | mended |
+| [639](bugs/bug-639-after-an-obstacle.md) | after an obstacle, a trade lost its priority or missed its cut-off | **open** |
+| [642](bugs/bug-642-a-later-cancellation-makes-room.md) | in a backlog, a later cancellation makes room for an earlier trade | **open** |
 | [617](bugs/bug-617-modify-ended-a-matched-trade.md) | one side ended a matched trade by changing it during a suspension | mended |
 | [599](bugs/bug-599-repos-took-spare-room-all-day.md) | repos took spare room at any time of day | mended |
 | [419](bugs/bug-419-short-bundle-undid-a-trade.md) | a migration undid a confirmed trade | mended |

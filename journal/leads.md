@@ -13,7 +13,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | An own repo's link, an issuer's overflow, a payee's quota, a colleague's key | 408, 409, 412 | Their cases |
 | | New cut-offs hold a funded trade back | True, and in the manual | Read |
 | | The agenda has no bound of its own | True, unchanged | Read |
-| | A dated trade that enters late is refused, though its block later covers it | Not traced | The audit reports one row in 400,000, at 20,000 a second, also at `13152dee` |
+| | A dated trade that enters late is refused, though its block later covers it | By reading, the audit is wrong, and not the ledger | The audit reports one row in 400,000, at 20,000 a second, also at `13152dee` |
 | | A zone's change of clocks, and migrated trades | Not tried | |
 | History | Two failed reads delete a sound manifest | 589 | Its test |
 | | A checkpoint's piece is not in the store | 590 | Its test |
@@ -43,6 +43,9 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | TypeScript refuses an `addresses.csv` that Go reads | Mended | `addresses.test.ts` |
 | | Each key of an HSM tries a wrong PIN | 625 | Its test |
 | | A spreadsheet turns the ref `0042` into `42`, a desk with an observer also lists relays, or every operator is needed | Only a warning stands in the way | Read |
+| | With one of four relays in reach, TypeScript's feed is undecided, though Go's export works | A cost of 606 | Seen once |
+| | A limited user can't read pruned history from archives with under a third of stake | Not shown | Read |
+| | A revoked user's repeated `void`, or one through a single node, fails with advice that can't help | Not traced | Seen once |
 | | TypeScript in a stall, and slow recovery after a cut | Not tried | |
 | Network | Several members fill a relay's memory | 594 | Its test |
 | | A signing record is used with another chain's genesis | 593 | Its test |

@@ -8,6 +8,6 @@
 
 **Fix.** They wake together, at the latest before the cut-off, and go back to their queues.
 
-**Cost.** Until it wakes such a trade can be passed over, like one that rests. With over 8,000 of them, rivals may wake apart.
+**Open.** Another such test showed two remains. With over 8,000 of these trades, rivals wake apart, and priority is lost. And the fix requeues a trade as not fresh, so a last call doesn't net it: `TestASwapIsNettedIfItsObstacleGoesBeforeItGivesUp` is expected to fail. We kept the fix, since without it priority was lost after any obstacle, and before bug 617's fix such a trade just ended. What is left to try is to wake them when their obstacle goes, and not by alarms.
 
 **Test.** The ledger's script `obstacles`.
