@@ -9,3 +9,5 @@
 **The cost.** Going back indexes every later block again.
 
 `TestABlockThatNobodyHasKeepsNoLaterRefOutOfTheIndex`.
+
+**Open.** The case showed again in one run of three, on a busy machine. The archive named blocks 144 to 352 as missing, where the others named their first hundred, and its index was empty. That has not been traced, and no test shows it.
