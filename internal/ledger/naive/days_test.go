@@ -3,6 +3,7 @@ package naive_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -190,7 +191,7 @@ func (d *day) play(budget int, seen *sync.Map) (stories, error) {
 		effects := l.Apply(block.Block)
 		leaves := leavesOf(effects)
 		if want := spared.Apply(block.Block); !slices.Equal(leaves, leavesOf(want)) || effects.Positions != want.Positions || effects.Clock != want.Clock {
-			return nil, fmt.Errorf("%s block %d", hasForked, height+1)
+			return nil, fmt.Errorf("%w block %d", errForked, height+1)
 		}
 		if effects.Clock < clock || slices.ContainsFunc(leaves, func(leaf naive.Leaf) bool { return leaf.Progress.AsOf(block.Time) < clock }) {
 			return nil, fmt.Errorf("block %d goes back before the clock's time", height+1)
@@ -217,13 +218,13 @@ func (d *day) play(budget int, seen *sync.Map) (stories, error) {
 			l = d.restart(l, uint64(height+1))
 		}
 		if d.isRough && !bytes.Equal(checkpointOf(l), checkpointOf(spared)) {
-			return nil, fmt.Errorf("%s the state after block %d", hasForked, height+1)
+			return nil, fmt.Errorf("%w the state after block %d", errForked, height+1)
 		}
 	}
 	return told, nil
 }
 
-const hasForked = "an undone block or a restart has changed"
+var errForked = errors.New("an undone block or a restart has changed")
 
 func checkpointOf(l *ledger.Ledger) []byte {
 	var saved bytes.Buffer

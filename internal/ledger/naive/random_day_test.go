@@ -212,7 +212,7 @@ func (d *day) addTrade() {
 
 // mayTouch reports whether the next block may match, hold, release or cancel a trade.
 func (d *day) mayTouch(trade instruction.Instruction) bool {
-	return d.next.calm || (d.isContested || trade.Schedule.Due > d.next.Time || d.grouped[trade.Ref] || trade.Kind == instruction.Sweep) && d.mayName(trade.ISIN)
+	return d.next.calm || d.isContested || (trade.Schedule.Due > d.next.Time || d.grouped[trade.Ref] || trade.Kind == instruction.Sweep) && d.mayName(trade.ISIN)
 }
 
 func (d *day) isClosedFor(trade instruction.Instruction) bool {

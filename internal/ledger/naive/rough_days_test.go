@@ -2,6 +2,7 @@ package naive_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -23,12 +24,14 @@ import (
 func TestNoDebtIsLostAndNoRestartShowsOnARoughDay(t *testing.T) {
 	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
 	for day := range *days {
-		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
-			t.Parallel()
-			for _, loss := range newRoughDay(*firstDay+day, validators, true).lostDebts() {
-				t.Error(loss)
-			}
-		})
+		for name, kind := range map[string]roughness{"": {hasRivalSides: true}, "-wide": {hasRivalSides: true, isWide: true}} {
+			t.Run(fmt.Sprint(*firstDay+day, name), func(t *testing.T) {
+				t.Parallel()
+				for _, loss := range newRoughDay(*firstDay+day, validators, kind).lostDebts(t) {
+					t.Error(loss)
+				}
+			})
+		}
 	}
 }
 
@@ -36,10 +39,10 @@ func TestRoughDaysFindTheDebtsThatProtocolVersion2Loses(t *testing.T) {
 	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
 	unseen := []string{instruction.BeingRepaid.String(), instruction.MemberSuspended.String(), instruction.LimitReached.String(),
 		instruction.Overflow.String(), instruction.LinkFailed.String(), "no claim for the dated", "no claim for the undated"}
-	for seed := uint64(5); seed < 400 && len(unseen) > 0; seed++ {
-		d := newRoughDay(seed, validators, false)
+	for seed := uint64(0); seed < 400 && len(unseen) > 0; seed++ {
+		d := newRoughDay(seed, validators, roughness{})
 		d.file.Version = genesis.OldestVersion
-		losses := strings.Join(d.lostDebts(), "\n")
+		losses := strings.Join(d.lostDebts(t), "\n")
 		unseen = slices.DeleteFunc(unseen, func(kind string) bool { return strings.Contains(losses, kind) })
 	}
 	if len(unseen) > 0 {
@@ -49,10 +52,13 @@ func TestRoughDaysFindTheDebtsThatProtocolVersion2Loses(t *testing.T) {
 
 func TestRoughDaysFindThatNodesOfProtocolVersion2Disagree(t *testing.T) {
 	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
-	for seed := uint64(5); seed < 400; seed++ {
-		d := newRoughDay(seed, validators, true)
-		if d.file.Version = genesis.OldestVersion; strings.Contains(strings.Join(d.lostDebts(), "\n"), hasForked) {
+	for seed := uint64(0); seed < 400; seed++ {
+		d := newRoughDay(seed, validators, roughness{hasRivalSides: true})
+		d.file.Version = genesis.OldestVersion
+		if _, err := d.play(d.ownBudget(), new(sync.Map)); errors.Is(err, errForked) {
 			return
+		} else if err != nil {
+			t.Fatalf("on day %d, %v", seed, err)
 		}
 	}
 	t.Error("no day has shown that")
@@ -66,7 +72,7 @@ func TestRoughDaysHaveEveryKindButAmendments(t *testing.T) {
 		}
 	}
 	for seed := uint64(0); seed < 300 && len(unseen) > 0; seed += 3 {
-		d := newRoughDay(seed, validators, true)
+		d := newRoughDay(seed, validators, roughness{hasRivalSides: true, isWide: true})
 		must.Get(d.play(budgets[2], new(sync.Map)))
 		unseen = slices.DeleteFunc(unseen, func(kind instruction.Kind) bool { return d.answered[kind] })
 	}
@@ -75,27 +81,37 @@ func TestRoughDaysHaveEveryKindButAmendments(t *testing.T) {
 	}
 }
 
-// newRoughDay may leave out the sides that differ only in price, over which nodes of protocol version 2 disagree.
-func newRoughDay(seed uint64, validators []genesis.Validator, hasRivalSides bool) *day {
-	d := drawDay(seed, validators, seed%2 == 0)
+type roughness struct {
+	// Rival sides differ only in price. Nodes of protocol version 2 disagree over them.
+	hasRivalSides bool
+	// A wide day may also be contested, and have users and debts of a whole word.
+	isWide bool
+}
+
+func newRoughDay(seed uint64, validators []genesis.Validator, kind roughness) *day {
+	d, anything := drawDay(seed, validators, kind.isWide && seed%2 == 0), ledgertest.NewSource(seed)
+	anything.Schedules, anything.Payouts, anything.Collateral = true, true, true
 	d.isRough = true
 	d.file.Settlement.MaxPositions, d.file.Settlement.MaxOpen = pick[uint32](d, 0, 0, 8, 12), pick[uint32](d, 0, 0, 12, 40)
 	for i := 0; i < len(d.blocks); i += 2 {
-		if d.next = d.blocks[i]; i == 0 && seed%3 == 0 {
+		if d.next = d.blocks[i]; kind.isWide && i == 0 && seed%3 == 0 {
 			d.openSourcesAccounts()
 		}
 		for range d.IntN(4) {
 			pick(d, d.addLoan, d.addLoan, d.addCoupon, d.addCoupon, d.addSuspension, d.addFlood)()
 		}
-		if hasRivalSides && d.IntN(4) == 0 && i+2 < len(d.blocks) {
+		if kind.hasRivalSides && d.IntN(4) == 0 && i+2 < len(d.blocks) {
 			d.addRivalSides(&d.blocks[i+2])
 		}
-		if seed%1500 == 4 && i == len(d.blocks)-10 {
+		if !kind.isWide && seed%3 == 0 {
+			d.next.Bodies = append(d.next.Bodies, anything.Block(8, d.next.Time, nil)...)
+		}
+		if kind.isWide && seed%1500 == 4 && i == len(d.blocks)-10 {
 			d.addDebtsOfAWholeWord(d.blocks[i+1:])
 		}
 		d.blocks[i] = d.next
 	}
-	if seed%3 == 0 {
+	if kind.isWide && seed%3 == 0 {
 		d.addAnything()
 	}
 	return d
@@ -208,7 +224,9 @@ type fate struct {
 	first, last naive.Leaf
 }
 
-func (d *day) lostDebts() (losses []string) {
+func (d *day) ownBudget() int { return budgets[d.seed%uint64(len(budgets))] }
+
+func (d *day) lostDebts(t *testing.T) (losses []string) {
 	fates, sentAt := map[instruction.RefKey]fate{}, map[string]int64{}
 	for _, block := range slices.Backward(d.blocks) {
 		for _, body := range block.Bodies {
@@ -216,9 +234,9 @@ func (d *day) lostDebts() (losses []string) {
 		}
 	}
 	var paidCoupons []fate
-	told, err := d.play(budgets[d.seed%uint64(len(budgets))], new(sync.Map))
+	told, err := d.play(d.ownBudget(), new(sync.Map))
 	if err != nil {
-		return []string{err.Error()}
+		t.Fatalf("on day %d, %v", d.seed, err)
 	}
 	for body, leaves := range told {
 		f := fate{must.Get(instruction.DecodeBody([]byte(body))), leaves[0], leaves[len(leaves)-1]}
