@@ -48,6 +48,7 @@ type FeedPage struct {
 	PreviousHeight uint64
 
 	encoded []byte
+	proven  *history.Page
 	// start and end are the history's marks before and after the page. days is the root over the books of every day.
 	start, end history.Mark
 	days       genesis.Hash
@@ -86,6 +87,17 @@ func (p *FeedPage) Follows(earlier *FeedPage) bool {
 	return p.Before == earlier.After && p.start == earlier.end
 }
 
+// Roots returns the root over the member's history up to and including each of the Entries. Two chains have the same
+// root there only if the member's whole history up to that block is the same on both.
+func (p *FeedPage) Roots() []genesis.Hash {
+	roots, through := make([]genesis.Hash, len(p.Entries)), p.proven.Before
+	for i := range roots {
+		through = through.With(0, p.proven.Entries[i].Hash(), nil)
+		roots[i] = through.Root()
+	}
+	return roots
+}
+
 // Proves reports whether the page's Head proves some books too. It can't show that if later books have been taken between the two proofs.
 func (p *FeedPage) Proves(books *Books) bool { return p.days == books.days }
 
@@ -114,7 +126,7 @@ func (v *Verifier) OpenFeed(finality, page []byte, from Cursor, detail Detail) (
 		return nil, errors.New("page: it does not start at the cursor")
 	}
 	opened := &FeedPage{Member: proven.Member, Head: head, AtHead: proven.End() == proven.Size, Next: from, PreviousHeight: proven.Start().Height,
-		Before: proven.Before.Root(), After: proven.Through(nil).Root(), encoded: page, start: proven.Start(), end: proven.Start(), days: proven.State.Days}
+		Before: proven.Before.Root(), After: proven.Through(nil).Root(), encoded: page, proven: proven.Page, start: proven.Start(), end: proven.Start(), days: proven.State.Days}
 	opened.Next.Number = max(from.Number, proven.Start().Outcomes)
 	for i := range proven.Entries {
 		entry := &proven.Entries[i]

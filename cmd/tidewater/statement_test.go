@@ -123,5 +123,10 @@ func TestAPastDaysStatementIsOfThatDayAlone(t *testing.T) {
 	if got := rowsOf(expect("export --key 2.key --since "+id, "", ""), "movement", "ref"); !slices.Equal(got, []string{"LATER"}) {
 		t.Errorf("after %s come %q", id, got)
 	}
+	cursors := rowsOf(expect("export --key 2.key --cursors", "", ""), "movement", "cursor")
+	if got := rowsOf(expect("export --key 2.key --since "+cursors[len(cursors)-2], "", ""), "movement", "ref"); !slices.Equal(got, []string{"LATER"}) {
+		t.Errorf("after a cursor: %v", got)
+	}
+	expect("export --key 2.key --since "+id+"_"+strings.Repeat("a", 32), "", "after a fork")
 	expect("export --key 2.key --since tuesday", "", "neither the id of a movement")
 }

@@ -6,10 +6,16 @@
 
 **The fix.** The gateway keeps the root of its member's history, and stops at a page that doesn't continue it. An archive is not whole until one of its own blocks has followed the volumes that it took over. A desk's error names its file of handovers.
 
-A movement's id is only a number, and must not change. So nodes tell desks their `forks_resolved_to`, and `export` then refuses every id unless `--after-fork` names that height. A test of this fix got a stale id past an observer that was made after the fork, so observers pass on their relay's word. A new relay must be given the setting. An export that follows stops at a page that doesn't continue the last. A cursor with a hash would need no node's word, but would not protect those who give plain ids. Nor would a note in the desk's cache protect a second machine.
+A movement's id is only a number. At first nodes told desks their `forks_resolved_to`, and `export` then refused every id. An independent model-run test got a stale id past a node that lacked the setting. Exports now go by the root of the member's history, which each block's hash covers:
+
+- A cursor, which `--cursors` prints, is the id with that root. It needs nothing else.
+- For plain ids, each export leaves its last cursor in the desk's cache, before it prints. An id is refused if a bookmark at or after it is not on the chain.
+- An export that follows stops at a page that doesn't continue the last.
+
+A plain id on a machine with no bookmark is the same input on both chains, so only the node's word can stop it. That check stays. We considered putting the hash in the id itself. But old and new programs would then give one movement two ids, and a database would book it twice after an ordinary upgrade.
 
 A gateway that stopped in the middle of a page at first had no root to compare. It now saves the root at the page's end, with that place, and asks for it again before it goes on: `TestAGatewayThatWasStoppedWithinAPageGoesOnOnlyWithTheSameHistory`.
 
-**The cost.** One more page is read after such a stop. After a fork, each `export --since ID` needs the flag for good.
+**The cost.** One more page is read after such a stop. An export from an id before its bookmark reads one more too. After a fork, exports need cursors for good.
 
-`TestAGatewayDoesNotGoOnWithTheHistoryOfAnotherFork`, `TestAnArchiveOnTheBucketOfAnotherForkIsNeverWhole`, `TestAnExportDoesNotGoOnFromAMovementOfAnotherFork`, `TestAnExportThatFollowsStopsIfItsNodeComesBackOnAnotherFork`, `TestANewObserverTellsItsDesksOfAForkThatRelaysHaveResolved`.
+`TestAGatewayDoesNotGoOnWithTheHistoryOfAnotherFork`, `TestAnArchiveOnTheBucketOfAnotherForkIsNeverWhole`, `TestAnExportDoesNotGoOnFromAMovementOfAnotherFork`, `TestEachWayOfNoticingAForkIsEnough`, `TestAnExportThatFollowsStopsIfItsNodeComesBackOnAnotherFork`, `TestANewObserverTellsItsDesksOfAForkThatRelaysHaveResolved`.

@@ -56,6 +56,8 @@ var historyMutants = []mutant{
 		`query.count = 1`, ``, []string{"internal/ledgernode/catchup"}},
 	{"history: a copy's files are not read", "internal/ledgernode/catchup/inventory.go",
 		`s.Store.IsUnreadCopy()`, `false`, []string{"internal/ledgernode/catchup"}},
+	{"history: an export goes on from another chain", "internal/desk/statement/fork.go",
+		`known.chain != first.chain`, `false`, []string{"internal/desk/statement"}},
 	{"history: the index waits for a lost block", "internal/ledgernode/catchup/repair.go",
 		`r.Replica.IndexAround(gaps)`, ``, []string{"internal/ledgernode/catchup"}},
 	{"history: retired archives are not asked for files", "internal/ledgernode/catchup/repair.go",

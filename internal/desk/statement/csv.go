@@ -42,9 +42,17 @@ func NewTable(output io.Writer) *Table {
 	return t
 }
 
+// NewTableWithCursors is NewTable with one more column, for each movement's cursor.
+func NewTableWithCursors(output io.Writer) *Table {
+	t := newRows(output)
+	t.row = append(t.row, "cursor")
+	t.write(columns, nil)
+	return t
+}
+
 // write writes a row that starts with some fields, and ends with terms unless they are nil.
 func (t *Table) write(first []string, terms *Terms) {
-	clear(t.row)
+	clear(t.row[:len(columns)])
 	if rest := t.row[copy(t.row, first):]; terms != nil {
 		amount := ""
 		if terms.Currency != "" && terms.Rate == nil {
@@ -66,6 +74,9 @@ func (t *Table) Flush() error {
 func (t *Table) AddMovement(entry string, m *Movement) {
 	if w := &t.when; m.Time != w.time || m.Date != w.date {
 		w.time, w.date, w.timeText, w.dateText = m.Time, m.Date, formatTime(m.Time), formatDate(m.Date)
+	}
+	if len(t.row) > len(columns) {
+		t.row[len(columns)] = m.ID.Cursor()
 	}
 	t.write([]string{entry, decimal(m.Height), harmless(m.Account), m.Asset, m.signedAmount(), m.Kind, harmless(m.Ref), decimal(m.Counterparty),
 		t.when.timeText, decimal(m.Sender), "", m.ID.String(), t.when.dateText, ""}, &m.Terms)

@@ -253,7 +253,7 @@ func TestAnExportGoesOnAfterAnyMovement(t *testing.T) {
 	if rest := must.Get(export(Export{Since: milliseconds(p.began.Add(day))}))[1:]; len(all) != 6 || !slices.Equal(rest, all[2:]) {
 		t.Errorf("of %q, these are since day 1: %q", all, rest)
 	}
-	for _, wrong := range []ID{{2, 0, 1}, {1, 3, 1}} {
+	for _, wrong := range []ID{{Member: 2, Leg: 1}, {Member: 1, Outcome: 3, Leg: 1}} {
 		if _, err := export(Export{After: &wrong}); err == nil {
 			t.Errorf("it goes on after %v", wrong)
 		}

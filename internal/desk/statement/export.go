@@ -2,7 +2,6 @@ package statement
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -15,8 +14,8 @@ import (
 type Export struct {
 	// After, unless it is nil, is the last movement that the caller already has.
 	After *ID
-	// AfterFork says that After is from an export that was made once the forks up to this height had been resolved.
-	AfterFork uint64
+	// Bookmarks remember how far earlier exports came, and on which chain.
+	Bookmarks Bookmarks
 	// Since leaves out the movements that count as of an earlier time, in Unix milliseconds.
 	Since uint64
 	// Follow goes on as blocks become final.
@@ -41,16 +40,18 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		return fmt.Errorf("movement %v is member %d's, and the key is member %d's", after, after.Member, signer.Member)
 	}
 	calendar := c.Verifier().Genesis().Calendar()
-	add := func(entry string, movements []Movement) {
+	add := func(entry string, movements []Movement, chain mark) {
 		for i := range movements {
 			if m := &movements[i]; (m.ID.Outcome > after.Outcome || m.ID.Leg > after.Leg) && milliseconds(m.Time) >= e.Since {
+				m.ID.chain = chain
 				to.AddMovement(entry, m)
 			}
 		}
 	}
 	found, isKept := e.After == nil, e.After != nil
 	var last *receipt.FeedPage // with entries
-	checkForks := sync.OnceValue(func() error { return e.checkForks(ctx, c) })
+	trail := e.Bookmarks.open(c.ChainID(), signer.Member)
+	checkForks := sync.OnceValue(func() error { return e.checkPlainID(ctx, c, signer, trail.earlier) })
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		if err := checkForks(); err != nil { // Not before the first page, which may have waited for a fork to be resolved.
 			return err
@@ -63,33 +64,26 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 			return err
 		}
 		isKept = true
-		found = found || len(page.Outcomes) > 0
-		for _, outcome := range page.Outcomes {
+		places := placesIn(page)
+		if !found && len(places) > 0 {
+			if err := checkStart(places[0], after, trail.earlier); err != nil {
+				return err
+			}
+			found = true
+		}
+		trail.pass(places)
+		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
 				continue
 			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
-			add("movement", moved)
-			add("supply", supplied)
+			add("movement", moved, places[i].chain)
+			add("supply", supplied, places[i].chain)
 		}
 		return to.Flush()
 	})
 	if err == nil && !found {
-		return fmt.Errorf("the history does not reach movement %v: is that of another network?", after)
-	}
-	return err
-}
-
-var errFork = errors.New("the network has given up a chain after a fork: export again from the day of that fork")
-
-// checkForks refuses an id that may be from a chain that was given up. An id is only a number, so nothing else can show that.
-func (e Export) checkForks(ctx context.Context, c *client.Client) error {
-	if e.After == nil {
-		return nil
-	}
-	network, err := c.Network(ctx)
-	if err == nil && network.ForksResolvedTo > e.AfterFork {
-		return fmt.Errorf("%v may name another movement than yours, since %w. From then on, give --after-fork %d with each id", e.After, errFork, network.ForksResolvedTo)
+		return fmt.Errorf("the history does not reach movement %v: is that of another network, or of a chain that was given up after a fork?", after)
 	}
 	return err
 }

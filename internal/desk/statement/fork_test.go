@@ -5,6 +5,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,17 +40,92 @@ func (p *past) export(e Export) (got []Movement, _ error) {
 }
 
 func TestAnExportDoesNotGoOnFromAMovementOfAnotherFork(t *testing.T) {
-	stale := must.Get(forkWith(t, "given-up").export(Export{}))[0].ID
-	kept := forkWith(t, "kept", "later")
-	kept.History.ResolveForks(14)
-	for _, earlierFork := range []uint64{0, 3} {
-		if got, err := kept.export(Export{After: &stale, AfterFork: earlierFork}); !errors.Is(err, errFork) || len(got) > 0 {
-			t.Errorf("it omits the movement \"kept\", and gives %v, %v", got, err)
+	var export Export
+	for _, ref := range []string{"given-up", "kept"} {
+		got, err := forkWith(t, ref).export(export)
+		if errors.Is(err, errFork) && export.After != nil {
+			return
+		} else if len(got) == 0 {
+			t.Fatalf("it omits the movement %q: %v", ref, err)
+		}
+		export.After = &got[0].ID
+	}
+	t.Error("it goes on from a movement that was given up")
+}
+
+func parsed(t *testing.T, text string) *ID {
+	id, isCursor := ParseCursor(text)
+	if !isCursor {
+		t.Fatalf("%q is refused", text)
+	}
+	return &id
+}
+
+func TestEachWayOfNoticingAForkIsEnough(t *testing.T) {
+	givenUp := forkWith(t, "first", "given-up", "same")
+	for name, refs := range map[string][]string{
+		"as many": {"first", "kept", "same"}, "more": {"first", "kept", "same", "later"}, "fewer": {"first", "kept"},
+	} {
+		for _, way := range []string{"cursor", "bookmark", "node's word"} {
+			t.Run(name+" by "+way, func(t *testing.T) {
+				t.Parallel()
+				kept, text, desk := forkWith(t, refs...), ID.String, Bookmarks{}
+				switch way {
+				case "cursor":
+					text = ID.Cursor
+				case "bookmark":
+					desk.Directory = t.TempDir()
+				default:
+					kept.History.ResolveForks(14)
+				}
+				stale := must.Get(givenUp.export(Export{Bookmarks: desk}))
+				again := must.Get(kept.export(Export{Bookmarks: desk})) // Another database on that machine has reconciled.
+				for _, m := range stale[1:] {
+					got, err := kept.export(Export{After: parsed(t, text(m.ID)), Bookmarks: desk})
+					if err == nil || !strings.Contains(err.Error(), "after a fork") || len(got) > 0 {
+						t.Errorf("after %s it omits the movement \"kept\", and gives %v, %v", m.Ref, got, err)
+					}
+				}
+				for i, m := range again {
+					if rest := must.Get(kept.export(Export{After: parsed(t, m.ID.Cursor()), Bookmarks: desk})); !slices.Equal(rest, again[i+1:]) {
+						t.Errorf("once it has reconciled, it gets %v after %s", rest, m.Ref)
+					}
+				}
+			})
 		}
 	}
-	again := must.Get(kept.export(Export{}))
-	if rest := must.Get(kept.export(Export{After: &again[0].ID, AfterFork: 14})); len(again) != 2 || len(rest) != 1 || rest[0].Ref != "later" {
-		t.Errorf("once it has reconciled, it gets %v and then %v", again, rest)
+}
+
+func TestExportsOfOneChainLeaveOneBookmark(t *testing.T) {
+	p, desk := forkWith(t), Bookmarks{Directory: t.TempDir()}
+	for count, ref := range []string{"a", "b", "c"} {
+		p.Offer(p.Transfer(ref, 7).Encode())
+		p.stepAt(time.Hour, 4)
+		all := must.Get(p.export(Export{}))
+		for i, m := range all {
+			if rest := must.Get(p.export(Export{After: parsed(t, m.ID.String()), Bookmarks: desk})); !slices.Equal(rest, all[i+1:]) {
+				t.Errorf("after %s it gives %v", m.Ref, rest)
+			}
+		}
+		if left := desk.open(p.client.ChainID(), 1).earlier; len(left) != 1 || left[0].Outcome != all[count].ID.Outcome {
+			t.Errorf("the bookmarks are %v", left)
+		}
+	}
+}
+
+func TestAnExportThatCanLeaveNoBookmarkWarnsAndGoesOn(t *testing.T) {
+	var warnings []error
+	desk := Bookmarks{Directory: os.DevNull, Warn: func(err error) { warnings = append(warnings, err) }}
+	if got, err := forkWith(t, "a").export(Export{Bookmarks: desk}); err != nil || len(got) != 1 || len(warnings) != 1 {
+		t.Errorf("it gives %v, %v, and warns of %v", got, err, warnings)
+	}
+}
+
+func TestADamagedCursorIsNotTakenForAnID(t *testing.T) {
+	for _, hash := range []string{"", "ab", strings.Repeat("0", 32), strings.Repeat("x", 32), strings.Repeat("a", 34)} {
+		if id, isCursor := ParseCursor("2-1507-1_" + hash); isCursor {
+			t.Errorf("with %q it is read as %s", hash, id.Cursor())
+		}
 	}
 }
 

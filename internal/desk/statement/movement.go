@@ -31,7 +31,11 @@ type Movement struct {
 
 // An ID names a movement for ever: the member, the number of the outcome in its history, and which of that outcome's
 // movements it is, from 1. As text the three are joined by hyphens.
-type ID struct{ Member, Outcome, Leg uint64 }
+type ID struct {
+	Member, Outcome, Leg uint64
+	// chain is set by an export, and is only in the text of a Cursor.
+	chain mark
+}
 
 func (id ID) String() string {
 	return decimal(id.Member) + "-" + decimal(id.Outcome) + "-" + decimal(id.Leg)
@@ -60,7 +64,7 @@ func Describe(o receipt.FeedOutcome, member uint64, calendar genesis.Calendar) (
 	for _, movements := range [][]Movement{moved, supplied} { // One of the two is empty.
 		for i := range movements {
 			m := &movements[i]
-			m.ID, m.Date = ID{member, o.Number, uint64(i + 1)}, calendar.DateAt(int64(o.AsOf()))
+			m.ID, m.Date = ID{Member: member, Outcome: o.Number, Leg: uint64(i + 1)}, calendar.DateAt(int64(o.AsOf()))
 			m.setDate(&AsLeg(o.Receipt).Instruction, calendar)
 		}
 	}
