@@ -466,7 +466,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [432](bugs/bug-432-healthy-without-its-history.md) | an archive was `healthy` without its history | mended |
 | [433](bugs/bug-433-store-ignored-ranges.md) | a store that ignores `Range` served no history | mended |
 | [434](bugs/bug-434-files-were-no-part-of-the-history.md) | old books, and the history from before a migration, were not handed on, restored, checked or counted | mended |
-| [435](bugs/bug-435-old-gap-stopped-the-ref-index.md) | one old gap stopped an archive from indexing any later ref | **open** |
+| [435](bugs/bug-435-old-gap-stopped-the-ref-index.md) | one old gap stopped an archive from indexing any later ref | mended |
 | [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
 | [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
 | [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed, and the shorter chain still cannot be kept | **open** |

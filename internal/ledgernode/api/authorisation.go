@@ -28,8 +28,11 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 		return nil, err
 	}
 	defer release()
+	lagged := s.backend.Ledger.IndexLags()
 	proof, err := s.authorisationFor(token, name{request.Sender, request.Ref})
-	if err != nil {
+	if err != nil && (lagged || s.backend.Ledger.IndexLags()) {
+		err = connect.NewError(connect.CodeUnavailable, errors.New("this archive is still indexing its blocks, so it can't tell yet; ask again later, or ask another"))
+	} else if err != nil {
 		err = connect.NewError(connect.CodeNotFound, err)
 	}
 	if err := cmp.Or(s.authorise(token), err, hold(ctx, len(proof))); err != nil { // The key may have been replaced during the wait.

@@ -2,12 +2,14 @@ package catchup
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -114,5 +116,29 @@ func TestTheIndexDoesNotWaitForBlocksThatNoRelayClaims(t *testing.T) {
 	c.run(stuckAfter) // No repair has failed yet.
 	if c.follow(78, returning); len(returning.Store.Gaps()) == 0 || returning.Store.ArchivedRefs().Len() == 0 {
 		t.Errorf("with the gaps %v, its index is empty", returning.Store.Gaps())
+	}
+}
+
+func TestTheIndexDoesNotWaitForARepairThatIsOnlySlow(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	keeper, returning := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	indexes := func(height int) bool {
+		index := returning.Store.ArchivedRefs()
+		return slices.ContainsFunc(must.Get(index.Read(0, int(index.Len()))), func(e refindex.Entry) bool { return e.Height == uint64(height) })
+	}
+	returning.repairs.budget.charge(c.now, 600*gapRate)
+	for _, height := range []int{70, 150} { // The second gap opens while the first is being repaired.
+		c.follow(height, keeper)
+		must.Succeed(t, c.catchUp(returning))
+		c.run(3 * scrubInterval)
+		if c.follow(height+10, keeper, returning); len(returning.Store.Gaps()) == 0 || !indexes(height+2) {
+			t.Fatalf("with the gaps %v, it lacks the refs of height %d", returning.Store.Gaps(), height+2)
+		}
+	}
+	c.run(15 * time.Minute)
+	if c.follow(170, keeper, returning); !indexes(4) || !indexes(72) || !indexes(100) || !indexes(152) || returning.Replica.IsIndexing() {
+		t.Errorf("with the gaps %v, it doesn't go back for the blocks that have come", returning.Store.Gaps())
 	}
 }

@@ -47,8 +47,8 @@ type repairs struct {
 	looking         bool
 	// failed is set if this pass has given up on a height.
 	failed bool
-	// hasLosses is set while the index of refs passes over gaps.
-	hasLosses bool
+	// skippedTo is the last height of the gaps that the index of refs has been told of.
+	skippedTo uint64
 	// budget keeps what is fetched to gapRate or signatureRate.
 	budget budget
 	// slowdown is what those rates are divided by.
@@ -144,18 +144,29 @@ func (r *repairs) look(now time.Time) {
 		}
 		r.dropOffloaded()
 		isDue := idle && !now.Before(r.passAt)
-		isUnclaimed := isDue && len(gaps) > 0 && !r.fetcher.claim(holdsBlock(gaps[0].First)) && !r.Replica.IsComingFromBucket(gaps[0])
-		// The index hears of the first loss at once, but of progress only after a pass, since it must go back each time.
-		if r.failed && isDue || (r.failed || isUnclaimed) && !r.hasLosses || len(gaps) == 0 {
-			r.hasLosses = len(gaps) > 0
-			r.Replica.IndexAround(gaps)
-		}
+		r.tellIndex(gaps, r.failed && isDue)
 		if isDue {
 			r.plan(slices.DeleteFunc(gaps, r.Replica.IsComingFromBucket), unsigned, backedUp)
 			r.widenSearch(r.failed && len(r.stretches) > 0 || r.collector.failures > 0)
 			r.failed = false
 		}
 	})
+}
+
+// tellIndex has the index of refs pass over a new gap at once, since even a repair that goes well can outlast the refs in
+// memory. The index hears of progress only after a pass, since it must go back each time.
+func (r *repairs) tellIndex(gaps []store.Gap, afterPass bool) {
+	if r.Replica.LacksInherited() {
+		gaps = append([]store.Gap{{First: 1, Last: r.Network.Origin.Height}}, gaps...)
+	}
+	var last uint64
+	if len(gaps) > 0 {
+		last = gaps[len(gaps)-1].Last
+	}
+	if last > r.skippedTo || afterPass || last <= r.Network.Origin.Height {
+		r.skippedTo = last
+		r.Replica.IndexAround(gaps)
+	}
 }
 
 // dropOffloaded ends the stretches that reach into heights which have just been left to the bucket.

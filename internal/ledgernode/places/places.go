@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
@@ -31,6 +32,7 @@ const (
 // Index has the places of the newest outcomes, from a run of blocks without a gap. It is safe for concurrent use.
 type Index struct {
 	capacity int
+	dropped  atomic.Uint64
 
 	mutex  sync.RWMutex
 	tables []*table // oldest first
@@ -41,8 +43,8 @@ type Index struct {
 type table struct {
 	slots []uint64
 	count int
-	// anchor is the height of its first place. All others are within 2^15 of it.
-	anchor uint64
+	// anchor is the height of its first place. All others are within 2^15 of it, and none is above newest.
+	anchor, newest uint64
 }
 
 // New returns an index that keeps at least the newest capacity places. Each takes 12 bytes.
@@ -65,9 +67,13 @@ func (x *Index) Add(refs []ledger.Ref) {
 	}
 	for len(x.tables) > maxTables || len(x.tables) > 1 && x.count-x.tables[0].count >= x.capacity {
 		x.count -= x.tables[0].count
+		x.dropped.Store(x.tables[0].newest)
 		x.tables = slices.Delete(x.tables, 0, 1)
 	}
 }
+
+// Dropped returns the greatest height of the places that have made room for others, or 0. It never waits.
+func (x *Index) Dropped() uint64 { return x.dropped.Load() }
 
 // AddEarlier takes the places of the block before the oldest. It reports false, and does nothing, if the index is full.
 func (x *Index) AddEarlier(refs []ledger.Ref) bool {
@@ -118,6 +124,7 @@ func (x *Index) enter(t *table, ref *ledger.Ref) {
 		at = t.after(at)
 	}
 	t.slots[at] = tag | uint64(uint16(ref.Height-t.anchor))<<leafBits | uint64(ref.Leaf)
+	t.newest = max(t.newest, ref.Height)
 	t.count++
 	x.count++
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -195,15 +194,17 @@ func (r *Replica) refsAt(height uint64) ([]ledger.Ref, error) {
 	if refs, queued := r.archived.queue.from(height); queued {
 		return refs, nil
 	}
+	if height > r.network.Origin.Height && r.store.MayReplace(height) { // Asked first, since a false block may be replaced just after it is read.
+		return nil, store.ErrMissing
+	}
 	r.archived.readAt.Store(r.Final().Height)
 	if height <= r.network.Origin.Height {
 		block, err := r.shelves.inherited.Outcomes.Block(height)
 		return inheritedRefs(block), err
 	}
-	inDoubt := r.store.MayReplace(height) // Asked first, since a false block may be replaced just after it is read.
 	outcomes, err := r.readOutcomes(height)
-	if err != nil || inDoubt {
-		return nil, cmp.Or(err, store.ErrMissing)
+	if err != nil {
+		return nil, err
 	}
 	return refsIn(outcomes), nil
 }
@@ -247,7 +248,11 @@ func (r *Replica) archivedHeight() uint64 {
 
 // IsIndexing reports whether an archive has blocks whose refs or members' entries it can't find yet, as it does just after a repair.
 func (r *Replica) IsIndexing() bool {
-	index := r.store.ArchivedRefs()
-	return index != nil && (index.IsRebuilding() || index.Err() != nil || r.archived.skipped.Load().Height > 0 || r.shelves.entries.HasHoles() ||
-		r.view.Load().places.unread.Load() > r.archived.height.Load())
+	return r.store.ArchivedRefs() != nil && (r.IndexLags() || r.archived.skipped.Load().Height > 0 || r.shelves.entries.HasHoles())
+}
+
+// IndexLags reports whether an archive's index has yet to reach refs that are not in memory either. That mends itself.
+func (r *Replica) IndexLags() bool {
+	index, recent := r.store.ArchivedRefs(), r.view.Load().places
+	return index != nil && (index.IsRebuilding() || index.Err() != nil || max(recent.unread.Load(), recent.Dropped()) > r.archived.height.Load())
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/places"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -84,5 +85,24 @@ func TestADamagedIndexIsMadeAgainWhileTheArchiveRuns(t *testing.T) {
 	}
 	if names := must.Get(v.disk.List("data/archived-refs")); strings.Contains(fmt.Sprint(names), "aside") {
 		t.Errorf("it keeps %v", names)
+	}
+}
+
+func TestAnArchiveOwnsUpToAnIndexThatIsBehindItsMemory(t *testing.T) {
+	w := newWorld(t)
+	links, v := w.validator().lead(5*testInterval), w.validatorWith(store.Options{Archive: true})
+	v.places.Index = places.New(1)
+	jobs := &lanesBut{held: job.Index}
+	for _, l := range links {
+		must.Get(v.Execute(l.Block, l.batches))
+		must.Do(v.Finalize(w.proof(l)))
+		v.StartUpkeep(jobs)
+		must.Do(jobs.others.Drain(time.Time{}))
+	}
+	if !v.IndexLags() || !v.IsIndexing() {
+		t.Errorf("it takes itself to be whole, with the refs up to height %d in neither", v.places.Dropped())
+	}
+	if must.Do(jobs.later.Drain(time.Time{})); v.IndexLags() {
+		t.Error("it never catches up")
 	}
 }

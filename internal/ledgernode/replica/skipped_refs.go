@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 )
 
-// The index of refs is in the chain's order, so it waits for a block that is being repaired. But a block that nobody has
-// must not cost all later refs their places. So the index then passes over what is missing, and goes back once some of
+// The index of refs is in the chain's order, but a block that nobody has, or that is long in coming,
+// must not cost all later refs their places. So the index passes over what is missing, and goes back once some of
 // that has come. A note on disk says where, since an index with a hole must never show a ref to be unused.
 
 const skipShelf, skipName = "archived-refs-skipped", "from"
@@ -20,10 +20,10 @@ type skip struct {
 	Height, Entries, Lost uint64
 }
 
-// losses are the blocks that repairs have failed to get: how many, and the last one's height.
+// losses are the blocks that are missing: how many, and the last one's height.
 type losses struct{ count, last uint64 }
 
-// IndexAround says which gaps are left after all peers have been asked. It never waits.
+// IndexAround says which gaps the index may pass over. It never waits.
 func (r *Replica) IndexAround(gaps []store.Gap) {
 	var lost losses
 	for _, gap := range gaps {
