@@ -666,6 +666,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [633](bugs/bug-633-a-pruned-ref-failed-its-batch.md) | one old ref failed the others of its batch | mended |
 | [634](bugs/bug-634-voided-amendment-seemed-undecided.md) | an amendment under a voided ref seemed undecided | mended |
 | [636](bugs/bug-636-empty-own-node.md) | an empty `--own-node` meant the relays | mended |
+| [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
 
 | What no design can mend | |
 |---|---|

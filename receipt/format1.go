@@ -103,7 +103,7 @@ func (v *Verifier) verifySigned(r *Receipt, signatures []byte, keys []instructio
 
 func verifyFormat1Signed(r *Receipt, chainID genesis.Hash, encoded []byte, keys []instruction.Key) (instruction.Instruction, error) {
 	signed, err := format1.VerifySigned(chainID, encoded, keys)
-	if err == nil && !bytes.Equal(signed.AppendBody(nil), r.Instruction.AppendBody(nil)) {
+	if err == nil && !format1.Became(signed, &r.Instruction) {
 		return instruction.Instruction{}, errors.New("signatures: they are of another instruction than the receipt's")
 	}
 	return signed, err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/migration"
 )
 
@@ -59,7 +58,7 @@ func (m *migrationFlags) run(ctx context.Context, out io.Writer, dir string) err
 		report, err := migration.MakeBundle(ctx, dir, m.makeBundle, m.Options)
 		if err == nil {
 			fmt.Fprintf(out, "Made the bundle %s. Convert no home until the other archives have got the same chain id.\n", report.Bundle)
-			printContinuation(out, report.Genesis)
+			printContinuation(out, report)
 		}
 		return err
 	}
@@ -74,7 +73,7 @@ func (m *migrationFlags) run(ctx context.Context, out io.Writer, dir string) err
 		return err
 	}
 	fmt.Fprintf(out, "Migrated %s to format 2, from the bundle %s. Start it as before.\n  homes converted  %d\n", dir, report.Bundle, report.Homes)
-	printContinuation(out, report.Genesis)
+	printContinuation(out, report)
 	fmt.Fprintf(out, "Verify old receipts with: tidewater verify --genesis %s\n", report.OldGenesis[0])
 	for _, data := range report.LostRecords {
 		fmt.Fprintf(out, "The signing record in %s was missing or a copy, so it counts as lost: see \"A lost disk\" in docs/recovery.md.\n", data)
@@ -100,9 +99,12 @@ func migrateGateway(out io.Writer, dir string) (isGateway bool, _ error) {
 	return done.IsGateway, err
 }
 
-func printContinuation(out io.Writer, file *genesis.File) {
-	old := file.Predecessor
+func printContinuation(out io.Writer, report *migration.Report) {
+	file, old := report.Genesis, report.Genesis.Predecessor
 	fmt.Fprintf(out, "  chain id         %v\n  continues        %v, after height %d\n  observers        %v\n", file.ChainID(), old.ChainID, old.Height, file.Parameters.Observers)
+	if path, found := report.RenamedAccounts(); found {
+		fmt.Fprintf(out, "Accounts that were named like pledges have got other names. Tell their members, from the list in %s.\n", path)
+	}
 	if old.RefsSince > 0 {
 		fmt.Fprintf(out, "Refs from before height %d are unprotected: an instruction that is sent again under one would settle again.\n", old.RefsSince)
 		fmt.Fprintln(out, "No statement reaches back before that height. A bond that nobody has held since then counts as repaid.")

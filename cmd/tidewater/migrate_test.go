@@ -231,3 +231,35 @@ func (m migrated) expectOldHistoryFrom(archive *client.Client) {
 		return booksErr == nil && err == nil
 	}, func() string { return "it lacks the first books, or the signatures of an old instruction" })
 }
+
+func TestAccountsThatAreNamedLikePledgesAreMigratedUnderOtherNames(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	m := migrated{t, recording.UnpackNames(t)}
+	if output := clitest.Self.Succeed(t, m.dir, "migrate devnet"); !strings.Contains(output, "renamed-accounts.txt") {
+		t.Errorf("it doesn't say so: %s", output)
+	}
+	clitest.Self.Succeed(t, m.dir, "verify --genesis devnet/before-migration/genesis.json proofs/moved.json proofs/authorisation.json")
+	startDevnet(t, m.dir+"/devnet", "--validators 1 --round-trips 0s")
+	const bonds = " --from 1/1~pledg1~2 --to 2/1 --isin XS2027000012"
+	m.expect("1", "transfer --ref moved --quantity 7"+bonds, m.oldAnswer("moved"))
+	m.expect("2", "receive --ref purchase --free --quantity 4 --settlement-date 2999-01-07 --no-wait"+bonds, map[string]string{"step": "awaiting date"})
+	m.expect("1", "cancel --ref stop --target far-coupon", settledReceipt)
+	m.expect("1", "transfer --ref rest --quantity 993"+bonds, settledReceipt)
+	m.expect("1", "authorisation moved", map[string]string{"from_account": "1~pledg1~2", "signer_1": "1"})
+	for key, rows := range map[string][]string{
+		"1": {",1~pledg1~2,XS2027000012,-7,", ",no~pledg1~,"}, "3": {",~pledg2~pledg2~,USD,3.00,FUND", ",~pledg1~pledg1~,USD,5.00,FUND", ",~pledg2~pledg2~,USD,3.00,,"},
+	} {
+		statement := m.as(key, "statement --from-height 1")
+		for _, row := range rows {
+			if !strings.Contains(statement, row) {
+				t.Errorf("member %s's statement lacks %s:\n%s", key, row, statement)
+			}
+		}
+	}
+	clitest.Self.Succeed(t, m.dir, "migrate gateway")
+	c := &custodian{T: t, dir: m.dir, name: "gateway", member: 1, seen: map[string]bool{}}
+	c.start()
+	c.send(cancelRequest, "<Id>1<", "<Id>1~pledg1~2<")
+	c.expect("sese.024.sale", ">SALE-1<", ">1~pledg1~2<", "CANI")
+}

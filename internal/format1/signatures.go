@@ -1,7 +1,6 @@
 package format1
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -88,7 +87,7 @@ func ParseBatch(data []byte) (*Batch, error) {
 }
 
 // FindSigned returns an instruction as its desk sent it, given its body in today's format, or nil.
-func (b *Batch) FindSigned(converted []byte) []byte {
+func (b *Batch) FindSigned(converted *instruction.Instruction) []byte {
 	u, found := unpacker{reader: wire.NewReader(b.packed)}, -1
 	var own []*slot
 	for index, body := range b.Bodies {
@@ -96,7 +95,7 @@ func (b *Batch) FindSigned(converted []byte) []byte {
 		for range in.Signatures {
 			u.slots = append(u.slots, &slot{signed: body[:in.signedSize]})
 		}
-		if found < 0 && bytes.Equal(in.AppendBody(nil), converted) {
+		if found < 0 && Became(in.Instruction, converted) {
 			found, own = index, u.slots[len(u.slots)-len(in.Signatures):]
 		}
 	}

@@ -37,6 +37,8 @@ const (
 	// quietFile has the height up to which the archive saw that nothing more happened. Archives differ in that, so the genesis can't.
 	quietFile     = "quiet-to"
 	lastProofFile = "last-block.proof"
+	// renamedFile is there if accounts have got other names.
+	renamedFile = "renamed-accounts.txt"
 )
 
 // A bundle is a directory from which homes are converted. The chain id of its genesis commits to the rest, so that is

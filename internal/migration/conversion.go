@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -33,6 +35,7 @@ type conversion struct {
 	// last is the height at which the old chain ends. The new one goes on after origin, and the heights between are empty.
 	last, origin uint64
 	into         *bundle
+	standIns     standIns
 
 	// state is nil until a checkpoint gives it, if the first blocks are given up.
 	state *stored.State
@@ -51,6 +54,7 @@ type conversion struct {
 }
 
 func (c *conversion) run(ctx context.Context) error {
+	unused := *c
 	if err := c.findStart(); err != nil {
 		return err
 	}
@@ -58,10 +62,21 @@ func (c *conversion) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if needed := chooseStandIns(c.state.Members); !maps.Equal(needed, c.standIns) { // Only the chain's end shows that.
+		*c = unused
+		if c.standIns, err = needed, os.RemoveAll(c.into.path(archiveDirectory)); err != nil {
+			return err
+		}
+		return c.run(ctx)
+	} else if renamed := needed.list(c.state.Members); renamed != nil {
+		if err := durable.WriteFile(c.into.path(renamedFile), renamed); err != nil {
+			return err
+		}
+	}
 	file := continuation(c.old.Genesis, c.state, &c.reached, c.origin, c.Options)
 	file.Members = c.founders()
 	if err := durable.Replace(c.into.path(openingFile), func(out io.Writer) error {
-		return replica.WriteInheritedOpening(out, file, past, importLedger(file, c.state, &c.reached, c.origin, c.refs, c.repaid))
+		return replica.WriteInheritedOpening(out, file, past, c.standIns.importLedger(file, c.state, &c.reached, c.origin, c.refs, c.repaid))
 	}); err != nil {
 		return err
 	}
@@ -121,13 +136,6 @@ func (c *conversion) writeArchive(ctx context.Context) (past []byte, err error) 
 	if err := c.state.Enter(&c.reached, c.old.Tables); err != nil {
 		return nil, err
 	}
-	for _, member := range c.state.Members {
-		for _, account := range member.Accounts {
-			if instruction.IsKeptForPledges(account.ID) {
-				return nil, fmt.Errorf("member %d has an account %q, which would now be taken for a pledge", member.ID, account.ID)
-			}
-		}
-	}
 	if c.RefsSince > 0 {
 		c.closeUnheldBonds()
 		if err := c.restateOpen(); err != nil {
@@ -185,7 +193,8 @@ func (c *conversion) convertOutcomes(block *stored.Block) (converted []replica.P
 		if leaf.Outcome == instruction.Settled && (leaf.Kind == instruction.Repay || leaf.Kind == instruction.Issue || leaf.Kind == instruction.Redeem) {
 			c.repaid[leaf.ISIN] = leaf.Kind == instruction.Repay
 		}
-		body = leaf.AppendBody(body[:0])
+		in := c.standIns.instruction(leaf.Instruction)
+		body = in.AppendBody(body[:0])
 		encoded = leaf.Progress.Append(instruction.AppendLeaf(encoded, body, leaf.Outcome, leaf.Salt))
 		converted = append(converted, replica.PastOutcome{Leaf: encoded[start:], UsesRef: leaf.First})
 	}
@@ -201,7 +210,7 @@ func (c *conversion) takeBooksIfDue(next *stored.Block) error {
 		return nil
 	}
 	c.sinceBooks = 0
-	return c.past.Books(importLedger(c.old.Genesis, c.state, &c.reached, originAfter(c.reached.Height), c.refs, nil).AppendBooks)
+	return c.past.Books(c.standIns.importLedger(c.old.Genesis, c.state, &c.reached, originAfter(c.reached.Height), c.refs, nil).AppendBooks)
 }
 
 // positionsPerOutcome is about how many positions take the room of one outcome.

@@ -14,7 +14,7 @@ import (
 )
 
 // importLedger hands format 1's state after a block to today's ledger.
-func importLedger(file *genesis.File, state *stored.State, at *chain.Header, origin uint64, used *refs.Memory, repaid map[string]bool) *ledger.Snapshot {
+func (s standIns) importLedger(file *genesis.File, state *stored.State, at *chain.Header, origin uint64, used *refs.Memory, repaid map[string]bool) *ledger.Snapshot {
 	importer := ledger.NewImporter(file, origin, int64(at.Time), state.Roles, used)
 	positions := make([][]ledger.ImportedPosition, len(state.Members))
 	for index, asset := range state.Assets {
@@ -26,18 +26,18 @@ func importLedger(file *genesis.File, state *stored.State, at *chain.Header, ori
 		}
 	}
 	for index, member := range state.Members {
-		importer.AddMember(importedMember(member, positions[index]))
+		importer.AddMember(s.importedMember(member, positions[index]))
 	}
 	for _, trade := range state.Trades() {
-		importer.AddTrade(importedTrade(trade))
+		importer.AddTrade(s.importedTrade(trade))
 	}
 	for _, payout := range state.Payouts {
-		importer.AddPayout(importedPayout(payout, state.Asset(payout.ISIN).Positions))
+		importer.AddPayout(s.importedPayout(payout, state.Asset(payout.ISIN).Positions))
 	}
 	return importer.Snapshot()
 }
 
-func importedMember(old *stored.Member, positions []ledger.ImportedPosition) ledger.ImportedMember {
+func (s standIns) importedMember(old *stored.Member, positions []ledger.ImportedPosition) ledger.ImportedMember {
 	slices.SortFunc(positions, func(a, b ledger.ImportedPosition) int {
 		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
 	})
@@ -51,24 +51,24 @@ func importedMember(old *stored.Member, positions []ledger.ImportedPosition) led
 		m.Notice = &ledger.Notice{Member: old.ID, Key: old.Notice, Version: uint64(len(old.Keys)), Until: old.NoticeUntil}
 	}
 	for _, account := range old.Accounts {
-		m.Accounts = append(m.Accounts, ledger.Account{Account: instruction.Account{Member: old.ID, ID: account.ID}, Unsolicited: account.Unsolicited})
+		m.Accounts = append(m.Accounts, ledger.Account{Account: s.account(old.ID, account.ID), Unsolicited: account.Unsolicited})
 	}
 	return m
 }
 
-func importedTrade(old stored.Trade) ledger.ImportedTrade {
+func (s standIns) importedTrade(old stored.Trade) ledger.ImportedTrade {
 	t := ledger.ImportedTrade{Step: old.Step, Day: old.Day, Total: old.Total, Held: old.Held, Cancelling: old.Cancelling, Revoked: old.Revoked}
 	for _, side := range old.Sides {
-		t.Sides = append(t.Sides, &side.Instruction)
+		t.Sides = append(t.Sides, new(s.instruction(side)))
 	}
 	if old.Request != nil {
-		t.Request = &old.Request.Instruction
+		t.Request = new(s.instruction(old.Request))
 	}
 	return t
 }
 
-func importedPayout(old *stored.Payout, held map[stored.Holder]uint64) ledger.ImportedPayout {
-	p := ledger.ImportedPayout{Terms: &old.Instruction.Instruction, Step: old.Step, Due: old.Due, Lapse: old.Lapse, Reserved: old.Reserved, Paid: old.Paid}
+func (s standIns) importedPayout(old *stored.Payout, held map[stored.Holder]uint64) ledger.ImportedPayout {
+	p := ledger.ImportedPayout{Terms: new(s.instruction(old.Instruction)), Step: old.Step, Due: old.Due, Lapse: old.Lapse, Reserved: old.Reserved, Paid: old.Paid}
 	unpaid, holders := old.Unpaid, maps.Clone(held)
 	if unpaid == nil {
 		unpaid = held

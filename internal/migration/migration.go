@@ -48,6 +48,12 @@ type Report struct {
 	LostRecords []string
 }
 
+// RenamedAccounts returns the path of a list of the accounts that have got other names, if any have.
+func (r *Report) RenamedAccounts() (path string, found bool) {
+	path = filepath.Join(r.Bundle, renamedFile)
+	return path, exists(path)
+}
+
 // ErrNothingToDo means that a directory was never in format 1, or has been migrated.
 var ErrNothingToDo = errors.New("there is nothing to migrate")
 

@@ -26,4 +26,4 @@
 | A returning relay votes at once | It first makes sure that it can't sign twice |
 | A node keeps the old time for five minutes | A third of stake shows the new one |
 
-**Open.** Every old directory is promised to migrate, but a network of format 1 with `~pledge~` in an account's name is refused. The nine weaker promises stand for open bugs and limits that [the known issues](../../docs/known-issues.md) list, and go when those do. No test shows this bug, since it is in prose.
+**Open.** The nine weaker promises stand for open bugs and limits that [the known issues](../../docs/known-issues.md) list, and go when those do. No test shows this bug, since it is in prose.

@@ -58,6 +58,8 @@ var historyMutants = []mutant{
 		`s.Store.IsUnreadCopy()`, `false`, []string{"internal/ledgernode/catchup"}},
 	{"history: an export goes on from another chain", "internal/desk/statement/fork.go",
 		`known.chain != first.chain`, `false`, []string{"internal/desk/statement"}},
+	{"history: two migrated accounts get one name", "internal/migration/accounts.go",
+		`names[id] || `, ``, []string{"cmd/tidewater"}},
 	{"history: the index waits for a slow repair", "internal/ledgernode/catchup/repair.go",
 		`last > r.skippedTo || `, ``, []string{"internal/ledgernode/catchup"}},
 	{"history: the index waits for a lost block", "internal/ledgernode/catchup/repair.go",

@@ -104,6 +104,7 @@ func (old *oldState) convert() (_ *state, err error) {
 		s.setEntry(name, e)
 	}
 	for serial, p := range s.Postings.rows {
+		p.Account = format1.Rename(p.Account, format1.StandIn)
 		if p.Body, err = convertBody(p.Body); err != nil {
 			return nil, fmt.Errorf("posting %d: %w", serial, err)
 		}
@@ -116,5 +117,6 @@ func convertBody(old []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	in.From.ID, in.To.ID = format1.Rename(in.From.ID, format1.StandIn), format1.Rename(in.To.ID, format1.StandIn)
 	return in.Instruction.AppendBody(nil), nil
 }

@@ -1,6 +1,6 @@
 // Package recording gives tests a whole devnet and a gateway as release 0.1 left them, killed straight after a transfer.
 // record.sh says what had happened. record-format2.sh does so for a second one, of format 2 in protocol version 2, and
-// record-bucket.sh for a third.
+// record-bucket.sh and record-names.sh for two more.
 // Never change a recording: if a test of it fails, mend the code.
 package recording
 
@@ -20,6 +20,9 @@ var format2 []byte
 //go:embed bucket.tar.gz
 var bucket []byte
 
+//go:embed names.tar.gz
+var names []byte
+
 // Unpack returns a new directory with four in it: devnet, gateway, the proofs that desks had kept, and the books as the
 // old commands printed them.
 func Unpack(t testing.TB) string { return unpack(t, format1) }
@@ -30,6 +33,9 @@ func UnpackFormat2(t testing.TB) string { return unpack(t, format2) }
 // UnpackBucket returns a new directory with an archive of protocol version 2 that was killed in a backlog, its bucket's objects,
 // and their keys.
 func UnpackBucket(t testing.TB) string { return unpack(t, bucket) }
+
+// UnpackNames is Unpack for a devnet of format 1 whose accounts are named like pledges. It has no books.
+func UnpackNames(t testing.TB) string { return unpack(t, names) }
 
 func unpack(t testing.TB, archive []byte) string {
 	dir := t.TempDir()

@@ -106,7 +106,7 @@ func (r *Replica) findOldSignatures(use *InheritedUse, height uint64) (err error
 	batches, err := r.shelves.inherited.BatchesOf(height)
 	for _, data := range batches {
 		if batch, err := format1.ParseBatch(data); err == nil && use.Signed == nil {
-			use.Signed = batch.FindSigned(use.AppendBody(nil))
+			use.Signed = batch.FindSigned(&use.Instruction)
 		}
 	}
 	if use.Signed == nil {

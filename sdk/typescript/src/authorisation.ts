@@ -1,7 +1,7 @@
 // The proof of who signed an instruction: docs/specification/receipts.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { readOldBody } from "./format1.js";
+import { migrated, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
 import { type Instruction, type Signature, encodeBody, encodeSigned, encodeTerms, messageOf, readSignatures } from "./instruction.js";
 import { parseObject } from "./json.js";
@@ -30,7 +30,7 @@ const maxApprovals = 32;
 const inherited = "tidewater signed in format 1\0";
 
 /** A Signing is an instruction's signatures, and what each must be of. */
-interface Signing { signatures: Signature[]; messageBy(by: Signature): Uint8Array }
+interface Signing { body: Receipt["instruction"]; signatures: Signature[]; messageBy(by: Signature): Uint8Array }
 
 /** verifyAuthorisation takes one in either form, offline, and throws Invalid unless all that it says is proven. */
 export function verifyAuthorisation(verifier: Verifier, authorisation: Uint8Array | string): Authorisation {
@@ -51,7 +51,7 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array, isApproval = fal
   const { signatures: signers } = receipt.instruction;
   check(signers.length > 0, "nobody signs a holder's proceeds, so they have no authorisation");
   check(parts.keyReceipts.length === signers.length, "there must be one key for each signer");
-  const { signatures, messageBy } = readSigning(verifier.genesis, receipt, parts.signatures);
+  const { body, signatures, messageBy } = readSigning(verifier.genesis, receipt, parts.signatures);
   const keys = signatures.map((signer, i) => proveKey(verifier, signer, parts.keyReceipts[i], receipt.block.height));
   const { inclusion: _inclusion, finality: _finality, ...described } = receipt.file;
   const file: Record<string, string> = { ...described, format: verifier.label("authorisation") };
@@ -67,7 +67,7 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array, isApproval = fal
     for (const [name, value] of Object.entries(approval.file)) if (name.startsWith("signer_1")) file[name.replace("signer_1", `approver_${i + 1}`)] = value;
     file[`approver_${i + 1}_time`] = approval.file.block_time;
   });
-  return { receipt, signed: { ...receipt.instruction, signatures }, keys: keys.map(({ key }) => key), approvals, file: { ...file, proof: toHex(compact) } };
+  return { receipt, signed: { ...body, signatures }, keys: keys.map(({ key }) => key), approvals, file: { ...file, proof: toHex(compact) } };
 }
 
 function verifyApprovals(verifier: Verifier, { instruction: { terms } }: Receipt, compact: Uint8Array[]): Authorisation[] {
@@ -82,6 +82,7 @@ function readSigning({ format, chainId, predecessor }: Genesis, receipt: Receipt
   if (predecessor && startsWith(bytes, inherited)) return readOldSigning(predecessor.chainId, receipt, bytes.subarray(inherited.length));
   if (format === 1) return readOldSigning(chainId, receipt, join([oldBodyOf(receipt), bytes]));
   return {
+    body: receipt.instruction,
     signatures: Reader.whole(bytes, "the signatures", (reader) => readSignatures(reader, receipt.instruction.signatures)),
     messageBy: (by) => (by.path
       ? messageOf(chainId, "envelope", rootOf(encodeBody(receipt.instruction), by.path), by)
@@ -100,10 +101,10 @@ function readOldSigning(chainId: Uint8Array, receipt: Receipt, instruction: Uint
   return Reader.whole(instruction, "the signatures", (reader) => {
     const { body, signed } = readOldBody(reader);
     const signatures = readSignatures(reader, body.signatures);
-    check(equal(encodeBody(body), encodeBody(receipt.instruction)), "the signatures are of another instruction than the receipt's");
+    check(equal(encodeBody(migrated(body, receipt.instruction)), encodeBody(receipt.instruction)), "the signatures are of another instruction than the receipt's");
     const messageBy = (by: Signature) =>
       join([`tidewater ${by.path ? "group" : "instruction"} 1\0`, chainId, by.path ? rootOf(signed, by.path) : signed, varint(by.member), varint(by.keyVersion)]);
-    return { signatures, messageBy };
+    return { body, signatures, messageBy };
   });
 }
 

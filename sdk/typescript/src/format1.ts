@@ -1,6 +1,6 @@
 // What differs in the proofs of format 1, which verify with the genesis file that their network had before its migration.
 
-import { type Body, readSigners, readTerms } from "./instruction.js";
+import { type Account, type Body, readSigners, readTerms } from "./instruction.js";
 import { type Reader, check, hash } from "./wire.js";
 
 /** No ledger took such a stamp. A table that has retired can sign only old blocks, so this keeps it from forging the outcome of a much later instruction. */
@@ -24,4 +24,17 @@ export function checkStamp(stamp: bigint, blockTimeMs: bigint): void {
 export function readOldState(reader: Reader): (holdings: Uint8Array) => Uint8Array {
   const rest = reader.hash();
   return (holdings) => hash("tidewater/state", rest, holdings);
+}
+
+/** migrated gives a body as a migration leaves it: with another word for "pledge" in ~pledge~. That is the word in like, if it is given. */
+export function migrated(body: Body, like?: Body): Body {
+  const terms = { ...body.terms };
+  const [accounts, others] = [terms, like?.terms] as Partial<Record<"from" | "to", Account>>[];
+  for (const side of ["from", "to"] as const) {
+    const old = accounts[side];
+    const at = (old?.account.indexOf("~pledge~") ?? -1) + 1;
+    const standIn = others?.[side]?.account.slice(at, at + "pledge".length) ?? "pledg1";
+    if (old && at > 0) accounts[side] = { ...old, account: old.account.replace(/(?<=~)pledge(?=~)/g, () => standIn) };
+  }
+  return { ...body, terms };
 }

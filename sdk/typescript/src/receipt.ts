@@ -1,7 +1,7 @@
 // Receipts, and the verifier that makes them: docs/specification/receipts.md.
 
 import { type FinalBlock, verifyFinality } from "./finality.js";
-import { adviceOnFormat1, checkStamp, readOldBody } from "./format1.js";
+import { adviceOnFormat1, checkStamp, migrated, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
 import { History } from "./history.js";
 import { type Body, type Terms, fieldsOf, isProceeds, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
@@ -188,7 +188,7 @@ function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], f
   const [{ body: instruction, stamp }, progress] = Reader.whole(leaf.subarray(1 + saltSize), "the instruction", (reader) => (
     [genesis.format === 1 ? readOldBody(reader) : { body: readBody(reader), stamp: 0n }, reader.atEnd() ? undefined : readProgress(reader)] as const
   ));
-  validate(instruction);
+  validate(genesis.format === 1 ? migrated(instruction) : instruction);
   check(!progress || !saysMoreThanTime(progress) || mayHaveProgress(instruction.terms), "this instruction can have no progress");
   check((progress?.asOfMs ?? 0n) <= block.timeMs, "the outcome is dated after its block");
   checkStamp(stamp, block.timeMs);

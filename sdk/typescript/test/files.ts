@@ -16,9 +16,9 @@ export function temporaryDirectory(): string {
 }
 
 /** unpackRecording gives a stopped network of format 1, and its proofs. */
-export function unpackRecording(): string {
+export function unpackRecording(name = "recording"): string {
   const directory = temporaryDirectory();
-  execFileSync("tar", ["-xzf", inRepository("internal/format1/recording/recording.tar.gz"), "-C", directory]);
+  execFileSync("tar", ["-xzf", inRepository(`internal/format1/recording/${name}.tar.gz`), "-C", directory]);
   return directory;
 }
 

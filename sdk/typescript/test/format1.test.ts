@@ -70,3 +70,13 @@ test("a feed does not pass over the history that a migration gave up", { timeout
     for await (const page of client.feed(desk, { from, signal: t.signal })) assert.ok(page.reached > 0n);
   }
 });
+
+test("an account that was named like a pledge keeps its proofs", { timeout: 180_000 }, async (t) => {
+  const directory = unpackRecording("names");
+  const old = verifyAuthorisation(loadVerifier(`${directory}/devnet/genesis.json`), readFileSync(`${directory}/proofs/authorisation.json`, "utf8"));
+  execFileSync(program, ["migrate", `${directory}/devnet`], { stdio: "pipe" });
+  const devnet = await Devnet.resume(t, `${directory}/devnet`, ..."--validators 1 --block-interval 250ms --round-trips 0s".split(" "));
+  await devnet.awaitCurrent(0, t.signal);
+  const proof = await devnet.client().authorisation({ node: devnet.nodes()[0], validator: 0 }, devnet.signer(1), { sender: 1n, ref: "moved" });
+  assert.deepEqual([old.file.from_account, proof.file.from_account, proof.signed], ["1~pledge~2", "1~pledg1~2", old.signed]);
+});
