@@ -667,6 +667,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [634](bugs/bug-634-voided-amendment-seemed-undecided.md) | an amendment under a voided ref seemed undecided | mended |
 | [636](bugs/bug-636-empty-own-node.md) | an empty `--own-node` meant the relays | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
+| [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
+| [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
+| [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
+| [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
 
 | What no design can mend | |
 |---|---|

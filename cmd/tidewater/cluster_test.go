@@ -150,3 +150,36 @@ func TestNoValidatorIsSetUpBeforeTheTimeOfTheGenesis(t *testing.T) {
 	clitest.Self.Succeed(t, dir, found+"--out past --start 2020-01-01T00:00:00Z")
 	clitest.Self.Succeed(t, dir, initialize+"--genesis past/genesis.json --opening past/opening.state")
 }
+
+func TestInitRefusesOtherOpeningPositionsAndCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	dir := foundWithStakes(t, "", 1)
+	clitest.WriteText(t, dir, "holdings.csv", "member,account,asset,quantity\n7,1,USD,5\n")
+	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --holdings holdings.csv --out other")
+	clitest.WriteText(t, dir, "longer.state", string(must.Get(os.ReadFile(dir+"/opening.state")))+"\r\n")
+	const initialize = "init --home home --key 0.key --genesis genesis.json --addresses addresses.csv --opening "
+	for _, wrong := range []string{"other/opening.state", "longer.state", "absent.state"} {
+		clitest.Self.Fail(t, dir, initialize+wrong, wrong)
+	}
+	clitest.Self.Succeed(t, dir, initialize+"opening.state")
+}
+
+func TestFoundersAreWarnedOfWhatTheyAreUnlikelyToWant(t *testing.T) {
+	t.Parallel()
+	dir := foundWithStakes(t, "", 1)
+	warnings := func(flags string) string {
+		line := "genesis --name test --validators validators.csv --members members.csv " + flags
+		return string(must.Get(clitest.Self.Command(t, dir, strings.Fields(line)...).CombinedOutput()))
+	}
+	if output := warnings("--out usual"); strings.Contains(output, "warning") {
+		t.Error(output)
+	}
+	key := clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out shared.key")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+key+",\n8,Bob,"+key+",\n")
+	output := warnings("--out odd --parameter checkpoint_interval=1048576")
+	for _, want := range []string{"no member is an operator", "members 7 and 8 have one key", "checkpoints are"} {
+		if !strings.Contains(output, "warning: "+want) {
+			t.Errorf("it doesn't say that %s: %s", want, output)
+		}
+	}
+}

@@ -88,6 +88,9 @@ func found(output, progress io.Writer, charter founding.Charter, directory strin
 	if err != nil {
 		return err
 	}
+	for _, doubt := range founding.Doubts(file) {
+		fmt.Fprintln(progress, "warning:", doubt)
+	}
 	held := opening.Totals
 	if asJSON {
 		return cli.PrintJSON(output, map[string]any{

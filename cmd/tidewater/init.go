@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
@@ -92,6 +93,11 @@ func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 
 // initHome makes a validator's or an observer's home, and returns in words whose it is.
 func initHome(dir string, home config.Home) (string, error) {
+	if file, err := genesis.LoadCurrent(home.Paths.Genesis); err == nil && home.Paths.Opening != "" { // What follows reports a bad genesis.
+		if err := replica.CheckOpening(file, home.Paths.Opening); err != nil {
+			return "", fmt.Errorf("--opening: %w", err)
+		}
+	}
 	if home.IsObserver() {
 		permit, err := founding.InitObserver(dir, home)
 		return fmt.Sprintf("an observer of member %d", permit.Member), err

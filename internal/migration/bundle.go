@@ -21,7 +21,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
-	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 )
 
 // What a bundle holds, beside KeptDirectory with the old genesis, its handovers and the proof of its last block.
@@ -83,13 +82,8 @@ func (b *bundle) hasLedgerAmong(h *home, validators []stake.Index) bool {
 }
 
 func (b *bundle) checkOpening() error {
-	file, err := record.OpenFile(b.path(openingFile))
-	if err != nil {
+	if err := replica.CheckOpening(b.genesis, b.path(openingFile)); err != nil {
 		return fmt.Errorf("a relay or an observer needs the bundle's opening state: %w", err)
-	}
-	defer file.Close()
-	if err := replica.CheckInheritedOpening(b.genesis, file.SectionReader); err != nil {
-		return fmt.Errorf("%s: %w; copy it again", b.path(openingFile), err)
 	}
 	return nil
 }

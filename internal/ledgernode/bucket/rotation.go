@@ -18,11 +18,20 @@ import (
 // Sealing the settings comes last. It stops the archives that have the old key, and lets those with the new one write. So whenever
 // Rotate is cut short, no object is under a secret that could be lost, and it can be called again.
 func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old vault.Key, save func(vault.Key) error, recipients ...age.Recipient) error {
-	limits, err := Open(ctx, in, network, old).Limits()
+	before := Open(ctx, in, network, old)
+	limits, err := before.Limits()
 	if err != nil {
 		return err
 	}
-	return install(ctx, in, network, old.Rotated(), limits, save, recipients)
+	return install(ctx, in, network, old.Rotated(), limits, func(key vault.Key) error {
+		// A store has no lock. So this is asked as late as can be: objects may be under another rotation's secret by now.
+		if _, err := before.Limits(); areSettingsLost(err) {
+			return errors.New("the key has been rotated in another home meanwhile: run `tidewater bucket rotate` there again, and only there")
+		} else if err != nil {
+			return err
+		}
+		return save(key)
+	}, recipients)
 }
 
 // install makes a key the bucket's.

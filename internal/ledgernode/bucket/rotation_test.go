@@ -178,3 +178,33 @@ func TestEveryRequestOfTheCommandsHasADeadline(t *testing.T) {
 	must.Do(w.rotate(in, recovery))
 	must.Get(Recover(t.Context(), in, w.Network.Network, recovery))
 }
+
+func TestOfTwoRotationsAtOnceTheSlowerLeavesTheOthersKeyInForce(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 24)
+	a.settle()
+	for _, method := range []string{"PUT", "GET"} {
+		recovery, slow := must.Get(age.GenerateHybridIdentity()), &link{Store: a.bucket}
+		overtake := sync.OnceFunc(func() {
+			must.Do(a.rotate(a.bucket, recovery))
+			a.reencrypt()
+		})
+		slow.intercept(func(_ context.Context, asked, name string) error {
+			if strings.EqualFold(asked, method) && strings.HasSuffix(name, vault.EscrowName) {
+				overtake()
+			}
+			return nil
+		})
+		save := func(vault.Key) error { t.Errorf("overtaken at its %s, it replaces its key", method); return nil }
+		if err := Rotate(t.Context(), slow, a.Network.Network, a.key, save, recovery.Recipient()); err == nil {
+			t.Fatalf("overtaken at its %s, it succeeds", method)
+		}
+		must.Do(a.rotate(a.bucket, recovery)) // As its error says.
+		if recovered := must.Get(Recover(t.Context(), a.bucket, a.Network.Network, recovery)); recovered != a.key {
+			t.Fatal("the key can't be recovered")
+		}
+		a.losePower()
+		a.settle()
+		a.expectSoundBucket()
+	}
+}

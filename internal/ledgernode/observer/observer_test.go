@@ -61,12 +61,15 @@ type world struct {
 	clock   func() time.Time
 }
 
-func newWorld(t *testing.T, relays int) *world {
+func newWorld(t *testing.T, relays int, adjustments ...func(*genesis.File)) *world {
 	t.Parallel()
 	var opening bytes.Buffer
 	hash := must.Get(ledger.WriteOpening(&opening, []ledger.Holding{{Account: instruction.Account{Member: 1, ID: "0"}, Asset: bond, Quantity: 1000}}))
 	network := chaintest.New(t, slices.Repeat([]uint64{1}, relays), ledgertest.Found, func(file *genesis.File) {
 		file.Opening, file.Time = hash, uint64(time.Now().Add(-time.Hour).UnixMilli())
+		for _, adjust := range adjustments {
+			adjust(file)
+		}
 	})
 	w := &world{Network: network, t: t, opening: opening.Bytes(), files: disk.NewMemory(), clock: time.Now}
 	must.Do(disk.WriteFile(w.files, "opening", w.opening))
@@ -393,6 +396,22 @@ func TestABannedObserverAnswersNoDesk(t *testing.T) {
 	testkit.Slow(t)
 	w := newWorld(t, 3)
 	w.await(w.start(ban{}, ban{}, ban{}), func(status ledgernode.Status) bool { return strings.Contains(status.Reason(), "answers no desk") })
+}
+
+// A relay that just serves no observers gives the same code.
+func TestAnObserverBelievesInNoBanThatTheChainDoesNotHave(t *testing.T) {
+	testkit.Slow(t)
+	w := newWorld(t, 3, func(file *genesis.File) { file.Parameters.Observers = true })
+	o := w.start(ban{}, ban{}, sending(append(w.makeChain(forgery{}), &v1.FollowResponse{FinalHeight: length})...))
+	declined := map[string]bool{}
+	w.await(o, func(status ledgernode.Status) bool {
+		if strings.Contains(status.Reason(), "answers no desk") {
+			t.Fatal(status.Reason())
+		} else if status.Condition == condition.Stalled && strings.Contains(status.Reason(), "allow no observers") {
+			declined[status.Reason()] = true
+		}
+		return len(declined) == 2
+	})
 }
 
 // pad gives each block the proof that the last seal makes, which is true, and as long as can be.

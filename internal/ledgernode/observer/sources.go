@@ -228,8 +228,9 @@ func (o *Observer) streamEnded(source *relay, delivered bool, why error) {
 		level = slog.LevelWarn
 	}
 	o.log.Log(context.Background(), level, "a relay's stream has ended", "relay", source.number, "reason", why)
-	// A ban of observers, like the end of a permit, leaves the chain going on without this one.
-	if code := connect.CodeOf(why); code == connect.CodeUnauthenticated || code == connect.CodeFailedPrecondition {
+	// A ban of observers, like the end of a permit, leaves the chain going on without this one. A relay that just serves
+	// none gives the same code, so it takes a handover to show a ban.
+	if code := connect.CodeOf(why); code == connect.CodeUnauthenticated || code == connect.CodeFailedPrecondition && !o.history.Latest().Parameters.Observers {
 		o.relays.noteVerdict(source, refused)
 	}
 	o.relays.release(source, delivered, lied)

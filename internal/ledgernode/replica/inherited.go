@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
@@ -31,13 +33,21 @@ func WriteInheritedOpening(out io.Writer, file *genesis.File, past []byte, state
 	return nil
 }
 
-// CheckInheritedOpening returns an error unless a node could start from such an opening state.
-func CheckInheritedOpening(file *genesis.File, opening *io.SectionReader) error {
-	_, state, err := readOriginPast(file, opening)
+// CheckOpening returns an error unless a node could start from the opening state at a path.
+func CheckOpening(file *genesis.File, path string) error {
+	opening, err := record.OpenFile(path)
+	if err != nil {
+		return err
+	}
+	defer opening.Close()
+	_, state, err := readOriginPast(file, opening.SectionReader)
 	if err == nil {
 		_, err = ledger.Open(file, state, state.Size())
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%s: %w; copy it again", path, err)
+	}
+	return nil
 }
 
 // inheritedRefs returns the first and the last outcome of each of a block's instructions.
