@@ -86,7 +86,7 @@ func TestTheTutorialsDayInISO20022(t *testing.T) {
 	sell("sale-2", second)
 	alder.expect("sese.024", "sale-2", "Flng", "CMON")
 	birch.expect("sese.024", "purchase-2", "Flng", "MONY")
-	run(1, "coupon --ref coupon-1 --from 1/1 --currency USD --amount 2125.75 --per 100000 --record-date "+day(2)+" --payment-date "+day(3)+bond)
+	run(1, "coupon --ref coupon-1 --from 1/1 --currency USD --amount 2125.75 --per 100000 --record-date "+day(1)+" --payment-date "+day(2)+bond)
 	birch.expect("sese.032", "CLAI", "sale-2", ">127.54<")
 	birch.expect("camt.054", ">53.14<.*CRDT", "INTR")
 	birch.expect("camt.054", ">127.54<.*CRDT")

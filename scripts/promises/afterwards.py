@@ -54,6 +54,7 @@ def never_lost(record: Record) -> list[Verdict]:
     for line in record.notes("archives"):
         held = share(record.terms[-1], line["validators"])
         archived.expect(3 * held > 1, "only these have the whole history:", line["validators"])
+        archived.expect(not line["repairing"], "these have not mended theirs:", line["repairing"])
         archived.note = f"{len(line['validators'])} nodes with {float(held):.0%} of stake"
     return [resumes, kept, archived]
 

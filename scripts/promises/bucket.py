@@ -1,12 +1,15 @@
-"""A MinIO server on this machine, to which every validator moves its history as docs/bucket.md says. It needs `minio` on the path."""
+"""A SeaweedFS server on this machine, to which every validator moves its history as docs/bucket.md says. It needs `weed` on the path."""
+import json
 import os
 import secrets
 import shutil
 import subprocess
 import threading
 import time
+from http.client import HTTPConnection
 from pathlib import Path
 
+from api import FAILURES
 from notes import now_ms, spawn, wait_for
 from office import expect
 from probe import free_address
@@ -17,10 +20,13 @@ READY_SECONDS, KILLED_SECONDS, BACK_SECONDS = 10, 85, 105
 ROTATED_SECONDS = 62
 # A node that holds less than this share of what the bucket has must be reading from that.
 DROPPED = 0.8
+START_SECONDS = 180
+SERVER = """weed -logtostderr server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none -master.volumeSizeLimitMB=1024 -volume.max=200
+    -volume.minFreeSpace=1GiB -s3 -s3.config=s3.json -s3.ip.bind=127.0.0.1 -s3.port.iceberg=0 -s3.localSocket=s3.socket -filer.localSocket=filer.socket""".split()
 
 
-def size(directory: Path) -> int:
-    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+def size(directory: Path, pattern: str = "*") -> int:
+    return sum(path.stat().st_size for path in directory.rglob(pattern) if path.is_file())
 
 
 def sleep_until(unix_ms: float) -> None:
@@ -29,18 +35,36 @@ def sleep_until(unix_ms: float) -> None:
 
 class Bucket:
     def __init__(self, home: Path, data: Path, program: Path) -> None:
-        self.home, self.data, self.program, self.address = home, data, program, free_address()
-        self.secret, self.stopped = secrets.token_hex(16), threading.Event()
-        (home / "store/history").mkdir(parents=True)
+        self.home, self.data, self.program = home, data, program
+        self.ports = {f"{part}.port{kind}": free_address().partition(":")[2] for part in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")}
+        self.address, self.stopped, secret = f"127.0.0.1:{self.ports['s3.port']}", threading.Event(), secrets.token_hex(16)
+        (home / "store").mkdir(parents=True)
+        (home / "store/s3.json").write_text(json.dumps({"identities": [{"name": "checker", "credentials": [{"accessKey": "checker", "secretKey": secret}], "actions": ["Admin"]}]}))
         (home / "credentials").touch(0o600)
-        (home / "credentials").write_text(f"AWS_ACCESS_KEY_ID = checker\nAWS_SECRET_ACCESS_KEY = {self.secret}\n")
+        (home / "credentials").write_text(f"AWS_ACCESS_KEY_ID = checker\nAWS_SECRET_ACCESS_KEY = {secret}\n")
         self.server = self.start()
+        if not wait_for(self.make_bucket, START_SECONDS):
+            self.stop()
+            raise SystemExit(f"SeaweedFS has not started: see {home / 'log'}")
 
     def start(self) -> subprocess.Popen:
-        settings = {"MINIO_ROOT_USER": "checker", "MINIO_ROOT_PASSWORD": self.secret, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
         with open(self.home / "log", "a") as log:
-            command = [shutil.which("minio") or "minio", "server", "--address", self.address, "--certs-dir", self.home / "certs", self.home / "store"]
-            return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | settings)
+            command = [*SERVER, *(f"-{name}={port}" for name, port in self.ports.items())]
+            return subprocess.Popen(command, stdout=log, stderr=log, cwd=self.home / "store", env={"PATH": os.environ["PATH"], "HOME": str(self.home)})
+
+    def make_bucket(self) -> bool:
+        """The filer makes it for its first file, and asks for no signature."""
+        connection = HTTPConnection("127.0.0.1", int(self.ports["filer.port"]), timeout=30)
+        try:
+            for method, body in ("PUT", bytes(1 << 16)), ("DELETE", None):
+                connection.request(method, "/buckets/history/probe", body)
+                response = connection.getresponse()
+                response.read()
+                if response.status >= 300:
+                    return False
+        except FAILURES:
+            return False
+        return True
 
     def stop(self) -> None:
         self.stopped.set()
@@ -77,7 +101,7 @@ class Bucket:
     def check(self) -> None:
         expect("bucket", "`bucket check` complains of", "", self.command("check"))
         expect("bucket", "`bucket rehearse` complains of", "", self.command("rehearse", "--recovery-key", self.home / "recovery.txt"))
-        stored, kept = size(self.home / "store/history"), [size(chain) for chain in self.data.glob("validators/*/ledger/chain")]
+        stored, kept = size(self.home / "store", "history_*.dat"), [size(chain) for chain in self.data.glob("validators/*/ledger/chain")]
         expect("bucket", f"of nodes with {kept} bytes of blocks, some have dropped what is in the bucket's {stored}", True, min(kept) < DROPPED * stored)
 
 

@@ -39,8 +39,6 @@ class Case:
     reuses: bool = False
     stories: Sequence[Plot] = ()
     told_once: Sequence[Plot] = ()
-    # Of the workload's rows, only the free deliveries are sent.
-    is_free: bool = False
     bucket: type[Bucket] | None = None
     has_standbys: bool = False
     # The program that operators run can't start a chain that has gone on to the bench's made-up version.
@@ -66,9 +64,9 @@ DAYS, FORGETFUL = "--day 20s", " --parameter refs_kept=2000"
 PRUNING = FORGETFUL + " --keep-blocks 64 --block-interval 200ms --round-trips 0s"
 RANDOM_REFS = "--lifecycle 0.3 --random-refs 0.25 --members 20"
 CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 600ms --parameter checkpoint_interval=8", stories=STORIES)
-# The replay knows no cut-offs, so the load has nothing that this one applies to.
+# The replay knows cut-offs only for plain transfers, so the load has no others.
 COLLATERAL = Case(
-    mishaps.outages, 18, 400, workload="", is_free=True, network="--day 15s --dvp-cutoff 16:00 --block-interval 600ms",
+    mishaps.outages, 18, 400, workload="", network="--day 15s --dvp-cutoff 16:00 --block-interval 600ms",
     stories=(*day_stories.AT_CUT_OFFS, *MARKET),
 )
 BUCKET = Case(mishaps.into_a_bucket, 7, 2500, 190, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES, bucket=Bucket)

@@ -6,6 +6,8 @@ from collections import defaultdict, deque
 from functools import cache
 from itertools import groupby
 
+from afterwards import chain
+from days import Calendar
 from record import REF_USED, Verdict, as_of, may_stay_open, read_csv, waits
 
 LARGEST_POSITION = 2**63 - 1
@@ -130,14 +132,18 @@ class Replay:
         self.least = {}
         self.verdicts = list(map(Verdict, REPLAYED))
         self.outcomes, self.retries, self.once, self.positions, self.netting, self.reasons, self.waiting, self.proven = self.verdicts
-        self.queue = Queue(record, self.waiting)
+        self.queue, calendar = Queue(record, self.waiting), Calendar(record.genesis)
+        self.after_cut_off = {height for height, block in chain(record).items() if block.time_ms >= calendar.cut_off(block.time_ms)}
+        self.flooding_since = {str(member): fault["at_ms"] for fault in reversed(record.faults) if fault.get("waiting") for member in fault["members"]}
 
     def run(self):
         statements = by_height(self.record.lines("statements"), lambda statement: statement["height"])
         proven = by_height(self.record.notes("GetStatement"), lambda line: line["height"])
         endings = sorted((answer for answer in self.record.placed() if answer.reason != REF_USED), key=place)
         blocks = by_height(filter(self.is_first, endings), lambda answer: answer.height)
-        for height in sorted({*range(self.record.highest_final + 1), *blocks, *statements}):
+        # A row that had no ending when its member's feed was read may have had one in the next block.
+        known = min((ending.height for ending in self.record.endings.values() if ending.outcome == "unknown"), default=math.inf)
+        for height in sorted(height for height in {*range(self.record.highest_final + 1), *blocks, *statements} if height <= known):
             for _, answers in groupby(blocks[height], key=lambda answer: answer.netted):
                 self.execute(list(answers))
             self.take_steps((height, math.inf))
@@ -212,6 +218,12 @@ class Replay:
         # A client lets an instruction expire at its give-up time. Only a sampled receipt shows the expiry.
         if waits(row) and answer.block_ms > row.give_up_ms and answer.row not in self.record.entered and not answer.clock_ms:
             return "lapsed" if answer.reason == "lapsed" else "expired"
+        if row.kind != "FOP" and answer.height in self.after_cut_off:
+            return "missed the cut-off"
+        # A member that floods with trades fills its own quota, at a time that the record doesn't have.
+        if answer.reason == "too many open instructions" and may_stay_open(row):
+            if answer.block_ms >= min(self.flooding_since.get(member, math.inf) for member in (row.from_member, row.to_member)):
+                return answer.reason
         if answer.netted and (row.due_ms or waits(row)):
             return "settled"
         outcome = try_once(self.ledger, legs)

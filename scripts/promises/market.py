@@ -1,5 +1,6 @@
 """Holds the desks' feeds and receipts against the rules for links, repos, pledges and the business day, whatever the stories expected."""
 import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -9,7 +10,7 @@ from collateral_stories import CASH
 from days import Calendar
 from notes import Line, ms_of
 from office import ISSUER, MEMBERS
-from record import Record, Verdict
+from record import Record, Verdict, as_of
 
 Ref = tuple[str, str]
 PLEDGED = "~pledge~"
@@ -135,18 +136,32 @@ def cut_offs(record: Record) -> list[Verdict]:
     return [verdict]
 
 
+def oldest_work(record: Record) -> dict[int, float]:
+    """For each height, the earliest time as of which an outcome counts, there or later."""
+    start_ms, oldest, least = record.run["start_unix_ms"], {}, math.inf
+    times = [(receipt.height, start_ms + as_of(receipt)) for receipt in [*record.placed(), *record.steps] if receipt.block_ms]
+    times += [(outcome["height"], time_of(outcome)) for feed in desk_feeds(record) for outcome in feed["outcomes"]]
+    for height, time_ms in sorted(times, reverse=True):
+        oldest[height] = least = min(least, time_ms)
+    return oldest
+
+
 def backlog(record: Record) -> list[Verdict]:
-    """What awaited its turn is carried out as of its own block. A funded trade settles as of its due time, in the first block from then on."""
+    """An instruction awaits its turn only behind earlier work, and is then carried out as of its own block. A funded trade settles as of its due time, in the first block from then on."""
     turns, funded, blocks, ahead = Verdict("turns"), Verdict("funded"), chain(record), 0
+    start_ms, oldest = record.run["start_unix_ms"], oldest_work(record)
+    for step in (step for step in record.steps if step.step == "awaiting its turn"):
+        turns.expect(oldest.get(step.height, math.inf) < start_ms + step.block_ms, step, "though the clock was not behind")
     for (_, ref), outcomes in histories(record).items():
         for before, outcome in itertools.pairwise([*outcomes, {}]):
             if before.get("step") == "awaiting its turn":
                 turns.expect(outcome and time_of(outcome) == before["block_ms"], ref, "came at", before["block_ms"], "and goes on with", outcome)
+                turns.expect(oldest[before["height"]] < before["block_ms"], ref, "awaited its turn, though the clock was not behind")
         if ref.endswith("-funded") and blocks:
             ending, due_ms = outcomes[-1], ms_of(outcomes[0]["due"])
             first = min(height for height, header in blocks.items() if header.time_ms >= due_ms)
             funded.expect((time_of(ending), ending["height"]) == (due_ms, first), ending, "was due at height", first)
-            ahead += any(answer.height > first and 0 < answer.clock_ms < due_ms - record.run["start_unix_ms"] for answer in record.answers)
+            ahead += any(answer.height > first and 0 < answer.clock_ms < due_ms - start_ms for answer in record.answers)
             funded.note = f"{ahead} were ahead of a backlog"
     return [turns, funded]
 

@@ -65,10 +65,6 @@ def make_workload(case: Case, programs: Path, seed: int) -> None:
         subprocess.run([sys.executable, SCRIPTS / "schedule.py", case.faults.format(seed=seed), "workload"], check=True)
     Path("meddling.json").write_text(json.dumps(own))
     header, *rows = (line.split(",") for line in [*Path("workload/transfers.csv").read_text().splitlines(), *case.rows])
-    # A member that floods with trades fills its own quota, which no replay of the workload can know. So it sends only immediate rows.
-    flooders = {str(member) for fault in json.loads(Path("workload/faults.json").read_text()) or [] if fault.get("waiting") for member in fault["members"]}
-    rows = [row for row in rows if flooders.isdisjoint((row[3], row[5])) or row[2] != "MATCHED" and not any(row[11:])]
-    rows = [row for row in rows if row[2] == "FOP" or not case.is_free]
     rows += list(reuses(rows)) if case.reuses else []
     Path("workload/transfers.csv").write_text("".join(",".join(row) + "\n" for row in [header, *sorted(rows, key=lambda row: int(row[0]))]))
     with open("workload/holdings.csv", "a") as file:

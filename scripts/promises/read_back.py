@@ -42,11 +42,14 @@ class Nodes:
         note("chain", proofs=proofs)
         note("accused", validators=sorted({line["validator"] for api in self.apis.values() for line in api.call("ListEvidence").get("evidence", [])}))
 
+    def repairing(self) -> list[int]:
+        return [node for node, api in self.apis.items() if api.call("GetNetwork").get("condition") == "CONDITION_REPAIRING"]
+
     def find_archives(self, signer: Signer) -> None:
         """Those that give the first block, and one member's whole history. An archive that has lost its disk first gets time to fetch those."""
-        wait_for(lambda: all(api.call("GetNetwork").get("condition") != "CONDITION_REPAIRING" for api in self.apis.values()), REPAIR_SECONDS)
+        wait_for(lambda: not self.repairing(), REPAIR_SECONDS)
         has_all = [node for node, api in self.apis.items() if api.call("ListBlocks", fromHeight=1) and api.stream("Feed", signer.token(node), detail="DETAIL_KEYS")]
-        note("archives", validators=has_all)
+        note("archives", validators=has_all, repairing=self.repairing())
 
     def read_feeds(self, signers: Iterable[Signer]) -> None:
         for signer in signers:

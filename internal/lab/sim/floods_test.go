@@ -30,20 +30,25 @@ func TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare(t *testing.T) {
 	expect(t, w, 2*time.Minute, "it is forgotten", func() bool {
 		return victim.ledgerNode.ledger.Replica().FinalRefs().Bar(refs.NameOf(old.Sender(), old.Ref)) > 0
 	})
-	for serial := range uint64(50) {
-		var replays [][]byte
+	replays := make([][][]byte, 50)
+	for serial := range replays {
 		for i := range 900 {
-			replays = append(replays, w.load.signedTransfer(fmt.Sprint("~replay ", serial, "-", i), 0).encoded)
+			replays[serial] = append(replays[serial], w.load.signedTransfer(fmt.Sprint("~replay ", serial, "-", i), 0).encoded)
 		}
-		slot := mempool.NewSlot(mempool.RoundAfter(victim.ledgerNode.ledger.Replica().Final().Height), liar.index, serial%2 == 0, int(serial))
-		batch := mempool.WithSignature(mempool.Encode(liar.index, slot.Serial(), replays), w.network.ID, func(message []byte) []byte { return w.signAs(liar.index, message) })
-		attacker{liar}.Send(peer.Batch, mempool.PushOf(nil, batch), victim.index)
 	}
+	// The victim leaves a liar unread for a while, so the flood must come in waves to deliver that much.
 	ledger := victim.ledgerNode.ledger
-	if w.runUntil(promisedWait, func() bool { return ledger.Flooding(ledgertest.Sealed(fresh.encoded)) }) {
-		t.Error("the member is turned away as overloaded")
-	}
-	if read := ledger.PoolStats().ReceivedBytes; read < 1<<20 {
-		t.Errorf("only %d KB of replays have come", read>>10)
+	for waves := 0; ledger.PoolStats().ReceivedBytes < 2*uint64(parameters.MaxBlockBytes); waves++ {
+		if waves == 20 {
+			t.Fatalf("only %d KB of replays have come", ledger.PoolStats().ReceivedBytes>>10)
+		}
+		for serial := range replays {
+			slot := mempool.NewSlot(mempool.RoundAfter(ledger.Replica().Final().Height), liar.index, serial%2 == 0, serial)
+			batch := mempool.WithSignature(mempool.Encode(liar.index, slot.Serial(), replays[serial]), w.network.ID, func(message []byte) []byte { return w.signAs(liar.index, message) })
+			attacker{liar}.Send(peer.Batch, mempool.PushOf(nil, batch), victim.index)
+		}
+		if w.runUntil(promisedWait, func() bool { return ledger.Flooding(ledgertest.Sealed(fresh.encoded)) }) {
+			t.Fatal("the member is turned away as overloaded")
+		}
 	}
 }

@@ -170,9 +170,10 @@ func TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver(t *testing.T) {
 			}
 			run := func(amount uint64, length time.Duration) {
 				if w.runRegardless(20 * time.Second); amount > 0 {
-					for range 8 { // A relay of the other chain rejects its copy.
-						w.operators.amend(amendments[amount])
-					}
+					relays := w.relays
+					w.relays = w.machines[5:6] // It is on both chains in turn, and a relay of the other chain would reject this.
+					w.operators.amend(amendments[amount])
+					w.relays = relays
 				}
 				w.runRegardless(length)
 				if held := w.machines[5].process.history.Latest().Validators[5].Stake; held != cmp.Or(amount, 100) {

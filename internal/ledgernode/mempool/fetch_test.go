@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // withoutListings leaves fetching as the only way to get a batch.
@@ -312,6 +313,29 @@ func TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog(t *testing.T) {
 	}
 }
 
+// The answers wait in a queue that the kernel can't see, as they do in a virtual machine's tunnel.
+func TestLargeAnswersThatAreSecondsLateAreSeldomAskedForAgain(t *testing.T) {
+	if openbug.Fails(t, 522, `it asked 1[5-7]\d times for 30 batches`) {
+		return
+	}
+	w := newStalledWorld(t, 20)
+	w.encloses, w.lose = true, withoutListings
+	victim, asked := w.relays[0], 0
+	victim.fetch(w.blockOf(1, w.plantMany(30, 2000, w.relays[1], w.relays[2:]...)...), w.relays[2])
+	late := w.plantMany(30, 2000, w.relays[1], w.relays[2:]...)
+	w.run(5 * second)
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		if m, _ := decodeMessage(payload); from == victim.index && m.kind == kindRequest {
+			asked += len(m.digests) + len(m.slots)
+		}
+		return to == victim.index
+	}
+	victim.fetch(w.blockOf(1, late...), w.relays[2])
+	if w.run(5 * second); asked < len(late) || asked > 5*len(late) {
+		t.Errorf("it asked %d times for %d batches", asked, len(late))
+	}
+}
+
 func TestTheOnlyHolderOfARatifiedBlocksBatchFindsItOnItsDisk(t *testing.T) {
 	w := newStalledWorld(t, 3)
 	holder, batcher := w.relays[0], w.relays[1]
@@ -322,7 +346,9 @@ func TestTheOnlyHolderOfARatifiedBlocksBatchFindsItOnItsDisk(t *testing.T) {
 		holder.disk[digest] = PeekAt(junk).Batches[0]
 	}
 	batcher.paused, w.relays[2].paused, holder.changes = true, true, 0
-	holder.boot()
+	if holder.boot(); holder.has(block.Batches...) {
+		t.Fatal("there is too little junk to show anything")
+	}
 	holder.do(func() { holder.pool.Ratified(w.now, []*chain.Block{block}) })
 	w.until(100*ms, "it holds the block, and says so", func() bool { return holder.pool.Holds(block) == chain.Held && holder.changes > 0 })
 }

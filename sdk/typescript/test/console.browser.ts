@@ -295,13 +295,14 @@ test("the console", { timeout: 600_000 }, async (t) => {
 
   await step("explains a stall", async () => {
     await page.click("header >> text=Network");
-    // A closing height has no iterations to fail, and nor has one that awaits a seal. A stall that begins there is tried again.
+    // A closing height has no iterations to fail, and nor has one that awaits a seal. Only a stall that begins there is tried again.
     for (let tries = 1; ; tries++) {
       devnet.obey("kill 4"); // Validator 3 is the last anchor. Without it, only a collector that happens to be alive counts the stake.
       await shows(page, "#reason", /the rest run in parallel|no quorum/);
       if (await page.locator("[data-condition=emergency] #reason", { hasText: "the rest run in parallel" }).count()) break;
+      const [reason, { attested }] = await Promise.all([page.innerText("#reason"), devnet.network(Number(watched), t.signal)]);
+      assert.ok(/height \d*[02468] /i.test(reason) || attested?.iteration, `there was no emergency mode before this: ${reason}`);
       assert.ok(tries < 8, "no stall began with emergency mode");
-      t.diagnostic(await page.innerText("#reason"));
       devnet.obey("restart 4");
       await shows(page, "[data-condition=at_risk] #reason", "Only 70.0% of stake is present");
       await advances(page);

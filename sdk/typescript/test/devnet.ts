@@ -52,11 +52,16 @@ export class Devnet {
     return sign(this.genesis().chainId, { terms, expiry }, ...members.map(this.signer));
   }
 
-  /** A quorum needs only some ledger nodes, and each answers private calls only once it has seen the chain move. */
-  async awaitCurrent(validator: number, signal: AbortSignal): Promise<void> {
+  /** network is a node's own answer to GetNetwork, and empty while the node is starting. */
+  async network(validator: number, signal: AbortSignal): Promise<{ final?: unknown; attested?: { iteration?: number } }> {
     const [post, url] = [pinnedPost(this.genesis()), `${this.nodes()[validator]}/tidewater.v1.DeskService/GetNetwork`];
     const unlessStarting = (error: NodeJS.ErrnoException) => (error.code === "ECONNREFUSED" ? "{}" : Promise.reject(error));
-    while (!JSON.parse(await post(url, "{}", signal).catch(unlessStarting)).final) await setTimeout(50);
+    return JSON.parse(await post(url, "{}", signal).catch(unlessStarting));
+  }
+
+  /** A quorum needs only some ledger nodes, and each answers private calls only once it has seen the chain move. */
+  async awaitCurrent(validator: number, signal: AbortSignal): Promise<void> {
+    while (!(await this.network(validator, signal)).final) await setTimeout(50);
   }
 }
 
