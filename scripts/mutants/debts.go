@@ -30,6 +30,8 @@ var debtMutants = []mutant{
 		`if !x.OldRules { // No trade`, `if false { // No trade`, []string{ledger}},
 	{"debts: a trade leaves behind one that awaits approval", ledger + "/execute.go",
 		`if x.leavesPartnerBehind(p) {`, `if false {`, []string{ledger}},
+	{"debts: an early close ends a later day's trade", ledger + "/state/sessions.go",
+		`(first < cutOff || mayChange)`, `(first < cutOff || mayChange && false)`, []string{ledger}},
 	{"debts: a rest outlasts the cut-off", ledger + "/trades/retries.go",
 		`if t.cutOff != 0 && !x.OldRules {`, `if false {`, []string{ledger}},
 	{"debts: a transfer spends a due trade's cover", ledger + "/trades/contests.go",

@@ -87,7 +87,8 @@ func (n *Ledger) hasCutOff(in instruction.Instruction) bool {
 func (n *Ledger) isClosed(in instruction.Instruction, time int64) bool {
 	calendar := n.hours()
 	date := calendar.DateAt(time)
-	return n.hasCutOff(in) && (!calendar.IsBusinessDay(date) || n.isOnHoliday(time) || time >= calendar.CutOff(date, in.Amount > 0))
+	cutOffCounts := calendar.Start(date) <= n.now || n.oldRules
+	return n.hasCutOff(in) && (!calendar.IsBusinessDay(date) || n.isOnHoliday(time) || cutOffCounts && time >= calendar.CutOff(date, in.Amount > 0))
 }
 
 func (n *Ledger) nextMorning(time int64) int64 {
@@ -149,9 +150,10 @@ func (n *Ledger) fail(t *trade) {
 	if t.queued, t.fresh, t.wakes = false, false, 0; t.step != instruction.OnHold {
 		t.step, t.failing = instruction.AwaitingDate, failing
 	}
+	wasDue := t.due < t.cutOff
 	if ending := n.roll(t); ending != 0 {
 		n.step(t, ending)
-	} else if !n.isOnHoliday(n.now) {
+	} else if wasDue && !n.isOnHoliday(n.now) {
 		n.step(t, failing)
 	}
 }

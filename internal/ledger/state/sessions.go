@@ -77,7 +77,8 @@ type knownSession struct {
 func (u *Update) sessionFrom(first int64, withCash bool) Session {
 	calendar := u.Hours()
 	date := calendar.DateAt(first)
-	if cutOff := calendar.CutOff(date, withCash); first < cutOff && calendar.IsBusinessDay(date) && !u.IsAddedHoliday(first) {
+	mayChange := date > calendar.DateAt(u.Now) && !u.OldRules // The operators can set a date's cut-offs until it begins.
+	if cutOff := calendar.CutOff(date, withCash); (first < cutOff || mayChange) && calendar.IsBusinessDay(date) && !u.IsAddedHoliday(first) {
 		return Session{first, cutOff}
 	}
 	date = calendar.AddBusinessDays(date, 1)

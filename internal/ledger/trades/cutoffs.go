@@ -66,7 +66,7 @@ func (x *Run) fail(old *trade) {
 	if t.held == 0 {
 		t.awaitDate()
 	}
-	if x.IsAddedHoliday(x.Now) {
+	if x.IsAddedHoliday(x.Now) || old.isDueAfterHours() {
 		x.replace(old, new(t))
 		return
 	}
@@ -84,9 +84,10 @@ func failingStep(before instruction.Outcome) instruction.Outcome {
 	return instruction.Failing
 }
 
-// postpone rolls a due trade if an added holiday has put off its due time or its last moment, and reports whether one has.
+// postpone rolls a due trade if its cut-off or an added holiday has put off its due time or its last moment, and reports
+// whether one has.
 func (x *Run) postpone(old *trade) bool {
-	if !x.IsAddedHoliday(old.due) && x.lastMoment(old) == old.lapse {
+	if !old.isDueAfterHours() && !x.IsAddedHoliday(old.due) && x.lastMoment(old) == old.lapse {
 		return false
 	}
 	t := new(*old)
@@ -115,6 +116,9 @@ func (x *Run) followNewHours(old *trade) bool {
 	}
 	return true
 }
+
+// isDueAfterHours reports whether a trade was last rolled before its date began, and is due once that date's cut-off has come.
+func (t *trade) isDueAfterHours() bool { return t.cutOff != 0 && t.cutOff <= t.due }
 
 // shownStep is the step that a listing gives.
 func (t *trade) shownStep() instruction.Outcome {

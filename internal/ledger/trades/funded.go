@@ -107,7 +107,8 @@ func (x *Run) settleNextFunded() bool {
 
 // settleFunded reports whether the trade has settled. If anything stands in its way, it is left to its cycle.
 func (x *Run) settleFunded(old *trade) bool {
-	if old.step != instruction.AwaitingDate || old.due != x.Now || old.lapse < x.Now || old.hasLinks() || x.revokedSides(old) != 0 || x.IsAddedHoliday(x.Now) {
+	if old.step != instruction.AwaitingDate || old.due != x.Now || old.lapse < x.Now || old.hasLinks() || x.revokedSides(old) != 0 ||
+		old.isDueAfterHours() || x.IsAddedHoliday(x.Now) {
 		return false
 	}
 	t := *old
