@@ -16,6 +16,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [anchors](anchors.md) | One way for votes, with a bound on time and on work, against sending every vote to hubs (partly superseded) |
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
+| [twins](twins.md) | One rule for which of a relay's two ledger nodes is active |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
@@ -644,7 +645,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [614](bugs/bug-614-slow-takeover-after-a-stall.md) | after a stall, a takeover took over 100 s | mended |
 | [615](bugs/bug-615-standbys-without-first-machines.md) | standbys never linked while their first machines stayed down | mended |
 | [616](bugs/bug-616-takeover-after-a-silent-cut.md) | a takeover after a silent cut took 18 s | mended |
-| [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | **open** |
+| [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | mended |
 | [635](bugs/bug-635-half-silent-connections-of-a-client.md) | a client waited 30 s on connections that lost only what it sent | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |

@@ -76,7 +76,7 @@ func (n *Node) startFollowing() {
 	if wrap := n.config.WrapHost; wrap != nil {
 		n.host = wrap(n.host)
 	}
-	n.report(link.Progress{Fresh: true, Final: n.final, Repairing: n.mayLackHistory()})
+	n.report(link.Progress{Fresh: true, Final: n.final, Isolated: n.config.Remote && n.isIsolated(), Repairing: n.mayLackHistory()})
 	n.reportExecuted(n.final.Hash())
 }
 

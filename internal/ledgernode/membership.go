@@ -38,6 +38,9 @@ func (n *Node) openMembership() error {
 	n.unlinked = map[stake.Index]bool{}
 	err := n.learn(n.config.Table)
 	n.relay = n.roster.IsRelay(n.self)
+	if n.standsBy() {
+		n.setReach(stake.Set{})
+	}
 	return err
 }
 
@@ -138,8 +141,11 @@ func (n *Node) isIsolated() bool {
 			linked.Add(relay)
 		}
 	}
-	voters := n.electorate()
-	return n.relay && n.isMeshed() && !stake.Weigh(voters.Table, linked).Reaches(voters.Threshold(chain.Statement{Kind: chain.Check, Electorate: voters.Electorate}))
+	return n.relay && n.isMeshed() && !canVouch(n.electorate(), linked)
+}
+
+func canVouch(voters *chain.Network, relays stake.Set) bool {
+	return stake.Weigh(voters.Table, relays).Reaches(voters.Threshold(chain.Statement{Kind: chain.Check, Electorate: voters.Electorate}))
 }
 
 // A validator that retires is shut out, but its ledger node may be the only archive that has some old blocks. So a

@@ -137,6 +137,9 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
+	if n.standsBy() { // It always lacks the signatures of its newest blocks, which any relay can give it.
+		return n.config.Store.Archive && (n.store.FirstGap() != store.Gap{} || n.replica.LacksInherited())
+	}
 	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || n.catchUp.MayLackHistory(n.final.Height))
 }
 
@@ -177,6 +180,9 @@ func (s Status) WithSilentValidator() Status {
 
 // StandsBy reports whether the node only follows its twin.
 func (s Status) StandsBy() bool { return s.standsBy }
+
+// CanVouch reports whether some relays hold enough stake for a Check certificate.
+func (s Status) CanVouch(relays stake.Set) bool { return canVouch(s.Electorate, relays) }
 
 // repairs says what an archive is fetching.
 func (s Status) repairs() string {

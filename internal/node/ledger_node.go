@@ -119,7 +119,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 		if err := l.listenForDesks(); err != nil {
 			return err
 		}
-		parts = append(parts, l.serveAPI)
+		parts = append(parts, l.serveAPI, l.testReach)
 	}
 	l.log.Info("started", "version", release.Version(), "validator", l.table.Self, "relay", status.Relay, "final", status.Final.Height)
 	return l.follow(ctx, l.followValidator, parts...)

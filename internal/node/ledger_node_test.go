@@ -194,25 +194,58 @@ func TestAStandbyKeepsUpWithTheChainAndTakesOverFromALedgerNodeThatHangs(t *test
 	machine := v.moveLedgerNode()
 	standby := v.addStandby(machine)
 	machine.stop()
+	standby.stop()
+	// The standby has the API that the test knows.
+	machine.home.Listen.API, standby.home.Listen.API, standby.api = standby.home.Listen.API, machine.home.Listen.API, machine.api
+	machine.run(node.ServeLedgerNodes)
 	v.start()
 	n.transfer("at first")
 	v.awaitOwn("1")
-	machine.run(node.ServeLedgerNodes) // The one with the known API now stands by.
+	standby.run(node.ServeLedgerNodes)
 	n.transfer("before")
 	n.validators[3].stop()
-	machine.await("following", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "stands by") })
-	if statement, err := machine.api.Positions(t.Context(), n.member); connect.CodeOf(err) != connect.CodeUnavailable {
+	standby.await("following", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "stands by") })
+	if statement, err := standby.api.Positions(t.Context(), n.member); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("a standby answers %v, %v", statement, err)
 	}
 	n.validators[1].awaitVoting(40)
 	v.awaitStandby()
 
-	standby.ledgerDisk.stuck.Lock()
-	defer standby.ledgerDisk.stuck.Unlock()
+	machine.ledgerDisk.stuck.Lock()
+	defer machine.ledgerDisk.stuck.Unlock()
 	began := time.Now()
 	n.transfer("while the other hangs")
 	t.Log("the transfer took", time.Since(began))
-	machine.awaitVoting(40)
+	standby.awaitVoting(40)
+}
+
+// The other relay's first machine stays down, so only its validator can answer a probe.
+func TestAFirstMachineTakesOverAgainOnceItIsWell(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 2)
+	var first *validator
+	for _, v := range n.validators {
+		v.stop()
+		first = v.moveLedgerNode()
+		first.stop()
+		v.home.Listen.API = "127.0.0.1:0"
+		standby := v.addStandby(first)
+		if v == n.validators[0] {
+			nobody := must.Get(net.Listen("tcp", "127.0.0.1:0")) // Both first machines have borrowed the same address.
+			defer nobody.Close()
+			v.home.Ledger.Link = nobody.Addr().String()
+			standby.stop()
+			standby.home.Listen.API = first.home.Listen.API
+			standby.run(node.ServeLedgerNodes)
+		}
+	}
+	for _, v := range n.validators {
+		v.start()
+	}
+	settled := n.transfer("between standbys")
+	first.run(node.ServeLedgerNodes)
+	first.awaitVoting(settled.Height)
+	first.await("active", func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_HEALTHY })
 }
 
 // A lingeringLock is a disk on which a dying process keeps its lock until others have tried for it three times.

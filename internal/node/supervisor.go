@@ -145,12 +145,13 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 func (s *supervisor) reviewTwins(ctx context.Context) {
 	defer s.hasStandby.Store(false)
 	ledgers := LedgerNetwork(s.network.ID)
-	defer s.transport.PassOn(ledgers, "")
+	defer s.transport.PassOn(ledgers, "", false)
 	for sleep(ctx, twinsReviewInterval) {
 		s.loop.urgently(func(now time.Time) {
 			s.twins.Review(now, s.engine.Status().Final)
 			s.hasStandby.Store(s.twins.HasStandby())
-			s.transport.PassOn(ledgers, s.twins.HiddenAddress())
+			address, isActive := s.twins.Unpublished()
+			s.transport.PassOn(ledgers, address, isActive)
 		})
 	}
 }

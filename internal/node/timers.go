@@ -18,6 +18,10 @@ const (
 	firstLinksLead = time.Second
 	// twinsReviewInterval is how often a validator with two ledger nodes looks whether the active one still does its work.
 	twinsReviewInterval = 250 * time.Millisecond
+	// A standby probes its peers every probeGap, or every probeLife while all is well. It calls one every probeStagger, and gives
+	// each probePatience. So it knows of a cut that it shares with its twin before that has been cut off for a turn of 3 s.
+	probeGap, probeLife         = 500 * time.Millisecond, 10 * time.Second
+	probeStagger, probePatience = 10 * time.Millisecond, 2 * time.Second
 	// A validator repeats its standing every standingInterval, and its ledger node relies on that for standingLife.
 	standingInterval, standingLife = time.Second, 4 * time.Second
 	// wakingTime is how long a ledger node waits for a new block after a longer silence, before it speaks of the present anyway.

@@ -6,6 +6,6 @@
 
 **Fix.** A [silent connection](bug-519-silent-links.md) is closed if a second call fails too, and no packet is acknowledged. A paused peer's kernel answers both.
 
-**Cost.** After a partition of over 5 s, links are dialled again, where they used to outlast one of 15 s. So a partition of 9 s can now leave a relay on its standby, where desks cannot call it.
+**Cost.** After a partition of over 5 s, links are dialled again, where they used to outlast one of 15 s. A partition of 9 s then left relays on their standbys, until twins got [a new rule](../twins.md).
 
 **Test.** `TestALinkIsDownOnceNotEvenThePeersKernelAnswers`

@@ -969,8 +969,8 @@ var mutants = []mutant{
 		`Final: max(final.Height, o.target)`, `Final: final.Height`, []string{observer}},
 	{"out of touch: a search that was cut short shows a lie", observer + "/fork.go",
 		`if errors.Is(ctx.Err(), context.DeadlineExceeded) {`, `if false {`, []string{observer}},
-	{"out of touch: a stuck ledger node stays active", engine + "/twins.go",
-		`case isStuck:`, `case isStuck && false:`, []string{engine}},
+	{"out of touch: a stuck ledger node stays active", engine + "/takeover.go",
+		`has[stuck] = isOpen &&`, `has[stuck] = false &&`, []string{engine}},
 	{"out of touch: a version starts without a ledger node", engine + "/twins.go",
 		`genesis.OldestVersion) < version`, `genesis.OldestVersion)+1 < version`, []string{engine}},
 }

@@ -8,4 +8,8 @@ var networkMutants = []mutant{
 		`before.ChainID() != history.First().ID`, `false`, []string{"internal/node/genesiscache"}},
 	{"network: a few members fill a relay's memory", mempool + "/submissions.go",
 		`max(free, assuredMemory)`, `free`, []string{mempool}},
+	{"network: a twin that is cut off takes over", engine + "/takeover.go",
+		`= standby.isolated,`, `= false,`, []string{engine}},
+	{"network: a relay stays where no desk can call it", engine + "/takeover.go",
+		`has[secondBest] = active.Unpublished`, `has[secondBest] = false`, []string{engine}},
 }

@@ -120,7 +120,8 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		if t.passOn(&s.socket, hello.SupportedProtos, visit) {
 			return nil, errPassedOn
 		}
-		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil {
+		forProbe := t.answerForStandby(hello.SupportedProtos)
+		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil && forProbe == nil {
 			return nil, err
 		}
 		if b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction); found && visit.sit(b) {
@@ -128,7 +129,7 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		}
 		s.socket.shift.pause()
 		defer s.socket.shift.resume()
-		return nil, visit.stand(ctx)
+		return forProbe, visit.stand(ctx)
 	}
 	s.tls = gate.Server(&s.socket, config)
 	err = s.handshake(ctx, t.handshakes)

@@ -12,21 +12,8 @@ import (
 
 // A relay may have two ledger nodes, either of which will do. Peers keep one link for each validator, and a relay has
 // one lane, so only one of the two is active. The other stands by: it has its ledger open, and fetches each final block
-// from the active one. It takes over when that one's link ends, or when that one falls silent or behind. It then has
+// from the active one. It takes over when that one's link ends, or when it is the fitter: see takeover.go. It then has
 // only to dial its peers, and fetch a block or two. The ledger node that it has replaced starts afresh, and stands by.
-//
-// Either may be stuck where the other would not be. Only the one that was active has the batches of the newest blocks, and
-// only the one at the published address can be called. So while the active one is stuck, they take ever longer turns.
-
-const (
-	// longestSilence is how long the active ledger node may say nothing, though it has been pinged.
-	longestSilence = 3 * time.Second
-	// mostLag is how many heights a ledger node may be behind, and still count as current.
-	mostLag = 8
-	// firstTurn is how long the active ledger node may be stuck. That doubles with each turn that doesn't help, so that slow
-	// work still ends: at most mostDoublings times for a block, and dialDoublings times for making links.
-	firstTurn, mostDoublings, dialDoublings = 3 * time.Second, 5, 2
-)
 
 // A Twin is the link to one of a validator's ledger nodes.
 type Twin struct {
@@ -46,7 +33,12 @@ type Twin struct {
 	wasCurrent bool
 	// takesOver is set from when it is made active until it says that it is. What it says meanwhile is a standby's.
 	takesOver bool
+	// isolated and repairing are as in its last link.Progress. owesPong is for the pings that it gets while it stands by.
+	isolated, repairing, owesPong bool
 }
+
+// isOpen reports whether there is such a ledger node, and it has opened its ledger.
+func (t *Twin) isOpen() bool { return t != nil && t.address != "" }
 
 // seats is the part of an Engine that Twins uses.
 type seats interface {
@@ -79,8 +71,7 @@ type Twins struct {
 	active, standby *Twin
 	// executed is as of the last Review.
 	executed uint64
-	// cutOff and stuck time the active one's isolation, and its failure to execute the next block.
-	cutOff, stuck trouble
+	troubles [handicaps]trouble
 	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
 	// warnedOf is the last version that the log has said they hold up.
@@ -127,7 +118,10 @@ func (t *Twins) Join(now time.Time, twin *Twin) {
 }
 
 func (t *Twins) activate(now time.Time, twin *Twin) {
-	t.active, twin.heardAt, t.cutOff.fineAt, t.stuck.fineAt = twin, now, now, now
+	t.active, twin.heardAt = twin, now
+	for h := range t.troubles {
+		t.troubles[h].fineAt = now
+	}
 	t.seats.Attach(now, twin.LedgerLink)
 }
 
@@ -164,6 +158,9 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 		switch report := report.(type) {
 		case link.Progress:
 			twin.final, twin.takesOver = report.Final.Height, twin.takesOver && !report.Fresh
+			twin.isolated, twin.repairing = report.Isolated, report.Repairing
+		case link.Pong:
+			twin.owesPong = false
 		case link.Listening:
 			t.versions[twin.Name] = twin.Version
 			if twin.address = report.Address; twin == t.active {
@@ -178,76 +175,19 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 	}
 }
 
-// Review replaces an active ledger node that is silent or cut off, by any standby, which can then catch up from its
-// peers. One that is only stuck or behind gives way to a standby that is no further behind. One that has yet to catch up is
-// left to do so, or the two would keep interrupting each other.
-// Call it several times a second.
-func (t *Twins) Review(now time.Time, final uint64) {
-	active, standby := t.active, t.standby
-	if active == nil {
-		return
-	}
-	// The silence counts from this ping, since the validator itself may have been frozen. One that is opening its
-	// ledger answers none, so it gets as long as the standby has needed.
-	isOpen := active.address != ""
-	if !t.seats.Ping() || !isOpen && !t.HasStandby() {
-		active.heardAt = now
-	}
-	isBehind := isOpen && active.final+mostLag < final
-	active.wasCurrent = active.wasCurrent || isOpen && !isBehind
-	state, doublings := t.seats.ledgerState(), dialDoublings
-	if active.Unpublished { // Desks can't call it, and its peers may be on their standbys too.
-		doublings = 0
-	}
-	lacksBlock := isOpen && !isBehind && !state.isolated && state.executed < state.ratified && state.executed == t.executed
-	t.executed = state.executed
-	isCutOff, isStuck := t.cutOff.hasLastedATurn(now, isOpen && state.isolated, doublings), t.stuck.hasLastedATurn(now, lacksBlock, mostDoublings)
-	switch silence := now.Sub(active.heardAt); {
-	case standby == nil || standby.address == "":
-	case isCutOff:
-		t.cutOff.turns++
-		t.Leave(now, active)
-	case silence >= 2*longestSilence:
-		t.Leave(now, active)
-	case !t.HasStandby():
-	case isStuck:
-		t.stuck.turns++
-		t.Leave(now, active)
-	case silence >= longestSilence, isBehind && (active.wasCurrent || active.final+mostLag < standby.final):
-		t.Leave(now, active)
-	}
-}
-
-// A trouble is one way in which the active ledger node can fail where its twin may not.
-type trouble struct {
-	// fineAt is when it was last absent, and lastedAt when it had last gone on for a firstTurn.
-	fineAt, lastedAt time.Time
-	// turns counts those that it has ended. They are forgotten once it has been no more than brief for two firstTurns.
-	turns int
-}
-
-func (t *trouble) hasLastedATurn(now time.Time, isPresent bool, doublings int) bool {
-	if !isPresent {
-		if t.fineAt = now; now.Sub(t.lastedAt) >= 2*firstTurn {
-			t.turns = 0
+// Unpublished returns the address of the ledger node that no peer knows, if that is open, and whether it is the active one.
+func (t *Twins) Unpublished() (address string, isActive bool) {
+	for _, twin := range []*Twin{t.active, t.standby} {
+		if twin.isOpen() && twin.Unpublished {
+			return twin.address, twin == t.active
 		}
-	} else if now.Sub(t.fineAt) >= firstTurn {
-		t.lastedAt = now
 	}
-	return now.Sub(t.fineAt) >= firstTurn<<min(t.turns, doublings)
-}
-
-// HiddenAddress returns the active ledger node's, if no peer knows that and there is no twin to go back to.
-func (t *Twins) HiddenAddress() string {
-	if t.active == nil || !t.active.Unpublished || t.HasStandby() {
-		return ""
-	}
-	return t.active.address
+	return "", false
 }
 
 // HasStandby reports whether a second ledger node is ready to take over.
 func (t *Twins) HasStandby() bool {
-	return t.standby != nil && t.standby.address != "" && t.standby.final+mostLag >= t.active.final
+	return t.standby.isOpen() && t.standby.final+mostLag >= t.active.final
 }
 
 // attachStandby has a second ledger node follow the one at an address. It is told only who is who, and how far the chain is.

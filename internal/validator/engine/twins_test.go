@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 type namedLink struct {
@@ -16,15 +15,17 @@ type namedLink struct {
 	name string
 }
 
+func (namedLink) Send(link.Notice) {}
+
 // testTwins plays the engine for two ledger nodes, of which the first is active.
 type testTwins struct {
-	twins             *Twins
-	first, second     *Twin
-	now               time.Time
-	attached, follows string
-	heard             []link.Report
-	unanswered        bool
-	state             ledgerState
+	twins                    *Twins
+	first, second            *Twin
+	now                      time.Time
+	attached, follows        string
+	heard                    []link.Report
+	unanswered, standbyHangs bool
+	state                    ledgerState
 }
 
 func (t *testTwins) ledgerState() ledgerState                                { return t.state }
@@ -85,6 +86,7 @@ func TestWhenTheActiveLedgerNodeIsReplaced(t *testing.T) {
 	} {
 		pair := twinsAt(c.first, c.second)
 		pair.twins.Review(pair.now, c.chain)
+		pair.twins.Hear(pair.now, pair.second, link.Pong{})
 		pair.unanswered = c.unanswered
 		if pair.twins.Review(pair.now.Add(c.after), c.chainLater); pair.attached != c.want {
 			t.Errorf("%s: the %s is active", name, pair.attached)
@@ -94,6 +96,9 @@ func TestWhenTheActiveLedgerNodeIsReplaced(t *testing.T) {
 
 func (t *testTwins) reviewAfter(wait time.Duration) string {
 	t.now = t.now.Add(wait)
+	if standby := t.twins.standby; standby != nil && !t.standbyHangs {
+		t.twins.Hear(t.now, standby, link.Pong{})
+	}
 	t.twins.Review(t.now, 10)
 	return t.attached
 }
@@ -146,7 +151,7 @@ func TestAVersionIsSupportedOnlyIfBothLedgerNodesSaySo(t *testing.T) {
 
 func TestAnIsolatedLedgerNodeThatNobodyCanCallNeverGetsALongTurn(t *testing.T) {
 	pair := twinsAt(10, 10)
-	pair.first.Unpublished, pair.twins.cutOff.turns, pair.state.isolated = true, mostDoublings, true
+	pair.first.Unpublished, pair.twins.troubles[cutOff].extra, pair.state.isolated = true, time.Minute, true
 	if pair.reviewAfter(firstTurn) != "second" {
 		t.Error("it is still active")
 	}
@@ -181,37 +186,72 @@ func TestATakeoverIsAsQuickAfterALongStall(t *testing.T) {
 	}
 }
 
-func TestAStandbyCanBeCalledOnceItHasDoneBetterThanACutOffTwin(t *testing.T) {
-	if openbug.Fails(t, 637, "it can't be called") {
-		return
+// play reviews for a while. A twin that is replaced joins again at once. It returns how many were.
+func (t *testTwins) play(length time.Duration) (changes int) {
+	for end := t.now.Add(length); t.now.Before(end); {
+		active := t.twins.active
+		if t.reviewAfter(time.Second / 4); t.twins.active != active {
+			changes++
+			t.twins.Join(t.now, active)
+			t.state.isolated = t.twins.active.isolated
+		}
 	}
-	pair := twinsAt(10, 10)
-	pair.second.Unpublished, pair.state.isolated = true, true
-	pair.reviewAfter(firstTurn)
-	pair.twins.Join(pair.now, pair.first)
-	if pair.reviewAfter(time.Second); pair.twins.HiddenAddress() != "" {
-		t.Error("it can be called, though both may be cut off, and desks know only its twin")
-	}
-	pair.state.isolated = false
-	if pair.reviewAfter(2 * firstTurn); pair.twins.HiddenAddress() != "second:1" {
-		t.Error("it can't be called")
+	return changes
+}
+
+func TestTheFitterTwinBecomesActiveAndStaysSo(t *testing.T) {
+	for scene := range 16 {
+		pair := twinsAt(10, 10)
+		pair.second.Unpublished = true
+		if scene&1 != 0 {
+			pair.twins.Leave(pair.now, pair.first)
+			pair.twins.Join(pair.now, pair.first)
+		}
+		pair.first.isolated, pair.second.isolated, pair.standbyHangs = scene&2 != 0, scene&4 != 0, scene&8 != 0
+		pair.state.isolated = pair.twins.active.isolated
+		before, want := pair.attached, "first"
+		if pair.standbyHangs || pair.first.isolated && pair.second.isolated {
+			want = before
+		} else if pair.first.isolated {
+			want = "second"
+		}
+		if pair.play(firstTurn); pair.attached != want || pair.play(time.Hour) > 0 {
+			t.Errorf("scene %04b: it went from the %s to the %s, and should stay on the %s", scene, before, pair.attached, want)
+		}
+		if address, isActive := pair.twins.Unpublished(); address != "second:1" || isActive != (want == "second") {
+			t.Errorf("scene %04b: calls go to %q: %t", scene, address, isActive)
+		}
+		pair.first.isolated, pair.second.isolated, pair.state.isolated, pair.standbyHangs = false, false, false, false
+		if pair.play(firstTurn); pair.attached != "first" {
+			t.Errorf("scene %04b: all is well again, and no desk can call it", scene)
+		}
 	}
 }
 
-func TestStandbysThatNeedEachOtherCanBeCalledBesideCutOffTwins(t *testing.T) {
-	if openbug.Fails(t, 637, "it can never be called") {
-		return
+func TestAFirstTwinThatOnlySeemsWellIsTriedEverLessOften(t *testing.T) {
+	pair, changes := twinsAt(10, 10), 0
+	pair.second.Unpublished = true
+	for range 1200 {
+		pair.unanswered = pair.attached == "first"
+		changes += pair.play(time.Second / 4)
 	}
-	pair := twinsAt(10, 10)
-	pair.second.Unpublished, pair.state.isolated = true, true
-	for range 60 {
-		active := pair.twins.active
-		if pair.reviewAfter(time.Second); pair.twins.active != active {
-			pair.twins.Join(pair.now, active)
-		}
-		if pair.twins.HiddenAddress() != "" {
-			return
+	if changes < 16 || changes > 26 {
+		t.Errorf("they changed places %d times in five minutes", changes)
+	}
+}
+
+func TestTheFirstTwinDoesNotComeBackTooSoon(t *testing.T) {
+	for name, hinder := range map[string]func(*testTwins){
+		"it is behind":                    func(pair *testTwins) { pair.first.final = 1 },
+		"its archive has gaps":            func(pair *testTwins) { pair.first.repairing = true },
+		"the other is at work on a block": func(pair *testTwins) { pair.state.ratified = 1 },
+	} {
+		pair := twinsAt(10, 10)
+		pair.second.Unpublished = true
+		pair.twins.Leave(pair.now, pair.first)
+		pair.twins.Join(pair.now, pair.first)
+		if hinder(pair); pair.play(2*returnTurn) > 0 {
+			t.Errorf("it is back, though %s", name)
 		}
 	}
-	t.Error("it can never be called")
 }

@@ -1,0 +1,40 @@
+# Which twin is active
+
+## The problem
+
+Bugs 513, 532, 612 to 616 and 637 were all in the choice between a relay's two ledger nodes, and each patch bred the next. Three things were wrong with it.
+
+1. **It was blind.** The active one was replaced for being in trouble, with nothing to show that the other would do better. So every outage of others made twins change places, and luck decided where they stood when it ended.
+2. **One relay's choice depended on the others'.** A standby could be called only while its first machine was down. Standbys that needed each other were therefore cut off whenever they were tried.
+3. **It had no home.** Desks know only the first machine, and nothing went back to it. Refusing calls to a standby was the only force that did, so mending 2 stranded desks.
+
+## The rule
+
+The active twin gives way once it has had a handicap for a turn, while the other has had neither that nor a worse one. From the worst, they are: silent, cut off, behind, stuck on a block, and unknown to desks.
+
+A standby finds out whether it is cut off by probing the other relays. A relay counts as reached if its published ledger port answers, or its validator does for its standby. Neither depends on which twin is active there. A validator passes calls on whenever its standby is active.
+
+| On real processes | Before | Now |
+|---|---|---|
+| Three first machines cut off, and the fourth validator dead | no receipt in 45 s | one change each, and waits of 2.2 s |
+| Two cut off | 11 changes each in 80 s, and waits of 15 s | one change each, 2.3 s |
+| Partitions of 7 to 14 s | some relays left on standbys | no change, and a receipt within 2.5 s of each heal |
+| Each first machine cut off in turn, and healed | with the last patch, no receipt in 45 s | 1.1 s |
+
+## What else was weighed
+
+| Option | Why not |
+|---|---|
+| Pass calls on once a standby has done better | Tried. It mended the case of two, and stranded desks |
+| Go back to the first machine blindly, now and then | Each try of one that is still cut off stops that relay for over 3 s |
+| Probe with a pass, or through the passage | A key has one place at each peer, so the probe would evict its twin's call |
+| Probe with a bare TCP connection | A validator's open port says nothing of its ledger nodes |
+| Publish both addresses | It changes the table's format |
+
+## Costs
+
+- Going back is a second takeover, in good times.
+- A probe is half a handshake. A standby makes a round of them every 10 s, and about one a second in trouble. A round ends once enough stake has answered. Probes wait in the strangers' line, so a flood there can keep a cut-off twin active.
+- Being stuck shows only in the active twin, so those turns are still blind, and double.
+- A first machine that passes its probes and fails when active is tried again, at last every 32 s or so.
+- A standby of an older build makes no probes, and counts as in reach.
