@@ -9,11 +9,13 @@ import governance_stories
 import mishaps
 import night_stories
 import payout_stories
+import roulette
 import trade_stories
 import user_stories
 from bucket import Bucket, RotatedBucket
 from mishaps import DAY_MS, Faults, Mishap, Table, at_start, midnight, orphan
 from schedule import at
+from standby import Standbys
 from story import Plot
 
 STORIES = *payout_stories.PLOTS, *gateway_stories.PLOTS, *governance_stories.PLOTS, *user_stories.PLOTS, *trade_stories.PLOTS, *trade_stories.OF_FORMAT_2
@@ -27,6 +29,8 @@ class Case:
     validators: int = 30
     rate: int = 500
     seconds: int = 150
+    # Without these or a flag of the workload, they are drawn.
+    stakes: Sequence[int] = ()
     # With 0, each member has its own.
     clients: int = 0
     # More flags for `tidelab workload`, for the network, and for probe.py.
@@ -40,7 +44,7 @@ class Case:
     stories: Sequence[Plot] = ()
     told_once: Sequence[Plot] = ()
     bucket: type[Bucket] | None = None
-    has_standbys: bool = False
+    standbys: type[Standbys] | None = None
     # The program that operators run can't start a chain that has gone on to the bench's made-up version.
     can_restart: bool = True
     # How it steps outside the assumptions of docs/specification/promises.md, if it does.
@@ -95,7 +99,8 @@ CASES = {
     # The load ends before the first cut-off, since the audit knows none that operators set.
     "set-cutoffs": Case(mishaps.power_cuts, 7, 500, 12, workload="--stake equal", network="--day 16s --block-interval 600ms", probe="--no-issuer", told_once=[day_stories.new_cut_offs]),
     "drafts": Case(mishaps.thirds, 18, 200, network="--day 1h", stories=[trade_stories.drafts]),
-    "standbys": Case(mishaps.with_standbys, 7, 1000, workload="--stake equal --lifecycle 0.3", network=DAYS + " --round-trips 0s", told_once=MARKET, has_standbys=True),
+    "standbys": Case(mishaps.with_standbys, 7, 1000, workload="--stake equal --lifecycle 0.3", network=DAYS + " --round-trips 0s", told_once=MARKET, standbys=Standbys),
+    "twin-roulette": Case(roulette.of_validators, 4, 1000, roulette.SECONDS, stakes=roulette.STAKES, network="--round-trips 0s", standbys=roulette.Roulette),
     "observers": Case(mishaps.outages, 18, network="--observers 2", probe="--observer"),
     "forge-36": replace(FORGERY, faults=mishaps.forgery("forge", 36)),
     "forge-results-36": replace(FORGERY, faults=mishaps.forgery("forge_results", 36)),

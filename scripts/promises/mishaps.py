@@ -16,6 +16,7 @@ DAY_MS = 86_400_000
 class Table(schedule.Table):
     def __init__(self, workload: Path, seed: int) -> None:
         super().__init__(workload)
+        self.seed = seed
         self.all, self.large, self.draw = sorted(self.stake), self.relays(), random.Random(seed)
 
     def held(self, group: list[int]) -> int:

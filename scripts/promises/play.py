@@ -30,7 +30,6 @@ from office import MEMBERS, Office
 from read_back import RETURN_SECONDS, Nodes
 from record import Record
 from signer import Signer
-from standby import Standbys
 from story import Clerks
 
 SCRIPTS = Path(__file__).resolve().parent
@@ -52,7 +51,7 @@ def reuses(rows: list[list[str]]) -> Iterator[list[str]]:
 def make_workload(case: Case, programs: Path, seed: int) -> None:
     stake = ""
     if "--stake" not in case.workload:
-        Path("stakes.txt").write_text("".join(f"{units}\n" for units in mishaps.stakes_for(case.validators, seed)))
+        Path("stakes.txt").write_text("".join(f"{units}\n" for units in case.stakes or mishaps.stakes_for(case.validators, seed)))
         stake = "--stake stakes.txt"
     flags = f"--seed {seed} --validators {case.validators} {stake} --rate {case.rate} --duration {case.seconds}s --accounts 20000 --bonds 500 {case.workload}"
     subprocess.run([programs / "tidelab", "workload", "--out", "workload", *flags.split()], check=True, stdout=sys.stderr)
@@ -116,7 +115,7 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     spawn(meddling.meddle, json.loads(Path("meddling.json").read_text()), run["start_unix_ms"], data, seed)
     if bucket:
         spawn(bucket.serve, run["start_unix_ms"])
-    standbys = Standbys(Path("machines").resolve(), data, tidewater) if case.has_standbys else None
+    standbys = case.standbys(Path("machines").resolve(), data, tidewater, seed) if case.standbys else None
     if standbys:
         stack.callback(standbys.stop)
         spawn(standbys.serve, run["start_unix_ms"])

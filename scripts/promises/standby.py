@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import threading
+from collections.abc import Callable
 from pathlib import Path
 
 from api import FAILURES, Api
@@ -22,8 +23,10 @@ AWAY_SECONDS, START_SECONDS = 14, 5
 
 
 class Standbys:
-    def __init__(self, home: Path, data: Path, program: Path) -> None:
-        self.home, self.data, self.program = home, data, program
+    relays = RELAYS
+
+    def __init__(self, home: Path, data: Path, program: Path, seed: int) -> None:
+        self.home, self.data, self.program, self.seed = home, data, program, seed
         self.stopped, self.processes = threading.Event(), dict[tuple[int, str], subprocess.Popen]()
         home.mkdir()
 
@@ -51,31 +54,42 @@ class Standbys:
             return False
 
     def serve(self, start_ms: int) -> None:
-        def sleep_until(seconds: int) -> None:
+        def sleep_until(seconds: float) -> None:
             if self.stopped.wait(max(0, seconds + (start_ms - now_ms()) / 1000)):
                 raise SystemExit
 
-        for relay in RELAYS:
+        for relay in self.relays:
             self.configure(relay)
         sleep_until(READY_SECONDS)
-        for relay in RELAYS:
+        for relay in self.relays:
             for host in HOSTS:
                 self.start(relay, host)
+        self.fail(sleep_until)
+
+    def fail(self, sleep_until: Callable[[float], None]) -> None:
         for seconds, host, how in FAILING:
             sleep_until(seconds)
             expect("standbys", f"the relays with a standby that is ready at {seconds} s", RELAYS, list(filter(self.is_ready, RELAYS)))
-            expect("standbys", "the machines that ended by themselves", [], [name for name, process in self.processes.items() if process.poll() is not None])
-            note("machines-failed", validators=RELAYS, setting="ledger.link" if host == FIRST else "ledger.standby", for_ms=1000 * (AWAY_SECONDS + START_SECONDS))
-            for relay in RELAYS:
-                self.processes[relay, host].send_signal(signal.SIGSTOP if how == "frozen" else signal.SIGKILL)
+            self.strike(RELAYS, host, how == "frozen", AWAY_SECONDS)
             sleep_until(seconds + AWAY_SECONDS)
             for relay in RELAYS:
                 if how == "wiped":
                     shutil.rmtree(self.data / f"validators/{relay}/ledger")
-                if how == "frozen":
-                    self.processes[relay, host].send_signal(signal.SIGCONT)
-                else:
-                    self.start(relay, host)
+                self.revive(relay, host, how == "frozen")
+
+    def strike(self, relays: list[int], host: str, is_pause: bool, seconds: float) -> None:
+        expect("standbys", "the machines that ended by themselves", [], [name for name, process in self.processes.items() if process.poll() is not None])
+        note("machines-failed", validators=relays, setting="ledger.link" if host == FIRST else "ledger.standby", for_ms=round(1000 * (seconds + START_SECONDS)))
+        for relay in relays:
+            self.processes[relay, host].send_signal(signal.SIGSTOP if is_pause else signal.SIGKILL)
+        for relay in [] if is_pause else relays:
+            self.processes.pop((relay, host)).wait()
+
+    def revive(self, relay: int, host: str, is_pause: bool) -> None:
+        if is_pause:
+            self.processes[relay, host].send_signal(signal.SIGCONT)
+        else:
+            self.start(relay, host)
 
     def stop(self) -> None:
         self.stopped.set()
