@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // Each member has its own refs, but a cosigner knows a trade by its sender's. So a ref that is given without a sender may
@@ -19,21 +22,38 @@ type namesake struct {
 	sender uint64
 	// open is nil unless the ledger lists it as open.
 	open *client.OpenTrade
+	// newest is nil unless the member's recent history has it.
+	newest *receipt.Receipt
 }
 
-// findNamesakes returns, by their refs, those that are open and those that were signed on this machine.
-func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) (map[string][]namesake, error) {
+// findNamesakes returns, by their refs, those that are open, those in the recent history, and those that were signed on this
+// machine. It leaves out drafts that are retracted, and are known never to have reached the ledger.
+func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer, areRetracted bool) (map[string][]namesake, error) {
 	open, err := c.OpenTrades(ctx, signer, nil)
 	if err != nil {
 		return nil, err
 	}
 	found := map[string][]namesake{}
-	for i := range open.Trades {
-		if in := &open.Trades[i].Instruction; in.Sender() != signer.Member && in.IsSignedBy(signer.Member) {
-			found[in.Ref] = append(found[in.Ref], namesake{in.Sender(), &open.Trades[i]})
+	add := func(ref string, other namesake) {
+		if !slices.ContainsFunc(found[ref], func(n namesake) bool { return n.sender == other.sender }) {
+			found[ref] = append(found[ref], other)
 		}
 	}
-	if cacheDirectory() == "" {
+	for i := range open.Trades {
+		if in := &open.Trades[i].Instruction; hasCosigned(signer, in) {
+			add(in.Ref, namesake{sender: in.Sender(), open: &open.Trades[i]})
+		}
+	}
+	recent, first, err := recentlyCosigned(ctx, c, signer)
+	if err != nil {
+		return nil, err
+	} else if first > 0 {
+		command.PrintErrf("note: your first %d outcomes were not searched for a cosigned trade of that ref which has settled.\n", first)
+	}
+	for _, r := range slices.Backward(recent) {
+		add(r.Instruction.Ref, namesake{sender: r.Instruction.Sender(), newest: r})
+	}
+	if areRetracted && first == 0 || cacheDirectory() == "" {
 		return found, nil
 	}
 	signed, err := drafts.ReadCosignatures(cosignaturesPath(c.ChainID()))
@@ -42,11 +62,60 @@ func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client
 		return found, nil
 	}
 	for one := range signed {
-		if one.Member == signer.Member && !slices.ContainsFunc(found[one.Ref], func(n namesake) bool { return n.sender == one.Sender }) {
-			found[one.Ref] = append(found[one.Ref], namesake{sender: one.Sender})
+		if one.Member == signer.Member {
+			add(one.Ref, namesake{sender: one.Sender})
 		}
 	}
 	return found, nil
+}
+
+func hasCosigned(signer instruction.Signer, in *instruction.Instruction) bool {
+	return in.Sender() != signer.Member && in.IsSignedBy(signer.Member)
+}
+
+// searchedOutcomes is about 10 MB of a member's history.
+const searchedOutcomes = 1 << 16
+
+// recentlyCosigned returns the cosigned ones among a member's last outcomes, as far back as nodes keep those, and the number
+// from which it has looked.
+func recentlyCosigned(ctx context.Context, c *client.Client, signer instruction.Signer) (found []*receipt.Receipt, first uint64, _ error) {
+	var end uint64
+	errEnough := errors.New("enough")
+	readBefore := func(from receipt.Cursor, before uint64) error {
+		var earlier []*receipt.Receipt
+		err := c.Feed(ctx, signer, client.FeedRequest{From: from, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
+			for _, o := range page.Outcomes {
+				if o.Receipt != nil && o.Number < before && hasCosigned(signer, &o.Instruction) {
+					earlier = append(earlier, o.Receipt)
+				}
+			}
+			if end = page.Next.Number; end >= before {
+				return errEnough
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errEnough) {
+			return err
+		}
+		found = append(earlier, found...)
+		return nil
+	}
+	if err := readBefore(receipt.Cursor{Height: math.MaxInt64}, 0); err != nil {
+		return nil, 0, err
+	}
+	first = end
+	least := first - min(first, searchedOutcomes)
+	for from := least; least < first; from = (least + first) / 2 {
+		switch err := readBefore(receipt.Cursor{Number: from}, first); {
+		case errors.Is(err, client.ErrPruned):
+			least = from + 1
+		case err != nil:
+			return nil, 0, err
+		default:
+			first = from
+		}
+	}
+	return found, first, nil
 }
 
 func cosignaturesPath(chain genesis.Hash) string {

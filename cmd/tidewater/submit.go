@@ -230,7 +230,13 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, answers []bulk.Answer) (err error) {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
-	j, t := newJudge(ctx, command, c, f.signer), &f.tally
+	var voided []string
+	for _, answer := range answers {
+		if answer.Err == nil {
+			voided = append(voided, voidedIn(answer.Receipt)...)
+		}
+	}
+	j, t := newJudge(ctx, command, c, f.signer, voided...), &f.tally
 	for _, answer := range answers {
 		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))

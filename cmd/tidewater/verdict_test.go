@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
@@ -38,13 +37,19 @@ func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
 			if own == "settled" {
 				why = "has used the ref"
 			}
-			clitest.WriteText(t, ".", "void.csv", fmt.Sprintf("ref,kind\n%s,VOID\n", ref))
-			expect("submit void.csv --key 2.key", why, "may have stopped nothing")
-			expect("void --key 2.key --ref "+ref, "", why)
 			expect("cancel --key 2.key --target "+ref, "", "cosigned")
 			if theirs != "settled" {
 				expect("release --key 2.key --target "+ref, "", "cosigned")
 			}
+			clitest.WriteText(t, ".", "void.csv", fmt.Sprintf("ref,kind\n%s,VOID\n", ref))
+			if theirs == "draft" && own != "settled" {
+				expect("submit void.csv --key 2.key", "1 settled", "")
+				expect("cosign --submit "+ref, "outcome cancelled", "refused: cancelled")
+				continue
+			}
+			expect("submit void.csv --key 2.key", why, "may have stopped nothing")
+			expect("void --key 2.key --ref "+ref, "", why)
+			expect("cancel --key 2.key --target "+ref, "", "cosigned")
 		}
 	}
 }
@@ -79,13 +84,29 @@ func TestACancelThatIsRunAgainAnswersAsTheFirstWould(t *testing.T) {
 	must.Succeed(t, <-waited)
 }
 
-func TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine(t *testing.T) {
-	if openbug.Fails(t, 556, `want "cosigned"`) {
-		return
-	}
+func TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
+	expect("user add --key 2.key --name ben --role instruct --accounts 0 --prefix T --public-key "+expect("keygen user --plain --member 2 --out ben.key", "", ""), "settled", "")
+	expect("void --key 2.key --ref again", "outcome cancelled", "")
+	expect("pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --ref own --hold --no-wait", "on hold", "")
+	expect("cancel --key 2.key --target own", "is cancelled", "")
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nother,VOID\nline,VOID\n")
+	for ref, stop := range map[string]string{
+		"here": "void --key 2.key --ref here", "new": "void --key 2.key --ref new", "again": "void --key 2.key --ref again",
+		"T-9": "void --key ben.key --ref T-9", "line": "submit void.csv --key 2.key", "own": "cancel --key 2.key --target own",
+	} {
+		expect("transfer --key 1.key --key 2.key --draft sale "+smallSale+" --ref "+ref, "yet_to_sign nobody", "")
+		if ref != "here" {
+			t.Setenv("XDG_CACHE_HOME", t.TempDir())
+		}
+		expect(stop, "cancelled", "")
+		expect("cosign sale --submit", "outcome cancelled", "refused: cancelled")
+		expect(stop, "cancelled", "")
+	}
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	t.Setenv("HOME", t.TempDir())
-	expect("void --key 2.key --ref T-1", "", "cosigned")
+	for _, key := range []string{"2.key", "ben.key"} {
+		expect("void --ref T-1 --key "+key, "", `which you have cosigned, is "settled"`)
+	}
 }

@@ -4,12 +4,21 @@
 
 **How it showed.** A buyer voided the ref of a trade that it had cosigned, and got status 0. One such trade had settled already, and the draft of another settled afterwards.
 
-**Cause.** Each member has its own refs, so the buyer's is truly void. `void` looks for another sender's trade of that ref only among the open ones.
+**Cause.** Each member has its own refs, so the buyer's is truly void. `void` looked for another sender's trade of that ref only among the open ones.
 
-**Fix.** The commands note each cosignature in `cosigned.jsonl` in their cache, before it leaves the process. `void` then fails unless a receipt shows that the sender's instruction has ended and moved nothing.
+**A first try** noted each cosignature in the cache of the machine that signed. That left other machines and programs.
 
-**Still open** if it was cosigned on another machine or by a program, or the cache was deleted, and the trade is not open. Nothing that `void` can reach then knows of a draft. Two other ways were weighed, and not built. A `VOID` could end whatever its sender has cosigned under that name, but refs such as `T-1` recur between firms, so it would end strangers' trades, and the ledger would have to keep it until any draft's expiry. A search of the history for a settled one has no bound, and would make every `void` need an archive.
+**Fix.** Nothing can find a draft that is on its way round, so `void` now stops it. In protocol version 3, a `CANCEL` whose target's sender is *anyone* retracts what its member has cosigned under that ref so far. `void`, a `VOID` line and a repeated `cancel` send one before they claim success. They then look among the open trades and in the member's proven history for one that got there first.
 
-**Cost.** About 50 bytes on disk for each cosignature. On that machine, `void` of the member's own ref of the same name works but has status 1, for good if the draft settled or was never submitted.
+| Other ways | Why not |
+|---|---|
+| The `VOID` itself retracts | It gets no outcome if the member's own ref is used, as by an earlier `void`. |
+| A retraction also covers later signatures | Refs such as `T-1` recur between firms, so it would end next year's trades. |
+| Retractions lapse, or have a quota | A draft can outlast any time, and a file of 5,000 `VOID` lines would fail. So the oldest of 4,097 covers all refs. |
+| `void` demands to be told whose ref is meant | That is complete, but every script that uses `void` would fail. |
 
-**Test.** `TestACosignersVoidDoesNotPassForTheEndOfADraft`. `TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine` is expected to fail.
+**What is left.** Nothing settles after a `void` that succeeded, unless the cosigner's clock was fast by more than the tolerance, or the network is in version 2, which `void` then says. It can still miss what had settled *before*: a trade behind the member's last 65,536 outcomes or in blocks that no node in reach keeps, which it says too, and an operators' decision, which is not in a cosigner's history. To read a whole history has no bound.
+
+**Cost.** `void` takes a second block, and reads up to about 10 MB. It also ends another firm's draft that the member has cosigned under the same name, and its sender must then choose another ref. A member that voids over 4,096 refs ends all drafts that it had cosigned before those. If a cosigned trade of that name has settled, `void` of the member's own ref works, but has status 1.
+
+**Test.** `TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft` takes the place of the one that was expected to fail. `TestARetractionEndsWhatNeedsThatCosignatureAndNothingElse`, `TestARetractionHoldsForEverInBoundedRoom`.

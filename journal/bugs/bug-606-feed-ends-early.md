@@ -8,6 +8,8 @@
 
 **Fix.** A feed that doesn't follow first asks credible nodes for their newest block, as Go does.
 
-**Cost.** Such a feed starts with up to sixteen calls at a time, and waits while credible nodes are out of reach.
+**Cost.** Such a feed starts with up to sixteen calls at a time, and waits up to 10 s for silent nodes if the others are not credible.
+
+**A second try.** An independent model-run test found that the first fix left the feed undecided with one of four relays in reach, though a client is promised to need only one. It now does as Go does: it asks every node, and then goes by the newest block that any has proven. So one honest relay that is up to date still defeats a liar.
 
 **Test.** "one can't end a feed early" in `sdk/typescript/test/credible.test.ts`.

@@ -193,3 +193,9 @@ func (r *Register) HasLimits(member, version uint64) bool {
 	user := r.Find(member, version)
 	return user != nil && user.Role != instruction.Root && !user.Unlimited
 }
+
+// Reaches reports whether a key has, or had when it was revoked, all of its member's accounts that an instruction uses.
+func (r *Register) Reaches(member, version uint64, in *instruction.Instruction) bool {
+	user := r.Find(member, version)
+	return user == nil || stakeOf(in, member).isWithin(user.Rights)
+}

@@ -63,6 +63,21 @@ test("among four equal relays", { timeout: 300_000 }, async (t) => {
     await payAtEach("T-2");
     repeats = true;
     assert.deepEqual(await paymentsIn(clientWith({ post, patienceMs: 20_000 }), root), ["T-1", "T-2"]);
+    let failures = 0;
+    const oneOtherIsFlaky = postBy((url, ...rest) => {
+      if (!url.startsWith(nodes[0]) && (!url.startsWith(nodes[1]) || failures++ === 0)) throw new Error("out of reach");
+      return post.stream!(url, ...rest);
+    });
+    assert.deepEqual(await paymentsIn(clientWith({ post: oneOtherIsFlaky }), root), ["T-1", "T-2"]);
+  });
+
+  await t.test("one gives a feed, if the others refuse or are silent", async () => {
+    const post = postBy(async function* (url, ...rest) {
+      if (url.startsWith(nodes[0])) await new Promise(() => {});
+      if (!url.startsWith(nodes[3])) throw new Error("out of reach");
+      yield* honest.stream!(url, ...rest);
+    });
+    assert.deepEqual(await paymentsIn(clientWith({ post }), root), ["T-1", "T-2"]);
   });
 
   await t.test("the sender's reader learns that other terms have used a ref, before the expiry and after", async () => {
