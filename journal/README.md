@@ -519,7 +519,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [628](bugs/bug-628-closing-cancellation-jams.md) | a closing leg's cancellation jams in version 2 | mended |
 | [629](bugs/bug-629-advised-amount-rejected.md) | a cancellation with the advised amount is rejected | mended |
 | [630](bugs/bug-630-request-renewed-twice.md) | a request that was renewed twice is called a repeat | mended |
-| [640](bugs/bug-640-sellers-amount-before-the-match-is-read.md) | the seller's amount is rejected while the gateway is behind | **open** |
+| [640](bugs/bug-640-sellers-amount-before-the-match-is-read.md) | the seller's amount is rejected while the gateway is behind | mended |
 | [466](bugs/bug-466-a-gateway-goes-by-the-founding-calendar.md) | a gateway goes by the founding calendar | mended |
 | [467](bugs/bug-467-statements-lack-a-proof-or-are-late.md) | statements lack a proof or are late | mended |
 | [468](bugs/bug-468-an-amount-ends-in-a-zero.md) | an amount ends in a zero | mended |
@@ -673,6 +673,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
+| [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |
+| [644](bugs/bug-644-two-instructions-for-a-holiday.md) | two equal instructions for a holiday are both accepted | mended |
+| [645](bugs/bug-645-part-before-acceptance.md) | a part is confirmed before its acceptance | mended |
+| [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |
 
 | What no design can mend | |
 |---|---|

@@ -30,10 +30,11 @@ These are suspected bugs, from independent model-run tests and from our own note
 | Gateway | `camt.053` lacks cash that a migration gave up | 596 | A unit test only |
 | | `sese.024` gives the buyer's own amount | 493 | Its test |
 | | A request that is renewed twice is called a repeat | 630 | A unit test only |
-| | A replay announces a claim again, and forgets `ModCxlAllwd` | True, and in the manual | Read |
-| | A part is confirmed before its acceptance | True, unchanged | Read |
-| | A gateway that stopped within a block repeats it after `migrate` | True. `migrate` only warns | Read |
-| | Two equal instructions for a holiday are both accepted | Not traced | Seen once |
+| | A replay announces a claim again | 646 | Its test |
+| | A replay forgets `ModCxlAllwd` | True, and in the manual. No instruction on the ledger has it | Read |
+| | A part is confirmed before its acceptance | 645 | Its test |
+| | A gateway that stopped within a block repeats it after `migrate` | 643 | A unit test only |
+| | Two equal instructions for a holiday are both accepted | 644 | Its test |
 | | Power cuts, observers, another user's inbox | Not tried | |
 | Desks | A pruned ref fails its whole batch | 633 | Its test |
 | | `upgrade` fails after a `void` | 634 | Its test |

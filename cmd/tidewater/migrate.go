@@ -93,9 +93,6 @@ func migrateGateway(out io.Writer, dir string) (isGateway bool, _ error) {
 	case done.IsGateway:
 		fmt.Fprintf(out, "The gateway in %s is in format 2 already.\n", dir)
 	}
-	if done.RepeatedHeight > 0 {
-		fmt.Fprintf(out, "It was stopped within block %d, and will report all of that block again. Book none of its confirmations twice.\n", done.RepeatedHeight)
-	}
 	return done.IsGateway, err
 }
 

@@ -4,6 +4,8 @@ An independent model-run test of the fix of bug 629 found it. A trade was matche
 
 **Cause.** The gateway learns the seller's amount only as it reports the match.
 
-**Fix.** None yet. To take any amount within the tolerance cancelled a trade with one that neither side gave. To wait for the history, or for the list of open trades, would keep a later hold waiting too.
+**Fix.** Before it rejects a buyer's request that gives an amount, the gateway asks the nodes for its open trades with that seller. The request waits for the answer, unless a hold of the same trade is behind it: then it is rejected after half a second, with words that say so. A first try took any amount within the tolerance, and cancelled a trade with one that neither side gave.
 
-**Test.** `TestABuyerMayCancelWithTheSellersAmountBeforeTheMatchIsReported` is expected to fail.
+**Cost.** One listing in each turn that has such a request.
+
+**Test.** `TestABuyerMayCancelWithTheSellersAmountBeforeTheMatchIsReported`.

@@ -37,7 +37,7 @@ func TestATxIdThatWasUsedSomeOtherWayStaysInUse(t *testing.T) {
 
 func TestATradeThatWasOpenEndsAsCancelledAndKeepsItsTxId(t *testing.T) {
 	for partial, first := range map[string]string{
-		"PART": "sese.025.a 1000\nsese.024.a Mtchd PART LACK\nsese.024.a Mtchd PART CYCL",
+		"PART": "sese.024.a Mtchd\nsese.025.a 1000\nsese.024.a Mtchd PART LACK\nsese.024.a Mtchd PART CYCL",
 		"NPAR": "sese.024.a Mtchd LACK\nsese.024.a Mtchd CYCL",
 	} {
 		o := inMemory(t)

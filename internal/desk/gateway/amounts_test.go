@@ -1,13 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestABuyersStatusHasTheAmountThatSettlesWhereverATurnEnds(t *testing.T) {
@@ -57,19 +58,41 @@ func TestABuyerMayCancelWithEitherAmountAndIsToldTheSellers(t *testing.T) {
 }
 
 func TestABuyerMayCancelWithTheSellersAmountBeforeTheMatchIsReported(t *testing.T) {
-	if openbug.Fails(t, 640, "sese.027.a OTHR") {
-		return
+	for _, one := range []struct {
+		amount         string
+		unlisted, held bool
+		want           instruction.Outcome
+	}{
+		{"101.00", false, false, instruction.CancellationRequested},
+		{"101.00", true, false, instruction.CancellationRequested},
+		{"100.50", false, false, instruction.AwaitingSecurities},
+		{"100.50", true, false, instruction.AwaitingSecurities},
+		{"101.00", true, true, instruction.OnHold},
+	} {
+		o := newOffice(t, disk.NewMemory(), "gateway", genesis.Tolerance{Currency: "USD", Small: 25_00, Large: 25_00})
+		buy := o.purchase("BUY", 5000)
+		buy.From, buy.To, buy.Amount, buy.Schedule.Partial = buy.To, buy.From, 100_00, false
+		o.offerAndSettle(buy)
+		sell := buy
+		sell.Kind, sell.Ref, sell.Amount, o.feedIsDown = instruction.Deliver, "SELL", 101_00, true
+		if o.offer(sell); one.unlisted {
+			o.gateway.Network = noListings{o.network}
+		}
+		o.send("a", o.request(cancel, "BUY", "DELI", "RECE", "</SctiesTxCxlReq>", `<TxDtls><SttlmAmt><Amt Ccy="USD">`+one.amount+`</Amt></SttlmAmt></TxDtls>$0`))
+		if one.held {
+			o.send("b", o.request(hold, "BUY"))
+		}
+		if o.run(3); one.held || !one.unlisted {
+			o.expectOnLedger("BUY", one.want)
+		}
+		o.feedIsDown, o.gateway.Network = false, o.network
+		o.settle()
+		o.expectOnLedger("BUY", one.want)
 	}
-	o := newOffice(t, disk.NewMemory(), "gateway", genesis.Tolerance{Currency: "USD", Small: 25_00, Large: 25_00})
-	buy := o.purchase("BUY", 5000)
-	buy.From, buy.To, buy.Amount = buy.To, buy.From, 100_00
-	o.offerAndSettle(buy)
-	sell := buy
-	sell.Kind, sell.Ref, sell.Amount, o.feedIsDown = instruction.Deliver, "SELL", 101_00, true
-	o.offer(sell)
-	o.send("a", o.request(cancel, "BUY", "DELI", "RECE", "</SctiesTxCxlReq>", `<TxDtls><SttlmAmt><Amt Ccy="USD">101.00</Amt></SttlmAmt></TxDtls>$0`))
-	o.run(3)
-	o.feedIsDown = false
-	o.settle()
-	o.expectOnLedger("BUY", instruction.CancellationRequested)
+}
+
+type noListings struct{ *network }
+
+func (noListings) OpenTrades(context.Context, instruction.Signer, *uint64) (client.OpenTrades, error) {
+	return client.OpenTrades{}, errDown
 }

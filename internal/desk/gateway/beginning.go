@@ -83,3 +83,9 @@ func (g *Gateway) adopt(step *receipt.Receipt, sellersAmount uint64, isNew bool)
 		g.Cosigned.set(fullName(in), new(step.Outcome))
 	}
 }
+
+// wasRaisedBeforeReplay reports whether a receipt is a later step of a claim that the lost state has announced. A claim is
+// raised as of its record time.
+func (g *Gateway) wasRaisedBeforeReplay(r *receipt.Receipt) bool {
+	return r.Instruction.Kind == instruction.Claim && uint64(r.Instruction.Record) < min(g.Progress.Cursor.Time, r.AsOf())
+}

@@ -133,6 +133,7 @@ type Gateway struct {
 	// statuses are asked for instructions, targets for requests, and standings for stand-ins, so that none crowds out another.
 	statuses, targets, standings statuses
 	admissions                   questions[iso20022.Party, *receipt.Receipt]
+	sellersAmounts               questions[uint64, map[string]uint64]
 	cashAccounts                 facts[string, string]
 	hours                        hours
 
@@ -158,7 +159,7 @@ func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}
 
 func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err error) {
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now, lookout: new(lookout)}
-	g.start = g.workers.Go
+	g.start, g.sellersAmounts = g.workers.Go, questions[uint64, map[string]uint64]{}
 	g.statuses, g.targets, g.standings, g.admissions = statuses{}, statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
 	g.cashAccounts, g.hours.facts = newFacts[string, string](), newFacts[struct{}, genesis.Calendar]()
 	if g.lock, err = g.folders.prepare(); err != nil {
@@ -276,6 +277,7 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	defer g.statuses.endTurn()
 	defer g.admissions.endTurn()
 	defer g.targets.endTurn()
+	defer g.sellersAmounts.endTurn()
 	defer g.standings.endTurn()
 	defer g.cashAccounts.asked.endTurn()
 	defer g.hours.asked.endTurn()

@@ -53,7 +53,8 @@ func (g *Gateway) knowsHoursOf(r *receipt.Receipt) bool {
 }
 
 // checkHolidays refuses a date that the operators have closed, unless the instruction matches a side that has it. To be sure
-// that there is none, it waits until the member's history has been read up to the present.
+// that there is none, it waits until the member's history has been read up to the present, and the ledger has answered
+// the equal and opposite instructions before it.
 func (t *intake) checkHolidays(in *instruction.Instruction, q *queued) (iso20022.Faults, error) {
 	faults := t.desk.CheckHolidays(in)
 	if faults == nil || !in.Kind.OneSided() {
@@ -62,14 +63,29 @@ func (t *intake) checkHolidays(in *instruction.Instruction, q *queued) (iso20022
 	if t.unmatched == nil {
 		t.unmatched = t.unmatchedSides()
 	}
-	matches := func(other *instruction.Instruction) bool { return t.desk.Unmatched.Agree(in, other) }
+	others := slices.DeleteFunc(slices.Clone(t.unmatched[sideOf(in).other()]), func(other *instruction.Instruction) bool { return !t.desk.Unmatched.Agree(in, other) })
+	rivals := t.rivalsFor(others)
 	switch q.soughtAt = cmp.Or(q.soughtAt, t.final.Height); {
-	case slices.ContainsFunc(t.unmatched[sideOf(in).other()], matches), t.unmatched[side{}] != nil:
+	case len(others) > rivals, t.unmatched[side{}] != nil:
 		return nil, nil
-	case t.Progress.Cursor.Height <= q.soughtAt:
+	case t.Progress.Cursor.Height <= q.soughtAt, rivals > 0, t.rivalsFor([]*instruction.Instruction{in}) > 0:
 		return nil, errWait
 	}
 	return faults, nil
+}
+
+// rivalsFor counts the instructions that are on their way to match any of some equal sides.
+func (t *intake) rivalsFor(others []*instruction.Instruction) (count int) {
+	if len(others) == 0 {
+		return 0
+	}
+	for _, e := range t.unanswered {
+		matches := func(other *instruction.Instruction) bool { return t.desk.Unmatched.Agree(e.instruction(), other) }
+		if !e.answered() && sideOf(e.instruction()) == sideOf(others[0]).other() && slices.ContainsFunc(others, matches) {
+			count++
+		}
+	}
+	return count
 }
 
 // unmatchedSides has the member's own, and those alleged against it. Format 1 kept no terms of those, so they have the zero side.
@@ -77,7 +93,7 @@ func (s *state) unmatchedSides() map[side][]*instruction.Instruction {
 	all := map[side][]*instruction.Instruction{}
 	add := func(in *instruction.Instruction) { all[sideOf(in)] = append(all[sideOf(in)], in) }
 	for _, e := range s.Entries.rows {
-		if !isMatched(e.Outcome) && isTwoSided(e.instruction()) {
+		if e.answered() && !isMatched(e.Outcome) && isTwoSided(e.instruction()) {
 			add(e.instruction())
 		}
 	}

@@ -15,7 +15,8 @@ import (
 type intake struct {
 	*Gateway
 	// heldUp are the TxIds of the messages that have been passed, and stopped those that the queue holds or cancels.
-	heldUp, stopped map[string]bool
+	// toBeHeld are those that it holds.
+	heldUp, stopped, toBeHeld map[string]bool
 	// room is for how many more instructions. Those before the message lastEntered need none, since all that fills the room
 	// may be waiting for them.
 	room        int
@@ -60,7 +61,7 @@ func unlessWaiting(err error) error {
 
 func (g *Gateway) newIntake() (_ *intake, trouble error) {
 	t := &intake{Gateway: g, heldUp: make(map[string]bool, len(g.queue)), stopped: map[string]bool{}, tries: map[class]int{},
-		firstAbout: earliest[string]{}, firstWith: earliest[side]{}}
+		toBeHeld: map[string]bool{}, firstAbout: earliest[string]{}, firstWith: earliest[side]{}}
 	if len(g.listed) == 0 { // There may be a hold among those.
 		t.room = min(maxUnanswered-g.withoutReceipt(), turnSize)
 	}
@@ -78,6 +79,9 @@ func (g *Gateway) newIntake() (_ *intake, trouble error) {
 		for _, s := range q.about {
 			if stops(s.kind) {
 				t.stopped[s.txID] = true
+			}
+			if s.kind == instruction.Hold {
+				t.toBeHeld[s.txID] = true
 			}
 		}
 	}

@@ -34,7 +34,7 @@ func (g *Gateway) take(q *queued, t *intake) (trouble error) {
 	case a.Kind == iso20022.StatementQuery:
 		return g.takeQuery(a)
 	}
-	return g.takeRequests(a, q, t.heldUp)
+	return g.takeRequests(a, q, t.heldUp, t.toBeHeld)
 }
 
 func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {

@@ -31,14 +31,14 @@ type oldEntry struct {
 	Signed []byte
 	// Rejected means that the back office was told so. The old signature is void on the new chain, so that stays true.
 	Rejected bool
+	// Ended is the time of its ending's block, or 0.
+	Ended int64
 }
 
 // A Migration says what Migrate has done.
 type Migration struct {
 	// IsGateway is false for a directory that is no gateway's. Converted is false for one that needed nothing.
 	IsGateway, Converted bool
-	// RepeatedHeight, unless it is 0, is a block of which the old gateway had reported a part. All of it will be reported.
-	RepeatedHeight uint64
 }
 
 // Migrate converts the state of a stopped gateway from format 1, and keeps the old journal in the folder kept, within the
@@ -75,7 +75,7 @@ func migrate(f folders, kept string) (done Migration, _ error) {
 		return done, err
 	}
 	if done.Converted = true; old.Progress.Cursor.Order > 0 {
-		done.RepeatedHeight = old.Progress.Cursor.Height
+		old.noteSplitBlock(converted)
 	}
 	j := &journal{fs: f.fs, path: f.path(journalFile)}
 	return done, errors.Join(j.rewrite(converted), j.close())

@@ -19,6 +19,9 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	if migratedAt, _ := g.Genesis.Origin(); r.Height <= migratedAt && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired) {
 		return // In format 1 these used no ref, and so ended no instruction.
 	}
+	if g.wasReportedInFormat1(outcome) {
+		return
+	}
 	own, isTrade := g.isOwn(in), in.Kind.IsTrade() && in.ISIN != ""
 	if own {
 		e = g.entryOf(r)
@@ -114,6 +117,9 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 	e.SellersAmount = cmp.Or(g.reading.sellersAmount(r.Receipt), e.SellersAmount)
 	background := iso20022.Background{Previous: e.Outcome, Modified: e.Modified || acted[act{instruction.Modify, ref}],
 		Unasked: !acted[act{instruction.Cancel, ref}], SellersAmount: e.SellersAmount}
+	if e.Outcome == 0 && g.wasRaisedBeforeReplay(r.Receipt) {
+		background.Previous = instruction.AwaitingLink
+	}
 	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, background) {
 		// A gateway of format 1 may have confirmed it without a number, and with one it would look new.
 		if migratedAt, _ := g.Genesis.Origin(); r.Height > migratedAt {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -116,14 +117,14 @@ func (g *Gateway) findTarget(request *instruction.Instruction) (_ target, troubl
 }
 
 // takeRequests acts on each request of a message that need not wait, so that none waits for another's trade.
-func (g *Gateway) takeRequests(a arrival, q *queued, heldUp map[string]bool) (trouble error) {
+func (g *Gateway) takeRequests(a arrival, q *queued, heldUp, toBeHeld map[string]bool) (trouble error) {
 	requests, unidentified := g.desk.ReadRequests(a.Message)
 	for i, about := range g.untaken(q) {
 		t, err := target{}, unlessNeedless(unidentified, about.kind)
 		if heldUp[about.txID] {
 			err = errWait
 		} else if err == nil && requests[i].Faults == nil {
-			t, err = g.checkRequest(&requests[i])
+			t, err = g.checkRequest(&requests[i], toBeHeld[about.txID])
 		}
 		if err != nil {
 			heldUp[about.txID], trouble = about.txID != "", cmp.Or(trouble, err)
@@ -145,7 +146,7 @@ func unlessNeedless(trouble error, kind instruction.Kind) error {
 }
 
 // checkRequest holds a request against its trade, and sets its faults.
-func (g *Gateway) checkRequest(request *iso20022.Request) (t target, trouble error) {
+func (g *Gateway) checkRequest(request *iso20022.Request, delaysHold bool) (t target, trouble error) {
 	in := &request.Instruction
 	if t, trouble = g.findTarget(in); t.terms == nil {
 		return t, trouble
@@ -164,7 +165,32 @@ func (g *Gateway) checkRequest(request *iso20022.Request) (t target, trouble err
 	}
 	request.SellersAmount = cmp.Or(g.Entries.rows[in.Target], new(entry)).SellersAmount
 	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+	if request.Faults != nil && request.GivesAmount() && t.terms.Kind == instruction.Receive && request.SellersAmount == 0 {
+		var err error
+		if request.SellersAmount, err = g.sellersAmountOf(t.terms); err == nil {
+			request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+		} else if request.Faults = amountIsUnknown; !delaysHold {
+			return t, err
+		}
+	}
 	return t, unlessNeedless(trouble, in.Kind)
+}
+
+var amountIsUnknown = faultOf("OTHR", "The nodes have yet to say which amount the seller gave, and your hold can't wait for that. Nothing has been done: send this again.")
+
+// sellersAmountOf asks the nodes, since a purchase's entry may have yet to hear of its match.
+func (g *Gateway) sellersAmountOf(purchase *instruction.Instruction) (uint64, error) {
+	amounts, err := g.sellersAmounts.answer(g, purchase.From.Member, func(ctx context.Context, seller uint64) (map[string]uint64, error) {
+		open, err := g.Network.OpenTrades(ctx, g.Signer, &seller)
+		amounts := map[string]uint64{}
+		for _, trade := range open.Trades {
+			if trade.SellersAmount != 0 {
+				amounts[fullName(&trade.Instruction)] = trade.SellersAmount
+			}
+		}
+		return amounts, err
+	})
+	return amounts[fullName(purchase)], err
 }
 
 // mustDropLeg reports whether a cancellation names a leg on a network that would refuse that. There it ends whichever is open.

@@ -33,6 +33,8 @@ type state struct {
 	Queries  table[uint64, query]   `json:",omitzero"`
 	// Admitted are the BICs of members who are not founders. Nodes may prune the receipts that proved them.
 	Admitted table[uint64, string] `json:",omitzero"`
+	// OldEndings are the refs whose endings a gateway of format 1 reported last, if it stopped within a block.
+	OldEndings table[string, struct{}] `json:",omitzero"`
 
 	// requested counts, by TxId, the entries of requests.
 	requested map[string]int
@@ -79,6 +81,10 @@ type progress struct {
 	CashKeptFrom int64
 	// HalfMatched is the name of an entry whose match has been noted, while that of its other side is still to be.
 	HalfMatched string
+	// SplitHeight is a block within which a gateway of format 1 stopped. SplitPostings counts the postings that it had made
+	// of that block, and that have yet to be read again.
+	SplitHeight   uint64
+	SplitPostings int
 }
 
 // An allegement has the other member's encoded instruction, unless a gateway of format 1 noted it.
@@ -232,7 +238,7 @@ type changeLog interface {
 }
 
 func (s *state) tables() []changeLog {
-	return []changeLog{&s.Entries, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Cosigned, &s.Postings, &s.Queries, &s.Admitted}
+	return []changeLog{&s.Entries, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Cosigned, &s.Postings, &s.Queries, &s.Admitted, &s.OldEndings}
 }
 
 // A table is a map that knows which of its rows have changed.

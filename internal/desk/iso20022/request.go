@@ -23,6 +23,9 @@ type Request struct {
 	additions []*element
 }
 
+// GivesAmount reports whether it says what its trade settles for.
+func (r Request) GivesAmount() bool { return r.message.body.at("TxDtls/SttlmAmt/Amt") != nil }
+
 // ReadRequests returns the requests in a sese.020 or a sese.030, of which there is at least one. An error means that
 // the Directory failed: try again later.
 func (d *Desk) ReadRequests(m *Message) ([]Request, error) {

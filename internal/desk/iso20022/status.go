@@ -60,8 +60,10 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background
 			ended = Fault{"CORP", "The bond has been repaid, which has cancelled what was still to settle."}
 		}
 		return []Reply{t.advise(r, reasons("PrcgSts/Canc", cmp.Or(cancellations[r.Outcome], ended)))}
+	case r.Outcome == instruction.PartlySettled && previous == 0:
+		return []Reply{t.advise(r, accepted, matched()), t.confirm(r), t.advise(r, matched(), t.pending(r))}
 	case r.Outcome == instruction.PartlySettled:
-		return []Reply{t.confirm(r), t.advise(r, accepted, matched(), t.pending(r))}
+		return []Reply{t.confirm(r), t.advise(r, matched(), t.pending(r))}
 	case r.Outcome == instruction.Unmatched:
 		return []Reply{t.advise(r, accepted, reasons("MtchgSts/Umtchd", d.whyUnmatched(&r.Instruction)...), t.pending(r))}
 	case r.Outcome != instruction.Settled && r.Outcome != instruction.RepoOpened:

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func TestABlockThatFormat1HadBegunToReportIsReportedOnce(t *testing.T) {
+	var whole string
+	for reported := range 8 {
+		o := inMemory(t)
+		for i := range 2 {
+			short, waiting := o.gift(fmt.Sprint("SHORT", i), 5000), o.purchase(fmt.Sprint("WAITS", i), 5)
+			short.From, short.To, waiting.Kind = short.To, short.From, instruction.Deliver
+			o.offer(short)
+			o.offer(waiting)
+			o.offer(o.gift(fmt.Sprint(i), uint64(1+i)))
+			alleged := o.purchase(fmt.Sprint("ALLEGED", i), 7)
+			alleged.Amount, alleged.Schedule = 1, instruction.Schedule{}
+			o.offer(alleged)
+		}
+		o.step()
+		g, old, outcomes := o.gateway, new(oldState), o.histories[1]
+		for _, outcome := range outcomes[:reported] {
+			g.note(outcome)
+		}
+		for name, e := range g.Entries.rows {
+			old.Entries.set(name, &oldEntry{entry: *e, Ended: o.now.UnixMilli()})
+		}
+		g.Progress.Cursor = receipt.Cursor{Height: outcomes[0].Height}
+		old.noteSplitBlock(g.state)
+		must.Do(g.commit())
+		o.migrate()
+		o.restart()
+		o.now = midnight
+		if o.settle(); reported == 0 {
+			whole = o.summary()
+		}
+		o.expect(whole)
+	}
+}
+
+func TestOnlyAsManyInstructionsGetAHolidayAsSidesHaveIt(t *testing.T) {
+	for _, apart := range []bool{false, true} {
+		o, holiday := inMemory(t), must.Get(instruction.ParseDate("2027-01-05"))
+		for _, ref := range []string{"P", "Q"} {
+			theirs := o.purchase(ref, 500)
+			theirs.Schedule.Due = o.network.file.Calendar().Start(holiday)
+			o.offerAndSettle(theirs)
+		}
+		o.offer(instruction.Instruction{Kind: instruction.AddHoliday, Ref: "H", Date: holiday}, 3)
+		o.settle()
+		for _, id := range []string{"a", "b", "c"} {
+			if o.send(id, o.sale(id, "2026-12-31", "2027-01-05")); apart {
+				o.turn()
+			}
+		}
+		o.settle()
+		o.expectOnLedger("a", instruction.AwaitingDate)
+		o.expectOnLedger("b", instruction.AwaitingDate)
+		o.expectLast("sese.024.c DDAT")
+	}
+}
+
+func TestAPartIsConfirmedAfterItsAcceptance(t *testing.T) {
+	o := inMemory(t)
+	o.offerAndSettle(o.purchase("P", 5000))
+	o.sendAndSettle("a", o.sale("S", "500.00", "5000", "NPAR", "PART"))
+	o.expect("sese.028\nsese.024.a Mtchd\nsese.025.a 1000\nsese.024.a Mtchd PART LACK")
+	o.expectIn(2, "AckdAccptd")
+	o.validate()
+}
+
+func TestAReplayAnnouncesOnlyTheClaimsThatWereRaisedInIt(t *testing.T) {
+	for day, announced := range map[string]int{"2027-01-01": 1, "2027-01-05": 0} {
+		o := inMemory(t)
+		sale := o.purchase("T", 5000)
+		sale.Kind, sale.Schedule.Partial = instruction.DVP, false
+		o.offer(sale)
+		o.offerAndSettle(instruction.Instruction{Kind: instruction.Coupon, Ref: "C", From: sale.From, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 1_00,
+			Record: midnight.UnixMilli(), Schedule: instruction.Schedule{Due: midnight.AddDate(0, 0, 6).UnixMilli()}})
+		o.now = midnight
+		o.settle()
+		claim := regexp.MustCompile("~claim-[0-9a-f]+").FindString(fmt.Sprintf("%s", o.received))
+		o.now = midnight.AddDate(0, 0, 4)
+		o.offerAndSettle(instruction.Instruction{Kind: instruction.Hold, Ref: "H", By: 1, Target: claim})
+		o.replayFrom = must.Get(instruction.ParseDate(day))
+		o.loseState()
+		if o.settle(); strings.Count(o.summary(), "sese.032") != announced || !strings.Contains(o.summary(), "sese.024 Mtchd PREA") {
+			t.Errorf("from %s:\n%s", day, o.summary())
+		}
+	}
+}
