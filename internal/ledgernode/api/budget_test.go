@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate/gatetest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
@@ -34,7 +33,7 @@ func newOffice(t *testing.T, connections int) *office {
 	o := &office{listener: make(pipeListener)}
 	node := New(Backend{Ledger: new(replica.Replica), Status: func() Status { return Status{} }, Evidence: func() []chain.Evidence { return nil }})
 	server := newHTTPServer(t.Context(), node.handler(nil))
-	go server.Serve(limit(o.listener, newLimiter(connections), nil))
+	go server.Serve(limit(o.listener, newConnectionLimiter(connections), nil))
 	t.Cleanup(func() {
 		synctest.Wait() // for a dial that has outlived its call
 		server.Close()
@@ -132,9 +131,6 @@ func TestManyConnectionsGetAnAddressNoMoreRefusals(t *testing.T) {
 }
 
 func TestAStrangersIdleConnectionsShutOutNoNewcomerAtItsAddress(t *testing.T) {
-	if openbug.Fails(t, 111, "the newcomer got") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const connections = 16
 		o := newOffice(t, connections)
@@ -207,7 +203,7 @@ func TestHandshakesAreRationedForTheWholeNode(t *testing.T) {
 			return nil, io.EOF
 		}}
 		server, listener := newHTTPServer(t.Context(), nil), make(pipeListener)
-		go server.Serve(limit(listener, newLimiter(maxConnections), config))
+		go server.Serve(limit(listener, newConnectionLimiter(maxConnections), config))
 		defer server.Close()
 		for number := range 2000 {
 			caller, socket := net.Pipe()

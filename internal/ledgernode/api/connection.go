@@ -15,7 +15,8 @@ import (
 // A connection is one caller's socket, as net/http sees it: TLS, if there is any, is underneath.
 type connection struct {
 	net.Conn
-	address netip.Prefix
+	address  netip.Prefix
+	openedAt time.Time
 	// member is nil until the caller has proved one.
 	member atomic.Pointer[uint64]
 	// counted is this connection's claim on maxConnections.
@@ -65,7 +66,7 @@ func (l limitedListener) Close() error {
 }
 
 func (l limitedListener) wrap(socket net.Conn) *connection {
-	c := &connection{address: gate.AddressOf(socket), closed: make(chan struct{}), secure: func() error { return nil }}
+	c := &connection{address: gate.AddressOf(socket), openedAt: time.Now(), closed: make(chan struct{}), secure: func() error { return nil }}
 	c.Conn = meteredSocket{socket, c}
 	if l.tls != nil {
 		secured := gate.Server(c.Conn, l.tls)

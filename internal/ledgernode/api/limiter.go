@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Most calls need no key, so callers can be told apart only by their addresses. A fixed limit for each address would be
@@ -20,12 +21,16 @@ type limiter struct {
 	// byParty says that the parties at one address are told apart. A claim of up to petty is never refused.
 	byParty bool
 	petty   int
+	// turnsOver says that an address's own claims make room for it in time: see turnover.go.
+	turnsOver bool
 }
 
 // A holder is what one party holds of a limiter's resource. Its claims are oldest first, and none is empty.
 type holder struct {
 	total  int
 	claims []*claim
+	// turnAt is when turnOver need next look at them.
+	turnAt time.Time
 }
 
 // A claim is the part of a limiter's resource that one call or connection has.
@@ -64,7 +69,7 @@ func (c *claim) grow(amount int) bool {
 		}
 	}
 	for l.free < amount && c.amount+amount > l.petty {
-		if !l.evictFor(c.owner, amount) {
+		if !l.evictFor(c.owner, amount) && !(l.turnsOver && l.turnOver(c.owner)) {
 			return false
 		}
 	}
@@ -106,10 +111,13 @@ func (l *limiter) evictFor(asker party, amount int) bool {
 	if largest.total <= spared {
 		return false
 	}
-	newest := largest.claims[len(largest.claims)-1]
-	newest.connection.hangUp()
-	l.empty(newest)
+	l.evict(largest.claims[len(largest.claims)-1])
 	return true
+}
+
+func (l *limiter) evict(c *claim) {
+	c.connection.hangUp()
+	l.empty(c)
 }
 
 func (l *limiter) empty(c *claim) {

@@ -88,7 +88,7 @@ func TestACallerThatPingsAndReadsNothingIsHungUpOn(t *testing.T) {
 func TestConnectionsOfHTTP1ThatAreBetweenRequestsCrowdNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, listener := newHTTPServer(t.Context(), limitPages(http.NotFoundHandler())), make(pipeListener)
-		go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+		go server.Serve(limit(listener, newConnectionLimiter(maxConnections), nil))
 		defer server.Close()
 		callers := make([]net.Conn, maxConnections)
 		for round := range 2 {
@@ -134,7 +134,7 @@ func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
 				defer kept.Add(-1)
 				w.Write(make([]byte, 8<<10))
 			})), make(pipeListener)
-			go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+			go server.Serve(limit(listener, newConnectionLimiter(maxConnections), nil))
 			defer time.Sleep(idleTimeout) // Time stands still once the test has returned, and something may be waiting to pay.
 			defer server.Close()
 			for range 24 {
@@ -174,7 +174,7 @@ func TestHandlersThatAreSlowToReturnHideNoUnreadAnswers(t *testing.T) {
 			kept.Add(-1)
 			time.Sleep(time.Millisecond)
 		})), make(pipeListener)
-		go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+		go server.Serve(limit(listener, newConnectionLimiter(maxConnections), nil))
 		defer time.Sleep(time.Second)
 		defer server.Close()
 		for range 48 {
@@ -198,7 +198,7 @@ func TestACallerKeepsItsConnectionHoweverManyCallsItCancels(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 		server, listener := newHTTPServer(t.Context(), limitPages(slow)), make(pipeListener)
-		go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+		go server.Serve(limit(listener, newConnectionLimiter(maxConnections), nil))
 		defer server.Close()
 		caller, socket := net.Pipe()
 		listener <- socket

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+// knock returns a new connection of the one address, or nil if that is refused.
+func knock(l *limiter) *connection {
+	c := &connection{openedAt: time.Now(), hangUp: func() error { return nil }}
+	if c.counted = l.claim(c); !c.counted.grow(1) {
+		return nil
+	}
+	return c
+}
+
+// keepKnocking dials 500 times a second.
+func keepKnocking(l *limiter, length time.Duration, hasKey bool) {
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		time.Sleep(2 * time.Millisecond)
+		if c := knock(l); c != nil && hasKey {
+			c.prove(666)
+		}
+	}
+}
+
+func TestAStrangerDrivesOutNoDeskThatCameFirstOrHasProvedAMember(t *testing.T) {
+	for _, hasKey := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newConnectionLimiter(maxConnections)
+			var desks []*connection
+			for range 8 {
+				desks = append(desks, knock(l))
+			}
+			keepKnocking(l, time.Minute, hasKey)
+			time.Sleep(slowCaller)
+			newcomer := knock(l)
+			if newcomer == nil {
+				t.Fatalf("a stranger with a key (%t) keeps a newcomer out", hasKey)
+			}
+			keepKnocking(l, slowCaller-time.Second, hasKey)
+			newcomer.prove(1)
+			keepKnocking(l, time.Minute, hasKey)
+			if at := slices.IndexFunc(append(desks, newcomer), func(c *connection) bool { return c.counted.amount == 0 }); at >= 0 || l.free != 0 {
+				t.Errorf("beside a stranger with a key (%t), desk %d was closed, and %d places are free", hasKey, at, l.free)
+			}
+		})
+	}
+}
+
+func TestAStrangerThatKeepsDiallingShutsOutNoNewcomerAtItsAddress(t *testing.T) {
+	if openbug.Fails(t, 111, "the newcomer is refused") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		l := newConnectionLimiter(maxConnections)
+		if keepKnocking(l, time.Minute, false); knock(l) == nil {
+			t.Error("the newcomer is refused")
+		}
+	})
+}
