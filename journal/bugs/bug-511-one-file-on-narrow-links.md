@@ -16,6 +16,8 @@
 | The same. 34 to 44% of what arrived was copies | 3 | 13.8 s |
 | And no asking, with two-thirds of the acknowledgements. 8 to 22% was copies | 3 | 9.1 s |
 
-**Cost.** A relay that has just started needs two or three cuts to reach its full speed. One that no other acknowledges stays slow: a lone relay with 70% of stake took 10 s for 100,000 lines, in place of 6. For 2 s after congestion, a batch that was lost is fetched only once a block names it.
+At first a relay that no other acknowledged never left that slow start: a lone one with 70% of stake took 10 s for 100,000 lines, in place of 6. So did a network's only relay. Now one that can check a block by itself is not held back while it has no link. A fellow that is merely silent still counts, since a full line looks the same.
 
-**Test.** `TestOneMembersFileOnNarrowLinksKeepsNoOtherWaiting`
+**Cost.** A relay that has just started needs two or three cuts to reach its full speed. For 2 s after congestion, a batch that was lost is fetched only once a block names it.
+
+**Test.** `TestOneMembersFileOnNarrowLinksKeepsNoOtherWaiting`, `TestARelayThatNeedsNoOtherIsNoSlowerWhileItsFellowIsDown`

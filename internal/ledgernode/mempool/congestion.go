@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // The window measures processors, and says nothing of links. If batchers send more than the links carry, batches wait in
@@ -86,6 +89,9 @@ func (p *pace) room(now time.Time) int {
 
 // outrunsLinks reports whether a payer's load must wait because the links are full. The room is shared as in fitsBulk.
 func (p *Pool) outrunsLinks(payer uint64, load int) bool {
+	if p.isAlone() {
+		return false
+	}
 	queued, inFlight, weight := &p.submissions.queued, p.inFlight(), p.shares.weight(payer)
 	own, cut := queued.byPayer[payer]+min(p.batched.byPayer[payer], inFlight), min(queued.total, p.submissions.queuedForBulk+p.limits.express)
 	isSlow := func(h *heldBatch) bool { return !h.own.isReplicated && p.now.Sub(h.checkedAt) > slowReplication }
@@ -94,6 +100,13 @@ func (p *Pool) outrunsLinks(payer uint64, load int) bool {
 		return own+load+cut > trickle
 	}
 	return own > firstFlight/4 && own/weight >= 2*p.pace.proven-inFlight-cut || queued.byPayer[payer]/weight >= p.pace.room(p.now)-cut
+}
+
+// isAlone reports whether this relay has a link to no other, and can check a block by itself. Nothing is then on its links, and
+// no acknowledgement would ever end its slow start.
+func (p *Pool) isAlone() bool {
+	isLinked := func(relay stake.Index) bool { return p.Health.State(relay, p.now) < health.Broken }
+	return !slices.ContainsFunc(p.others, isLinked) && p.canCheck(stake.SetOf(p.Self))
 }
 
 // inFlight returns the load of this relay's batches that are on their way. One that a later cut has overtaken was lost.

@@ -115,12 +115,15 @@ func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
 func (p *Pool) reviewWitnesses(h *heldBatch) {
 	holders := stake.SetOf(p.Self)
 	holders.AddAll(h.own.witnesses)
-	if h.own.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) ||
-		p.Network.Certifies(chain.Statement{Kind: chain.Check, Electorate: p.Network.Electorate}, holders) {
+	if h.own.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) || p.canCheck(holders) {
 		h.own.isReplicated, p.replicatedCutAt = true, timer.Later(p.replicatedCutAt, h.checkedAt)
 		h.own.announceAt = p.announceAt(h)
 		p.submissions.noteReplicated(h)
 	}
+}
+
+func (p *Pool) canCheck(relays stake.Set) bool {
+	return p.Network.Certifies(chain.Statement{Kind: chain.Check, Electorate: p.Network.Electorate}, relays)
 }
 
 // ownWaiting returns the batches in this relay's lanes that it has made since it started.

@@ -178,3 +178,23 @@ func TestOneMembersFileOnNarrowLinksKeepsNoOtherWaiting(t *testing.T) {
 		})
 	}
 }
+
+func TestARelayThatNeedsNoOtherIsNoSlowerWhileItsFellowIsDown(t *testing.T) {
+	t.Parallel()
+	taken := func(relays int, isDown bool) (count int) {
+		w := newStalledWorld(t, relays, func(f *genesis.File) { f.Validators[0].Stake *= 3 })
+		if isDown {
+			w.relays[1].paused = true
+			w.relays[0].health.LinkChanged(1, false, w.now)
+		}
+		for range 4 {
+			w.flood(flooders[:1], 1000, 2*second, w.relays[0])
+		}
+		w.run(2 * second)
+		return w.relays[0].pool.batched.total
+	}
+	usual := taken(2, false)
+	if down, alone := taken(2, true), taken(1, false); min(down, alone) < usual {
+		t.Errorf("it takes a load of %d beside its fellow, %d while that is down, and %d if it has none", usual, down, alone)
+	}
+}
