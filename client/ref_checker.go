@@ -50,6 +50,8 @@ type refChecker struct {
 	// givenUpBefore is the first height whose history that migration kept, or 0 if it kept all.
 	givenUpBefore uint64
 	searches      *semaphore.Weighted
+	// simulatedKeys, if not nil, stands in for keys.
+	simulatedKeys func(*instruction.Instruction) uint64
 
 	mutex sync.Mutex
 	keys  map[uint64]*usedKeys
@@ -76,15 +78,27 @@ func newRefChecker(c *Client) *refChecker {
 
 // checked returns the highest height up to which the instruction's ref is known to be unused. It asks no node.
 func (r *refChecker) checked(in *instruction.Instruction) uint64 {
+	return max(r.unusedTo(in), MadeUpAt(in.Ref))
+}
+
+// keysHeight returns the height up to which it has a member's keys. No instruction has an empty ref.
+func (r *refChecker) keysHeight(member uint64) uint64 {
+	return r.unusedTo(&instruction.Instruction{Kind: instruction.Void, By: member})
+}
+
+func (r *refChecker) unusedTo(in *instruction.Instruction) uint64 {
+	if r.simulatedKeys != nil {
+		return r.simulatedKeys(in)
+	}
 	r.mutex.Lock()
 	keys := r.keys[in.Sender()]
 	r.mutex.Unlock()
 	if keys != nil {
 		if uses, complete := keys.find(in.RefKey()); len(uses) == 0 {
-			return max(complete, MadeUpAt(in.Ref))
+			return complete
 		}
 	}
-	return MadeUpAt(in.Ref)
+	return 0
 }
 
 func (r *refChecker) keysOf(member uint64) *usedKeys {

@@ -28,6 +28,9 @@ type Simulation struct {
 	Handovers func(after uint32) *v1.ListHandoversResponse
 	// History stands in for reading the sender's history. It gives the compact receipt of what has used an instruction's ref, or nil.
 	History func(in *instruction.Instruction, found func(compact []byte))
+	// UnusedTo stands in for the keys that a client follows once it has read the sender's history. It returns the height up
+	// to which they show an instruction's ref unused, or 0.
+	UnusedTo func(in *instruction.Instruction) uint64
 }
 
 // A SimulatedStream carries a link's requests.
@@ -49,6 +52,7 @@ type SimulatedLink struct {
 func Simulate(options Options, simulation Simulation) (*Client, error) {
 	c, err := newClient(options, simulation.Votes, surroundings{&simulation})
 	if err == nil {
+		c.refs.simulatedKeys = simulation.UnusedTo
 		c.after(0, c.keepReviewing)
 	}
 	return c, err
@@ -73,7 +77,7 @@ func (c *Client) dialSimulated(ctx context.Context, l *link, now time.Time) {
 func (c *Client) inquireSimulated(q *inquiry) {
 	c.simulation.History(&q.in, func(compact []byte) {
 		var err error
-		if compact != nil {
+		if q.checked = c.refs.checked(&q.in); compact != nil {
 			q.found, err = c.receipts.Verify(compact)
 		}
 		q.report(err)

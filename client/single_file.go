@@ -36,7 +36,7 @@ func (c *Client) awaitsItsTurn(g *gathering, now time.Time) bool {
 	case file == nil || g.signed || g.beganAt.Before(file.leftAt) || now.Sub(g.beganAt) > answerTimeout+6*c.slack:
 	case now.After(file.until):
 		delete(c.singleFiles, g.sender)
-	case c.senders[g.sender] > 0 || c.refs.keysOf(g.sender).height() < file.usedAt:
+	case c.senders[g.sender] > 0 || c.refs.keysHeight(g.sender) < file.usedAt:
 		return true
 	default:
 		file.leftAt = now

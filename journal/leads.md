@@ -50,7 +50,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | TypeScript in a stall, and slow recovery after a cut | Not tried | |
 | Network | Several members fill a relay's memory | 594 | Its test |
 | | A signing record is used with another chain's genesis | 593 | Its test |
-| | A relay whose only fellow is down never leaves its slow start | True, unchanged | One file took 10 s in place of 6 |
+| | A relay whose only fellow is down never leaves its slow start | Mended, under 511 | Its test |
 | | A demoted relay with a dead standby is never ready for a new version | Not tried | |
-| | With 240 refs kept, a simulated run left 615 of 3,600 rows unanswered | Not traced | Seen once |
+| | With 240 refs kept, a simulated run left 615 of 3,600 rows unanswered | The simulator's fault. Its stand-in for a history never said up to which height a ref was unused, so no desk signed again | It left 616, and now none: `TestRandomRefsAreAnsweredInTimeByALedgerThatKeepsFew` |
 | | An observer whose permit has just ended refuses a desk that reconnects for that receipt | Not traced | Two tests failed so, on starved cores |

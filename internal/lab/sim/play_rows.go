@@ -149,7 +149,7 @@ func (r *rows) open(p *playing) (err error) {
 		desk := &remoteDesk{rows: r, region: index % regions, computer: w.newComputer(1, 1)}
 		r.clients[member.ID], err = client.Simulate(options, client.Simulation{
 			Now: func() time.Time { return dawn.Add(w.now) }, After: w.after, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
-			Votes: standin.Scheme{}, Dial: desk.dial, Handovers: p.listHandovers, History: p.readHistory,
+			Votes: standin.Scheme{}, Dial: desk.dial, Handovers: p.listHandovers, History: p.readHistory, UnusedTo: p.unusedTo,
 		})
 		if err != nil {
 			return err

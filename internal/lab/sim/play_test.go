@@ -26,7 +26,10 @@ func smallPlay(length time.Duration, faults ...workload.Fault) Play {
 }
 
 func playOf(validators int, length time.Duration, faults ...workload.Fault) Play {
-	recipe := scenario.DefaultRecipe()
+	return playByRecipe(scenario.DefaultRecipe(), validators, length, faults...)
+}
+
+func playByRecipe(recipe scenario.Recipe, validators int, length time.Duration, faults ...workload.Fault) Play {
 	recipe.Stakes, recipe.Members, recipe.Accounts, recipe.Bonds = slices.Repeat([]uint64{100}, validators), 12, 500, 50
 	recipe.Rate, recipe.Duration = 300, length
 	played := must.Get(scenario.Generate(recipe))
