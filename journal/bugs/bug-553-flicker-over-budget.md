@@ -6,6 +6,7 @@
 
 **Cause.** The test's. We listed each check with its caller. The validator had been cut off for 27 s, and its ledger node fetched 26 blocks. A validator verifies each such block that it is told of, so that a faulty ledger node can't lead it astray. The budget had no allowance for that, and in version 2 slack hid it.
 
-**Fix.** The budget allows one proof for each height that a ledger node which has caught up in bulk reports ahead of its validator.
+**Fix.** The budget allows a validator the certificates of each block that its ledger node reports ahead of it, once, and only if that ledger node has itself verified every one of them in bulk.
+A first fix allowed three checks for any height that was reported early, for ever after one bulk fetch. That was more than the cause called for.
 
 **Test.** `TestEveryAttackOnTheDefaultsKeepsThePromisedWaitOfTheProductionClient/flicker`, in both versions.

@@ -118,7 +118,6 @@ func TestSmallTrials(t *testing.T) {
 	liars := []int{0, 1, 2}
 	trials := []trial{
 		{name: "third", flags: "--scenario third --stake zipf", demands: []demand{stalls}},
-		{name: "power-cut-with-leaves", flags: "--scenario power-cut --fault-for 1s", bench: withLeaves, demands: []demand{stalls}},
 		{name: "split", flags: "--scenario split", demands: []demand{stalls}},
 		{name: "power-cut", flags: "--scenario power-cut --fault-for 1s", demands: []demand{stalls}},
 		{name: "equivocate", flags: "--scenario equivocate", demands: []demand{leavesEvidence, plays("proposed two blocks", "hid a block")}},
@@ -127,7 +126,6 @@ func TestSmallTrials(t *testing.T) {
 		{name: "censor", flags: "--scenario censor --duration 16s", demands: []demand{plays("left transfers out", "dropped a submission")}},
 		{name: "silent", flags: "--scenario silent --duration 16s", demands: []demand{plays("withheld a proposal")}},
 		{name: "drop-votes", flags: "--scenario drop-votes", demands: []demand{plays("dropped votes")}},
-		{name: "drop-leaves-votes", flags: "--scenario drop-votes", bench: withLeaves, demands: []demand{plays("dropped votes")}},
 		{name: "false-roll", flags: "--scenario false-roll --victims largest", demands: []demand{plays("called a false roll")}},
 		{name: "clocks", flags: "--scenario clocks --share 1"},
 		{name: "clocks-at-start", flags: "--scenario clocks-at-start --share 1"},
@@ -142,6 +140,10 @@ func TestSmallTrials(t *testing.T) {
 			workload.Fault{At: 8000, Action: workload.Downgrade, Validators: liars, AfterAlarm: true},
 		)},
 		{name: "random", flags: "--scenario random --duration 34s"},
+	}
+	for _, trial := range trials {
+		trial.name, trial.bench = trial.name+"-with-leaves", trial.bench+" "+withLeaves
+		trials = append(trials, trial)
 	}
 	for _, trial := range trials {
 		t.Run(trial.name, func(t *testing.T) {

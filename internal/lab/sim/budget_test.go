@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
@@ -103,11 +104,17 @@ func holdToBudget(w *world) {
 	w.onRead, w.onProof, w.onFinal = b.countRead, b.allowProof, b.allowFinal
 }
 
-// allowFinal lets a validator verify once the proof of a block that its ledger node has fetched, since it takes none on trust.
-func (b *budget) allowFinal(validator *process, height uint64) {
-	if first := (item{to: validator, what: height}); !b.seen[first] && b.proved[validator.machine] != nil {
+// allowFinal lets a validator verify once the proof of a block that its ledger node has fetched in bulk, since it takes none
+// on trust. That is a proof of which the ledger node has verified every certificate.
+func (b *budget) allowFinal(validator *process, final chain.FinalBlock) {
+	proof := final.Finality
+	certificates := slices.DeleteFunc([]*chain.Certificate{proof.Validation, proof.Attestation, proof.Seal}, func(c *chain.Certificate) bool { return c == nil })
+	cameOtherwise := func(c *chain.Certificate) bool {
+		return !b.proved[validator.machine][string(b.network.Message(c.Statement))]
+	}
+	if first := (item{to: validator, what: final.Height}); !b.seen[first] && !slices.ContainsFunc(certificates, cameOtherwise) {
 		b.seen[first] = true
-		b.checks[validator.machine] += checksInAProof
+		b.checks[validator.machine] += len(certificates)
 	}
 }
 

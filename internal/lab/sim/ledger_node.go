@@ -211,7 +211,7 @@ func (p *process) report(on *socket[messages.Report], report messages.Report) {
 	parent := p.parent
 	p.world.judge.reported(p, report)
 	if progress, is := report.(messages.Progress); is && p.world.onFinal != nil && progress.Final.Height > parent.engine.Status().Final {
-		p.world.onFinal(parent, progress.Final.Height)
+		p.world.onFinal(parent, progress.Final)
 	}
 	on.send(p, parent, report, messages.AppendReport, messages.ReadReport, func(reports []messages.Report) {
 		parent.post(true, func(now time.Time) { parent.engine.Hear(now, reports...) })

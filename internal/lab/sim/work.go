@@ -8,7 +8,7 @@ import (
 )
 
 // A workBudget is how much of some work an honest validator may do for each of its peers: so much at once, so much
-// more for each height that it sees ratified, and so much in each timeout. None of it depends on how old a height is, so
+// more for each height that is ratified, and so much in each timeout. None of it depends on how old a height is, so
 // trouble that makes more and more work fails the run. docs/specification/protocol.md gives the same figures.
 type workBudget struct{ atOnce, perHeight, perTimeout float64 }
 
@@ -41,7 +41,7 @@ func (j *judge) checkWork(p *process) {
 		leaves := float64(2 * network.LeavesOf(status.Self))
 		linked, checked = linked+leaves+float64(len(network.Relays())), leaves+collectorsChecks
 	}
-	heights, timeouts := float64(status.Ratified-done.height), float64(j.now-done.at)/float64(network.Parameters.IterationTimeout.Duration())
+	heights, timeouts := float64(j.ratified-done.height), float64(j.now-done.at)/float64(network.Parameters.IterationTimeout.Duration())
 	use := func(used *float64, more float64, budget workBudget, what string) {
 		*used = max(0, *used-heights*budget.perHeight-timeouts*budget.perTimeout) + more
 		if *used > budget.atOnce && !p.faulty {
@@ -52,5 +52,5 @@ func (j *judge) checkWork(p *process) {
 	if j.bans == 0 && j.handovers == 0 {
 		use(&done.checks, float64(j.meter.Spent.Count[costs.VoteChecks])/checked, checkBudget, "signature checks")
 	}
-	done.at, done.height = j.now, status.Ratified
+	done.at, done.height = j.now, j.ratified
 }
