@@ -44,7 +44,7 @@ func untilDeparture(interval, age time.Duration) time.Duration {
 // then signs six times for each block, and twice as often while blocks are late, or once for each 1,024 instructions if that is more often.
 //
 // Unless the sender has nothing outstanding, the client keeps the instruction for up to a third of the block interval, which
-// seldom makes it miss a block. The caller must not change the memory that the instruction points to. Any signatures that
+// seldom makes it miss a block, or for up to 2 s while relays are overloaded. The caller must not change the memory that the instruction points to. Any signatures that
 // it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
 func SignWith(signers ...instruction.Signer) SubmitOption {
 	return func(o *submitOptions) { o.signers, o.alone = signers, false }
@@ -106,7 +106,7 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 		wait = min(wait, interval/10)
 	}
 	// A machine that is short of cores saves most by signing less often.
-	return max(wait, min(c.slack/2, longestGathering/2))
+	return max(wait, min(c.slack/2, longestGathering/2), c.queueing.spacing(now))
 }
 
 // isLastCall reports whether the next block is so close that the way to a far relay may decide whether an envelope makes it.

@@ -43,6 +43,8 @@ const (
 	lagMemory = 5 * time.Second
 	// delayMemory is for about how long a late acknowledgement or a late page counts against a relay.
 	delayMemory = 8 * time.Second
+	// queueingMemory is for about how long slow acknowledgements space out messages, unless quick ones follow.
+	queueingMemory = 30 * time.Second
 	// returnTime is how long a relay that has been away may still be short of time and of links, once it has caught up.
 	returnTime = 15 * time.Second
 	// silenceTime is the longest that a relay may owe an acknowledgement and send nothing, beyond a round trip. One that
