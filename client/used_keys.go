@@ -51,11 +51,6 @@ func (k *usedKeys) find(key instruction.RefKey) (uses []uint64, complete uint64)
 	return k.cache.Uses(key), k.cache.Height()
 }
 
-func (k *usedKeys) height() uint64 {
-	_, complete := k.find(instruction.RefKey{})
-	return complete
-}
-
 // await returns once the keys are complete up to a height, which is at least 1.
 func (k *usedKeys) await(ctx context.Context, signer instruction.Signer, height uint64) error {
 	k.mutex.Lock()
