@@ -18,6 +18,21 @@ An instruction goes ahead only if the ledger can show that the order doesn't mat
 
 The contested random days had left out payouts and sweeps. They now have those, with changes of supply, cancelled payouts, frozen bonds and suspensions. At once they found that a redemption at its turn could spend a later credit, which crashed netting.
 
+## Limits
+
+Bugs 638 and [642](bugs/bug-642-a-later-cancellation-makes-room.md) came from listing the instructions that could take a waiting one's room. Nothing held that list to anything, since the days that were compared at every budget reached no quota. Two conditions are enough for any count with a limit:
+
+1. An instruction goes ahead only if it passes with the most that the backlog may add.
+2. The clock sees no later change that could matter.
+
+| Count | How the second is met | The other way (argued) |
+|---|---|---|
+| Open instructions | Changes go on the agenda, and the clock takes them off again | If they waited, one member that filled the spare room would hold up all funded trades |
+| Positions | Near the quota, whatever may start or empty one waits | Whether a later credit starts a position depends on the backlog, so the agenda can't say |
+| A position's size | Near 2^60, whatever touches it waits | The present position must fit in its word too |
+
+`TestTheSameHoldsOnATightDay` reaches all three, and compares each ending at five budgets with the naive ledger's. Its first 150 days also found that an issue was judged at its turn by terms that had come later.
+
 ## What must stay
 
 **No room to wait.** Suppose that memory is bounded, and that every instruction in a block gets an outcome there. A backlog can last for any number of blocks, and each can bring more payments whose endings depend on it. The ledger can't keep them all, so it must end one before it knows. To settle that one may cost another member its trade, so it is refused.
@@ -26,7 +41,8 @@ The contested random days had left out payouts and sweeps. They now have those, 
 
 A suspension is not: it ends the other member's trade for good, and can be lifted a minute later. So it counts from its own block. The price is that operators can't shorten a night that has begun by suspending its member.
 
-## What could still be mended
+## What we have left
 
-- A credit is refused if it would overflow a position, though the backlog would have lowered that. So is a ninth open payout of a bond.
-- The clock goes by a member's present number of positions and open trades. Turns keep later instructions from taking its room, but a later match takes room without asking, and an emptied position makes some.
+- **A ninth payout.** Four of a bond's may be open, and four more may wait for the clock. Each that waits must follow every transfer of its bond, so this is the case of no room to wait, with a small number.
+- **An immediate side's room.** To get that exactly, it would have to wait whenever the spare room is full, which two members can bring about. So it takes its share. That shows only if the share then fills up.
+- **`REGISTER`, and the first issue of an asset.** If they waited, so would every later instruction in that asset.

@@ -109,6 +109,8 @@ func (x *execution) reach(e state.Event) {
 	case state.Changed:
 		if x.Charge(state.EventWork); e.IsCredit() {
 			x.trading.Credited(e.Place())
+		} else if member, has := e.Reinstated(); has {
+			x.trading.Lift(state.Suspension, member)
 		}
 	case state.TradeDeferred:
 		x.SetClock(e.Value)

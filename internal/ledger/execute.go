@@ -104,7 +104,7 @@ func (x *execution) decide(p *state.Prepared, body []byte, wasApproved bool) ins
 	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
 		return x.trading.ChangeSupply(p, body)
 	case instruction.Register:
-		return x.Register(p)
+		return x.Register(p, x.trading.IsBeingIssued(state.AssetCode(p.Asset)))
 	case instruction.Admit:
 		return x.admit(p)
 	case instruction.Suspend:

@@ -18,8 +18,10 @@ No design keeps both the ending and the wait: which of the two payments gets the
 
 So now do a redemption, a withdrawal, a payout's cancellation, a trade beyond its quota, and a transfer beside a payout, a claim or a sweep. The clock sees a suspension from its own block.
 
-**Still open** for a revoked key, a dismissal, and some limits. [turns.md](../turns.md) says which of those must stay, and why.
+Quotas and full positions [no longer show the budget](../turns.md#limits). Nor does a bond that the backlog repays. The random days had kept clear of matches and requests in such a bond, and 14 of 1,500 failed once they did not: a release settled for a trade that had ended, and a side ended late or as `lapsed`. Now all that names a frozen bond awaits its turn.
+
+**Still open** for a revoked key, a dismissal, and what cannot wait. [turns.md](../turns.md) says which of those must stay, and why.
 
 **Cost.** Protocol version 3. Those instructions wait for as long as the backlog lasts. Each due or held trade has entries in two more tables, and a night's first transfer has them filled.
 
-**Test.** The ledger's script `contests`, and `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions`. The script `overtaking` now runs in protocol version 2, unchanged. `TestARevocationInABacklogSparesATradeThatWasDue` is expected to fail.
+**Test.** The ledger's scripts `contests` and `limits`, `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions` and `TestTheSameHoldsOnATightDay`. The script `overtaking` now runs in protocol version 2, unchanged. `TestARevocationInABacklogSparesATradeThatWasDue` is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** Each was tried at its own alarm, which could be after the cut-off.
 
-**Fix.** They wake together, at the latest before the cut-off, and go back to their queues.
+**A first fix failed.** It rounded the alarms, and put the trades back in their queues. Another such test showed that rivals still woke apart among over 8,000, and that a last call didn't net them.
 
-**Open.** Another such test showed two remains. With over 8,000 of these trades, rivals wake apart, and priority is lost. And the fix requeues a trade as not fresh, so a last call doesn't net it: `TestASwapIsNettedIfItsObstacleGoesBeforeItGivesUp` is expected to fail. We kept the fix, since without it priority was lost after any obstacle, and before bug 617's fix such a trade just ended. What is left to try is to wake them when their obstacle goes, and not by alarms.
+**Fix.** There are no such alarms any more. A trade is filed under its obstacle, and [all are made fresh at the moment when that goes](../debts-outlast-obstacles.md). So are the trades that netting has left out for it, which had the same fault.
 
-**Test.** The ledger's script `obstacles`.
+**Cost.** Protocol version 3, and one more index. A reinstatement gives the clock all of that member's trades at once.
+
+**Test.** The ledger's script `obstacles`, and `TestTheSameHoldsOnATightDay`. In that script and in `debts`, trades now settle in the block that lifts their obstacle.

@@ -2,10 +2,12 @@
 
 **Found by** an independent model-run test of the fix of bug 638, on real processes. The fix of bug 415 caused it.
 
-**How it shows.** A member at its quota sends a dated payment, a cancellation of a trade that is not due, and another payment. On an idle ledger the first is refused, and the second settles. In a backlog it is the other way round.
+**How it showed.** A member at its quota sends a dated payment, a cancellation of a trade that is not due, and another payment. On an idle ledger the first is refused, and the second settles. In a backlog it is the other way round.
 
-**Cause.** `contestsShare` leaves the first payment's room to the settlement clock, but the cancellation doesn't await its turn behind it.
+**Cause.** `contestsShare` left the first payment's room to the settlement clock, which went by the present count.
 
-**No fix has been tried.** We kept that of bug 415, since without it a backlog changes more endings, also of members that are at no limit.
+**Fix.** What instructions do to the counts of open trades goes on the agenda, so one that has waited [finds them as they were](../turns.md#limits). That covers later matches and funded trades too, and makes no cancellation wait.
 
-**Test.** `TestInABacklogALaterCancellationMakesNoRoomForAnEarlierTrade` is expected to fail.
+**Cost.** Up to three more events for each trade that enters or ends while instructions await their turn.
+
+**Test.** The ledger's script `limits`, and `TestTheSameHoldsOnATightDay`.

@@ -198,10 +198,6 @@ func (n *Ledger) soundAlarms() {
 			n.fail(t)
 		case t.hasLinks() || t.step == instruction.AwaitingLink:
 			n.consider(t, false)
-		case t.step == instruction.Failing && t.transfer().Quantity == 0:
-			t.wakes, t.queued, t.lacking, t.need = 0, true, instruction.AwaitingCash, t.transfer().Amount
-		case t.step == instruction.Failing:
-			t.wakes, t.queued, t.lacking, t.need = 0, true, instruction.AwaitingSecurities, t.least(t.allowsParts())
 		default:
 			t.wakes, t.queued = 0, true
 		}
@@ -232,9 +228,15 @@ func (n *Ledger) admitOne(t *trade) {
 	case t.due != before:
 	case t.hasLinks():
 		n.consider(t, false)
-	case t.transfer().Quantity == 0:
-		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingCash, t.transfer().Amount
 	default:
+		t.joinQueue()
+	}
+}
+
+func (t *trade) joinQueue() {
+	if t.transfer().Quantity == 0 {
+		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingCash, t.transfer().Amount
+	} else {
 		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingSecurities, t.least(t.allowsParts())
 	}
 }

@@ -49,15 +49,3 @@ func partiesOf(in *instruction.Instruction) (from, to uint64) {
 	}
 	return in.From.Member, in.To.Member
 }
-
-func (n *Ledger) isDebt(t *trade) bool { return (t.progress.Closing || t.isClaim()) && !n.oldRules }
-
-func (n *Ledger) waitsForObstacles(t *trade) bool {
-	return n.isDebt(t) || t.waits() && !t.isOneMembers() && !n.oldRules
-}
-
-// obstruct has a trade wait for its next try. No ledger here has so many that they wait longer.
-func (n *Ledger) obstruct(t *trade, step instruction.Outcome) {
-	t.park()
-	t.step, t.wakes = step, max(min(n.now-n.now%2000+2000, n.lapse(t), n.cutOffOf(t)-1), n.now+1)
-}

@@ -33,7 +33,7 @@ var budgets = []int{1, 3_000, 20_000, 100_000, 1_000_000}
 
 // seeds returns those that the flags ask for, and those of days that once failed.
 func seeds() []uint64 {
-	all := []uint64{175, 579, 1340, 1904, 3392, 3727, 6485}
+	all := []uint64{175, 291, 354, 410, 579, 988, 1004, 1340, 1651, 1904, 3392, 3727, 6485}
 	for day := range *days {
 		all = append(all, *firstDay+day)
 	}
@@ -84,7 +84,7 @@ func TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions(t *testing.T) {
 	for _, seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			drawDay(seed, validators, true).playAtEveryBudget(t, new(sync.Map))
+			drawDay(seed, validators, contested).playAtEveryBudget(t, new(sync.Map))
 		})
 	}
 }
@@ -129,6 +129,9 @@ func leavesOf(effects ledger.Effects) (leaves []naive.Leaf) {
 func (d *day) open(budget int) *ledger.Ledger {
 	l := must.Get(ledger.Open(d.file, bytes.NewReader(d.opening), int64(len(d.opening))))
 	l.Limits.Window, l.Limits.Misses, l.Limits.Places, l.Limits.Budget = d.window, d.allowance, d.allowance, budget
+	if d.spareRoom != 0 {
+		l.Limits.Borrowed, l.Limits.SpareOpen, l.Limits.Unagreed = d.spareRoom, 2*d.spareRoom, 3
+	}
 	return l
 }
 

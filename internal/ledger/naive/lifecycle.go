@@ -31,6 +31,8 @@ type lifecycle struct {
 	cutOffs map[instruction.Date]instruction.CutOffs
 	inForce instruction.CutOffs
 	tidings []tiding
+	// lifted has the obstacles whose trades are to be woken, from some number on.
+	lifted map[obstacle]int
 	// settled has the time at which each trade that has settled had entered, or was matched or opened.
 	settled map[sending]int64
 	cycles
@@ -48,6 +50,7 @@ func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle 
 func (l lifecycle) clone(now int64) lifecycle {
 	l.now, l.trades, l.admitted, l.opened = now, slices.Clone(l.trades), slices.Clip(l.admitted), slices.Clip(l.opened)
 	l.cycles, l.revokers, l.settled = l.cycles.clone(), map[uint64]bool{}, copyOf(l.settled)
+	l.lifted = map[obstacle]int{}
 	maps.DeleteFunc(l.settled, func(_ sending, since int64) bool { return l.lastRegular-since > 10_000 })
 	for i, t := range l.trades {
 		l.trades[i] = new(*t)
@@ -188,7 +191,7 @@ func (n *Ledger) fitsSpareRoom(t *trade) bool {
 		return len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed/32, n.limits.Borrowed/32/8)
 	}
 	isForANight := t.due > n.now && calendar.IsEndOfDay(t.due) || t.isOpening() && !s.Wait && calendar.IsEndOfDay(s.Repo.Due) && (t.due <= n.now || n.oldRules)
-	return isForANight && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
+	return isForANight && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, n.limits.Borrowed/8)
 }
 
 // fits reports whether a new trade's sender is within its limits for one room.
@@ -257,7 +260,7 @@ func compatible(a, b instruction.Matching) bool {
 
 // advance is what an instruction does to a trade that it has entered, matched, held or released.
 func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instruction.Movement) {
-	if t.failing = 0; t.step == instruction.Unmatched {
+	if t.failing, t.obstacles = 0, nil; t.step == instruction.Unmatched {
 		return t.step, instruction.Movement{}
 	}
 	if t.isSweep() {
@@ -289,7 +292,7 @@ func isShortage(outcome instruction.Outcome) bool {
 // answer turns a try's shortage into a step, if the trade waits, and likewise any refusal of a debt.
 func (n *Ledger) answer(t *trade, tried instruction.Outcome) instruction.Outcome {
 	if n.waitsForObstacles(t) && tried.Refused() && !isShortage(tried) {
-		n.obstruct(t, instruction.Failing)
+		n.obstruct(t, tried, instruction.Failing)
 		return t.step
 	}
 	if isShortage(tried) && t.waits() {

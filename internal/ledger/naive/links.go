@@ -186,7 +186,7 @@ func (n *Ledger) linkBack(newcomer *trade, in instruction.Instruction) {
 }
 
 func (t *trade) park() {
-	t.step, t.failing, t.queued, t.fresh, t.wakes = instruction.AwaitingLink, 0, false, false, 0
+	t.step, t.failing, t.queued, t.fresh, t.wakes, t.obstacles = instruction.AwaitingLink, 0, false, false, 0, nil
 }
 
 func (n *Ledger) isReady(t *trade) bool {
@@ -275,7 +275,7 @@ func (n *Ledger) settleGroup(group []*trade) {
 	for _, t := range group {
 		if refusal := n.refuseInGroup(t, group, &started); refusal != 0 && n.waitsForObstacles(t) {
 			n.parkAllBut(nil, group)
-			n.obstruct(t, instruction.AwaitingLink)
+			n.obstruct(t, refusal, instruction.AwaitingLink)
 			return
 		} else if refusal != 0 {
 			n.step(t, refusal)
@@ -321,7 +321,7 @@ func byTurn(a, b tiding) int {
 
 // tellLinkedTrades comes before each piece of the clock's work.
 func (n *Ledger) tellLinkedTrades() {
-	for len(n.tidings) > 0 {
+	for n.wakeTrades(); len(n.tidings) > 0; n.wakeTrades() {
 		n.tidings = slices.SortedFunc(slices.Values(n.tidings), byTurn)
 		news := n.tidings[0]
 		with := n.where(func(t *trade) bool { return !news.settled && slices.Contains(t.tiedTo(), news.about) })

@@ -191,9 +191,11 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 		return instruction.UnknownMember
 	case in.Kind == instruction.Suspend:
 		return n.suspend(in.Subject)
+	case in.Kind == instruction.Reinstate && !subject.Suspended:
 	case in.Kind == instruction.Reinstate:
 		subject.Suspended = false
 		n.Members[in.Subject] = subject
+		n.lift(obstacle{refusal: instruction.MemberSuspended, member: in.Subject})
 	default:
 		return n.trade(in)
 	}
@@ -312,7 +314,10 @@ func (n *Ledger) keepWithinLimits(in instruction.Instruction, changed map[positi
 		}
 		n.made[in.By]++
 	}
-	n.positions, n.owners = positions, owners
+	for at, quantity := range changed {
+		n.setPosition(at, quantity)
+	}
+	n.owners = owners
 	return instruction.Settled
 }
 

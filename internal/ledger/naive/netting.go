@@ -107,12 +107,16 @@ func (n *Ledger) claims(candidates []*trade, positions []position, priority inst
 
 func (n *Ledger) settleTogether(taken []*trade) {
 	var overdrawn bool
+	changes := map[position]uint64{}
 	for _, t := range taken {
 		for _, leg := range t.legs() {
-			n.positions[leg.from] -= leg.quantity
-			n.positions[leg.to] += leg.quantity
-			overdrawn = overdrawn || int64(n.positions[leg.from]) < 0
+			changes[leg.from] -= leg.quantity
+			changes[leg.to] += leg.quantity
+			overdrawn = overdrawn || int64(n.positions[leg.from]+changes[leg.from]) < 0
 		}
+	}
+	for at, change := range changes {
+		n.setPosition(at, n.positions[at]+change)
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Values(n.positions)), func(quantity uint64) bool { return int64(quantity) < 0 }) {
 		panic("naive: netting leaves a position negative")
@@ -138,10 +142,17 @@ func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades 
 	for _, t := range candidates {
 		var legs [2]netting.Leg
 		fits := n.mayNet(t)
+		if fits && (n.suspended(t) || n.isFrozen(t.transfer().ISIN)) {
+			n.noteLeftOut(t, n.obstaclesOf(t, map[bool]instruction.Outcome{true: instruction.MemberSuspended, false: instruction.BeingRepaid}[n.suspended(t)])...)
+			continue
+		}
 		for i, leg := range t.legs() {
 			if fits && leg.quantity > 0 {
 				legs[i] = netting.Leg{From: number(leg.from), To: number(leg.to), Quantity: int64(leg.quantity)}
 				fits = n.refuseDust(*t.terms()) == 0 && (n.positions[leg.to] > 0 || n.reserve(&started, leg.to, isUnsolicited(*t.terms())))
+				if !fits && n.refuseDust(*t.terms()) != instruction.NotAccepted {
+					n.noteLeftOut(t, obstacle{refusal: instruction.LimitReached, member: leg.to.account.Member})
+				}
 			}
 		}
 		if fits {
@@ -157,7 +168,7 @@ func (n *Ledger) mayNet(t *trade) bool {
 			return false
 		}
 	}
-	return t.terms().From != t.terms().To && (t.transfer().Amount == 0 || t.cash[0] != t.cash[1]) && !t.hasLinks() && !n.suspended(t) && !n.overdue(t) && t.revoked == 0 && !n.isFrozen(t.transfer().ISIN)
+	return t.terms().From != t.terms().To && (t.transfer().Amount == 0 || t.cash[0] != t.cash[1]) && !t.hasLinks() && !n.overdue(t) && t.revoked == 0
 }
 
 // reserve keeps room for a position that netting may start.

@@ -182,7 +182,7 @@ func (n *Ledger) fund(p *payout) {
 		outcome = instruction.Overflow
 	case n.positions[cash] >= total.Uint64():
 		outcome, p.reserved = instruction.Paying, total.Uint64()
-		n.positions[cash] -= p.reserved
+		n.setPosition(cash, n.positions[cash]-p.reserved)
 	case p.Schedule.Wait:
 		outcome = instruction.AwaitingCash
 	default:
@@ -199,7 +199,9 @@ func (n *Ledger) reportPayout(p *payout, outcome instruction.Outcome, progress i
 		return
 	}
 	n.payouts = slices.DeleteFunc(slices.Clone(n.payouts), func(other *payout) bool { return other == p })
-	n.giveNotice(p.Instruction, outcome == instruction.Settled)
+	if n.giveNotice(p.Instruction, outcome == instruction.Settled); !n.isFrozen(p.ISIN) {
+		n.lift(obstacle{refusal: instruction.BeingRepaid, bond: p.ISIN})
+	}
 }
 
 // endPayouts ends some of those that are not paying yet, and reports whether there were any.
@@ -240,7 +242,7 @@ func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
 			ISIN: p.ISIN, Quantity: p.holders[holder], Currency: p.Currency, Amount: p.priceOf(new(big.Int).SetUint64(p.holders[holder])).Uint64()}
 		if p.Kind == instruction.Repay {
 			part.Kind = instruction.Principal
-			n.positions[position{holder, p.ISIN}] -= part.Quantity
+			n.setPosition(position{holder, p.ISIN}, n.positions[position{holder, p.ISIN}]-part.Quantity)
 		}
 		payee, progress := n.cashAccountOf(holder), instruction.Progress{}
 		if source, _, isPledged := holder.Pledge(); isPledged && p.Kind == instruction.Coupon {
@@ -261,5 +263,5 @@ func (n *Ledger) payOut(to position, amount uint64) {
 	if member := to.account.Member; amount > 0 && n.positions[to] == 0 && len(n.Holdings(member)) >= n.limits.Unsolicited {
 		n.extraRoom[member]++
 	}
-	n.positions[to] += amount
+	n.setPosition(to, n.positions[to]+amount)
 }

@@ -34,7 +34,9 @@ type day struct {
 	*rand.Rand
 	seed              uint64
 	window, allowance int
-	file              *genesis.File
+	// spareRoom, unless it is zero, is what a member may borrow. The network has twice that.
+	spareRoom int
+	file      *genesis.File
 	// Any trade may credit one of the savers, but only one instruction debits it.
 	accounts, savers []instruction.Account
 	holdings         []naive.Holding
@@ -47,11 +49,11 @@ type day struct {
 	// claimed has the refs of the market claims that a play has raised.
 	claimed map[string]bool
 	// grouped has the refs of the sides of trades that have a link of the kind with.
-	grouped                 map[string]bool
-	coupon, payout          instruction.Instruction
-	refs, payouts           int
-	isRepaying, hasNewHours bool
-	isContested, isRough    bool
+	grouped                       map[string]bool
+	coupon, payout                instruction.Instruction
+	refs, payouts                 int
+	isRepaying, hasNewHours       bool
+	isContested, isRough, isTight bool
 	// answered has the kinds that a play has given an outcome.
 	answered map[instruction.Kind]bool
 }
@@ -65,13 +67,21 @@ type block struct {
 func pick[T any](d *day, among ...T) T { return among[d.IntN(len(among))] }
 
 func newDay(seed uint64, validators []genesis.Validator) *day {
-	return drawDay(seed, validators, false)
+	return drawDay(seed, validators, plain)
 }
 
-func drawDay(seed uint64, validators []genesis.Validator, isContested bool) *day {
+type contention int
+
+const (
+	plain contention = iota
+	contested
+	tight
+)
+
+func drawDay(seed uint64, validators []genesis.Validator, kind contention) *day {
 	const pairs = 25
 	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, grouped: map[string]bool{}, claimed: map[string]bool{}, answered: map[instruction.Kind]bool{},
-		isContested: isContested}
+		isContested: kind >= contested, isTight: kind == tight}
 	d.window, d.allowance = pick(d, 8, 16, 40, 1<<15), pick(d, 0, 1, 4, 90)
 	d.found(validators)
 	now, busy := int64(dawn), pick(d, 4, 12, 30)
@@ -305,9 +315,9 @@ func (d *day) addCutOffs() {
 	d.add(instruction.Instruction{Kind: instruction.SetCutOffs, By: 0, Date: d.file.Calendar().DateAt(d.next.Time) + instruction.Date(d.IntN(3)), CutOffs: hours}, 3)
 }
 
-// bond keeps clear of one whose repayment may be in the backlog.
+// bond keeps clear of one whose repayment may be in the backlog, except on a tight day.
 func (d *day) bond() string {
-	if d.isRepaying && !d.next.calm {
+	if d.isRepaying && !d.next.calm && !d.isTight {
 		return d.lastingBond()
 	}
 	return pick(d, ledgertest.Bonds...)

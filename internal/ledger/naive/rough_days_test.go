@@ -89,7 +89,11 @@ type roughness struct {
 }
 
 func newRoughDay(seed uint64, validators []genesis.Validator, kind roughness) *day {
-	d, anything := drawDay(seed, validators, kind.isWide && seed%2 == 0), ledgertest.NewSource(seed)
+	base := plain
+	if kind.isWide && seed%2 == 0 {
+		base = contested
+	}
+	d, anything := drawDay(seed, validators, base), ledgertest.NewSource(seed)
 	anything.Schedules, anything.Payouts, anything.Collateral = true, true, true
 	d.isRough = true
 	d.file.Settlement.MaxPositions, d.file.Settlement.MaxOpen = pick[uint32](d, 0, 0, 8, 12), pick[uint32](d, 0, 0, 12, 40)

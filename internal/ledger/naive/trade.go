@@ -50,6 +50,8 @@ type trade struct {
 	misses, rests int
 	// wakes is the end of its rest, or 0.
 	wakes int64
+	// obstacles are those that it is filed under.
+	obstacles []obstacle
 }
 
 // A setting is what a MODIFY can change.
@@ -158,7 +160,7 @@ func (t *trade) isFresh() bool  { return t.fresh }
 
 // hold takes a trade out of the clock's hands.
 func (t *trade) hold() {
-	t.step, t.failing, t.queued, t.fresh, t.wakes = instruction.OnHold, 0, false, false, 0
+	t.step, t.failing, t.queued, t.fresh, t.wakes, t.obstacles = instruction.OnHold, 0, false, false, 0, nil
 }
 
 // byAsset sorts as numbers in base 36 do.

@@ -307,6 +307,9 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 	if outcome.Ended() {
 		x.ownPayouts().remove(p)
 		x.CreditWatcher.NoteEnding(p.Newest.Key, outcome == instruction.Settled)
+		if !x.IsFrozen(p.bond) {
+			x.CreditWatcher.Lift(state.Freeze, x.Assets.Codes[p.bond])
+		}
 	}
 }
 

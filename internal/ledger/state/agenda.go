@@ -75,6 +75,12 @@ const (
 	OwedFigure
 	// suspendedFigure is 1 if a member is suspended.
 	suspendedFigure
+	// ShareFigure and BorrowedFigure count a member's open instructions in its share and in spare room, SpareFigure all the
+	// trades there, and UnagreedFigure those of a pair of members that only one has signed for.
+	ShareFigure
+	BorrowedFigure
+	SpareFigure
+	UnagreedFigure
 )
 
 func (at Place) Figure() Figure {

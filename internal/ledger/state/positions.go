@@ -44,6 +44,7 @@ func (u *Update) Write(at Place, quantity uint64) {
 	before := u.Books[at.Member].set(at.Position, quantity)
 	u.undo.record(at, before, quantity)
 	u.BondWatcher.PositionChanged(at, before, quantity)
+	u.liftLimits(at.Member, before, quantity)
 	if !u.noteChange(at.Figure(), int64(quantity-before)) && quantity > before {
 		u.CreditWatcher.Credited(at)
 	}

@@ -56,8 +56,8 @@ func (u *Update) SetSuspended(id uint64, suspended bool) {
 	if member.Suspended = suspended; suspended {
 		member.SuspendedAt, change = u.Height, 1
 	}
-	if !u.OldRules {
-		u.noteChange(suspendedFigure|Figure(index), change)
+	if !u.OldRules && !u.noteChange(suspendedFigure|Figure(index), change) && !suspended {
+		u.CreditWatcher.Lift(Suspension, uint64(index))
 	}
 }
 

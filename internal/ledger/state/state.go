@@ -101,6 +101,8 @@ type bondWatcher interface {
 // A CreditWatcher hears of each position that has risen, once the settlement clock has reached that change.
 type creditWatcher interface {
 	Credited(at Place)
+	// Lift is told of whatever may have removed an obstacle.
+	Lift(kind Obstacle, subject uint64)
 	// NoteEnding is told of each ending that the open trades don't write themselves.
 	NoteEnding(key instruction.RefKey, settled bool)
 	// PlanClaims returns what raises the market claims of a coupon without a record time, or nil if they are too many.

@@ -83,7 +83,7 @@ func (u *Update) permit(p *Prepared, s issuance, account instruction.Account) (P
 	at.Asset = u.Assets.Index(s.code)
 	switch {
 	case refusal != Unrefused:
-	case p.Kind.HasFrom():
+	case p.Kind.HasFrom() || u.OnClock: // One that has awaited its turn has kept to the terms of its own block.
 		_, refusal = u.CheckAssets(p)
 	case at.Asset != UnknownAsset:
 		_, refusal = u.CheckTrade(p)

@@ -174,8 +174,9 @@ func (u *Update) CheckTrade(p *Prepared) (Lot, instruction.Outcome) {
 	return lot, refusal
 }
 
-// Register enters a bond or a currency in the register, or gives a bond its terms.
-func (u *Update) Register(p *Prepared) instruction.Outcome {
+// Register enters a bond or a currency in the register, or gives a bond its terms. A bond counts as held while an
+// issue of it awaits its turn.
+func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
 	code, entitled, given := AssetCode(p.Asset), u.Members.Roles.Issuers, p.BondTerms
 	if given == nil {
 		entitled = u.Members.Roles.CashAgents
@@ -190,7 +191,7 @@ func (u *Update) Register(p *Prepared) instruction.Outcome {
 		return instruction.UnknownCurrency
 	case terms.Repaid:
 		return instruction.Repaid
-	case given == nil && asset != UnknownAsset, given != nil && u.SupplyOf(asset) != Supply{} && !u.mayChangeIssued(terms, given):
+	case given == nil && asset != UnknownAsset, given != nil && (isBeingIssued || u.SupplyOf(asset) != Supply{}) && !u.mayChangeIssued(terms, given):
 		return instruction.AlreadyRegistered
 	}
 	if asset == UnknownAsset {

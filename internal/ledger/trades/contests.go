@@ -11,10 +11,9 @@ import (
 // lapse, though it was covered in time. So the transfer contests the position, and awaits its turn. So does one that is
 // short of what the backlog may bring. One that leaves enough for all due trades goes ahead.
 
-// flows sums up what some trades would take from each position, and counts those that would credit it.
+// flows sums up what some trades would take from each position, and bring to it.
 type flows struct {
-	out sums
-	in  hashtable.Map[int]
+	out, in sums
 	// credited counts the positions of in, by their member's index plus one.
 	credited hashtable.Map[int]
 }
@@ -58,7 +57,7 @@ func (q *Queues) countFlows(f *flows, t *trade, change int) {
 		f.out.add(q.debts.wordOf(leg.from), leg.quantity, change)
 		to := q.debts.wordOf(leg.to)
 		before, member := f.in.Get(to), uint64(leg.to.Member)+1
-		if f.in.Set(to, before+change); before == 0 || before+change == 0 {
+		if f.in.add(to, leg.quantity, change); before == (state.Supply{}) || f.in.Get(to) == (state.Supply{}) {
 			f.credited.Set(member, f.credited.Get(member)+change)
 		}
 	}
@@ -69,14 +68,14 @@ func (q *Queues) countFlows(f *flows, t *trade, change int) {
 	}
 }
 
-// pressureOn returns the most that the trades which are due by some time may take from a position, and whether any may credit it.
-func (q *Queues) pressureOn(key state.PositionKey, time int64) (taken uint64, isCredited bool) {
+// pressureOn returns the most that the trades which are due by some time may take from a position, and bring to it.
+func (q *Queues) pressureOn(key state.PositionKey, time int64) (taken, brought uint64) {
 	q.moveHorizon(time)
 	p, word := &q.pressure, q.debts.wordOf(key)
 	if p.releases > 0 {
-		taken, isCredited = capped(p.held.out.Get(word)), p.held.in.Get(word) > 0
+		taken, brought = capped(p.held.out.Get(word)), capped(p.held.in.Get(word))
 	}
-	return taken + capped(p.due.out.Get(word)), isCredited || p.due.in.Get(word) > 0
+	return min(taken+capped(p.due.out.Get(word)), state.MaxPosition), min(brought+capped(p.due.in.Get(word)), state.MaxPosition)
 }
 
 func (q *Queues) moveHorizon(time int64) {
@@ -97,39 +96,21 @@ func (q *Queues) moveHorizon(time int64) {
 
 // contests reports whether to try a trade ahead of the clock could change its own ending, or anything in the backlog.
 func (x *Run) contests(t *trade) (contested bool) {
-	if t.bond != 0 && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)) {
-		return t.immediate // Any other trade that can't settle is left to the clock as it is.
+	if x.mayBeRepaid(t) {
+		return true
 	}
 	for leg := range t.moving {
 		held, r := x.Balance(leg.from), x.reachOn(leg.from, leg.from.Asset == t.cash)
 		if held < leg.quantity {
-			return t.immediate && (contested || r.mayCredit)
+			return t.immediate && (contested || r.brought > 0)
 		}
 		left := held - leg.quantity
-		if left < r.byTrades && !r.mayCredit && r.byTrades < state.MaxPosition && !x.hasWorkedEnough() {
+		if left < r.byTrades && r.brought == 0 && r.byTrades < state.MaxPosition && !x.hasWorkedEnough() {
 			r.byTrades -= x.outOfReach(leg.from, held)
 		}
-		contested = contested || left < r.byTrades+r.byOthers || x.contestsRoom(x.PlaceOf(leg.to), t.isUnagreed())
+		contested = contested || left < r.byTrades+r.byOthers
 	}
-	return contested
-}
-
-// contestsRoom reports whether a credit would start a position so near its member's quota that the order could matter.
-func (x *Run) contestsRoom(to state.Place, isUnsolicited bool) bool {
-	p := &x.queues.pressure
-	x.queues.moveHorizon(x.Now)
-	most := 1 + p.due.credited.Get(uint64(to.Member)+1)
-	if p.releases > 0 {
-		most += p.held.credited.Get(uint64(to.Member) + 1)
-	}
-	isNearHalf := !x.HasRoomForUnsolicited(to.Member, most) && (isUnsolicited || x.HasRoomForUnsolicited(to.Member, 1))
-	return (isNearHalf || !x.HasRoom(to.Member, most)) && x.Read(&to) == 0
-}
-
-// contestsShare reports whether a trade that may stay open finds no room now, and can wait to see if the backlog makes some.
-func (x *Run) contestsShare(p *state.Prepared, t trade) bool {
-	mayStayOpen := !t.immediate || t.kind.OneSided() || t.isRepo() || p.Schedule.Hold
-	return mayStayOpen && x.hasRoomAside(&t) && !x.findRoom(&t)
+	return contested || x.contestsLimits(t)
 }
 
 // outOfReach sums up the first few trades in a position's queue that what it holds can't cover. If nothing may credit the

@@ -15,6 +15,8 @@ type debts struct {
 	// counts the standing orders that debit a position, and swept those that credit it.
 	undelivered         sums
 	lent, sweeps, swept hashtable.Map[int]
+	// unmade is what the instructions that await their turn would add to the supply, by the code of its asset.
+	unmade sums
 	// assets has a short number for each asset's code, so that a position fits in a word.
 	assets hashtable.Table
 	// risks is by member index, and may be shorter than the members.
@@ -62,6 +64,8 @@ type risks struct {
 	purchases int
 	// issues are its own too, and make its payouts dearer.
 	issues int
+	// trades are all that name it, but for unmatched sides.
+	trades int
 }
 
 func (t *trade) isOwed() bool {

@@ -41,9 +41,15 @@ func (r *Register) Changed(since *Register) rowlog.Rows {
 
 func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
-	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling, r.called != 0, r.wasMadeUp))
+	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling, r.called != 0, r.wasMadeUp, r.lifted.Len() > 0))
 	if r.called != 0 {
 		e.Numbers(uint64(r.called))
+	}
+	if r.lifted.Len() > 0 {
+		e.Number(r.lifted.Len())
+	}
+	for obstacle, next := range r.lifted.All() {
+		e.Numbers(obstacle[0], obstacle[1], next)
 	}
 	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:], r.judged[:])...)
 	e.Numbers(uint64(r.noCallBefore), uint64(len(r.funded)))
@@ -75,7 +81,10 @@ func encodeTrade(e codec.Encoder, t *trade) {
 	}
 	e.Numbers(uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
-		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
+		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed, t.obstruction != 0))
+	if t.obstruction != 0 {
+		e.Numbers(uint64(t.obstruction))
+	}
 	e.Sized([]byte(t.extra().marks))
 	e.Numbers(uint64(t.due-t.askedDue), uint64(t.cutOff), uint64(t.shown), uint64(t.since))
 	encodeExtras(e, t)
@@ -124,9 +133,14 @@ func (d *registerDecoder) register() *Register {
 func (d *registerDecoder) clock(r *Register) {
 	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number()), reviewing: d.Number()}
 	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.Number()), int64(d.Number()), int(d.Number()), int(d.Number())
-	var hasCalled bool
-	if d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling, &hasCalled, &r.wasMadeUp); hasCalled {
+	var hasCalled, hasLifted bool
+	if d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling, &hasCalled, &r.wasMadeUp, &hasLifted); hasCalled {
 		r.called = int64(d.Number())
+	}
+	if hasLifted {
+		for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+			r.lifted.Put([2]uint64{d.Number(), d.Number()}, d.Number())
+		}
 	}
 	d.Words(r.pass.next[:])
 	d.Words(r.admitted[:])
@@ -177,7 +191,10 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	t.held, t.cancelling = instruction.Sides(d.Number()), instruction.Sides(d.Number())
 	t.lacking, t.wakes, t.deferredTo = instruction.Outcome(d.Number()), int64(d.Number()), int64(d.Number())
 	t.misses, t.rests = uint8(d.Number()), uint8(d.Number())
-	d.Flags(&t.fresh, &t.borrowed)
+	var isObstructed bool
+	if d.Flags(&t.fresh, &t.borrowed, &isObstructed); isObstructed {
+		t.obstruction = obstruction(d.Number())
+	}
 	if t.setMarks(marks(d.Borrow(d.Count(maxMarksSize)))); len(t.extra().marks)%markEntrySize != 0 {
 		d.Fail("bad marks")
 	}

@@ -141,9 +141,9 @@ func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
 	}
 }
 
-// isUntried reports whether a trade carries a group that was covered when it joined its queue, or has just been requeued.
+// isUntried reports whether a trade carries a group that was covered when it joined its queue, or has just been woken.
 func (t *trade) isUntried() bool {
-	return (t.step == instruction.AwaitingLink || t.step == instruction.Failing) && t.lacking != 0
+	return (t.step == instruction.AwaitingLink || t.step == instruction.Failing) && t.lacking != 0 && t.wakes == 0
 }
 
 // tellNextCarrier follows a drain, and tells the next such trade that others have taken what it needs. It reports false if

@@ -1,8 +1,10 @@
 package trades
 
 import (
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // Keys counts the keys in all the queues.
@@ -10,7 +12,7 @@ func (q *Queues) Keys() int {
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
 		q.awaited.counts.Len() + q.untried.Len() + q.debts.owed.Len() + q.debts.feared.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
 		q.pressure.due.out.Len() + q.pressure.due.in.Len() + q.pressure.held.out.Len() + q.pressure.held.in.Len() +
-		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len()
+		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len() + q.debts.unmade.Len() + q.obstructed.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.
@@ -24,15 +26,15 @@ func (x *Run) CheckInvariants() {
 	q, rebuilt := x.queues, QueuesOf(x.register)
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && q.alarms.agreesWith(&rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
 		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && haveSameKeys(&q.links.keys, &rebuilt.links.keys) &&
-		haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && q.restingDebts == rebuilt.restingDebts &&
+		haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && haveSameKeys(&q.obstructed, &rebuilt.obstructed) &&
 		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
 	for _, t := range x.register.byNumber.All() {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
 		for leg := range t.owing {
-			taken, isCredited := q.pressureOn(leg.from, q.pressure.horizon)
-			wanted, wantsCredit := rebuilt.pressureOn(leg.from, q.pressure.horizon)
-			invariant.Check(taken == wanted && isCredited == wantsCredit, "the pressure beside trade %d is miscounted", t.number)
+			taken, brought := q.pressureOn(leg.from, q.pressure.horizon)
+			wanted, expected := rebuilt.pressureOn(leg.from, q.pressure.horizon)
+			invariant.Check(taken == wanted && brought == expected, "the pressure beside trade %d is miscounted", t.number)
 			kept, made := &q.debts, &rebuilt.debts
 			invariant.Check(kept.owed.Get(kept.wordOf(leg.from)) == made.owed.Get(made.wordOf(leg.from)) && *kept.risksOf(leg.from.Member) == *made.risksOf(leg.from.Member) &&
 				kept.feared.Get(kept.wordOf(leg.from)) == made.feared.Get(made.wordOf(leg.from)), "the debts beside trade %d are miscounted", t.number)
@@ -44,6 +46,10 @@ func (x *Run) CheckInvariants() {
 	invariant.Check(x.register.notices.Len() == 0, "the clock is done, but has notices to pass on")
 	for _, t := range x.register.byNumber.All() {
 		invariant.Check(!x.isOverdue(t) && t.deferredTo == 0 && !x.register.filingOf(t).admitted, "the clock is done, but owes trade %d an outcome", t.number)
+		invariant.Check(t.step != instruction.Failing || t.obstruction&3 != 0 || t.wakes != 0, "nothing would wake trade %d", t.number)
+		if kind := state.Obstacle(t.obstruction >> 2); kind == state.Suspension || kind == state.Freeze {
+			invariant.Check(x.barOn(t) != 0, "the clock is done, but trade %d waits for an obstacle that has gone", t.number)
+		}
 	}
 	for key := range q.short.All() {
 		invariant.Check(key.need() > x.Balance(key.lacks().key()), "the clock is done, but trade %d is covered", key.number())

@@ -24,6 +24,9 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	}
 	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, state.Party{Member: from.Member, Account: from.Account}, state.Party{Member: to.Member, Account: to.Account}, x.Calendar)
 	t.addTaker(&p.Instruction, x.Members)
+	if x.Overtaking && x.mayBeRepaid(&t) {
+		return x.enterLater(p, new(t), lot)
+	}
 	if max(t.due, x.Now) > t.giveUp {
 		return instruction.Lapsed
 	}
@@ -92,31 +95,6 @@ func (x *Run) setCashAccounts(t *trade) {
 	if t.bond != 0 && t.cash != 0 {
 		t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
 	}
-}
-
-// findRoom reports whether a trade's sender has room for it, if it matches nothing and stays open. The trade takes spare
-// room if it may, so that a member's night leaves it its whole share for the day.
-func (x *Run) findRoom(t *trade) bool {
-	limits, own := x.Limits, x.register.shareOf(t.sides[0].Sender)
-	earlier := 0
-	if x.Overtaking && x.hasRoomAside(t) { // Those that await their turn came first, and may need any kind of room.
-		earlier = own.aside
-	}
-	own.open, own.borrowed = own.open+earlier, own.borrowed+earlier
-	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair())+earlier < most }
-	if !x.OldRules { // It never asked for those, and can't cancel them alone.
-		own.open -= own.claims
-	}
-	lent := 0
-	switch {
-	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due) && (t.due <= x.Now || x.OldRules):
-		lent = limits.Borrowed
-	case t.immediate && t.kind.OneSided() && !t.isRepo() && !t.hasLinks() && !t.awaitsTurn():
-		lent = limits.Borrowed / state.ImmediateParts
-	}
-	t.borrowed = true // So isWelcome counts the trades in spare room.
-	t.borrowed = own.borrowed < lent && x.register.borrowed < limits.SpareOpen && isWelcome(lent/state.UnagreedParts)
-	return t.borrowed || own.open < limits.Open && isWelcome(limits.Unagreed)
 }
 
 // matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the

@@ -137,6 +137,10 @@ func (x *Run) Step() bool {
 		x.reviewNext()
 		return true
 	}
+	if r.phase < judging && r.lifted.Len() > 0 {
+		x.wakeNext()
+		return true
+	}
 	if r.phase < judging && r.notices.Len() > 0 && x.passNotice() {
 		return true
 	}
@@ -211,8 +215,6 @@ func (x *Run) ringNextAlarm() bool {
 		x.fail(old)
 	case old.hasLinks() || old.step == instruction.AwaitingLink:
 		x.consider(old, false)
-	case old.step == instruction.Failing:
-		x.requeue(old)
 	default:
 		t := new(*old)
 		t.wakes = 0

@@ -43,7 +43,7 @@ func (x *Run) newNetSet(candidates []*trade) *netSet {
 		positions: make([]netPosition, 0, 3*count), balances: make([]int64, 0, 3*count), numbers: hashtable.New(3 * count), starting: map[uint32]int{}}
 	for _, t := range x.warmed(&candidates, x.resolveTrade, x.reachTrade) {
 		if x.mayNet(t) {
-			x.addTo(set, t)
+			x.noteLeftOut(t, x.addTo(set, t))
 		}
 	}
 	return set
@@ -123,14 +123,27 @@ func (x *Run) bookTogether(settled iter.Seq[*trade], netted bool) {
 func (x *Run) mayNet(t *trade) bool {
 	left := t.remaining()
 	return t.seller != t.buyer && (t.cash == 0 || t.payer() != t.payee()) && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) &&
-		!t.hasLinks() && !x.isSuspended(t) &&
-		(left.Quantity == 0 || x.Exists(x.Assets.Index(t.bond)) && !x.BondWatcher.IsFrozen(x.Assets.Index(t.bond))) &&
-		(left.Amount == 0 || x.Exists(x.Assets.Index(t.cash)))
+		!t.hasLinks() && (left.Quantity == 0 || x.Exists(x.Assets.Index(t.bond))) && (left.Amount == 0 || x.Exists(x.Assets.Index(t.cash)))
 }
 
-// addTo adds a trade to the set, unless its receiver doesn't accept it, or it credits an empty position that the receiver's quota
+// barOn returns the suspension or the freeze that is in a trade's way, or zero.
+func (x *Run) barOn(t *trade) obstruction {
+	switch {
+	case x.isSuspended(t):
+		return obstructionOf(state.Suspension, instruction.BothSides)
+	case t.remaining().Quantity > 0 && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)):
+		return obstructionOf(state.Freeze, instruction.BothSides)
+	}
+	return 0
+}
+
+// addTo adds a trade to the set, unless it is barred, its receiver doesn't accept it, or it credits an empty position that the receiver's quota
 // may have no room for. It assumes that every earlier candidate will settle, so the quota holds whichever of them netting takes.
-func (x *Run) addTo(set *netSet, t *trade) {
+// It returns the obstacle that it has met, if any.
+func (x *Run) addTo(set *netSet, t *trade) obstruction {
+	if bar := x.barOn(t); bar != 0 {
+		return bar
+	}
 	var legs [2]netting.Leg
 	for i, leg := range t.legs() {
 		if leg.quantity == 0 {
@@ -139,11 +152,11 @@ func (x *Run) addTo(set *netSet, t *trade) {
 		legs[i] = netting.Leg{From: x.numberIn(set, leg.from), To: x.numberIn(set, leg.to), Quantity: int64(leg.quantity)}
 		credited, held := &set.positions[legs[i].To], uint64(set.balances[legs[i].To])
 		if held += credited.ahead; credited.ahead > 0 && held > state.MaxPosition/4 {
-			return // Netting guards against an overflow only in what it sees.
+			return 0 // Netting guards against an overflow only in what it sees.
 		}
 		unsolicited := t.isUnagreed() && state.IsGift(t.kind)
-		if unsolicited && x.AdmitUnsolicited(credited.Place, held, i == 0) != state.Unrefused {
-			return
+		if unsolicited && x.AdmitUnsolicited(credited.Place, held, i == 0) == instruction.NotAccepted {
+			return 0
 		}
 		if held > 0 {
 			continue
@@ -153,11 +166,12 @@ func (x *Run) addTo(set *netSet, t *trade) {
 			growth++
 		}
 		if !x.HasRoom(credited.Member, growth) || unsolicited && !x.HasRoomForUnsolicited(credited.Member, growth) {
-			return
+			return t.quotasOf(func(member uint32) bool { return member == credited.Member })
 		}
 		credited.started, set.starting[credited.Member] = true, growth
 	}
 	set.trades, set.legs = append(set.trades, t), append(set.legs, netting.Trade{Securities: legs[0], Cash: legs[1]})
+	return 0
 }
 
 func (x *Run) numberIn(set *netSet, key state.PositionKey) int32 {

@@ -95,7 +95,8 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 		(h.Record <= x.Now && payer.sales+payer.repos > 0 || h.Repayment <= x.Now && payer.repos > 0 || h.CutOff <= x.Now && payer.sweeps > 0) {
 		return false
 	}
-	return (t.request == nil || !x.OldRules) && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0 && len(x.couponsUnreached(t)) == 0
+	return (t.request == nil || !x.OldRules) && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0 && len(x.couponsUnreached(t)) == 0 &&
+		(x.OldRules || !x.contestsLimits(t))
 }
 
 // fearedBeside returns what other trades may want of a leg's position beyond what it owes, before the trade is due.

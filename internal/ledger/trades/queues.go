@@ -48,8 +48,8 @@ type Queues struct {
 	lastMoments btree.Set[alarmKey]
 	// heirs has the claims that have inherited a hold.
 	heirs btree.Set[heirKey]
-	// restingDebts counts the trades that wait for obstacles, and have a time to wake.
-	restingDebts int
+	// obstructed has the trades that have met an obstacle.
+	obstructed btree.Set[obstructedKey]
 }
 
 // pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
@@ -94,6 +94,10 @@ func (x *Run) replace(old, next *trade) {
 	if x.refile(r.filingOf(old), r.filingOf(next)); x.Overtaking && !owesAlike(old, next) {
 		x.noteDebts(old, -1)
 		x.noteDebts(next, 1)
+	}
+	if x.Overtaking && r.aside > 0 && !takesSameRoom(old, next) {
+		x.noteRoom(old, -1)
+		x.noteRoom(next, 1)
 	}
 	if next != nil && next.deferredTo != 0 && (old == nil || old.deferredTo != next.deferredTo) {
 		x.Note(state.Event{Kind: state.TradeDeferred, Subject: next.number, Value: next.deferredTo})
@@ -182,6 +186,12 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	rekey(&q.owing, old.owingKey(), next.owingKey())
 	rekey(&q.lastMoments, old.lastMomentKey(), next.lastMomentKey())
 	rekey(&q.heirs, old.heirKey(), next.heirKey())
+	for key := range old.obstructedKeys {
+		q.obstructed.Remove(key)
+	}
+	for key := range next.obstructedKeys {
+		q.obstructed.Add(key)
+	}
 	q.links.replace(old.trade, next.trade)
 	q.count(old.trade, was.short, -1)
 	q.count(next.trade, is.short, 1)
@@ -212,9 +222,6 @@ func rekey[Key btree.Words](index *btree.Set[Key], old, next Key) bool {
 }
 
 func (q *Queues) count(t *trade, queued shortKey, change int) {
-	if t != nil && t.wakes != 0 && t.waitsForObstacles() {
-		q.restingDebts += change
-	}
 	switch {
 	case t == nil:
 	case t.awaitsTurn():

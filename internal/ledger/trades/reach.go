@@ -12,11 +12,12 @@ import (
 type reach struct {
 	// byTrades is what the open trades may take, and byOthers what all else may. Each is at most MaxPosition.
 	byTrades, byOthers uint64
-	mayCredit          bool
+	// brought is what all may credit, and at most MaxPosition too.
+	brought uint64
 }
 
 func (x *Run) reachOn(key state.PositionKey, isCash bool) (r reach) {
-	if r.byTrades, r.mayCredit = x.queues.pressureOn(key, x.Now); !isCash {
+	if r.byTrades, r.brought = x.queues.pressureOn(key, x.Now); !isCash {
 		return r
 	}
 	d, due := &x.queues.debts, x.BondWatcher.Due()
@@ -24,7 +25,9 @@ func (x *Run) reachOn(key state.PositionKey, isCash bool) (r reach) {
 	sweeps := d.sweeps.Len() > 0 && min(x.Hours().NextCutOff(x.Clock-1), x.NextChangeOfHours(x.Clock-1)) <= x.Now
 	claimed := x.claimable(key.Member, key.Asset)
 	r.byOthers = min(due.Debits[key]+claimed, state.MaxPosition)
-	r.mayCredit = r.mayCredit || due.Currencies[key.Asset] || claimed > 0 || sweeps && d.swept.Get(word) > 0
+	if due.Currencies[key.Asset] || claimed > 0 || sweeps && d.swept.Get(word) > 0 {
+		r.brought = state.MaxPosition
+	}
 	if _, paysOut := due.Debits[key]; paysOut && risks.issues > 0 || sweeps && d.sweeps.Get(word) > 0 {
 		r.byOthers = state.MaxPosition
 	}
@@ -84,8 +87,14 @@ func (d *debts) countIndirect(t *trade, change int) {
 	if t.kind == instruction.Receive && t.awaitsTurn() {
 		d.risksOf(t.buyer.Member).purchases += change
 	}
+	for _, member := range t.members {
+		d.risksOf(member).trades += change
+	}
 	switch {
+	case t.kind == instruction.Fund:
+		d.unmade.add(t.cash, t.whole.Amount, change)
 	case t.kind == instruction.Issue:
+		d.unmade.add(t.bond, t.whole.Quantity, change)
 		d.risksOf(t.sides[0].Sender).issues += change
 	case t.kind == instruction.Sweep:
 		from, to := d.wordOf(t.legs()[1].from), d.wordOf(t.legs()[1].to)

@@ -33,7 +33,9 @@ type Register struct {
 	moment
 	ready
 	notices btree.Set[notice]
-	recent  recent
+	// lifted has the obstacles whose trades have yet to be woken, from some number on.
+	lifted btree.Tree[[2]uint64, uint64]
+	recent recent
 	// admitted is the key of the last trade that the clock has admitted.
 	admitted datedKey
 	// judged is how far it has got in looking for funded trades. None that it has left to a cycle has its last moment
@@ -125,7 +127,7 @@ func (r *Register) count(t *trade, change int) {
 // Fork returns a version that may be changed. The original must never change again.
 func (r Register) Fork() *Register {
 	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
-	r.revokedKeys, r.notices = r.revokedKeys.Fork(), r.notices.Fork()
+	r.revokedKeys, r.notices, r.lifted = r.revokedKeys.Fork(), r.notices.Fork(), r.lifted.Fork()
 	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
 	return &r
 }

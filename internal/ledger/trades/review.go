@@ -63,7 +63,13 @@ func (x *Run) isRepaid(t *trade) bool {
 	return x.Terms.Of(x.Assets.Index(t.bond)).Repaid && t.since <= x.Now && !t.awaitsTurn()
 }
 
-// reviewLater has the clock look at a new trade when it gets that far, if the backlog may repay its bond.
+// mayBeRepaid reports whether the backlog may end a trade for its bond. No instruction about it can then go ahead.
+func (x *Run) mayBeRepaid(t *trade) bool {
+	bond := x.Assets.Index(t.bond)
+	return !x.OldRules && (x.BondWatcher.IsFrozen(bond) || x.Terms.Of(bond).Repaid)
+}
+
+// reviewLater is for protocol version 2, in which such a trade enters at once. The clock looks at it when it gets that far.
 func (x *Run) reviewLater(t *trade) {
 	if x.Overtaking && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)) {
 		x.Note(state.Event{Kind: state.TradeFrozen, Subject: t.number, Value: x.Now})

@@ -11,7 +11,7 @@ func (x *Run) ChangeSupply(p *state.Prepared, body []byte) instruction.Outcome {
 		at, refusal := x.LocateSupply(p)
 		t := tradeOfSupply(&p.Instruction, body, x.Members, at.Party())
 		isPermitted := refusal == state.Unrefused && at.Asset != state.UnknownAsset // Later instructions must find a new asset.
-		if refusal == instruction.BeingRepaid || isPermitted && (p.Kind.HasFrom() && x.contests(&t) || p.Kind.HasTo() && x.contestsRoom(at, p.By != p.To.Member)) {
+		if refusal == instruction.BeingRepaid || isPermitted && x.supplyContests(&t) {
 			return x.enterLater(p, new(t), state.Lot{})
 		}
 	}
@@ -19,6 +19,22 @@ func (x *Run) ChangeSupply(p *state.Prepared, body []byte) instruction.Outcome {
 		return x.Destroy(p)
 	}
 	return x.Create(p)
+}
+
+// supplyContests is contests for a change of supply. Funding and payouts are refused by a currency's supply too.
+func (x *Run) supplyContests(t *trade) bool {
+	if t.cash != 0 && x.maySupplyExceed(t.cash, t.whole.Amount, state.MaxPosition) {
+		return true
+	}
+	if t.kind.HasFrom() {
+		return x.contests(t)
+	}
+	return x.contestsLimits(t)
+}
+
+// IsBeingIssued reports whether an instruction that would add to an asset's supply awaits its turn.
+func (x *Run) IsBeingIssued(asset uint64) bool {
+	return x.queues.debts.unmade.Get(asset) != state.Supply{}
 }
 
 func changesSupply(kind instruction.Kind) bool {

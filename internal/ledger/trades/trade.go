@@ -90,6 +90,8 @@ type standing struct {
 	// fresh says that no cycle has ended since it joined a queue.
 	fresh         bool
 	misses, rests uint8
+	// obstruction is zero unless it is filed under an obstacle.
+	obstruction obstruction
 }
 
 // leaveQueue keeps the counts, so that a hold and a release buy no more misses.

@@ -134,7 +134,7 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
 	mayHaveSettled := target.isOwed() && target.due <= x.Now && !x.OldRules
-	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || mayHaveSettled || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
+	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || mayHaveSettled || x.mayBeRepaid(target) || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
 		len(x.couponsUnreviewed(target)) > 0 || p.Kind == instruction.Release && x.firstHeir(target, instruction.BothSides) != nil)
 }
 
@@ -217,6 +217,8 @@ func (x *Run) carryOut(p *state.Prepared, waiting *trade) instruction.Outcome {
 	case isPlain:
 		x.replace(waiting, nil)
 		return x.notePlain(p, x.TransferBetween(p, body, t.seller.Place(), t.buyer.Place()))
+	case max(t.due, x.Now) > t.giveUp:
+		return instruction.Lapsed
 	}
 	t.held = revoked
 	return x.enter(p, &t, noted.lot, waiting)
