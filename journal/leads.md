@@ -13,7 +13,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | An own repo's link, an issuer's overflow, a payee's quota, a colleague's key | 408, 409, 412 | Their cases |
 | | New cut-offs hold a funded trade back | True, and in the manual | Read |
 | | The agenda has no bound of its own | True, unchanged | Read |
-| | A dated trade that enters late is refused, though its block later covers it | By reading, the audit is wrong, and not the ledger | The audit reports one row in 400,000, at 20,000 a second, also at `13152dee` |
+| | A dated trade that enters late is refused, though its block later covers it | 657: the audit was wrong | Its test |
 | | A zone's change of clocks, and migrated trades | Not tried | |
 | History | Two failed reads delete a sound manifest | 589 | Its test |
 | | A checkpoint's piece is not in the store | 590 | Its test |

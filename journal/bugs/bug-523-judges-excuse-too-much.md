@@ -6,7 +6,7 @@
 
 **Cause.** Each excuse was made as wide as was easy.
 
-**Fix, in part.** No fault excuses a panic, and `rot` excuses nothing. The case `rot` flipped 307 bits, and no node ended. The audit excuses only an order that met a cut-off or came late, and those that are joined to it by positions which hold less than all orders take.
+**Fix, in part.** No fault excuses a panic, and `rot` excuses nothing. The case `rot` flipped 307 bits, and no node ended. The audit excuses only an order that met a cut-off or came late, and those that are joined to it by positions which hold less than all orders take. For a late one, those must also be in its bond.
 
 **Tests.** `scripts/promises/test_progress.py` and `TestAnUpsetExcusesOnlyTheEndingsThatDependOnIt`.
 
@@ -14,4 +14,4 @@
 
 By reading, `scripts/promises/market.py` has the opposite fault: it may reject a trade that is rightly `failing` at a time that is no cut-off.
 
-Both checkers allow the step `awaiting its turn` without asking whether the settlement clock was behind. The simulator's budget of signatures keeps its allowance for a catch-up after that has ended.
+The audit rejects the step `awaiting its turn` if the clock ended the row in that same block, or had never had any work. The outside checker asks neither. The simulator's budget of signatures keeps its allowance for a catch-up after that has ended.

@@ -167,6 +167,17 @@ var doctorings = []struct {
 	{"a step after the ending", "steps", func(s *soundRun) { s.Steps[1].Height, s.Steps[1].BlockHash = 50, s.hashes[50] }},
 	{"a transfer awaits its turn", "", func(s *soundRun) { s.awaitTurn(0) }},
 	{"a transfer that awaited its turn counts as of a later time", "steps", func(s *soundRun) { s.awaitTurn(1) }},
+	{"a transfer awaits its turn, though the clock is not behind", "steps", func(s *soundRun) {
+		s.awaitTurn(0)
+		turn, ending := &s.Steps[len(s.Steps)-1], &s.Answers[21]
+		turn.Height, turn.BlockHash, turn.Order = ending.Height, ending.BlockHash, ending.Order-1
+	}},
+	{"a transfer awaits its turn before any trade is due", "steps", func(s *soundRun) {
+		s.awaitTurn(0)
+		for _, row := range []int{rowNetted, rowNetted + 1, rowLapsed} {
+			s.workload.Transfers[row].Due = 70_000
+		}
+	}},
 	{"a step that the terms don't allow", "steps", func(s *soundRun) { s.Steps[1].Step = "awaiting cash" }},
 	{"refused, though it was to wait", "outcomes waiting", func(s *soundRun) { s.Answers[rowLapsed].Reason = "short of securities" }},
 	{"lapsed, though long covered", "waiting", func(s *soundRun) {

@@ -28,6 +28,9 @@ type position struct {
 	listed uint64
 	// credited is the latest time as of which the position grew.
 	credited millis
+	// instructed is the place of the last credit that an instruction made in its own block, and instructedAt that block's time.
+	instructed   *record.Place
+	instructedAt millis
 }
 
 // leg is one of a transfer's movements.
@@ -104,7 +107,10 @@ func (p *position) String() string {
 	return p.least.String() + " to " + p.most.String()
 }
 
-func (l leg) move(at millis) {
+func (l leg) move(at millis, place *record.Place) {
+	if place.Clock == 0 {
+		l.to.instructed, l.to.instructedAt = place, at
+	}
 	l.to.credited = max(l.to.credited, at)
 	l.mayMove()
 	l.from.most, l.to.least = l.from.most.minus(l.units), l.to.least.plus(l.units)

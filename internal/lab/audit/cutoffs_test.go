@@ -42,8 +42,8 @@ func TestARowFailsOnlyOnceTheNetworkHasClosed(t *testing.T) {
 	for at, until := range map[millis]millis{15_999: 0, 16_000: 24_000} {
 		o := &order{Transfer: new(workload.Transfer), steps: []*record.Step{{Step: "failing for lack of cash", Place: record.Place{BlockTime: at}}}}
 		o.Kind, o.GiveUp = workload.Pay, 60_000
-		if r := withCutOff(o); r.putOffUntil(o) != until || (r.faultOfStep(o, o.steps[0]) == "") != (until != 0) {
-			t.Errorf("at %d it is put off until %d, %s", at, r.putOffUntil(o), r.faultOfStep(o, o.steps[0]))
+		if r := withCutOff(o); r.putOffUntil(o) != until || (r.faultOfStep(o, o.steps[0], -never) == "") != (until != 0) {
+			t.Errorf("at %d it is put off until %d, %s", at, r.putOffUntil(o), r.faultOfStep(o, o.steps[0], -never))
 		}
 	}
 }

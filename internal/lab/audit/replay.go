@@ -114,7 +114,7 @@ func (p *replay) execute(o *order, untried bool) {
 		return // That doesn't depend on positions.
 	}
 	if o.hasOpened() && o.opening() == nil {
-		p.bookOpening(o)
+		p.bookOpening(o, &o.answer.Place)
 	}
 	legs := p.books.legs(o.lastLeg())
 	if o.answer.Netted {
@@ -122,7 +122,7 @@ func (p *replay) execute(o *order, untried bool) {
 		return
 	}
 	given, allowed := cmp.Or(o.answer.Reason, string(o.answer.Outcome)), possibleOutcomes(legs)
-	allowed = append(allowed, shortagesByTheClock(&o.answer.Place, legs)...)
+	allowed = append(allowed, shortagesByTheClock(o, legs)...)
 	if o.Waits() {
 		p.checkWaited(o, legs)
 		allowed = append(slices.DeleteFunc(allowed, isShortage), lapsed)
@@ -137,7 +137,7 @@ func (p *replay) execute(o *order, untried bool) {
 		if p.overdrafts.fails(leg.mustBeShort()) {
 			p.overdrafts.example("%s, taking %v from a position of %v", describeAnswer(o.answer), leg.units, leg.from)
 		}
-		leg.move(p.now)
+		leg.move(p.now, &o.answer.Place)
 	}
 }
 

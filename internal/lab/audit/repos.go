@@ -48,15 +48,15 @@ func (r *run) openings() (repos []*order) {
 func (p *replay) bookOpenings(upTo *record.Place) {
 	for ; len(p.openings) > 0 && comparePlaces(&p.openings[0].opening().Place, upTo) <= 0; p.openings = p.openings[1:] {
 		p.compareStatements(p.openings[0].opening().Height - 1)
-		p.bookOpening(p.openings[0])
+		p.bookOpening(p.openings[0], &p.openings[0].opening().Place)
 	}
 }
 
-func (p *replay) bookOpening(o *order) {
+func (p *replay) bookOpening(o *order, place *record.Place) {
 	for _, leg := range p.books.legs(o.Terms) {
 		if p.overdrafts.fails(leg.mustBeShort()) {
 			p.overdrafts.example("row %d opened, taking %v from a position of %v", o.row, leg.units, leg.from)
 		}
-		leg.move(p.now)
+		leg.move(p.now, place)
 	}
 }

@@ -74,29 +74,59 @@ func (o *order) timeAllowed() span {
 
 // shortagesByTheClock returns the shortages that the settlement clock may see while it is behind, although the books
 // show none. It leaves out what a position has been credited since its time.
-func shortagesByTheClock(place *record.Place, legs []leg) (shortages []string) {
+func shortagesByTheClock(o *order, legs []leg) (shortages []string) {
+	place := &o.answer.Place
 	for _, leg := range legs {
-		if place.AsOf() < place.BlockTime && leg.from.credited > place.Clock {
+		if place.AsOf() < place.BlockTime && leg.from.credited > place.Clock || o.cameBeforeCreditTo(leg.from) {
 			shortages = append(shortages, leg.shortage)
 		}
 	}
 	return shortages
 }
 
+// cameBeforeCreditTo reports whether the order was left to the clock by a block in which a later instruction credited a
+// position. The clock tries it at its own place in that block, though the credit counts as of the same time.
+func (o *order) cameBeforeCreditTo(p *position) bool {
+	if p.instructed == nil || p.instructedAt != o.answer.Clock || o.hasAwaitedDate() {
+		return false
+	}
+	return !slices.ContainsFunc(o.steps, func(step *record.Step) bool { return step.Clock == 0 && comparePlaces(&step.Place, p.instructed) > 0 })
+}
+
+// firstWork returns a time before which the settlement clock has had nothing to do, and so can't have been behind.
+func (r *run) firstWork() millis {
+	if r.past > 0 {
+		return -never
+	}
+	first := never
+	for _, o := range r.orders {
+		switch {
+		case o.Scheduled() && o.Due != 0 && o.ClosingAmount == 0:
+			first = min(first, o.Due)
+		case o.Scheduled() || o.MayStayOpen() && (o.answer == nil || r.putOffUntil(o) != 0):
+			return -never
+		case o.MayStayOpen() && o.answer.Reason == lapsed:
+			first = min(first, o.answer.AsOf())
+		}
+	}
+	return first
+}
+
 func (r *run) checkSteps(t *Tally) {
+	firstWork := r.firstWork()
 	for row, o := range r.orders {
 		if o.row != row {
 			continue
 		}
 		for _, step := range o.steps {
-			if fault := r.faultOfStep(o, step); t.fails(fault != "") {
+			if fault := r.faultOfStep(o, step, firstWork); t.fails(fault != "") {
 				t.example("row %d was %s at height %d, %s", step.Row, step.Step, step.Height, fault)
 			}
 		}
 	}
 }
 
-func (r *run) faultOfStep(o *order, step *record.Step) string {
+func (r *run) faultOfStep(o *order, step *record.Step, firstWork millis) string {
 	// A dated trade that doesn't wait is short for a while too, if it is left to the settlement clock.
 	mayBeShort := o.Scheduled() && (o.Due == 0 || step.AsOf() >= o.Due) && (o.Waits() || step.Clock == 0 || o.ClosingAmount != 0)
 	isClosed := r.opensAt(o, step.AsOf()) > step.AsOf()
@@ -116,10 +146,14 @@ func (r *run) faultOfStep(o *order, step *record.Step) string {
 		return "which its terms don't allow at " + seconds(step.AsOf())
 	case final != nil && step.IsExact() && final.BlockHash != step.BlockHash:
 		return "but " + describeReport(final)
+	case step.Step == awaitingTurn && step.AsOf() != 0 && step.AsOf() < firstWork:
+		return "but the settlement clock had had nothing to do"
 	case ending == nil:
 		return ""
 	case ending.Reason == refUsed || ending.Height < step.Height || ending.Height == step.Height && step.IsExact() && ending.Order <= step.Order:
 		return "but " + describeAnswer(ending)
+	case step.Step == awaitingTurn && ending.Height == step.Height && ending.Clock != 0: // A block that is behind has spent its budget.
+		return "but the settlement clock was not behind, since it ended the row in that block"
 	case step.Step == awaitingTurn && !o.MayStayOpen() && ending.IsExact() && ending.AsOf() != step.AsOf():
 		return "but it ended as of " + seconds(ending.AsOf()) + ", and not of that block"
 	}
@@ -149,7 +183,7 @@ func (p *replay) bookInSet(o *order, legs []leg) {
 		return
 	}
 	for _, leg := range legs {
-		leg.move(p.now)
+		leg.move(p.now, &o.answer.Place)
 	}
 	p.set = append(p.set, o)
 }

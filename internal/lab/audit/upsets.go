@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
@@ -8,32 +9,51 @@ import (
 
 // upsetOrders returns the orders whose endings a workload could not be sure of. It knows nothing of cut-offs, and counts
 // on each dated trade being there when it falls due. An order that met a cut-off or came late also upsets those that
-// share a scarce position with it, and they upset others in turn.
+// share a scarce position with it, and they upset others in turn. One that came late upsets only its own bond's.
 func (r *run) upsetOrders() map[*order]bool {
-	awaitsDate := func(step *record.Step) bool { return step.Step == "awaiting date" || step.Step == repoOpened }
-	var pending []*order
+	var late, cutOff []*order
 	for _, o := range r.orders {
-		cameLate := o.Expected != 0 && o.Due > o.At && o.rival == o && !slices.ContainsFunc(o.steps, awaitsDate)
-		if cameLate || r.putOffUntil(o) != 0 || o.answer != nil && r.mayHaveMissedCutOff(o) {
-			pending = append(pending, o)
+		if o.Expected != 0 && o.Due > o.At && o.rival == o && !o.hasAwaitedDate() {
+			late = append(late, o)
+		}
+		if r.putOffUntil(o) != 0 || o.answer != nil && r.mayHaveMissedCutOff(o) {
+			cutOff = append(cutOff, o)
 		}
 	}
+	upset := r.spreadUpset(late, func(o *order) string { return o.ISIN })
+	maps.Copy(upset, r.spreadUpset(cutOff, func(*order) string { return "" }))
+	return upset
+}
+
+func (o *order) hasAwaitedDate() bool {
+	return slices.ContainsFunc(o.steps, func(step *record.Step) bool { return step.Step == "awaiting date" || step.Step == repoOpened })
+}
+
+// A sharedPosition is a position, for the orders of one market.
+type sharedPosition struct {
+	*position
+	market string
+}
+
+// spreadUpset returns some orders, and all that they upset within their own markets.
+func (r *run) spreadUpset(pending []*order, marketOf func(*order) string) map[*order]bool {
 	opening, upset := r.openBooks(), map[*order]bool{}
-	sharing := r.sharingScarcePositions(opening)
+	sharing := r.sharingScarcePositions(opening, marketOf)
 	for ; len(pending) > 0; pending = pending[1:] {
 		upset[pending[0]] = true
 		for _, leg := range opening.legs(pending[0].Terms) {
-			pending = append(append(pending, sharing[leg.from]...), sharing[leg.to]...)
-			delete(sharing, leg.from)
-			delete(sharing, leg.to)
+			for _, moved := range [...]sharedPosition{{leg.from, marketOf(pending[0])}, {leg.to, marketOf(pending[0])}} {
+				pending = append(pending, sharing[moved]...)
+				delete(sharing, moved)
+			}
 		}
 	}
 	return upset
 }
 
 // sharingScarcePositions lists the orders that move each position which opens with less than they all take from it.
-func (r *run) sharingScarcePositions(opening books) map[*position][]*order {
-	taken, sharing := map[*position]units{}, map[*position][]*order{}
+func (r *run) sharingScarcePositions(opening books, marketOf func(*order) string) map[sharedPosition][]*order {
+	taken, sharing := map[*position]units{}, map[sharedPosition][]*order{}
 	for _, o := range r.orders {
 		for _, leg := range opening.legs(o.Terms) {
 			taken[leg.from] = taken[leg.from].plus(leg.units)
@@ -42,8 +62,8 @@ func (r *run) sharingScarcePositions(opening books) map[*position][]*order {
 	for _, o := range r.orders {
 		for _, leg := range opening.legs(o.Terms) {
 			for _, moved := range [...]*position{leg.from, leg.to} {
-				if moved.least.isBelow(taken[moved]) {
-					sharing[moved] = append(sharing[moved], o)
+				if key := (sharedPosition{moved, marketOf(o)}); moved.least.isBelow(taken[moved]) {
+					sharing[key] = append(sharing[key], o)
 				}
 			}
 		}
