@@ -447,8 +447,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [598](bugs/bug-598-links-slowed-a-block.md) | one member's links or contests made a block take many seconds | mended |
 | [632](bugs/bug-632-repayment-overtook-a-cancellation.md) | a repayment overtook the cancellation of the one before it | mended |
 | [638](bugs/bug-638-turns-out-of-order.md) | later instructions changed the endings of those that waited | mended |
-| [639](bugs/bug-639-after-an-obstacle.md) | after an obstacle, a trade lost its priority or missed its cut-off | **open** |
-| [642](bugs/bug-642-a-later-cancellation-makes-room.md) | in a backlog, a later cancellation makes room for an earlier trade | **open** |
 | [652](bugs/bug-652-an-early-close-ended-later-trades.md) | one day's early close ended the trades of other days | mended |
 | [639](bugs/bug-639-after-an-obstacle.md) | after an obstacle, a trade lost its priority or missed its cut-off | mended |
 | [642](bugs/bug-642-a-later-cancellation-makes-room.md) | in a backlog, a later cancellation makes room for an earlier trade | mended |
