@@ -9,7 +9,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // BenchmarkNight plays the dated trades of the scenario night, and fails unless each ends as its workload says.
@@ -75,5 +77,31 @@ func BenchmarkRepoNight(b *testing.B) {
 	recipe.Rate, recipe.Stakes = 1, []uint64{30, 24, 23, 23}
 	for b.Loop() {
 		playNight(b, must.Get(scenario.Generate(recipe)))
+	}
+}
+
+// Two-fifths of the scenario's night are enough to show it.
+func TestANightsTradesEndWithinTenSeconds(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 666, "are still open") {
+		return
+	}
+	recipe := scenario.RecipeFor("night", 1)
+	recipe.Dated, recipe.Rate, recipe.Stakes = 200_000, 1, []uint64{30, 24, 23, 23}
+	w := must.Get(scenario.Generate(recipe))
+	m := marketFor(w)
+	instructions, endings := datedIn(w)
+	m.enter(instructions)
+	open := len(endings)
+	for m.now = midnight - interval; m.now+interval < midnight+int64(workload.PromisedWait); {
+		m.playQuietly(func(leaf ledger.Leaf) (done bool) {
+			if _, numbered := numberOf(leaf); numbered && leaf.Outcome.Ended() {
+				open--
+			}
+			return open == 0
+		})
+	}
+	if open > 0 {
+		t.Errorf("%d of %d trades are still open", open, len(endings))
 	}
 }

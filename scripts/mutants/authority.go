@@ -15,7 +15,7 @@ var authorityMutants = []mutant{
 	{"authority: a stake shifts to another newcomer", ledger + "/amendments/newcomers.go",
 		`hasGap = hasGap || len(terms.Newcomers) > 0`, `hasGap = false`, []string{ledger}},
 	{"authority: a limited user's claim is paid", ledger + "/trades/market_claims.go",
-		` || x.isSignedWithinLimits(of, claim.From.Member)`, ``, []string{ledger}},
+		` || x.isSignedWithinLimits(&t, claim.From.Member)`, ``, []string{ledger}},
 	{"authority: a release gives none of a closing leg's bonds", ledger + "/users/run.go",
 		`s.bonds || s.to && `, `s.bonds || false && `, []string{ledger}},
 	{"authority: a stranger measures a take", ledger + "/users/run.go",

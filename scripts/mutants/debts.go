@@ -32,6 +32,8 @@ var debtMutants = []mutant{
 		`if x.leavesPartnerBehind(p) {`, `if false {`, []string{ledger}},
 	{"debts: an early close ends a later day's trade", ledger + "/state/sessions.go",
 		`(first < cutOff || mayChange)`, `(first < cutOff || mayChange && false)`, []string{ledger}},
+	{"debts: a revoked user's trade pays its claim", ledger + "/trades/revoked_keys.go",
+		`&& names(s.version)`, `&& false`, []string{ledger}},
 	{"debts: a rest outlasts the cut-off", ledger + "/trades/retries.go",
 		`if t.cutOff != 0 && !x.OldRules {`, `if false {`, []string{ledger}},
 	{"debts: a transfer spends a due trade's cover", ledger + "/trades/contests.go",

@@ -165,7 +165,7 @@ func (n *Ledger) moment(at occasion) {
 }
 
 func (n *Ledger) drainAll() {
-	n.drain(instruction.Normal)
+	n.drain(func(*trade) bool { return true })
 	for _, t := range n.where(func(t *trade) bool {
 		return t.queued && (t.step == instruction.AwaitingLink || t.step == instruction.Failing)
 	}) {
@@ -257,7 +257,7 @@ func (n *Ledger) answerFirst() bool {
 }
 
 // drain retries the covered trades that have at least a priority.
-func (n *Ledger) drain(least instruction.Priority) {
+func (n *Ledger) drain(takes func(*trade) bool) {
 	for {
 		n.tellLinkedTrades()
 		offers := map[position]*trade{}
@@ -265,7 +265,7 @@ func (n *Ledger) drain(least instruction.Priority) {
 			offers[t.lacks()] = cmp.Or(offers[t.lacks()], t)
 		}
 		first := slices.SortedFunc(maps.Values(offers), byPrecedence)
-		if len(first) == 0 || first[0].priority() < least {
+		if len(first) == 0 || !takes(first[0]) {
 			return
 		}
 		n.retry(first[0])

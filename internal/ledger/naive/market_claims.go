@@ -94,7 +94,7 @@ func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links)
 		t.progress.Held = instruction.BothSides &^ held
 	}
 	if !n.oldRules {
-		t.inherited = t.progress.Held
+		t.inherited, t.raisedBy = t.progress.Held, of.sides
 	}
 	if len(own.after) > 0 && (of.claimedAtPar > of.terms().Quantity || of.releasedWithinLimits&of.sidesOf(claim.From.Member) != 0) {
 		t.progress.Held |= instruction.FromSide

@@ -152,7 +152,7 @@ func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bo
 	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isSigned(p.Instruction) })
 	n.revokers[member] = true
 	for _, t := range n.trades {
-		if slices.ContainsFunc(t.sides, isSigned) || t.request != nil && isSigned(*t.request) {
+		if slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
 			t.revoked |= t.sidesOf(member)
 		}
 	}

@@ -36,6 +36,8 @@ type trade struct {
 	claimedAtPar uint64
 	// inherited are the sides on which a claim is held only because its trade was.
 	inherited instruction.Sides
+	// raisedBy are the sides of a claim's trade.
+	raisedBy []instruction.Instruction
 	// releasedWithinLimits are the sides whose last hold a user with limits has lifted.
 	releasedWithinLimits instruction.Sides
 	// settings are the From side's and the To side's.

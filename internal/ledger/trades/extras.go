@@ -24,8 +24,9 @@ type extras struct {
 	marks    marks
 	// releasedWithinLimits are the sides whose last hold was lifted by a user with limits.
 	releasedWithinLimits instruction.Sides
-	// inherited is for a claim.
+	// inherited is for a claim, and so are signers: the keys that signed its trade.
 	inherited inheritance
+	signers   []signer
 	// holidays counts the added ones that have put off its lapse.
 	holidays int
 	// turn is nil unless it awaits its turn.
@@ -79,7 +80,7 @@ func encodeExtras(e codec.Encoder, t *trade) {
 	x := t.extra()
 	hasClaims := x.claimed > 0 || len(x.claims) > 0
 	e.Numbers(codec.PackFlags(x.lot != state.Lot{}, len(x.links) > 0, t.closing, t.followed, t.partial, t.sellersCash|t.buyersCash != 0, hasClaims, x.inherited.sides != 0, x.openedIn != 0,
-		x.releasedWithinLimits != 0))
+		x.releasedWithinLimits != 0, len(x.signers) > 0))
 	e.Numbers(uint64(t.wishes.priorities[0]) | uint64(t.wishes.priorities[1])<<2 | uint64(t.wishes.parts)<<4 | uint64(x.holidays)<<6)
 	if t.awaitsTurn() {
 		e.Numbers(codec.PackFlags(x.turn.taken[0], x.turn.taken[1], x.turn.matches, x.turn.isAside))
@@ -113,11 +114,17 @@ func encodeExtras(e codec.Encoder, t *trade) {
 		e.Write(x.inherited.trade[:])
 		e.Numbers(uint64(x.inherited.sides), codec.PackFlags(x.inherited.isReversed))
 	}
+	if len(x.signers) > 0 {
+		e.Number(len(x.signers))
+	}
+	for _, s := range x.signers {
+		e.Numbers(s.member, s.version)
+	}
 }
 
 func decodeExtras(d *registerDecoder, t *trade) {
-	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn, wasReleased bool
-	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn, &wasReleased)
+	var hasLot, hasLinks, closing, sharesCash, hasClaims, inherits, hasOpenedIn, wasReleased, hasSigners bool
+	d.Flags(&hasLot, &hasLinks, &closing, &t.followed, &t.partial, &sharesCash, &hasClaims, &inherits, &hasOpenedIn, &wasReleased, &hasSigners)
 	asked := d.Number()
 	t.wishes = wishes{[2]instruction.Priority{instruction.Priority(asked & 3), instruction.Priority(asked >> 2 & 3)}, instruction.Sides(asked >> 4 & 3)}
 	if holidays := asked >> 6; holidays > state.MaxAddedHolidays {
@@ -164,5 +171,11 @@ func decodeExtras(d *registerDecoder, t *trade) {
 	}
 	if inherits {
 		t.ownExtras().inherited = inheritance{instruction.RefKey(d.Take(len(instruction.RefKey{}))), instruction.Sides(d.Number()), d.Number() != 0}
+	}
+	if hasSigners {
+		own := t.ownExtras()
+		for range d.Count(codec.Unlimited) {
+			own.signers = append(own.signers, signer{d.Number(), d.Number()})
+		}
 	}
 }

@@ -87,11 +87,14 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 	t := tradeOf(claim, claim.AppendBody(nil), state.Ref{Key: claim.RefKey(), Height: x.Height}, from, to, x.Calendar)
 	t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
 	t.borrowed, t.held = of.borrowed && x.OldRules, reversedIf(isReversed, of.held|x.revokedSides(of))
+	if !x.OldRules {
+		t.ownExtras().signers = x.signersOf(of)
+	}
 	if t.held != 0 && !x.OldRules {
 		t.ownExtras().inherited = inheritance{of.sides[0].Newest.Key, t.held, isReversed}
 	}
 	for _, l := range links {
-		if t.addLink(l); l.after && (of.extra().claimed > of.whole.Quantity || of.extra().releasedWithinLimits&of.sidesOf(from.Member) != 0 || x.isSignedWithinLimits(of, claim.From.Member)) {
+		if t.addLink(l); l.after && (of.extra().claimed > of.whole.Quantity || of.extra().releasedWithinLimits&of.sidesOf(from.Member) != 0 || x.isSignedWithinLimits(&t, claim.From.Member)) {
 			t.held |= instruction.FromSide
 			t.disinherit(instruction.FromSide)
 		}
@@ -101,15 +104,10 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 	x.admit(&t, x.Calendar.DateAt(claim.Record)-1)
 }
 
-// isSignedWithinLimits reports whether a user with limits has signed a trade for a member. No limit has counted that
+// isSignedWithinLimits reports whether a user with limits has signed a claim's trade for a member. No limit has counted that
 // trade's claims, whose sums and currency the issuer chooses later, so each waits for a release.
-func (x *Run) isSignedWithinLimits(t *trade, member uint64) bool {
-	hasLimits := func(s instruction.Signature) bool {
-		return s.Member == member && x.rest.HasLimits(member, s.KeyVersion)
-	}
-	return !x.OldRules && slices.ContainsFunc(t.sides[:], func(side state.OpenInstruction) bool {
-		return side.Body != nil && x.signed.ParseBody(side.Body) == nil && slices.ContainsFunc(x.signed.Signatures, hasLimits)
-	})
+func (x *Run) isSignedWithinLimits(claim *trade, member uint64) bool {
+	return slices.ContainsFunc(claim.extra().signers, func(s signer) bool { return s.member == member && x.rest.HasLimits(member, s.version) })
 }
 
 // noteRelease remembers whether a user with limits has lifted some sides' holds. That counts as if it had signed the trade.

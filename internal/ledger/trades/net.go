@@ -54,6 +54,9 @@ func (x *Run) newNetSet(candidates []*trade) *netSet {
 func (x *Run) net(candidates []*trade) (putOff bool) {
 	sortByPrecedence(candidates)
 	for i, t := range candidates {
+		if x.register.offers.Len() > 0 { // Without this trade, its position may offer one that has precedence.
+			x.register.stir(t.lacks(), t.priority)
+		}
 		candidates[i] = x.reprice(t)
 	}
 	set := x.newNetSet(candidates)
@@ -90,6 +93,9 @@ func (x *Run) settleTogether(set *netSet, taken []bool) {
 	for number, balance := range after {
 		if balance != set.balances[number] {
 			x.Write(set.positions[number].Place, uint64(balance)+set.positions[number].ahead)
+		}
+		if balance < set.balances[number] && x.register.offers.Len() > 0 {
+			x.Credited(set.positions[number].Place) // With less, it may offer a smaller trade that has precedence.
 		}
 	}
 	x.Leaves = slices.Grow(x.Leaves, len(taken))

@@ -1,6 +1,9 @@
 package trades
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A member's revocations are numbered, and each trade notes the last that it has allowed for. While that is the member's
 // latest, as nearly always, there is nothing to look up. Otherwise the register says which keys the later ones named.
@@ -37,5 +40,19 @@ func (x *Run) isRevokedSince(t *trade, member, seen uint32) bool {
 			}
 		}
 	}
-	return false
+	return slices.ContainsFunc(t.extra().signers, func(s signer) bool { return s.member == x.Members.List[member].ID && names(s.version) })
+}
+
+// A signer is one of a member's keys.
+type signer struct{ member, version uint64 }
+
+// signersOf returns the keys that have signed a trade's sides.
+func (x *Run) signersOf(t *trade) (signers []signer) {
+	for _, side := range t.instructions() {
+		_ = x.signed.ParseBody(side.Body) // It has parsed before.
+		for _, s := range x.signed.Signatures {
+			signers = append(signers, signer{s.Member, s.KeyVersion})
+		}
+	}
+	return signers
 }
