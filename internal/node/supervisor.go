@@ -32,6 +32,9 @@ const linkField, standbyField = "ledger.link", "ledger.standby"
 // an archive.
 var errRoleChanged = errors.New("the validator has become a relay, a leaf or an archive")
 
+// errHandedBack ends the link to a standby that has done its work.
+var errHandedBack = errors.New("the first ledger node is well again")
+
 // A supervisor keeps a ledger node running for as long as its validator needs one, and replaces a ledger node that
 // hangs. Nothing that happens to the ledger node ends the validator, or holds up a vote.
 //
@@ -161,7 +164,7 @@ func (s *supervisor) repeat(ctx context.Context, relay bool, live func(context.C
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		began, roleChanges := time.Now(), status().RoleChanges
 		err := live(ctx, relay)
-		if now := status(); ctx.Err() != nil || now.Relay != relay || now.RoleChanges != roleChanges {
+		if now := status(); ctx.Err() != nil || now.Relay != relay || now.RoleChanges != roleChanges || errors.Is(err, errHandedBack) {
 			pause = shortestRestartPause
 			continue
 		}
@@ -273,7 +276,7 @@ type validatorEnd = socket.End[link.Notice, link.Report]
 
 // link carries reports to the engine until the link ends. If the validator has become a relay or a leaf since this
 // ledger node was started, it closes the link at once. watch runs beside it.
-func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name string, watch func(*validatorEnd)) error {
+func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name string, watch func(*validatorEnd)) (ended error) {
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
 	defer end.Close()
@@ -286,7 +289,11 @@ func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name
 			end.Close()
 		}
 	})
-	defer s.loop.urgently(func(now time.Time) { s.twins.Leave(now, twin) })
+	defer s.loop.urgently(func(now time.Time) {
+		if s.twins.Leave(now, twin); twin.HandedBack {
+			ended = errHandedBack
+		}
+	})
 	for {
 		reports, err := end.Receive()
 		if err != nil {

@@ -65,6 +65,7 @@ func (t *Twins) Review(now time.Time, final uint64) {
 	// Going back can wait for the block in hand.
 	if answers && reason < handicaps && (reason != secondBest || !ours[stuck]) {
 		t.troubles[reason].prolong(turns[reason])
+		t.active.HandedBack = reason == secondBest
 		t.Leave(now, t.active)
 	}
 }

@@ -24,6 +24,8 @@ type Twin struct {
 	Version uint32
 	// Unpublished says that no peer knows its address.
 	Unpublished bool
+	// HandedBack is set if its link was ended though nothing was wrong with it.
+	HandedBack bool
 
 	// address is where it listens for other ledger nodes, once it has said so.
 	address string
@@ -145,7 +147,11 @@ func (t *Twins) Leave(now time.Time, twin *Twin) {
 	t.active = nil
 	t.seats.Detach(now)
 	if next != nil {
-		t.log.Warn("the standby ledger node takes over", "from", twin.Name, "to", next.Name, "final", next.final)
+		say := t.log.Warn
+		if twin.HandedBack {
+			say = t.log.Info
+		}
+		say("the standby ledger node takes over", "from", twin.Name, "to", next.Name, "final", next.final)
 		next.takesOver = true
 		t.activate(now, next)
 	}

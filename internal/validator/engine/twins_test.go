@@ -225,6 +225,9 @@ func TestTheFitterTwinBecomesActiveAndStaysSo(t *testing.T) {
 		if pair.play(firstTurn); pair.attached != "first" {
 			t.Errorf("scene %04b: all is well again, and no desk can call it", scene)
 		}
+		if pair.first.HandedBack || want == "second" && !pair.second.HandedBack {
+			t.Errorf("scene %04b: a failure is taken for a plan, or the reverse", scene)
+		}
 	}
 }
 
