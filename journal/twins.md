@@ -29,6 +29,7 @@ A standby finds out whether it is cut off by probing the other relays. A relay c
 | Go back to the first machine blindly, now and then | Each try of one that is still cut off stops that relay for over 3 s |
 | Probe with a pass, or through the passage | A key has one place at each peer, so the probe would evict its twin's call |
 | Probe with a bare TCP connection | A validator's open port says nothing of its ledger nodes |
+| Go back only to an archive that is whole | Tried. A standby always lacks its newest signatures, so it never went back. Asking only for no gaps still kept desks out for as long as a repair took, and the active one can repair from its twin anyway |
 | Publish both addresses | It changes the table's format |
 
 ## Costs

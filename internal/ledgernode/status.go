@@ -137,9 +137,6 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
-	if n.standsBy() { // It always lacks the signatures of its newest blocks, which any relay can give it.
-		return n.config.Store.Archive && (n.store.FirstGap() != store.Gap{} || n.replica.LacksInherited())
-	}
 	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || n.catchUp.MayLackHistory(n.final.Height))
 }
 

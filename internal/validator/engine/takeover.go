@@ -22,7 +22,7 @@ const (
 	behind
 	// stuck: it doesn't execute the next block, whose batches only its twin may have. That shows only in the active one.
 	stuck
-	// secondBest: desks don't know its address, or it would bring an archive with gaps in place of a whole one.
+	// secondBest: desks don't know its address.
 	secondBest
 	handicaps
 )
@@ -94,7 +94,7 @@ func (t *Twins) judgeStandby() (has [handicaps]bool) {
 	standby := t.standby
 	if has[silent] = !standby.isOpen(); !has[silent] {
 		has[cutOff], has[behind] = standby.isolated, !t.HasStandby()
-		has[secondBest] = standby.Unpublished || standby.repairing && !t.active.repairing
+		has[secondBest] = standby.Unpublished
 	}
 	return has
 }

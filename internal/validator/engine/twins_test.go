@@ -246,7 +246,6 @@ func TestAFirstTwinThatOnlySeemsWellIsTriedEverLessOften(t *testing.T) {
 func TestTheFirstTwinDoesNotComeBackTooSoon(t *testing.T) {
 	for name, hinder := range map[string]func(*testTwins){
 		"it is behind":                    func(pair *testTwins) { pair.first.final = 1 },
-		"its archive has gaps":            func(pair *testTwins) { pair.first.repairing = true },
 		"the other is at work on a block": func(pair *testTwins) { pair.state.ratified = 1 },
 	} {
 		pair := twinsAt(10, 10)
