@@ -475,7 +475,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [435](bugs/bug-435-old-gap-stopped-the-ref-index.md) | one old gap stopped an archive from indexing any later ref | mended |
 | [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
 | [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
-| [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed, and the shorter chain still cannot be kept | **open** |
+| [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed | mended |
 | [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omitted settlements | mended |
 | [443](bugs/bug-443-afresh-after-a-bad-upgrade.md) | after the second way back from a bad upgrade, a fresh ledger never started | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
@@ -494,7 +494,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [622](bugs/bug-622-retired-remote-archive.md) | a retired archive on another machine handed on nothing | mended |
 | [623](bugs/bug-623-damaged-opening-not-named.md) | a damaged `opening.state` was not named | mended |
 | [624](bugs/bug-624-buckets-out-of-reach.md) | a locked bucket, or any over HTTPS from the container, could not be used | mended |
-| [619](bugs/bug-619-rival-handover-learnt-again.md) | the way back from a fork stalled if operators took it one after another | **open** |
+| [619](bugs/bug-619-rival-handover-learnt-again.md) | the way back from a fork stalled if operators took it one after another | mended |
 | [621](bugs/bug-621-settled-in-kept-history-paid-twice.md) | after `--refs-since`, a payment that had settled in the kept history could pay twice | mended |
 | [618](bugs/bug-618-pruned-relay-refused-every-bundle.md) | after a quiet time, a relay refused every true bundle | mended |
 | [447](bugs/bug-447-metric-height-fell.md) | the metric of the final height fell to 0 after a lost disk | mended |
@@ -620,7 +620,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
 | [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
-| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | **open** |
+| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | mended |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |
 | [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |

@@ -91,6 +91,7 @@ genesis and the opening positions. It needs no other key. It then waits for the 
 func newOverrideRecordCommand() *cobra.Command {
 	var directory string
 	var accepted bool
+	var keptHeight uint64
 	command := &cobra.Command{
 		Use:   "override-record",
 		Short: "Let a validator that has lost its signing record vote on a stalled chain",
@@ -99,7 +100,10 @@ itself as soon as the chain moves on. If the chain has stalled and can't move on
 without it, this command makes it vote anyway. Stop the validator first.
 
 It may then contradict its earlier votes. That is safe only while the stake that is
-overridden, together with all malicious stake, stays below a third.`,
+overridden, together with all malicious stake, stays below a third.
+
+--keep-chain-at is for keeping the shorter chain of a fork. It erases the validator's
+votes. Use it only as "An alarm" in docs/recovery.md says.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !accepted {
@@ -112,7 +116,12 @@ overridden, together with all malicious stake, stays below a third.`,
 			if err := refuseRoot(directory); err != nil {
 				return err
 			}
-			if err := node.OverrideRecord(home); err != nil {
+			if command.Flags().Changed("keep-chain-at") {
+				err = node.RewindRecord(home, keptHeight)
+			} else {
+				err = node.OverrideRecord(home)
+			}
+			if err != nil {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "The validator will vote when it is next started.")
@@ -120,6 +129,7 @@ overridden, together with all malicious stake, stays below a third.`,
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
+	command.Flags().Uint64Var(&keptHeight, "keep-chain-at", 0, "after a fork, the last final `height` of the shorter chain, from which to go on")
 	// The override ends a stall that lost records have caused: in a rehearsal, 3 s later (journal/desk-commands.md). It
 	// is off by default, because the validator may then sign twice. Give the flag only if the chain can't move without
 	// this validator. See journal/limit-lost-records.md.

@@ -8,12 +8,16 @@ import (
 // A pulse notices a pause of a ledger node's process, or of its validator's. What is read just after a pause was queued during
 // it, and looks like news. So the node is in doubt about the present until it has a block that is dated after the pause. If the
 // chain has stalled or the clock is wrong, it is in doubt for wakingTime, by when it has heard from any peer that it can reach.
+//
+// After a shorter pause it has missed little, and only needs a moment to read that.
 type pulse struct{ last atomic.Pointer[beat] }
 
 type beat struct {
 	at, wokeAt time.Time
 	// wokeDate is wokeAt by the clock that dates blocks, in Unix milliseconds.
 	wokeDate uint64
+	// readBy is when it should have read what was queued during its last pause, of any length.
+	readBy time.Time
 }
 
 // beat says that the node has been told how things stand.
@@ -24,7 +28,31 @@ func (p *pulse) beat(now, trueTime time.Time) {
 	} else if last != nil {
 		next.wokeAt, next.wokeDate = last.wokeAt, last.wokeDate
 	}
+	next.readBy, _ = p.readBy(now)
 	p.last.Store(&next)
+}
+
+// readBy returns when the node should know all that it has missed so far, and whether a pause may still be going on.
+func (p *pulse) readBy(now time.Time) (_ time.Time, isPaused bool) {
+	switch last := p.last.Load(); {
+	case last == nil:
+		return time.Time{}, false
+	case now.Sub(last.at) > shortestPause:
+		return now.Add(readingTime), true
+	default:
+		return last.readBy, false
+	}
+}
+
+// awaitReading holds a question up until then, or until the silence is long enough for doubt.
+func (p *pulse) awaitReading() {
+	for !p.isSilent(time.Now()) {
+		if until, isPaused := p.readBy(time.Now()); !isPaused {
+			time.Sleep(time.Until(until))
+			return
+		}
+		time.Sleep(standingInterval)
+	}
 }
 
 func (p *pulse) isSilent(now time.Time) bool {

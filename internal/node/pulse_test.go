@@ -2,9 +2,8 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent(t *testing.T) {
@@ -34,14 +33,20 @@ func TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent(t *testing.T) {
 	expect("if no block comes", before, false)
 }
 
-func TestANodeIsInDoubtAfterAShortPauseToo(t *testing.T) {
-	if openbug.Fails(t, 569, "it speaks of the present") {
-		return
-	}
-	var p pulse
-	paused := time.Unix(1e9, 0)
-	p.beat(paused, paused)
-	if !p.isInDoubt(paused.Add(3*time.Second), uint64(paused.UnixMilli())) {
-		t.Error("it speaks of the present, though it has slept through three blocks")
+func TestAQuestionWaitsUntilANodeHasReadWhatItMissedInAShortPause(t *testing.T) {
+	for _, pause := range []time.Duration{standingInterval, time.Second, 3 * time.Second} {
+		for _, early := range []time.Duration{-time.Millisecond, time.Millisecond, pause / 3} {
+			synctest.Test(t, func(t *testing.T) {
+				var p pulse
+				p.beat(time.Now(), time.Now())
+				woke := time.Now().Add(pause)
+				defer time.AfterFunc(pause, func() { p.beat(woke, woke) }).Stop()
+				time.Sleep(pause - early)
+				p.awaitReading()
+				if hasRead := time.Since(woke) >= readingTime; hasRead != (pause > standingInterval) {
+					t.Errorf("asked %v before the end of a silence of %v, it answers %v after that", early, pause, time.Since(woke))
+				}
+			})
+		}
 	}
 }

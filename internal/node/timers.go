@@ -23,7 +23,9 @@ const (
 	probeGap, probeLife         = 500 * time.Millisecond, 10 * time.Second
 	probeStagger, probePatience = 10 * time.Millisecond, 2 * time.Second
 	// A validator repeats its standing every standingInterval, and its ledger node relies on that for standingLife.
-	standingInterval, standingLife = time.Second, 4 * time.Second
+	standingInterval, standingLife = 250 * time.Millisecond, 4 * time.Second
+	// A silence of over shortestPause is taken for a pause. Questions about the present then wait for readingTime.
+	shortestPause, readingTime = 2 * standingInterval, time.Second
 	// wakingTime is how long a ledger node waits for a new block after a longer silence, before it speaks of the present anyway.
 	wakingTime = 2 * standingLife
 	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has

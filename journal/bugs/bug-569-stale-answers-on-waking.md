@@ -8,8 +8,8 @@
 
 **Fix.** After over 4 s without a notice, a ledger node or an observer says nothing of the present until it has a final block that is dated after the silence. If none comes, it speaks again after 8 s, as a node that is cut off does.
 
-**Open.** A shorter pause is not noticed. After one of 3 s, a confirmed transfer was unknown for up to 0.12 s. `TestANodeIsInDoubtAfterAShortPauseToo` is expected to fail.
+That left shorter pauses: after one of 3 s, a confirmed transfer was unknown for up to 0.12 s. Notices now come four times a second. After a silence of over 0.5 s, questions about the present wait for 1 s, while the node reads what it has missed. We chose a wait over `unavailable`, since busy machines have such silences all the time.
 
-**Cost.** Such questions get `unavailable` for about a block longer after a pause. Submissions and receipts don't wait.
+**Cost.** Such questions get `unavailable` for about a block longer after a long pause, and wait for up to 1 s after a short one. Receipts don't wait. A node that needs over 1 s to hear of a block is behind without knowing it, like one that is cut off. So is one after a pause of under 0.5 s. The rejection of a submission doesn't wait after a short pause.
 
-**Test.** `TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent`
+**Test.** `TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent`, `TestAQuestionWaitsUntilANodeHasReadWhatItMissedInAShortPause`

@@ -8,8 +8,10 @@
 
 **Fix.** A validator takes nothing from a node that is halted for a fork which it counts as resolved. Observers and desks ask without such a proof, so the manual has them wait until all validators are mended.
 
-A test of that fix got the same stall from a node of the other chain that had never halted. So the rule by which a start sets handovers aside now guards `History.Extend` too, whoever offers them. **One part is open.** A validator with an empty disk has no block to judge by. It can still take the other chain's handover, and must then be emptied again. It can no longer pass that on to the kept chain's nodes.
+A test of that fix got the same stall from a node of the other chain that had never halted. So the rule by which a start sets handovers aside now guards `History.Extend` too, whoever offers them.
 
-**Cost.** None.
+A validator with an empty disk has no block to judge by. But a node that is still on the other chain has never been given `forks_resolved_to`. So certificates now state that number, and a node that is not past it takes no link or introduction from a peer with a lower one. It also judges by its newest final block, and no longer by the one that it started with.
 
-**Test.** `TestANodeThatIsStillHaltedForAResolvedForkTeachesNoHandover`, `TestANodeOfTheKeptChainTakesNoHandoverOfTheOther`. `TestANodeWithAnEmptyDiskTakesNoHandoverOfAChainThatWasGivenUp` is expected to fail.
+**Cost.** All nodes need the same number. The certificate is a peer's own word, so this stops neither a liar nor an older build. The emptied validator must then be emptied again.
+
+**Test.** `TestANodeThatIsStillHaltedForAResolvedForkTeachesNoHandover`, `TestANodeOfTheKeptChainTakesNoHandoverOfTheOther`, `TestANodeShunsThoseThatMayBeOnAGivenUpChainUntilItIsPastItsEnd`. The last replaces a test that asked an empty history to refuse a sound handover, which it could not tell from the kept chain's.

@@ -240,10 +240,16 @@ func TestAStallForWantOfASigningRecordIsBlamedOnItAndEndsWhenStakeReturns(t *tes
 }
 
 // keepSecondChain follows "An alarm" in docs/recovery.md.
-func keepSecondChain(t *testing.T, w *world, abandoned []*machine) {
+func keepSecondChain(t *testing.T, w *world, abandoned []*machine, isShorter bool) {
 	last := abandoned[0].process.engine.Status().Newest.Height
 	expectAllToHalt(t, w)
 	w.founded.ResolveForks(last + 10)
+	var kept uint64
+	for _, m := range w.machines {
+		if !slices.Contains(abandoned, m) {
+			kept = max(kept, m.ledgerNode.ledger.Status().Final.Height)
+		}
+	}
 	var releases []func()
 	for _, m := range w.machines {
 		if releases = append(releases, m.holdDown()); slices.Contains(abandoned, m) {
@@ -251,6 +257,9 @@ func keepSecondChain(t *testing.T, w *world, abandoned []*machine) {
 		}
 		for _, directory := range []string{dataDirectory, ledgerDirectory} {
 			_ = m.disk.Remove(filepath.Join(directory, datadir.AlarmFile)) // Not each has one.
+		}
+		if isShorter {
+			must.Do(engine.RewindRecord(m.disk, dataDirectory, kept))
 		}
 	}
 	for _, release := range releases {
@@ -278,13 +287,10 @@ func TestTheLongerChainOfAForkCanBeKept(t *testing.T) {
 	if abandoned[0].process.history.Latest().Number == 0 {
 		t.Fatal("the first chain has not handed over")
 	}
-	keepSecondChain(t, w, abandoned)
+	keepSecondChain(t, w, abandoned, false)
 }
 
 func TestTheShorterChainOfAForkCanBeKept(t *testing.T) {
-	if openbug.Fails(t, 441, "the chain that was kept does not go on") {
-		return
-	}
 	w := running(t, 10, slices.Repeat([]uint64{100}, 10)...)
-	keepSecondChain(t, w, w.forkAround(func() { w.run(time.Minute) }, func() { w.runRegardless(20 * time.Second) }))
+	keepSecondChain(t, w, w.forkAround(func() { w.run(time.Minute) }, func() { w.runRegardless(20 * time.Second) }), true)
 }

@@ -65,6 +65,9 @@ func (s *Server) holds(height uint64) bool {
 
 // awaitCurrent is like checkCurrent, but gives the ledger lagTime to reach the height that is known to be final now.
 func (s *Server) awaitCurrent() error {
+	if s.backend.AwaitWaking != nil && s.checkSure() == nil {
+		s.backend.AwaitWaking()
+	}
 	known := s.status().KnownFinal
 	if s.checkSure() == nil && s.backend.Ledger.Final().Height < known {
 		ctx, cancel := context.WithTimeout(context.Background(), lagTime)

@@ -90,6 +90,9 @@ type Pool interface {
 
 // Backend is the rest of the node.
 type Backend struct {
+	// AwaitWaking, if not nil, waits until a node that has just been paused has read what it has missed.
+	AwaitWaking func()
+
 	Network *chain.Network
 	Self    stake.Index
 	// ObserverOf is, on an observer, the id of the member that runs it. It is nil on other nodes.

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"net"
 	"slices"
+	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -45,13 +46,13 @@ type directory struct {
 	indexes     map[genesis.Key]stake.Index
 }
 
-func newDirectory(given Directory, version uint32) *directory {
+func (c *Config) newDirectory(given Directory) *directory {
 	d := &directory{Directory: given, indexes: make(map[genesis.Key]stake.Index, len(given.Peers))}
 	var port string
 	if own := d.peer(given.Self).Addresses; len(own) > 0 {
 		_, port, _ = net.SplitHostPort(own[0]) // Without a port, the certificate doesn't say where we listen.
 	}
-	d.certificate = certify(given.Key, version, port)
+	d.certificate = c.certify(given.Key, port)
 	for index, peer := range given.Peers {
 		for _, key := range peer.Keys {
 			d.indexes[key] = stake.Index(index)
@@ -61,10 +62,12 @@ func newDirectory(given Directory, version uint32) *directory {
 }
 
 // certify wraps a key in a self-signed certificate, which TLS requires. The handshake proves possession of the key, so
-// no issuer, name or date matters. We use three fields for other things. The serial number is the newest protocol version
-// that the validator supports, the name is the port at which it listens, and the unit is nodsMark.
-func certify(key ed25519.PrivateKey, version uint32, port string) tls.Certificate {
-	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(version, 1))), Subject: pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark}}}
+// no issuer, name or date matters. We use four fields for other things. The serial number is the newest protocol version
+// that the validator supports, the name is the port at which it listens, the unit is nodsMark, and the subject's own serial
+// number is ForksResolvedTo.
+func (c *Config) certify(key ed25519.PrivateKey, port string) tls.Certificate {
+	subject := pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark}, SerialNumber: strconv.FormatUint(c.ForksResolvedTo, 10)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(c.Version, 1))), Subject: subject}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}
 }
@@ -86,7 +89,7 @@ func (d *directory) allows(index stake.Index, key genesis.Key) bool {
 // Update replaces the directory. A connection is closed if the peer showed a key that is no longer its own.
 // If this validator's key is new, every connection is made afresh, and nothing that is queued is lost.
 func (t *Transport) Update(given Directory) {
-	t.directory.Store(newDirectory(given, t.config.Version))
+	t.directory.Store(t.config.newDirectory(given))
 	for _, l := range t.allLinks() {
 		l.review()
 	}

@@ -90,9 +90,14 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index,
 		return answered()
 	}, t.protocols.link, newPass(known.Key, t.protocols.link, want)))
 	err := s.handshake(ctx, t.handshakes)
-	if err == nil && !known.allows(want, s.theirs) {
-		s.close()
+	if err != nil {
+		return s, err
+	}
+	if err = t.checkFork(s.tls.State()); !known.allows(want, s.theirs) {
 		err = fmt.Errorf("validator %d shows a key that it has replaced", want)
+	}
+	if err != nil {
+		s.close()
 	}
 	return s, err
 }

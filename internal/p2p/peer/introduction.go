@@ -59,8 +59,11 @@ func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte)
 	context.AfterFunc(ctx, func() { socket.Close() })
 	anyone := func(string, genesis.Key) error { return nil }
 	pass := newPass(key, t.protocols.introduction, whoever)
-	secured := gate.Client(socket, newTLS(certify(key, t.config.Version, ""), anyone, t.protocols.introduction, pass))
+	secured := gate.Client(socket, newTLS(t.config.certify(key, ""), anyone, t.protocols.introduction, pass))
 	if err := secured.Handshake(ctx, maxHandshakeBytes); err != nil {
+		return nil, err
+	}
+	if err := t.checkFork(secured.State()); err != nil {
 		return nil, err
 	}
 	if err := writeSized(secured, question); err != nil {

@@ -18,7 +18,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // found has the relays 0 and 1, the leaf 2, and 3 with no stake yet.
@@ -243,14 +242,5 @@ func TestANodeOfTheKeptChainTakesNoHandoverOfTheOther(t *testing.T) {
 		if got := hearOtherChain(t, chain.Header{Height: height, Electorate: chain.Alone(1)}); got != want {
 			t.Errorf("with height %d final in epoch 1, it is in epoch %d", height, got)
 		}
-	}
-}
-
-func TestANodeWithAnEmptyDiskTakesNoHandoverOfAChainThatWasGivenUp(t *testing.T) {
-	if openbug.Fails(t, 619, "it is in epoch 3") {
-		return
-	}
-	if got := hearOtherChain(t, chain.Header{}); got != 0 {
-		t.Errorf("it is in epoch %d", got)
 	}
 }

@@ -141,6 +141,9 @@ func (e *Engine) announce(final chain.FinalBlock) {
 		return
 	}
 	e.final = final
+	if history := e.config.History; history.ResolvedTo() > 0 {
+		history.Keep(final.Header)
+	}
 	e.publish()
 	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration)
 	present, height := e.router.Presence()

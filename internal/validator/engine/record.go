@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -62,29 +63,44 @@ func (s *signingRecord) save(records []consensus.Record, dispensable uint64) err
 
 // Found gives a validator that has never run its first signing record.
 func Found(files disk.FS, data string) error {
-	return vouchForRecord(files, data, consensus.FirstRecord())
+	return editRecord(files, data, func(record *signingRecord, _ []consensus.Record, condition signing.Condition) error {
+		if condition != signing.Missing {
+			return fmt.Errorf("%s: this validator has run before", data)
+		}
+		return record.save([]consensus.Record{consensus.FirstRecord()}, 0)
+	})
 }
 
 // OverrideRecord lets a stopped validator vote on a stalled chain although its
 // signing record is missing, corrupt, copied or contradicted. It may then contradict its
 // earlier votes, so its stake counts within the faulty third.
 func OverrideRecord(files disk.FS, data string) error {
-	return vouchForRecord(files, data, consensus.OverrideRecord())
+	return editRecord(files, data, func(record *signingRecord, _ []consensus.Record, _ signing.Condition) error {
+		return record.save([]consensus.Record{consensus.OverrideRecord()}, 0)
+	})
 }
 
-func vouchForRecord(files disk.FS, data string, floor consensus.Record) error {
+// RewindRecord has a stopped validator go on from a final height of the shorter chain of a fork, though it may have voted on the
+// longer. It forgets its votes and certificates, and learns from ledger nodes what is final. It keeps its blocks, since no ledger
+// has the child that proves that height. It votes only above that child, so it can't replace a block that has receipts.
+func RewindRecord(files disk.FS, data string, final uint64) error {
+	return editRecord(files, data, func(record *signingRecord, records []consensus.Record, _ signing.Condition) error {
+		record.log.Clear()
+		blocks := slices.DeleteFunc(records, func(r consensus.Record) bool { return r.Block == nil })
+		return record.save(append(blocks, consensus.Record{Floor: new(final + 2)}), 0)
+	})
+}
+
+func editRecord(files disk.FS, data string, edit func(*signingRecord, []consensus.Record, signing.Condition) error) error {
 	lock, err := datadir.Lock(files, data)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	record, _, condition, err := openSigningRecord(files, data)
+	record, records, condition, err := openSigningRecord(files, data)
 	if err != nil {
 		return err
 	}
 	defer record.log.Close()
-	if !floor.Override && condition != signing.Missing {
-		return fmt.Errorf("%s: this validator has run before", data)
-	}
-	return record.save([]consensus.Record{floor}, 0)
+	return edit(record, records, condition)
 }
