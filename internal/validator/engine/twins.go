@@ -49,6 +49,7 @@ type seats interface {
 	Hear(time.Time, ...link.Report)
 	Ping() (unanswered bool)
 	ledgerState() ledgerState
+	isRelay() bool
 	attachStandby(now time.Time, to LedgerLink, follows string)
 	detachStandby()
 }
@@ -64,6 +65,8 @@ type ledgerState struct {
 func (e *Engine) ledgerState() ledgerState {
 	return ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified, isolated: e.ledger != nil && e.ledger.isolated}
 }
+
+func (e *Engine) isRelay() bool { return e.roster.IsRelay(e.self) }
 
 // Twins says which of a validator's ledger nodes, of which there are at most two, is the active one. Only the engine's
 // loop may call it.
@@ -95,10 +98,11 @@ func (t *Twins) Expect(names ...string) {
 	}
 }
 
-// support reports whether all the ledger nodes that run on other machines can execute a protocol version.
+// support reports whether all the ledger nodes that run on other machines can execute a protocol version. A leaf's
+// execute nothing.
 func (t *Twins) support(version uint32) bool {
 	for name, newest := range t.versions {
-		if cmp.Or(newest, genesis.OldestVersion) < version {
+		if cmp.Or(newest, genesis.OldestVersion) < version && t.seats.isRelay() {
 			if t.warnedOf != version {
 				t.warnedOf = version
 				t.log.Warn("not ready for the new version until this ledger node runs a build that supports it", "at", name, "version", version)

@@ -19,16 +19,17 @@ func (namedLink) Send(link.Notice) {}
 
 // testTwins plays the engine for two ledger nodes, of which the first is active.
 type testTwins struct {
-	twins                    *Twins
-	first, second            *Twin
-	now                      time.Time
-	attached, follows        string
-	heard                    []link.Report
-	unanswered, standbyHangs bool
-	state                    ledgerState
+	twins                            *Twins
+	first, second                    *Twin
+	now                              time.Time
+	attached, follows                string
+	heard                            []link.Report
+	unanswered, standbyHangs, isLeaf bool
+	state                            ledgerState
 }
 
 func (t *testTwins) ledgerState() ledgerState                                { return t.state }
+func (t *testTwins) isRelay() bool                                           { return !t.isLeaf }
 func (t *testTwins) Attach(_ time.Time, to LedgerLink)                       { t.attached = to.(namedLink).name }
 func (t *testTwins) Detach(time.Time)                                        { t.attached = "" }
 func (t *testTwins) Hear(_ time.Time, reports ...link.Report)                { t.heard = reports }
@@ -146,6 +147,14 @@ func TestAVersionIsSupportedOnlyIfBothLedgerNodesSaySo(t *testing.T) {
 	}
 	if !pair.twins.support(3) || pair.twins.support(4) {
 		t.Error("after both have")
+	}
+}
+
+func TestARelayThatHasBecomeALeafWaitsForNoDeadStandby(t *testing.T) {
+	pair := twinsAt(10, 10)
+	pair.twins.Expect("dead")
+	if pair.isLeaf = true; !pair.twins.support(3) {
+		t.Error("it is not ready for a new version")
 	}
 }
 
