@@ -6,10 +6,10 @@
 
 **Cause.** A cycle netted all normal trades before it tried any alone, and netting goes by value.
 
-**Fix.** In version 3 the trades of earlier days are tried before netting, as those with priority are. If netting would have taken such a trade, the rest of that set can still settle.
+**Tried.** We first had the trades of earlier days tried before netting. An independent model-run test showed that one then took the balance that a `top` trade needed in that netting.
 
-Offers for today's trades can now be left over while a window is netted. A random day showed that netting must then look up again the offers of the positions that it touches.
+**Fix.** In version 3, netting protects a trade that is falling due again as it does one with priority, behind all of those.
 
-**Cost.** `BenchmarkNight/500000` takes 30 s of blocks, as before.
+**Cost.** Each morning's first cycle searches for the failed trades, within the same 8 million steps.
 
-**Test.** The last part of the script `cut-offs`.
+**Test.** The last two parts of the script `cut-offs`.

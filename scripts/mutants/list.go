@@ -603,7 +603,7 @@ var mutants = []mutant{
 	{"a window that doesn't fit is skipped", ledger + "/trades/moment.go",
 		`case !x.findWindow():`, `case !x.findWindow() || !x.Budget.Admits(x.expectedWindowWork()):`, []string{naive}},
 	{"netting comes before priority", ledger + "/trades/moment.go",
-		`return x.retryNext(x.lastClassBeforeNetting()) || x.stepNetting()`, `return x.stepNetting()`, []string{naive}},
+		`return x.retryNext(instruction.High) || x.stepNetting()`, `return x.stepNetting()`, []string{naive}},
 	{"an emergency block's closing block has a whole budget", replica + "/replica.go",
 		` || r.network.IsEmergency(e.block.Iteration)`, ``, []string{replica}},
 

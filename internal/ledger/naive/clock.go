@@ -165,7 +165,7 @@ func (n *Ledger) moment(at occasion) {
 }
 
 func (n *Ledger) drainAll() {
-	n.drain(func(*trade) bool { return true })
+	n.drain(instruction.Normal)
 	for _, t := range n.where(func(t *trade) bool {
 		return t.queued && (t.step == instruction.AwaitingLink || t.step == instruction.Failing)
 	}) {
@@ -257,7 +257,7 @@ func (n *Ledger) answerFirst() bool {
 }
 
 // drain retries the covered trades that have at least a priority.
-func (n *Ledger) drain(takes func(*trade) bool) {
+func (n *Ledger) drain(least instruction.Priority) {
 	for {
 		n.tellLinkedTrades()
 		offers := map[position]*trade{}
@@ -265,7 +265,7 @@ func (n *Ledger) drain(takes func(*trade) bool) {
 			offers[t.lacks()] = cmp.Or(offers[t.lacks()], t)
 		}
 		first := slices.SortedFunc(maps.Values(offers), byPrecedence)
-		if len(first) == 0 || !takes(first[0]) {
+		if len(first) == 0 || first[0].priority() < least {
 			return
 		}
 		n.retry(first[0])

@@ -32,6 +32,13 @@ func (n *Ledger) net(candidates []*trade, thorough bool) (putOff bool) {
 			offered, about = append(offered, claim), append(about, nil)
 		}
 	}
+	isOlder := false
+	for i, t := range slices.Backward(about) {
+		isOlder = isOlder || t != nil && t.step == instruction.AwaitingDate && t.day < n.file.Calendar().DateAt(n.now) && !n.oldRules
+		if isOlder && t != nil {
+			offered[i].Standing = netting.Urgent
+		}
+	}
 	var balances []int64
 	for _, at := range positions {
 		balances = append(balances, int64(n.positions[at]))

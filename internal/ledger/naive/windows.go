@@ -14,7 +14,7 @@ func (n *Ledger) netInPasses(isRegular bool) {
 	hasPriority := func(t *trade) bool { return t.queued && t.priority() != instruction.Normal }
 	began := len(n.where((*trade).isFresh))
 	isStrict := began > size && slices.ContainsFunc(n.trades, hasPriority)
-	n.drain(n.goesBeforeNetting)
+	n.drain(instruction.High)
 	for {
 		isLarge := began > size
 		putOff := n.pass(window{Ledger: n, isRegular: isRegular, isStrict: isStrict, isLarge: isLarge}, size)
@@ -36,10 +36,6 @@ func (n *Ledger) netInPasses(isRegular bool) {
 	}
 }
 
-func (n *Ledger) goesBeforeNetting(t *trade) bool {
-	return t.priority() != instruction.Normal || t.day < n.file.Calendar().DateAt(n.now) && !n.oldRules
-}
-
 // pass nets the fresh trades in windows like this one. It reports whether the last put a trade off.
 func (n *Ledger) pass(like window, size int) (putOff bool) {
 	var last *trade
@@ -54,7 +50,7 @@ func (n *Ledger) pass(like window, size int) (putOff bool) {
 			last = left[count-1]
 		}
 		putOff = n.net(w.candidates, w.isRegular)
-		n.drain(n.goesBeforeNetting)
+		n.drain(instruction.High)
 		// A notice can make a trade fresh meanwhile.
 		if left = n.sorted(byBond, func(t *trade) bool { return t.fresh && (last == nil || byBond(t, last) > 0) }); len(left) == 0 {
 			return putOff

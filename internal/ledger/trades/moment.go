@@ -165,22 +165,15 @@ func (x *Run) Step() bool {
 			r.phase, r.pass = nettingWindows, x.firstPass()
 		}
 	case nettingWindows:
-		return x.retryNext(x.lastClassBeforeNetting()) || x.stepNetting()
+		// Netting goes by value, so trades with priority are first tried alone. The others are netted first, since
+		// settling the easy ones would spend what a larger set could make better use of.
+		return x.retryNext(instruction.High) || x.stepNetting()
 	case draining:
-		if !x.retryNext(classOf(instruction.Normal, anyDay)) && !x.tellNextCarrier() && (r.cycle == NoCycle || !x.answerNext()) {
+		if !x.retryNext(instruction.Normal) && !x.tellNextCarrier() && (r.cycle == NoCycle || !x.answerNext()) {
 			x.endMoment()
 		}
 	}
 	return true
-}
-
-// Netting goes by value, so trades with priority, and those of earlier days, are first tried alone. The others are netted
-// first, since settling the easy ones would spend what a larger set could make better use of.
-func (x *Run) lastClassBeforeNetting() uint64 {
-	if x.OldRules {
-		return classOf(instruction.High, anyDay)
-	}
-	return classOf(instruction.Normal, int32(x.Calendar.DateAt(x.Now))-1)
 }
 
 func (x *Run) endMoment() {

@@ -54,9 +54,6 @@ func (x *Run) newNetSet(candidates []*trade) *netSet {
 func (x *Run) net(candidates []*trade) (putOff bool) {
 	sortByPrecedence(candidates)
 	for i, t := range candidates {
-		if x.register.offers.Len() > 0 { // Without this trade, its position may offer one that has precedence.
-			x.register.stir(t.lacks(), t.priority)
-		}
 		candidates[i] = x.reprice(t)
 	}
 	set := x.newNetSet(candidates)
@@ -73,14 +70,14 @@ func (x *Run) net(candidates []*trade) (putOff bool) {
 
 // offer lists a set's trades and the claims on it by priority, the trades first. It also returns each trade's place in that list.
 func (x *Run) offer(set *netSet) (offered []netting.Candidate, places []int) {
-	claims, priority := x.claimsOn(set), instruction.Top
+	claims, priority, older := x.claimsOn(set), instruction.Top, x.countOlder(set.trades)
 	offered, places = make([]netting.Candidate, 0, len(set.trades)), make([]int, 0, len(set.trades))
 	for i, t := range x.warmed(&set.trades) {
 		for ; priority > t.priority; priority-- {
 			offered = append(offered, claims[priority]...)
 		}
 		candidate := netting.Candidate{Trade: set.legs[i], Member: t.lacks().Member}
-		if t.priority > instruction.Normal {
+		if t.priority > instruction.Normal || i < older {
 			candidate.Standing = netting.Urgent
 		}
 		offered, places = append(offered, candidate), append(places, len(offered))
@@ -88,14 +85,23 @@ func (x *Run) offer(set *netSet) (offered []netting.Candidate, places []int) {
 	return offered, places
 }
 
+// countOlder counts trades, which are in order of precedence, up to the last that is falling due again after an earlier day.
+// Netting would go by value alone, but those must keep their places.
+func (x *Run) countOlder(trades []*trade) (count int) {
+	today := int32(x.Calendar.DateAt(x.Now))
+	for i, t := range trades {
+		if t.day < today && t.step == instruction.AwaitingDate && !x.OldRules {
+			count = i + 1
+		}
+	}
+	return count
+}
+
 func (x *Run) settleTogether(set *netSet, taken []bool) {
 	after, overdrawn := set.after(taken)
 	for number, balance := range after {
 		if balance != set.balances[number] {
 			x.Write(set.positions[number].Place, uint64(balance)+set.positions[number].ahead)
-		}
-		if balance < set.balances[number] && x.register.offers.Len() > 0 {
-			x.Credited(set.positions[number].Place) // With less, it may offer a smaller trade that has precedence.
 		}
 	}
 	x.Leaves = slices.Grow(x.Leaves, len(taken))

@@ -15,14 +15,9 @@ func priorityOf(rank uint64) instruction.Priority {
 // A trade's class is its priority and its day in classBits: the highest priority sorts first, and then the earliest day.
 const dayBits, classBits = 22, 24
 
-// anyDay gives the last class of a priority.
-const anyDay = 1<<dayBits - 1
-
-func classOf(priority instruction.Priority, day int32) uint64 {
-	return rankOf(priority)<<dayBits | uint64(min(max(day, 0), anyDay))
+func (t *trade) class() uint64 {
+	return rankOf(t.priority)<<dayBits | uint64(min(max(t.day, 0), 1<<dayBits-1))
 }
-
-func (t *trade) class() uint64 { return classOf(t.priority, t.day) }
 
 // priorityIn returns the priority of a word that ends with a class.
 func priorityIn(word uint64) instruction.Priority {

@@ -94,9 +94,9 @@ func (r *ready) file(offer *trade, inHand instruction.Priority) {
 	}
 }
 
-// retryNext takes a step towards trying the foremost offer. It reports false if no trade up to some class is covered.
-func (x *Run) retryNext(last uint64) bool {
-	r, least := &x.register.ready, priorityIn(last)
+// retryNext takes a step towards trying the foremost offer. It reports false if no trade of at least some priority is covered.
+func (x *Run) retryNext(least instruction.Priority) bool {
+	r := &x.register.ready
 	offer, _, offered := r.offers.First()
 	if offered {
 		least = offer.priority()
@@ -106,7 +106,7 @@ func (x *Run) retryNext(last uint64) bool {
 		r.file(x.offerOf(positionWords(next[1:]).key()), priorityOf(next[0]))
 		return true
 	}
-	if !offered || offer[0] > last {
+	if !offered {
 		return false
 	}
 	r.offers.Remove(offer)
