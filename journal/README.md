@@ -673,6 +673,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [633](bugs/bug-633-a-pruned-ref-failed-its-batch.md) | one old ref failed the others of its batch | mended |
 | [634](bugs/bug-634-voided-amendment-seemed-undecided.md) | an amendment under a voided ref seemed undecided | mended |
 | [636](bugs/bug-636-empty-own-node.md) | an empty `--own-node` meant the relays | mended |
+| [647](bugs/bug-647-respelt-ref-pays-again.md) | a ref that a spreadsheet has respelt pays again | mended |
+| [648](bugs/bug-648-relays-beside-an-observer.md) | a desk with an observer takes relays' receipts | mended |
+| [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
 | [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |

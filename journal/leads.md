@@ -43,7 +43,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | The console omits an approver | 610 | Its test |
 | | TypeScript refuses an `addresses.csv` that Go reads | Mended | `addresses.test.ts` |
 | | Each key of an HSM tries a wrong PIN | 625 | Its test |
-| | A spreadsheet turns the ref `0042` into `42`, a desk with an observer also lists relays, or every operator is needed | Only a warning stands in the way | Read |
+| | A spreadsheet turns the ref `0042` into `42`, a desk with an observer also lists relays, or every operator is needed | 647, 648, 649 | Their tests |
 | | With one of four relays in reach, TypeScript's feed is undecided, though Go's export works | Mended, under 606 | `credible.test.ts` |
 | | A limited user can't read pruned history from archives with under a third of stake | Not shown | Read |
 | | A revoked user's repeated `void`, or one through a single node, fails with advice that can't help | Not traced | Seen once |

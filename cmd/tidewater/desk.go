@@ -24,13 +24,14 @@ import (
 
 // desk is the flags of every command that talks to nodes.
 type desk struct {
-	genesis   string
-	handovers string
-	nodes     []string
-	ownNodes  []string
-	addresses string
-	timeout   time.Duration
-	json      bool
+	genesis    string
+	handovers  string
+	nodes      []string
+	ownNodes   []string
+	addresses  string
+	alsoRelays bool
+	timeout    time.Duration
+	json       bool
 	// dispatchKey and sendLater are only for commands that send.
 	dispatchKey string
 	sendLater   bool
@@ -44,6 +45,7 @@ func (d *desk) addFlags(command *cobra.Command) {
 	flags.StringSliceVar(&d.nodes, "node", nil, "a node's `HOST:PORT`, or an observer's KEY@HOST:PORT; give several for failover")
 	flags.StringSliceVar(&d.ownNodes, "own-node", nil, "a node that you run or fully trust, as `NAME@HOST:PORT` or an observer's KEY@HOST:PORT; its word needs no proof")
 	flags.StringVar(&d.addresses, "addresses", "", "`FILE` that lists every node (default: addresses.csv beside the genesis file)")
+	flags.BoolVar(&d.alsoRelays, "also-relays", false, "use the listed relays beside an observer, though it doesn't check what they send") // See Options.AlsoRelays.
 	flags.DurationVar(&d.timeout, "timeout", time.Minute, "how long to wait for an answer")
 	flags.BoolVar(&d.json, "json", false, "print JSON")
 	command.MarkFlagsMutuallyExclusive("node", "addresses")
@@ -88,7 +90,8 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	}
 	warn := func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
 	c, err := client.New(client.Options{
-		Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory(), Dispatchers: dispatchers,
+		Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), AlsoRelays: d.alsoRelays,
+		Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory(), Dispatchers: dispatchers,
 	})
 	if err != nil {
 		return err

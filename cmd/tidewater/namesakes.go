@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
-	"math"
 	"path/filepath"
 	"slices"
 
@@ -44,7 +42,7 @@ func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client
 			add(in.Ref, namesake{sender: in.Sender(), open: &open.Trades[i]})
 		}
 	}
-	recent, first, err := recentlyCosigned(ctx, c, signer)
+	recent, first, err := recentOutcomes(ctx, c, signer, func(in *instruction.Instruction) bool { return hasCosigned(signer, in) })
 	if err != nil {
 		return nil, err
 	} else if first > 0 {
@@ -71,51 +69,6 @@ func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client
 
 func hasCosigned(signer instruction.Signer, in *instruction.Instruction) bool {
 	return in.Sender() != signer.Member && in.IsSignedBy(signer.Member)
-}
-
-// searchedOutcomes is about 10 MB of a member's history.
-const searchedOutcomes = 1 << 16
-
-// recentlyCosigned returns the cosigned ones among a member's last outcomes, as far back as nodes keep those, and the number
-// from which it has looked.
-func recentlyCosigned(ctx context.Context, c *client.Client, signer instruction.Signer) (found []*receipt.Receipt, first uint64, _ error) {
-	var end uint64
-	errEnough := errors.New("enough")
-	readBefore := func(from receipt.Cursor, before uint64) error {
-		var earlier []*receipt.Receipt
-		err := c.Feed(ctx, signer, client.FeedRequest{From: from, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
-			for _, o := range page.Outcomes {
-				if o.Receipt != nil && o.Number < before && hasCosigned(signer, &o.Instruction) {
-					earlier = append(earlier, o.Receipt)
-				}
-			}
-			if end = page.Next.Number; end >= before {
-				return errEnough
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errEnough) {
-			return err
-		}
-		found = append(earlier, found...)
-		return nil
-	}
-	if err := readBefore(receipt.Cursor{Height: math.MaxInt64}, 0); err != nil {
-		return nil, 0, err
-	}
-	first = end
-	least := first - min(first, searchedOutcomes)
-	for from := least; least < first; from = (least + first) / 2 {
-		switch err := readBefore(receipt.Cursor{Number: from}, first); {
-		case errors.Is(err, client.ErrPruned):
-			least = from + 1
-		case err != nil:
-			return nil, 0, err
-		default:
-			first = from
-		}
-	}
-	return found, first, nil
 }
 
 func cosignaturesPath(chain genesis.Hash) string {

@@ -141,6 +141,9 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if err := meetEarlierSides(ctx, c, f.signer, lines); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
+		if err := checkSpellings(ctx, command, c, f.signer, lines); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
 		var cosigned []drafts.Cosignature
 		for i := range lines {
 			cosigned = append(cosigned, cosignaturesOf(&lines[i].Instruction, lines[i].Signers())...)

@@ -174,6 +174,9 @@ func (c Charter) readGenesis() (_ *genesis.File, err error) {
 		return nil, errors.New("key recovery delay: must be whole milliseconds, and under 49 days")
 	}
 	operators := uint32(len(file.Roles.Operators))
+	if operators == 2 && c.OperatorThreshold == 0 {
+		return nil, errors.New("operator threshold: a majority of two operators is both, so one lost key would stop all decisions for good. Name a third operator, or give --operator-threshold")
+	}
 	file.Roles.OperatorThreshold = cmp.Or(c.OperatorThreshold, min(operators, operators/2+1))
 	return file, file.VerifyProofs()
 }

@@ -21,13 +21,17 @@ export { observerNumber };
  * an address, so it shows a token only to the node that the token is for, and instructions only to a relay or an observer.
  * Any other node is asked only for handovers, which may show that its key or its role is a new one. Give it the client's
  * verifier, so that they learn together.
+ *
+ * With observers it talks to no relay, whose receipts they would not have checked. Set alsoRelays to read history that
+ * they lack. See journal/bugs/bug-648-relays-beside-an-observer.md.
  */
-export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = []): Post {
+export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = [], { alsoRelays = false }: { alsoRelays?: boolean } = {}): Post {
   const { history } = trusted instanceof Verifier ? trusted : new Verifier(trusted);
   const objection = (key: string, url: string, authorization?: string) => {
     const isObserver = observers.includes(key);
     const number = isObserver ? observerNumber(key) : validatorsByKey(history.latest).get(key);
     if (number === undefined) return "it is not a validator of this network, nor one of your observers";
+    if (!isObserver && observers.length > 0 && !alsoRelays) return "it is no observer of yours, and alsoRelays is not set";
     if (authorization && addresseeOf(authorization) !== number) return `the token is for node ${addresseeOf(authorization)}, and node ${number} answers`;
     if (url.endsWith("/Submit") && !isObserver && !history.latest.relays.includes(number)) return "it is a leaf, and only relays serve desks";
   };

@@ -69,6 +69,9 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const [, key, address] = /observer +(\w+)@(\S+)/.exec(devnet.greeting)!;
     const node = `https://${address}`;
     await assert.rejects(pinnedPost(devnet.genesis())(node, "{}", t.signal), /nor one of your observers/);
+    const atRelay = `${devnet.nodes()[0]}/tidewater.v1.DeskService/GetNetwork`;
+    await assert.rejects(pinnedPost(devnet.genesis(), [key])(atRelay, "{}", t.signal), /no observer of yours/);
+    await pinnedPost(devnet.genesis(), [key], { alsoRelays: true })(atRelay, "{}", t.signal);
     const own = new Client({ genesis: devnet.genesis(), nodes: [node], post: pinnedPost(devnet.genesis(), [key]) });
     assert.equal((await own.submit(await devnet.sign(trade("O-1", 1n), 1, 2))).outcome, "settled");
     const ask = () => own.authorisation({ node, validator: observerNumber(key) }, signerFromFile(devnet.read("members/1.key")), { sender: 1n, ref: "O-1" });

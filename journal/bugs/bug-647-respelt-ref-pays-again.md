@@ -1,0 +1,15 @@
+# Bug 647: a ref that a spreadsheet has respelt pays again
+
+**Found by** reading the manual, which only warned of it.
+
+**How it showed.** A file with the ref `0042` was submitted, saved by a spreadsheet, and submitted again. `42` settled too.
+
+**Cause.** Refs are compared byte for byte, as they must be.
+
+**Fix.** If a file has refs that are numbers, `submit` first reads the member's recent history. It sends nothing if a new line has the kind, accounts and figures of an instruction under another spelling of its number. To refuse such refs outright would have stopped desks that never open a spreadsheet, and to look up every spelling would have made each of their files need an archive.
+
+**What is left.** It looks at the last 65,536 outcomes that nodes in reach keep, and only warns if the key can't read those. It doesn't know a ref that was turned into a date, or that lost digits beyond the fifteenth.
+
+**Cost.** Up to about 10 MB of reading for such a file.
+
+**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`.
