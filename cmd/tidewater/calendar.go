@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -70,7 +71,9 @@ func meetEarlierSides(ctx context.Context, c *client.Client, signer instruction.
 		return err
 	}
 	open, err := c.OpenTrades(ctx, signer, nil)
-	if err != nil {
+	if connect.CodeOf(err) == connect.CodeUnauthenticated { // Such a key can only repeat what it has sent.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	isClosed := func(due int64) bool { return due != 0 && !calendar.IsBusinessDay(calendar.DateAt(due)) }
@@ -81,23 +84,27 @@ func meetEarlierSides(ctx context.Context, c *client.Client, signer instruction.
 			unmatched.Add(in)
 		}
 	}
+	var meeting []*bulk.Line
+	var ownRefs []string
 	for i, line := range lines {
 		if !isPostponedSide(line) || isOpen[line.Instruction.RefKey()] {
 			continue
 		}
-		met, other := line.Leeway.Meet(&line.Instruction, unmatched, calendar)
-		if other == nil {
-			continue
-		}
-		if met.Sender() == signer.Member {
-			if status, err := c.Status(ctx, signer, met.Ref); err != nil {
-				return err
-			} else if status.Receipt != nil {
-				continue
+		if met, other := line.Leeway.Meet(&line.Instruction, unmatched, calendar); other != nil {
+			if meeting = append(meeting, &lines[i]); met.Sender() == signer.Member {
+				ownRefs = append(ownRefs, met.Ref)
 			}
 		}
-		lines[i].Instruction = met
-		unmatched.Remove(other)
+	}
+	used, err := c.Used(ctx, signer, ownRefs)
+	if err != nil {
+		return err
+	}
+	for _, line := range meeting {
+		if met, other := line.Leeway.Meet(&line.Instruction, unmatched, calendar); other != nil && !(met.Sender() == signer.Member && used[met.Ref]) {
+			line.Instruction = met
+			unmatched.Remove(other)
+		}
 	}
 	return nil
 }

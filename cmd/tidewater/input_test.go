@@ -91,4 +91,5 @@ func TestAFlagThatSaysToSendNothingIsNeverPassedOver(t *testing.T) {
 func TestAnEmptyOwnNodeIsNotTakenForTheRelays(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("positions --key 1.key --own-node=", "", "the value is empty")
+	expect("positions --key 1.key --node=", "", "the value is empty")
 }

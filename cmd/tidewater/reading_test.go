@@ -17,7 +17,22 @@ import (
 )
 
 func TestEveryCommandThatReadsGivesTheTruthOrARefusal(t *testing.T) {
-	chain := apitest.StartWithArchives(t, 2, 1, forgetful, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
+	t.Run("with all blocks", func(t *testing.T) { readEverything(t, false) })
+	t.Run("with pruned blocks", func(t *testing.T) { readEverything(t, true) })
+}
+
+// awaitPruning returns once a node keeps none of the blocks that are final now.
+func awaitPruning(t *testing.T, node *apitest.Node) {
+	height := node.Ledger().Final().Height + 1
+	waitFor(t, func() bool { return node.Ledger().Oldest() > height }, func() string { return "it never prunes" })
+}
+
+func readEverything(t *testing.T, isPruned bool) {
+	start := apitest.StartWithArchives
+	if isPruned {
+		start = apitest.StartPruning
+	}
+	chain := start(t, 2, 1, forgetful, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
 	expect := openDeskOn(t, chain)
 	for name, rights := range map[string]string{"root": "root", "limited": "read --accounts 1"} {
 		expect("user add --key 1.key --name "+name+" --role "+rights+" --public-key "+expect("keygen user --plain --member 1 --out "+name+".key", "", ""), "settled", "")
@@ -28,6 +43,9 @@ func TestEveryCommandThatReadsGivesTheTruthOrARefusal(t *testing.T) {
 	expect("transfer --key 1.key --ref SECRET-2 --from 1/0 --to 2/0 --hold --no-wait"+bonds+"9", "on hold", "")
 	expect("pledge --key 2.key --ref SECRET-3 --from 2/0 --taker 1"+bonds+"4", "outcome settled", "")
 	waitFor(t, func() bool { return chain.Nodes[1].Ledger().FinalRefs().Bar(refs.NameOf(1, "SEEN")) > 0 }, func() string { return "it is never forgotten" })
+	if isPruned {
+		awaitPruning(t, chain.Nodes[1])
+	}
 	questions := []struct {
 		line, truth string
 		isSecret    bool
@@ -55,6 +73,7 @@ func TestEveryCommandThatReadsGivesTheTruthOrARefusal(t *testing.T) {
 					case err != nil && (isLimited && q.isSecret && says("some accounts", "may not read", "that you are a party to") || node > 0 && says("archive")):
 					case err != nil:
 						t.Errorf("%s: %v", line, err)
+					case isPruned && node > 0 && q.truth == "on hold" && printed == "status open ref "+strings.Fields(line)[1]: // Its step is pruned.
 					case !strings.Contains(printed, q.truth) || isLimited && strings.Contains(printed, "SECRET"):
 						t.Errorf("%s: %s", line, printed)
 					}

@@ -164,12 +164,17 @@ func TestAFileThatIsRunAgainAfterAHolidayMatchesAllEqualSides(t *testing.T) {
 			text += fmt.Sprintf("R%d,%s,1,0,2,0,%s,5,%v,T+2\n", i, kind, apitest.Bond, traded)
 		}
 		clitest.WriteText(t, ".", "sides.csv", text)
+		before := chain.Nodes[0].Calls.Load()
 		printed, _ := runLine(t.Context(), "submit sides.csv --key "+key)
+		if calls := chain.Nodes[0].Calls.Load() - before; calls > 30 {
+			t.Errorf("%d lines took %d calls", count, calls)
+		}
 		return printed
 	}
 	submit("1.key", "DELIVER_FREE", 40)
 	expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H --date ", traded+2), "settled", "")
 	submit("2.key", "RECEIVE_FREE", 2)
+	defer submit("1.key", "DELIVER_FREE", 40)
 	expect("cancel --key 2.key --target R0 --no-wait", "cancellation requested", "")
 	expect("cancel --key 1.key --target R0 --target-sender 2", "is cancelled", "")
 	for range 2 {
@@ -191,4 +196,15 @@ func TestAnUpgradeThatIsRunAgainAfterAVoidIsToldWhatHappened(t *testing.T) {
 	expect("void --key 0.key --ref "+refOf("set-stake 1=90 --key 0.key --draft later"), "outcome cancelled", "")
 	expect(upgrade+" --key 1.key", "outcome settled", "")
 	expect("upgrade --parameter observers=true --key 1.key --key 0.key", "", "accepted already")
+}
+
+func TestARevokedUserGetsTheReceiptOfASideThatAHolidayHadPostponed(t *testing.T) {
+	chain, expect := openDesk(t)
+	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
+	expect("user add --key 1.key --name anna --role instruct --unlimited --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H --date ", traded+2), "settled", "")
+	side := fmt.Sprint("deliver --free --key anna.key --ref D --from 1/0 --to 2/0", bonds, "5 --no-wait --settlement-date T+2 --trade-date ", traded)
+	expect(side, "unmatched", "")
+	expect("user revoke anna --key 1.key", "settled", "")
+	expect(side, "outcome cancelled", "refused: cancelled")
 }

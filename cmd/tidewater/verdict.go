@@ -81,7 +81,7 @@ func mayHaveMoved(r *receipt.Receipt) bool {
 func (j judge) checkNoNamesake(ctx context.Context, ref string, request instruction.Kind) error {
 	all, err := j.namesakes()
 	if err != nil {
-		return fmt.Errorf("it is not known whether you have cosigned another member's trade of that ref, so run the same command again: %w", err)
+		return fmt.Errorf("it is not known whether you have cosigned another member's trade of that ref. To find out takes a key that is in force, and credible nodes: %w", err)
 	}
 	for _, other := range all[ref] {
 		if other.open != nil {

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
@@ -109,4 +112,31 @@ func TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft(t *testing.T) {
 	for _, key := range []string{"2.key", "ben.key"} {
 		expect("void --ref T-1 --key "+key, "", `which you have cosigned, is "settled"`)
 	}
+}
+
+// openPruningDesk has no archive. Member 2 has bought under member 1's ref T-1, elsewhere, and that block is pruned.
+func openPruningDesk(t *testing.T) func(line, printed, failure string) string {
+	chain := apitest.StartPruning(t, 2, 0, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
+	expect := openDeskOn(t, chain)
+	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale+" --ref T-2", "yet_to_sign nobody", "")
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	for _, node := range chain.Nodes {
+		awaitPruning(t, node)
+	}
+	return expect
+}
+
+func TestVoidNeedsNoArchiveToStopADraft(t *testing.T) {
+	expect := openPruningDesk(t)
+	expect("void --key 2.key --ref T-2", "outcome cancelled", "")
+	expect("cosign sale --submit", "outcome cancelled", "refused: cancelled")
+}
+
+func TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned(t *testing.T) {
+	if openbug.Fails(t, 556, `want "cosigned"`) {
+		return
+	}
+	openPruningDesk(t)("void --key 2.key --ref T-1", "", "cosigned")
 }

@@ -19,6 +19,6 @@
 
 **What is left.** Nothing settles after a `void` that succeeded, unless the cosigner's clock was fast by more than the tolerance, or the network is in version 2, which `void` then says. It can still miss what had settled *before*: a trade behind the member's last 65,536 outcomes or in blocks that no node in reach keeps, which it says too, and an operators' decision, which is not in a cosigner's history. To read a whole history has no bound.
 
-**Cost.** `void` takes a second block, and reads up to about 10 MB. It also ends another firm's draft that the member has cosigned under the same name, and its sender must then choose another ref. A member that voids over 4,096 refs ends all drafts that it had cosigned before those. If a cosigned trade of that name has settled, `void` of the member's own ref works, but has status 1.
+**Cost.** `void` takes a second block, even as a repeat, and reads up to about 10 MB. It also ends another firm's draft that the member has cosigned under the same name, and its sender must then choose another ref. A member that voids over 4,096 refs ends all drafts that it had cosigned before those. If a cosigned trade of that name has settled, `void` of the member's own ref works, but has status 1.
 
-**Test.** `TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft` takes the place of the one that was expected to fail. `TestARetractionEndsWhatNeedsThatCosignatureAndNothingElse`, `TestARetractionHoldsForEverInBoundedRoom`.
+**Test.** `TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft` takes the place of the one that was expected to fail. `TestARetractionEndsWhatNeedsThatCosignatureAndNothingElse`, `TestARetractionHoldsForEverInBoundedRoom`, `TestVoidNeedsNoArchiveToStopADraft`. `TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned` is expected to fail.

@@ -85,8 +85,8 @@ func (l Leeway) calendarOf(ctx context.Context, c *client.Client, signers []inst
 		return latest, nil
 	}
 	sender := slices.IndexFunc(signers, func(s instruction.Signer) bool { return s.Member == r.Instruction.Sender() })
-	use, err := c.LookUp(ctx, signers[max(sender, 0)], r.Instruction.Ref)
-	return l.current.Before(min(use.Checked+1, r.Height)), err
+	entered, err := c.FirstUse(ctx, signers[max(sender, 0)], r.Instruction.Ref)
+	return l.current.Before(min(cmp.Or(entered, r.Height), r.Height)), err
 }
 
 // IsPostponed reports whether added holidays have moved one of an instruction's dates.

@@ -28,7 +28,8 @@ type intake struct {
 	indexed    int
 	// unmatched has the sides that an instruction might match, once one has needed them.
 	unmatched map[side][]*instruction.Instruction
-	// failing counts the messages that the network has failed, and unknownStops those that stop a trade which has no entry.
+	// failing counts the messages that the network has failed, and unknownStops how many more may be tried that stop a trade
+	// which has no entry.
 	failing, unknownStops int
 }
 
@@ -62,8 +63,8 @@ func unlessWaiting(err error) error {
 func (g *Gateway) newIntake() (_ *intake, trouble error) {
 	t := &intake{Gateway: g, heldUp: make(map[string]bool, len(g.queue)), stopped: map[string]bool{}, tries: map[class]int{},
 		toBeHeld: map[string]bool{}, firstAbout: earliest[string]{}, firstWith: earliest[side]{}}
-	if len(g.listed) == 0 { // There may be a hold among those.
-		t.room = min(maxUnanswered-g.withoutReceipt(), turnSize)
+	if len(g.listed) == 0 { // There may be a hold among those, and each turn that asks the nodes would put it off.
+		t.room, t.unknownStops = min(maxUnanswered-g.withoutReceipt(), turnSize), maxUrgent
 	}
 	g.readAhead(t.room)
 	for _, e := range g.unanswered {
@@ -108,8 +109,8 @@ func (t *intake) mayTry(q *queued) bool {
 	case c.isUrgent && !c.isRetry && isOfKnownTrade:
 		return true
 	case c.isUrgent && !c.isRetry:
-		t.unknownStops++
-		return t.unknownStops <= maxUrgent
+		t.unknownStops--
+		return t.unknownStops >= 0
 	case q.isInstruction && !c.isUrgent && t.room <= 0 && q.number > t.lastEntered, t.tries[c] == turnSize:
 		return false
 	case c.isRetry && !c.isUrgent && !t.isWorthRetrying(q):

@@ -379,3 +379,17 @@ func TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn(t *testing.T) {
 		t.Errorf("it has claimed %s first, and left %s", first, rest)
 	}
 }
+
+func TestNoTurnWaitsForTheNodesAboutUnknownTradesWhileFilesAreUnclaimed(t *testing.T) {
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	defer func() { o.gateway.Close() }()
+	o.send("a", o.request(cancel, "UNKNOWN"))
+	for i := range claimSize {
+		must.Do(os.WriteFile(fmt.Sprintf("%s/inbox/b%d.xml", o.root, i), nil, 0o600))
+	}
+	for turn, asks := range []bool{false, false, true} {
+		if o.turn(); o.gateway.hasAsked != asks {
+			t.Errorf("turn %d has asked: %t", turn, !asks)
+		}
+	}
+}

@@ -2,35 +2,15 @@
 // With SCREENSHOTS set to a directory, it saves pictures of each step there, at the widths of a desktop and a phone.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { type Page, chromium } from "playwright-core";
+import type { Page } from "playwright-core";
 import { type Ending, type Step, type Terms, signerFromSeed, userNumber } from "../src/index.js";
+import { openBrowser, shows, visitOnceListening } from "./browser.js";
 import { Devnet, trade } from "./devnet.js";
 import { cases, genesisText, unpackRecording } from "./files.js";
 
-/** openBrowser notes every error in a page or its worker. Only a request may fail, as it does while a node is down. */
-async function openBrowser(t: TestContext, errors: string[]) {
-  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium || command -v google-chrome", { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-  t.after(() => browser.close());
-  const context = await browser.newContext({ viewport: { width: 1440, height: 1000 }, ignoreHTTPSErrors: true });
-  context.setDefaultTimeout(60_000);
-  context.on("weberror", (error) => errors.push(String(error.error().stack)));
-  context.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && errors.push(message.text()));
-  return context;
-}
-
-/** A devnet greets once it has started its nodes, which may not be listening yet. */
-async function visitOnceListening(t: TestContext, page: Page, url: string) {
-  while (!(await fetch(url, { method: "HEAD", signal: t.signal }).then(() => true, () => t.signal.aborted))) await page.waitForTimeout(100);
-  await page.goto(url);
-}
-
-const shows = (page: Page, selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor()
-  .catch(async () => assert.fail(`${selector} never showed ${text}. The page says: ${(await page.innerText("body")).replace(/\s+/g, " ").slice(0, 600)}`));
 const finalHeight = async (page: Page) => Number(await page.innerText("#final-height"));
 const advances = async (page: Page) => shows(page, "tr[data-stage=final] td:first-child", new RegExp(`^${(await finalHeight(page)) + 2}$`));
 

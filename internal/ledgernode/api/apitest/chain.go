@@ -48,6 +48,7 @@ type Chain struct {
 	t       testing.TB
 	listen  func() net.Listener
 	opening *io.SectionReader
+	prunes  bool
 
 	stepping sync.Mutex
 	tip      *chain.Block
@@ -68,12 +69,23 @@ func Start(t testing.TB, nodes int, adjustments ...func(*genesis.File)) *Chain {
 
 // StartWithArchives is Start, with so many of the first nodes keeping the archive.
 func StartWithArchives(t testing.TB, nodes, archives int, adjustments ...func(*genesis.File)) *Chain {
-	return StartOn(func() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }, t, nodes, archives, adjustments...)
+	return StartOn(onLoopback, t, nodes, archives, adjustments...)
 }
+
+// StartPruning is StartWithArchives, where the other nodes keep only a few blocks.
+func StartPruning(t testing.TB, nodes, archives int, adjustments ...func(*genesis.File)) *Chain {
+	return (&Chain{listen: onLoopback, prunes: true}).start(t, nodes, archives, adjustments)
+}
+
+func onLoopback() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }
 
 // StartOn is StartWithArchives on other listeners than loopback's, such as those of bubble.Listen.
 func StartOn(listen func() net.Listener, t testing.TB, nodes, archives int, adjustments ...func(*genesis.File)) *Chain {
-	c := &Chain{t: t, listen: listen, seen: map[string]bool{}}
+	return (&Chain{listen: listen}).start(t, nodes, archives, adjustments)
+}
+
+func (c *Chain) start(t testing.TB, nodes, archives int, adjustments []func(*genesis.File)) *Chain {
+	c.t, c.seen = t, map[string]bool{}
 	var holdings []ledger.Holding
 	var accounts []ledger.Account
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {

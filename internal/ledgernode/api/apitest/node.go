@@ -67,6 +67,8 @@ type Node struct {
 	AtPool func(encoded [][]byte)
 	// Checked counts the instructions that had a turn at the admission check, Submitted those that reached its pool, and Connections those accepted.
 	Checked, Submitted, Connections atomic.Int64
+	// Calls counts those that are no stream.
+	Calls atomic.Int64
 
 	chain  *Chain
 	server *api.Server
@@ -80,7 +82,11 @@ type Node struct {
 
 func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archive bool) *Node {
 	listener := c.listen()
-	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{Archive: archive}))
+	options := store.Options{Archive: archive}
+	if c.prunes && !archive {
+		options.KeepHeights, options.SegmentSize = 8, 4<<10
+	}
+	storage := must.Get(store.Open(disk.NewMemory(), "data", options))
 	n := &Node{Address: listener.Addr().String(), chain: c, AtPool: func([][]byte) {}}
 	counting := func(keys instruction.KeySource) replica.Verifier {
 		return countingVerifier{instruction.NewVerifier(c.ID, keys), &n.Checked}
@@ -147,6 +153,7 @@ func (n *Node) status() api.Status {
 
 func (n *Node) deny(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		n.Calls.Add(1)
 		response, err := next(ctx, request)
 		if err != nil || n.fault.Load() != Denying {
 			return response, err

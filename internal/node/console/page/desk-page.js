@@ -66,7 +66,7 @@ function whyOpen({ step, fields, closing, heldBy, cancellationRequestedBy }, me)
     "failing for lack of cash": `Failing: ${who(payer)} lacked the cash at the cut-off`,
     "awaiting a linked trade": `Awaiting ${[fields.with, fields.after].filter(Boolean).join(" and ") || "a linked trade"}`,
     standing: "Sweeps at each cut-off",
-    failing: "Failing: it has missed the cut-off",
+    failing: "Failing: it waits for the next business day, or for an obstacle to pass",
   };
   return [closing && "Closing leg", reasons[step] ?? step, sides(heldBy) && `held by ${sides(heldBy)}`,
     sides(cancellationRequestedBy) && `cancellation requested by ${sides(cancellationRequestedBy)}`].filter(Boolean).join("; ");
