@@ -205,6 +205,6 @@ func TestARevokedUserGetsTheReceiptOfASideThatAHolidayHadPostponed(t *testing.T)
 	expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H --date ", traded+2), "settled", "")
 	side := fmt.Sprint("deliver --free --key anna.key --ref D --from 1/0 --to 2/0", bonds, "5 --no-wait --settlement-date T+2 --trade-date ", traded)
 	expect(side, "unmatched", "")
-	expect("user revoke anna --key 1.key", "settled", "")
+	expect("user revoke --name anna --key 1.key", "settled", "")
 	expect(side, "outcome cancelled", "refused: cancelled")
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // A lookout reads through a long listing of the inbox, which takes a fraction of the time that it does to claim it. It finds
-// the messages that only hold trades which no earlier one is about. Those wait for nothing, so they may be claimed first.
+// the messages that only hold or cancel trades which no earlier one is about. Such a hold waits for nothing, and nor does the
+// cancellation of a trade that stands alone. So they may be claimed first.
 type lookout struct {
 	found atomic.Pointer[map[string][]subject]
 }
@@ -22,7 +23,7 @@ func (l *lookout) search(f folders, names []string, start func(func())) {
 		var data []byte
 		data, failures[i] = f.readMessage(names[i])
 		if id := iso20022.GlanceAtTxID(data); id != "" {
-			about[i] = []subject{{txID: id}}
+			about[i] = []subject{{txID: id, hasUnreadLinks: iso20022.MayHaveLinks(data)}}
 			return
 		}
 		var a arrival
@@ -30,36 +31,70 @@ func (l *lookout) search(f folders, names []string, start func(func())) {
 		about[i] = a.subjects()
 	})
 	found, mentioned := map[string][]subject{}, map[string]bool{}
-	mustWait := func(s subject) bool { return s.kind != instruction.Hold || mentioned[s.txID] }
+	var linked linkedTrades
+	mustWait := func(s subject) bool {
+		return !stops(s.kind) || mentioned[s.txID] || s.kind == instruction.Cancel && linked.mayHave(s.txID)
+	}
 	for i, name := range names {
 		if failures[i] != nil && !errors.Is(failures[i], fs.ErrNotExist) { // One that is gone has been claimed.
 			break
 		}
 		if about[i] != nil && !slices.ContainsFunc(about[i], mustWait) {
 			found[name] = about[i]
-			continue
 		}
 		for _, s := range about[i] {
-			mentioned[s.txID] = true
+			if linked.add(s); found[name] == nil || s.kind != instruction.Hold {
+				mentioned[s.txID] = true
+			}
 		}
 	}
 	l.found.Store(&found)
 }
 
-// promote, if the search has just ended, moves the holds of known trades to the front of what is left of the listing.
-func (l *lookout) promote(listed []string, s *state) []string {
+// promote, if the search has just ended, moves the stops of known trades to the front of what is left of the listing.
+func (l *lookout) promote(listed []string, s *state, queue []*queued) []string {
 	found := l.found.Swap(nil)
 	if found == nil {
 		return listed
 	}
-	isUnknown := func(about subject) bool { return s.Entries.rows[about.txID] == nil }
-	var holds, others []string
+	var linked linkedTrades
+	for id, links := range s.linked {
+		linked.add(subject{txID: id, links: links})
+	}
+	for _, q := range queue {
+		if linked.isUnsure = linked.isUnsure || !q.seen; q.isInstruction {
+			linked.add(q.about[0])
+		}
+	}
+	mustWait := func(about subject) bool {
+		trade := s.Entries.rows[about.txID]
+		return trade == nil || about.kind == instruction.Cancel && (linked.mayHave(about.txID) || isTwoSided(trade.instruction()))
+	}
+	var first, others []string
 	for _, name := range listed {
-		if about := (*found)[name]; about != nil && !slices.ContainsFunc(about, isUnknown) {
-			holds = append(holds, name)
+		if about := (*found)[name]; about != nil && !slices.ContainsFunc(about, mustWait) {
+			first = append(first, name)
 		} else {
 			others = append(others, name)
 		}
 	}
-	return append(holds, others...)
+	return append(first, others...)
 }
+
+// linkedTrades has both ends of some links. isUnsure says that there may be others.
+type linkedTrades struct {
+	ends     map[string]bool
+	isUnsure bool
+}
+
+func (l *linkedTrades) add(s subject) {
+	if l.isUnsure = l.isUnsure || s.hasUnreadLinks; s.links.With == "" && s.links.After == "" {
+		return
+	}
+	if l.ends == nil {
+		l.ends = map[string]bool{}
+	}
+	l.ends[s.txID], l.ends[s.links.With], l.ends[s.links.After] = true, true, true
+}
+
+func (l *linkedTrades) mayHave(txID string) bool { return l.isUnsure || l.ends[txID] }

@@ -364,7 +364,7 @@ func TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn(t *testing.T) {
 	for i := range claimSize {
 		must.Do(os.WriteFile(fmt.Sprintf("%s/inbox/b%d.xml", o.root, i), nil, 0o600))
 	}
-	o.send("c", o.sale("REPEATED"))
+	o.send("c", o.sale("REPEATED", linked("WITH", "CANCELLED")...))
 	o.send("d", o.requests("1", "REPEATED", toHold, "BESIDE", toHold))
 	o.send("e", o.request(hold, "BESIDE"))
 	o.send("f", o.requests("2", "RELEASED", toRelease))
@@ -373,11 +373,21 @@ func TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn(t *testing.T) {
 	o.send("i", o.request(hold, "S"))
 	o.send("j", o.release("S"))
 	o.send("k", o.request(hold, "UNKNOWN"))
-	o.turn()
-	_, first := splitName(o.gateway.queue[0].name)
-	if rest := strings.Join(o.gateway.listed[1:], ""); first != "i" || rest != "c.xmld.xmle.xmlf.xmlg.xmlh.xmlj.xmlk.xml" {
-		t.Errorf("it has claimed %s first, and left %s", first, rest)
+	if order := o.claimedAfterTheFirstTurn(); order != "icdefghjk" {
+		t.Errorf("it has claimed %s", order)
 	}
+}
+
+// claimedAfterTheFirstTurn takes two turns, and joins the labels of the files that the second has claimed.
+func (o *office) claimedAfterTheFirstTurn() (labels string) {
+	o.turn()
+	left := len(o.gateway.listed)
+	o.turn()
+	for _, q := range o.gateway.queue[len(o.gateway.queue)-left:] {
+		_, label := splitName(q.name)
+		labels += label
+	}
+	return labels
 }
 
 func TestNoTurnWaitsForTheNodesAboutUnknownTradesWhileFilesAreUnclaimed(t *testing.T) {
@@ -391,5 +401,30 @@ func TestNoTurnWaitsForTheNodesAboutUnknownTradesWhileFilesAreUnclaimed(t *testi
 		if o.turn(); o.gateway.hasAsked != asks {
 			t.Errorf("turn %d has asked: %t", turn, !asks)
 		}
+	}
+}
+
+func TestOnlyTheCancellationOfATradeThatStandsAloneIsClaimedOutOfTurn(t *testing.T) {
+	for name, prepare := range map[string]func(*office){
+		"alone":          func(o *office) { o.sendAndSettle("a", o.sale("S")) },
+		"unknown":        func(*office) {},
+		"it has a link":  func(o *office) { o.sendAndSettle("a", o.sale("S", linked("WITH", "T")...)) },
+		"an open link":   func(o *office) { o.send("a", o.sale("S")); o.sendAndSettle("b", o.sale("T", linked("AFTE", "S")...)) },
+		"a claimed link": func(o *office) { o.sendAndSettle("a", o.sale("S")); o.send("a", o.sale("T", linked("WITH", "S")...)) },
+		"a listed link":  func(o *office) { o.sendAndSettle("a", o.sale("S")); o.send("c", o.sale("T", linked("WITH", "S")...)) },
+		"released":       func(o *office) { o.sendAndSettle("a", o.sale("S")); o.send("c", o.release("S")) },
+		"own accounts":   func(o *office) { o.ownTrade("false"); o.offerAndSettle(o.colleaguesSide("S", 5)) },
+	} {
+		o := newOffice(t, sharedDisk{}, t.TempDir())
+		prepare(o)
+		for i := range claimSize {
+			must.Do(os.WriteFile(fmt.Sprintf("%s/inbox/b%d.xml", o.root, i), nil, 0o600))
+		}
+		o.send("y", nil)
+		o.send("z", o.request(cancel, "S"))
+		if order := o.claimedAfterTheFirstTurn(); strings.HasPrefix(order, "z") != (name == "alone") {
+			t.Errorf("%s: it has claimed %s", name, order)
+		}
+		must.Do(o.gateway.Close())
 	}
 }

@@ -159,6 +159,7 @@ func (a *arrival) subjects() (about []subject) {
 // claim adds the next messages of the inbox to the queue. A listing is used up before another is made. The longer the
 // queue, whose files are in the inbox too, the more turns pass between listings.
 func (g *Gateway) claim() (err error) {
+	g.listed = g.lookout.promote(g.listed, g.state, g.queue) // Never past a listing's first files, which it has not read.
 	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/(8*claimSize) {
 		g.sinceListing = 0
 		if g.listed, err = g.folders.arrived(); err != nil {
@@ -169,7 +170,6 @@ func (g *Gateway) claim() (err error) {
 			g.start(func() { l.search(g.folders, rest, g.start) })
 		}
 	}
-	g.listed = g.lookout.promote(g.listed, g.state)
 	last, count := g.Progress.Read, min(len(g.listed), claimSize)
 	if len(g.queue) > 0 {
 		newest, _ := splitName(g.queue[len(g.queue)-1].name)
