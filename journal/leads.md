@@ -35,7 +35,9 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A part is confirmed before its acceptance | 645 | Its test |
 | | A gateway that stopped within a block repeats it after `migrate` | 643 | A unit test only |
 | | Two equal instructions for a holiday are both accepted | 644 | Its test |
-| | Power cuts, observers, another user's inbox | Not tried | |
+| | A gateway fails on an observer alone | Refuted | An instruction and its hold, on a devnet |
+| | Power cuts, another user's inbox, over 16 relays | Power cuts only on a simulated disk. The rest was not tried | `crash_test.go` |
+| | A claim's hold gets `NRGN`, one message holds up others, old allegements, `ModCxlAllwd`, `Issr`, added holidays, "as you asked", many queries | 453, 450, 462, 459, 456, 466, 463, 451 | Their cases |
 | Desks | A pruned ref fails its whole batch | 633 | Its test |
 | | `upgrade` fails after a `void` | 634 | Its test |
 | | An empty `--own-node` uses the relays | 636 | Its test |
@@ -46,7 +48,14 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A spreadsheet turns the ref `0042` into `42`, a desk with an observer also lists relays, or every operator is needed | 647, 648, 649 | Their tests |
 | | With one of four relays in reach, TypeScript's feed is undecided, though Go's export works | Mended, under 606 | `credible.test.ts` |
 | | A limited user can't read pruned history from archives with under a third of stake | Not shown | Read |
-| | A revoked user's repeated `void`, or one through a single node, fails with advice that can't help | Not traced | Seen once |
+| | A revoked user's repeated `void`, or one through a single node, fails with advice that can't help | True. It must fail, since it can't rule out a cosigned trade. It now says what that takes | Run on a devnet |
+| | A revoked user's repeated `T+2` says that nothing was sent | Mended, under 654 | Its test |
+| | An empty `--node` uses every relay | Mended | The test of 636 |
+| | A full disk under the cache, and desks on an observer alone | Refuted | `transfer` and `void` answer rightly, on a devnet |
+| | Another network's cache | Refuted | Read: each chain id has its own directory |
+| | TypeScript can't reserve a ref, and its `void` doesn't end what awaits approval | True. The first is undecided, and the second gives the open instruction's receipt, so neither is a wrong answer | Read |
+| | A stream outlasts its permit, an expired token ends a feed, `cosign` checks no signature, `A~pledge`, `replace-key`, doubled receipts, `2,600` | 476, 502, 480, 478, 473, 496, 486 | Their cases |
+| | Five gaps in the specification of proofs | Four are filled. The fifth is about test data | Read |
 | | TypeScript in a stall, and slow recovery after a cut | Not tried | |
 | Network | Several members fill a relay's memory | 594 | Its test |
 | | A signing record is used with another chain's genesis | 593 | Its test |

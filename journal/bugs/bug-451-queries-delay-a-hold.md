@@ -17,6 +17,17 @@ That left four long stretches. These are seconds until the hold was on the ledge
 
 **Cost.** A very large batch starts later, and is opened twice. Other replies can come between a day's statements, and each turn files its own copy of their proof.
 
-A cancellation still waits until the files before it are claimed, and so does a hold that comes just after they were listed. Behind 100,000 instructions a cancellation took 4.8 s, and behind 100,000 other cancellations 12.3 s. Such a hold took up to 9.6 s, with gateway and devnet on one core. The answer to one query is still written in one turn.
+That still left over 10 s behind a flood of requests. Each turn of the claiming waited up to half a second for the nodes' word on unknown trades, and no cancellation was claimed out of turn. Now those trades wait until all listed files are claimed, and the lookout also takes the cancellation of a trade that has no link and no side of the member's own. These are seconds until the trade was stopped, behind 100,000 files, in three runs on four idle cores that a devnet shared:
 
-**Test.** `TestAHoldDoesNotWaitForQueries`, `TestNoKindOfBacklogMakesATurnLong`, `TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn`, `TestAHoldDoesNotWaitForTheLinksBeforeItToBeRead`, `TestAHoldOfAKnownTradeDoesNotWaitForAllHoldsOfUnknownOnes`, `TestAHoldDoesNotWaitForADaysStatementsAndARestartRepeatsNone`.
+| What stops it | Behind | Before | After |
+|---|---|---|---|
+| A cancellation in the same listing | cancellations | 13.3 to 15.8 | 3.6 to 4.0 |
+| A cancellation a second later | cancellations | 14.1 to 14.7 | 6.8 to 8.0 |
+| A hold a second later | holds | 13.7 to 14.5 | 7.2 to 8.0 |
+| The hold that stands in for a cancellation | linked instructions | 5.0 to 5.8 | 5.0 to 5.3 |
+
+The wait still grows with the inbox, and on starved cores it was several times as long. In the last row the cancellation itself follows once all links are read. The answer to one query is still written in one turn.
+
+The new test also showed that a lookout which ended at once could put a hold before the listing's first 8,192 files, which it had not read. It is now heeded only from the next turn.
+
+**Test.** `TestAHoldDoesNotWaitForQueries`, `TestNoKindOfBacklogMakesATurnLong`, `TestOnlyTheCancellationOfATradeThatStandsAloneIsClaimedOutOfTurn`, `TestNoTurnWaitsForTheNodesAboutUnknownTradesWhileFilesAreUnclaimed`, `TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn`, `TestAHoldDoesNotWaitForTheLinksBeforeItToBeRead`, `TestAHoldOfAKnownTradeDoesNotWaitForAllHoldsOfUnknownOnes`, `TestAHoldDoesNotWaitForADaysStatementsAndARestartRepeatsNone`.
