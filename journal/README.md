@@ -686,6 +686,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [645](bugs/bug-645-part-before-acceptance.md) | a part is confirmed before its acceptance | mended |
 | [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |
 | [654](bugs/bug-654-file-after-a-holiday.md) | after an added holiday, a long file with `T+N` is never sent | mended |
+| [663](bugs/bug-663-healthy-with-emptied-files.md) | an archive was healthy with files that had been emptied | mended |
 
 | What no design can mend | |
 |---|---|

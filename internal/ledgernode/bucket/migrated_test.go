@@ -118,7 +118,14 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 			a.losePower()
 			held, _ := a.Files()
 			for _, file := range held {
-				_ = a.ScrubFile(file) // The next check shows whether it has found the harm.
+				if harm.IsSubtle(how) {
+					_ = a.ScrubFile(file) // The next check shows whether it has found the harm.
+				}
+			}
+			for _, survey := range a.Surveys() {
+				for number := range survey.Count {
+					survey.Look(number)
+				}
 			}
 			if !a.LacksInherited() {
 				t.Errorf("it lacks nothing with %s %s", path, how)

@@ -113,7 +113,7 @@ func (n *node) isEnoughAlone(want []string) error {
 	return errors.New("it never gives all answers")
 }
 
-// Only damage in place may wait for the scrub. A deleted file, and any harm to a restored copy, must be found before that.
+// Only damage in place may wait for the scrub. A file that is deleted or cut, and any harm to a restored copy, must be found before that.
 func TestAHealthyArchiveIsEnoughAloneWhateverFileWasHarmed(t *testing.T) {
 	testkit.Slow(t)
 	for how, spoil := range harm.ToFiles {
@@ -141,7 +141,7 @@ func TestAHealthyArchiveIsEnoughAloneWhateverFileWasHarmed(t *testing.T) {
 						if isCopy {
 							_ = n.files.Remove("data/identity") // A Memory can't tell a copy by itself. It may be gone already.
 						}
-						if n.restart(); !isCopy && how != "deleted" {
+						if n.restart(); !isCopy && harm.IsSubtle(how) {
 							c.run(3 * fileScrubInterval)
 						} else {
 							n.putOffScrub()
@@ -171,4 +171,19 @@ func TestAnArchiveThatMeetsDamageFindsAllOfItBeforeItIsHealthy(t *testing.T) {
 	}
 	c.runUntil(time.Minute, func() bool { return !n.MayLackHistory(n.height()) })
 	must.Succeed(t, n.isEnoughAlone(want))
+}
+
+func TestARunningArchiveNoticesFilesThatAreEmptiedWithoutItsScrub(t *testing.T) {
+	for _, kind := range []string{"books", "chain", "histories", "repaired"} {
+		c, n := seasonedArchive(t)
+		want := must.Get(n.answers())
+		n.putOffScrub()
+		n.inventory.scrubAt = c.now.Add(scrubRest)
+		harm.ToFiles["emptied"](n.memory(), "data/"+kind+"/"+must.Get(n.files.List("data/" + kind))[0])
+		if !c.runUntil(2*surveyPause, func() bool { return n.MayLackHistory(n.height()) }) {
+			t.Errorf("it is healthy with an empty file in %s", kind)
+		} else if err := cmp.Or(n.awaitHealth(), n.isEnoughAlone(want)); err != nil {
+			t.Errorf("with an empty file in %s: %v", kind, err)
+		}
+	}
 }

@@ -13,6 +13,9 @@ import (
 // fileScrubInterval is how often one more of an archive's files is read for damage.
 const fileScrubInterval = time.Minute
 
+// A survey looks at so many files in a job. The first makes no pauses, since the archive is not whole until that is over.
+const filesPerSurveyStep, surveyPause = 256, 5 * time.Second
+
 // An inventory knows whether an archive has the files that the collector fetches. It reads them for damage, and takes
 // from a backup those that are lacking.
 type inventory struct {
@@ -24,6 +27,12 @@ type inventory struct {
 	inDoubt         bool
 	lookAt, scrubAt time.Time
 	working         bool
+	// surveys are what is left of this round of them, and looked is how far the first has come.
+	surveys  []store.Survey
+	looked   int
+	surveyAt time.Time
+	// isSurveyed is set once a round has ended.
+	isSurveyed bool
 	// sought are the files that have been looked for in the backup in vain.
 	sought map[replica.File]bool
 }
@@ -34,7 +43,9 @@ func newInventory(s *Service) inventory {
 }
 
 // MayLackFiles reports whether an archive lacks books or history from before a migration, or has yet to check its copy of them.
-func (s *Service) MayLackFiles() bool { return s.Archive && (s.inventory.lacks || s.inventory.inDoubt) }
+func (s *Service) MayLackFiles() bool {
+	return s.Archive && (s.inventory.lacks || s.inventory.inDoubt || !s.inventory.isSurveyed)
+}
 
 // MayLackHistory reports whether an archive is not known to have all that it takes to answer for the heights up to a final one.
 // It never waits.
@@ -52,6 +63,8 @@ func (v *inventory) advance(now time.Time) {
 	held, wanted := v.Replica.Files()
 	v.lacks, v.lookAt = len(wanted) > 0, now.Add(scrubInterval/2)
 	switch unsought := slices.DeleteFunc(wanted, func(file replica.File) bool { return v.sought[file] }); {
+	case !now.Before(v.surveyAt):
+		v.survey(now)
 	case v.session != nil:
 	case v.Backup != nil && len(unsought) > 0:
 		v.work(func() { v.sought[unsought[0]] = v.Replica.TakeFileFrom(v.Backup, unsought[0]) != nil }, func() {})
@@ -64,6 +77,26 @@ func (v *inventory) advance(now time.Time) {
 		v.unread, v.scrubAt = v.unread[1:], now.Add(fileScrubInterval)
 		v.work(func() { v.scrub(file, slices.Contains(held, file)) }, func() {})
 	}
+}
+
+func (v *inventory) survey(now time.Time) {
+	v.work(func() {
+		if len(v.surveys) == 0 {
+			v.surveys = v.Replica.Surveys()
+		}
+		for left := filesPerSurveyStep; left > 0 && len(v.surveys) > 0; left-- {
+			if v.looked++; v.looked > v.surveys[0].Count {
+				v.surveys, v.looked = v.surveys[1:], 0
+			} else {
+				v.surveys[0].Look(v.looked - 1)
+			}
+		}
+	}, func() {
+		_, wanted := v.Replica.Files()
+		if v.lacks, v.isSurveyed = len(wanted) > 0, v.isSurveyed || len(v.surveys) == 0; v.isSurveyed {
+			v.surveyAt = now.Add(surveyPause)
+		}
+	})
 }
 
 func (v *inventory) scrub(file replica.File, isHeld bool) {

@@ -149,6 +149,20 @@ func (l *Log) check(file span, err error) error {
 	return fmt.Errorf("the histories of heights %d to %d: %w", file.after+1, file.last, store.ErrMissing)
 }
 
+// Survey opens each segment's file, which checks its end.
+func (l *Log) Survey() store.Survey {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	segments := l.segments
+	return store.Survey{Count: len(segments), Look: func(number int) {
+		if s := segments[number]; s.draft == nil {
+			if file, err := l.shelf.Open(s.name()); l.check(s.span, err) == nil {
+				file.Close()
+			}
+		}
+	}}
+}
+
 // Prune removes the segments whose blocks the store has pruned. The newest stays, for its heads.
 func (l *Log) Prune() error {
 	oldest := l.config.Oldest()

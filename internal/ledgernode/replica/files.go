@@ -180,6 +180,22 @@ func (r *Replica) ScrubFile(file File) error {
 		defer opened.Close()
 		err = r.CheckFile(file, opened)
 	}
+	r.forgetIfAbsent(file, err)
+	return err
+}
+
+// Surveys returns those of all the files of an archive's history.
+func (r *Replica) Surveys() []store.Survey {
+	held, _ := r.Files()
+	return append(r.store.Surveys(), r.shelves.entries.Survey(), store.Survey{Count: len(held), Look: func(number int) {
+		opened, err := r.shelves.open(held[number])
+		if r.forgetIfAbsent(held[number], err); err == nil {
+			opened.Close()
+		}
+	}})
+}
+
+func (r *Replica) forgetIfAbsent(file File, err error) {
 	switch {
 	case !isAbsent(err):
 	case file.Kind == DaysBooks:
@@ -189,7 +205,6 @@ func (r *Replica) ScrubFile(file File) error {
 	default:
 		r.shelves.inheritedOf(file.Kind).Forget(file.Height)
 	}
-	return err
 }
 
 // DropBooks removes a day's books from the disk, once the bucket has them.

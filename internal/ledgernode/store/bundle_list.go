@@ -23,7 +23,7 @@ func (s *Store) openBundles() error {
 	for _, noted := range s.bundled.gaps {
 		for first := noted.First; first <= noted.Last; first += bundleHeights {
 			if _, found := slices.BinarySearch(present, first); !found {
-				s.unsigned.add(Gap{max(first, s.Oldest()), min(heightsOfBundle(first).Last, s.Height())})
+				s.doubt(heightsOfBundle(first))
 				s.bundled.remove(heightsOfBundle(first))
 			}
 		}

@@ -294,13 +294,13 @@ func (s *Store) heightsTouching(first, last uint64) (Gap, error) {
 	if err != nil {
 		return Gap{}, err
 	}
-	gap := Gap{s.oldest.height, s.tail.height()}
+	reader := s.newReader()
+	defer reader.close()
+	gap := Gap{reader.oldest.height, reader.tail.end - 1}
 	if before.first != 0 {
 		gap.First = before.height() + 1
 	}
-	reader := s.newReader()
-	defer reader.close()
-	for next := last + 1; next <= s.tail.segment; {
+	for next := last + 1; next <= reader.tail.segment; {
 		segment, h, err := reader.nextHeader(next)
 		if err != nil {
 			return Gap{}, err

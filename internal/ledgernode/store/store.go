@@ -89,7 +89,9 @@ type Store struct {
 	unsigned gapList
 	// bundled are the heights of an archive's bundles.
 	bundled gapList
-	random  *rand.Rand // guarded by mutex
+	// suspects is only for Surveys.
+	suspects map[suspect]bool
+	random   *rand.Rand // guarded by mutex
 	// checkOutcomes tests each block that is read: see CheckOutcomesWith.
 	checkOutcomes func(final chain.FinalBlock, outcomes []byte) error
 	// isUnsigned tells a batch that lacks desks' signatures: see TellUnsignedWith.
@@ -125,7 +127,7 @@ type boundary struct{ segment, height uint64 }
 
 // Open locks a directory, making it if need be, and recovers what is in it.
 func Open(files disk.FS, directory string, options Options) (*Store, error) {
-	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{})}
+	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{}), suspects: map[suspect]bool{}}
 	s.random, s.gaps.name, s.unsigned.name, s.bundled.name = rand.New(rand.NewChaCha8(options.Seed)), "gaps", "unsigned", "repaired-heights"
 	s.checkOutcomes = func(chain.FinalBlock, []byte) error { return nil }
 	s.isUnsigned = func([]byte) bool { return false }

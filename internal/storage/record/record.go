@@ -62,12 +62,9 @@ func (w *Watched) ReadAt(buffer []byte, offset int64) (int, error) {
 // A record that is cut short or damaged is ErrCorrupt.
 func Read(source Source, offset int64, buffer []byte) (kind byte, payload []byte, err error) {
 	var header [HeaderSize]byte
-	if err := ReadFull(source, header[:], offset); err != nil {
+	length, err := readHeader(source, offset, &header)
+	if err != nil {
 		return 0, nil, err
-	}
-	length := int64(binary.LittleEndian.Uint32(header[4:]))
-	if length > source.Size()-offset-HeaderSize {
-		return 0, nil, ErrCorrupt
 	}
 	if int64(cap(buffer)) < length {
 		buffer = make([]byte, length)
@@ -80,6 +77,22 @@ func Read(source Source, offset int64, buffer []byte) (kind byte, payload []byte
 		return 0, nil, ErrCorrupt
 	}
 	return header[8], payload, nil
+}
+
+// End returns where the record at an offset ends. It reads only the header, so it shows only that the record is not cut short.
+func End(source Source, offset int64) (int64, error) {
+	length, err := readHeader(source, offset, new([HeaderSize]byte))
+	return offset + HeaderSize + length, err
+}
+
+func readHeader(source Source, offset int64, header *[HeaderSize]byte) (length int64, _ error) {
+	if err := ReadFull(source, header[:], offset); err != nil {
+		return 0, err
+	}
+	if length = int64(binary.LittleEndian.Uint32(header[4:])); length > source.Size()-offset-HeaderSize {
+		return 0, ErrCorrupt
+	}
+	return length, nil
 }
 
 // Scan visits the records from an offset on, and returns the offset at which the sound records end: that of the first

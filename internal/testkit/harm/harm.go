@@ -16,6 +16,20 @@ var ToFiles = map[string]func(on *disk.Memory, path string){
 	},
 	"damaged":    inTheMiddle((*disk.Memory).Damage),
 	"unreadable": inTheMiddle((*disk.Memory).MakeUnreadable),
+	"emptied":    cutTo(0),
+	"cut short":  cutTo(0.5),
+}
+
+// IsSubtle reports whether it takes a read of the whole file to find a harm.
+func IsSubtle(how string) bool { return how == "damaged" || how == "unreadable" }
+
+func cutTo(part float64) func(*disk.Memory, string) {
+	return func(on *disk.Memory, path string) {
+		file := must.Get(on.Open(path))
+		defer file.Close()
+		must.Do(file.Truncate(int64(part * float64(file.Size()))))
+		must.Do(file.Sync())
+	}
 }
 
 func inTheMiddle(harm func(*disk.Memory, string, int64)) func(*disk.Memory, string) {
