@@ -687,6 +687,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |
 | [654](bugs/bug-654-file-after-a-holiday.md) | after an added holiday, a long file with `T+N` is never sent | mended |
 | [663](bugs/bug-663-healthy-with-emptied-files.md) | an archive was healthy with files that had been emptied | mended |
+| [667](bugs/bug-667-archives-standby.md) | an archive's standby was ready without the history | mended |
+| [670](bugs/bug-670-observer-left-its-only-source.md) | in an outage, an observer left its only source | mended |
+| [672](bugs/bug-672-reencrypt-never-ended.md) | `bucket reencrypt` never ended on a bucket with versions | mended |
+| [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | mended |
+| [680](bugs/bug-680-permit-overwrote-a-key.md) | `permit --out` overwrote a key | mended |
 
 | What no design can mend | |
 |---|---|

@@ -81,6 +81,9 @@ func TestAnObserversHomeNeedsAPermitForItsKeyAndChain(t *testing.T) {
 	const initialize = "init --home home --permit permit.json --genesis genesis.json --opening opening.state --addresses addresses.csv --key "
 	clitest.Self.Succeed(t, dir, permit+" --genesis other/genesis.json")
 	clitest.Self.Fail(t, dir, initialize+"observer.key", "for another network")
+	for _, key := range []string{"observer.key", "desk.key"} {
+		clitest.Self.Fail(t, dir, permit+" --out "+key, "is no permit")
+	}
 	clitest.Self.Succeed(t, dir, permit)
 	clitest.Self.Succeed(t, dir, "keygen observer --plain --out stranger.key")
 	clitest.Self.Fail(t, dir, initialize+"stranger.key", "for another observer")

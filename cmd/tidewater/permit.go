@@ -29,6 +29,9 @@ The observer can then read every member's instructions, and move nothing. The pe
 expires, when you replace this key, and while you are suspended.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkReplaceable(r.out, "permit"); err != nil {
+				return fmt.Errorf("--out: %w", err)
+			}
 			permit, err := r.sign()
 			if err != nil {
 				return err

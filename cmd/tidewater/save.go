@@ -46,16 +46,19 @@ func checkReplaceable(path, kind string) error {
 	return nil
 }
 
-// kindOfFile returns what a proof calls itself, such as "receipt", or else "draft" or nothing.
+// kindOfFile returns what a proof calls itself, such as "receipt", or else "draft", "permit" or nothing.
 func kindOfFile(text io.Reader) string {
 	var file struct {
-		Format string
-		Terms  map[string]string
+		Format   string
+		Terms    map[string]string
+		Observer string
 	}
 	if values := json.NewDecoder(text); values.Decode(&file) != nil || values.More() {
 		return ""
 	} else if file.Terms != nil {
 		return "draft"
+	} else if file.Observer != "" {
+		return "permit"
 	}
 	return strings.TrimRight(strings.TrimPrefix(file.Format, "tidewater "), " 0123456789")
 }

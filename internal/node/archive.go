@@ -19,13 +19,13 @@ func (v *validator) placeAmongKeepers() int {
 	return slices.Index(custody.Keepers(v.engine.Status().Roster.Latest.Table()), v.self)
 }
 
-// reviewArchive notes whether the validator's next ledger node will be an archive.
+// reviewArchive notes whether the validator's next ledger node will be an archive. After a lost disk it first goes by the
+// founders' table, so it may have to think again. But it can't see the mark of a ledger node on another machine.
 func (v *validator) reviewArchive() {
 	settings, files := v.Home.History, cmp.Or(v.LedgerFS, v.FS)
-	if settings.Archive || v.Home.Bucket.IsSet() || custody.HasHadBucket(files, v.Home.Ledger.Data) ||
-		settings.ArchiveByStake && (custody.IsMarked(files, v.Home.Ledger.Data) || v.placeAmongKeepers() >= 0) {
-		v.archive.Store(true)
-	}
+	v.archive.Store(v.archive.Load() && v.Home.Ledger.IsRemote() ||
+		settings.Archive || v.Home.Bucket.IsSet() || custody.HasHadBucket(files, v.Home.Ledger.Data) ||
+		settings.ArchiveByStake && (custody.IsMarked(files, v.Home.Ledger.Data) || v.placeAmongKeepers() >= 0))
 }
 
 // awaitArchiveDuty returns errRoleChanged once a new table has made a relay an archive, and its turn has come. A ledger

@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -43,4 +46,23 @@ func TestALeafThatBecomesTheLargestFetchesTheLedgerAndThenTheWholeHistory(t *tes
 		t.Errorf("the restart is reported as a failure: %v", err)
 	default:
 	}
+}
+
+func TestALostDiskDoesNotReviveAFoundersArchiveThatHasEnded(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetworkOf(t, []uint64{100, 60}, func(p *genesis.Parameters) { p.MinimumRelays = 1 })
+	v := n.validators[0]
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 1}}})
+	v.await("a leaf", func(status *v1.GetNetworkResponse) bool { return !status.Relay })
+	v.stop()
+	v.home.History.Archive = false
+	n.check(errors.Join(os.RemoveAll(v.home.Paths.Data), os.RemoveAll(v.home.Ledger.Data)))
+	n.validators[1].stop()
+	v.start()
+	v.await("a founding archive", func(*v1.GetNetworkResponse) bool { return custody.IsMarked(disk.OS{}, v.home.Ledger.Data) })
+	n.check(os.Remove(filepath.Join(v.home.Ledger.Data, custody.MarkFile))) // As if the handover had come before that start.
+	n.validators[1].start()
+	v.await("a healthy leaf", func(status *v1.GetNetworkResponse) bool {
+		return !status.Relay && status.Condition == v1.Condition_CONDITION_HEALTHY
+	})
 }

@@ -17,6 +17,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
@@ -181,6 +183,29 @@ func (v *validator) awaitStandby() {
 	for began := time.Now(); v.metric("standby_ready") != "1"; time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > patience {
 			v.Fatal("the standby never gets ready")
+		}
+	}
+}
+
+func TestAnArchivesStandbyStoresEachBlockOnce(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	standby := v.addStandby(machine)
+	v.start()
+	n.transfer("first")
+	v.awaitStandby()
+	settled := n.transfer("once")
+	machine.await("further on than a standby may lag", func(status *v1.GetNetworkResponse) bool { return status.Final.GetHeight() > settled.Height+32 })
+	v.awaitStandby()
+	standby.stop()
+	kept := must.Get(store.Open(disk.OS{}, standby.home.Ledger.Data, store.Options{Archive: true}))
+	defer kept.Close()
+	for _, batch := range must.Get(kept.Batches(settled.Height)) {
+		if must.Get(mempool.Decode(batch)).Signed() == nil {
+			t.Error("its log lacks the signatures, so it must fetch and store the block again")
 		}
 	}
 }

@@ -152,7 +152,7 @@ func (s *supervisor) reviewTwins(ctx context.Context) {
 	for sleep(ctx, twinsReviewInterval) {
 		s.loop.urgently(func(now time.Time) {
 			s.twins.Review(now, s.engine.Status().Final)
-			s.hasStandby.Store(s.twins.HasStandby())
+			s.hasStandby.Store(s.twins.HasWholeStandby())
 			address, isActive := s.twins.Unpublished()
 			s.transport.PassOn(ledgers, address, isActive)
 		})

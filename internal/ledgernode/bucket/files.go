@@ -49,6 +49,15 @@ func (l *booksList) countDamaged() int {
 	return len(l.damaged)
 }
 
+func (l *booksList) nameDamaged() (names []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for height := range l.damaged {
+		names = append(names, nameOf(replica.File{Kind: replica.DaysBooks, Height: height}))
+	}
+	return names
+}
+
 // listFiles asks only once. Books that another archive adds later are fetched from a peer if they are needed.
 func (k *Keeper) listFiles() error {
 	if k.books.listed != nil { // Only the keeper's goroutine sets it.

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -47,6 +48,37 @@ func (w *world) lastOfEachKind() map[string]string {
 	return last
 }
 
+// names reports whether a complaint names an object. For a whole folder of checkpoints or their pieces, that word will do.
+func names(complaint any, object string) bool {
+	if strings.HasSuffix(object, "/") {
+		object = "checkpoint"
+	}
+	return strings.Contains(fmt.Sprint(complaint), object)
+}
+
+func TestTheLossOfAllCheckpointsOrPiecesIsFoundAndMended(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 24)
+	for _, folder := range []string{manifestFolder, pieceFolder} {
+		for _, harm := range []string{"missing", "altered"} {
+			for _, name := range must.Get(a.keeper.vault.Names(folder)) {
+				harms[harm](a.world, folder+"/"+name, "")
+			}
+			if !names(a.inspect(), folder+"/") {
+				t.Errorf("with all %s %s, a check says %v", folder, harm, a.inspect())
+			}
+			for turn := 0; a.inspect() != nil; turn++ { // Each checkpoint reads only some of the old pieces, at random.
+				if turn == 200 {
+					t.Fatalf("with all %s %s, it is left with %v", folder, harm, a.inspect())
+				}
+				a.grow(4, a)
+				a.settle()
+			}
+		}
+	}
+}
+
 func TestTheLossOfAnyKindOfObjectIsFoundAndMended(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
@@ -54,8 +86,8 @@ func TestTheLossOfAnyKindOfObjectIsFoundAndMended(t *testing.T) {
 	for _, name := range a.lastOfEachKind() {
 		for _, harm := range []string{"missing", "altered"} {
 			must.Succeed(t, a.inspect())
-			if harms[harm](a.world, name, ""); a.inspect() == nil {
-				t.Errorf("a check passes with %s %s", name, harm)
+			if harms[harm](a.world, name, ""); !names(a.inspect(), name) {
+				t.Errorf("with %s %s, a check says %v", name, harm, a.inspect())
 			}
 			a.keeper.surveyAt = time.Time{}
 			a.keeper.forget()
@@ -204,14 +236,14 @@ func TestAnyKindOfObjectThatTheStoreCannotReadIsFound(t *testing.T) {
 			}
 			return nil
 		})
-		if a.inspect() == nil {
-			t.Errorf("a check passes with %s unreadable", name)
+		if !names(a.inspect(), name) {
+			t.Errorf("with %s unreadable, a check says %v", name, a.inspect())
 		}
 		a.keeper.forget()
 		a.scrubAll()
 		isHistory := !strings.HasSuffix(name, "/")
-		if _ = a.keeper.Settle(); isHistory && (!a.DoubtsBucket() || a.keeper.Status().Reason() == "") {
-			t.Errorf("the archive counts as whole with %s unreadable", name)
+		if _ = a.keeper.Settle(); isHistory && (!a.DoubtsBucket() || !names(a.keeper.Status().Reason(), name)) {
+			t.Errorf("with %s unreadable, the archive counts as whole, or says %q", name, a.keeper.Status().Reason())
 		}
 		in.intercept(nil)
 		if a.heal(); a.DoubtsBucket() || a.inspect() != nil {

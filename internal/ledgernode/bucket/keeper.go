@@ -272,6 +272,8 @@ type Status struct {
 	Height, Volumes, Offloaded uint64
 	// Scrubbed is how many volumes the present scrub has checked, and Damaged how many objects are yet to be mended.
 	Scrubbed, Damaged uint64
+	// FirstDamaged names one of those.
+	FirstDamaged string
 	// Failure is empty unless the last try at something failed.
 	Failure string
 }
@@ -281,7 +283,7 @@ func (s Status) Reason() string {
 	if s.Failure != "" {
 		return fmt.Sprintf("its bucket, which has the history up to height %d, fails at %s", s.Height, s.Failure)
 	} else if s.Damaged > 0 {
-		return fmt.Sprintf("objects in its bucket are damaged or missing, and it is making them again: %d", s.Damaged)
+		return fmt.Sprintf("objects in its bucket are damaged or missing, and it is making them again: %d, such as %s", s.Damaged, s.FirstDamaged)
 	}
 	return ""
 }
@@ -291,7 +293,13 @@ func (k *Keeper) Status() Status {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	status := k.status
-	status.Offloaded, status.Damaged = k.config.Store.Offloaded(), uint64(k.damage.count()+k.books.countDamaged())
+	damaged := k.books.nameDamaged()
+	for _, s := range k.damage.list() {
+		damaged = append(damaged, s.name())
+	}
+	if status.Offloaded, status.Damaged = k.config.Store.Offloaded(), uint64(len(damaged)); len(damaged) > 0 {
+		status.FirstDamaged = slices.Min(damaged)
+	}
 	return status
 }
 

@@ -109,6 +109,13 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 		a.losePower()
 	}
 	sound := a.files.(*disk.Memory).Backup()
+	known := strings.Fields(`inherited inherited-batches inherited-list bucket offloaded
+		archived-refs books chain checkpoints format-2 gaps histories identity pieces repaired repaired-heights unsigned`)
+	for _, path := range sound.Paths() {
+		if !slices.Contains(known, strings.Split(path, "/")[1]) {
+			t.Errorf("no test harms a file like %s", path)
+		}
+	}
 	inherited := slices.DeleteFunc(sound.Paths(), func(path string) bool { return !strings.HasPrefix(path, "data/inherit") })
 	for _, path := range inherited {
 		for how, spoil := range harm.ToFiles {
@@ -138,9 +145,17 @@ func TestTheHistoryFromBeforeAMigrationComesBackFromTheBucketAlone(t *testing.T)
 	for _, name := range w.lastOfEachKind() {
 		must.Succeed(t, first.inspect())
 		sound := w.get(name)
-		if harms["altered"](w, name, ""); first.inspect() == nil {
-			t.Errorf("a check passes with %s altered", name)
+		for _, harm := range []string{"altered", "truncated", "missing"} {
+			if harms[harm](w, name, ""); !names(first.inspect(), name) {
+				t.Errorf("with %s %s, a check says %v", name, harm, first.inspect())
+			}
+			w.put(name, sound)
 		}
-		w.put(name, sound)
+		if strings.HasPrefix(name, "inherit") {
+			harms["missing"](w, name, "")
+			first.keeper.surveyAt = time.Time{}
+			first.settle()
+			must.Succeed(t, first.inspect())
+		}
 	}
 }

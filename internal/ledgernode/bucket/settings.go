@@ -52,7 +52,7 @@ func (b *Bucket) readSettings(toWrite bool) (read settings, _ error) {
 	case errors.Is(err, vault.ErrDamaged):
 		return read, errUnopened
 	case err != nil:
-		return read, err
+		return read, fmt.Errorf("%s: %w", settingsName, err)
 	case toWrite && !object.HasNewestSeal():
 		return read, errors.New("a rotation of the key was cut short: run `tidewater bucket rotate` again")
 	}

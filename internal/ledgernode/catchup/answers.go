@@ -36,7 +36,7 @@ func (s *server) answer(request message) ([]byte, error) {
 	case askBlocks:
 		return s.blocks(request.height, min(request.count, maxBlocksPerAnswer))
 	case askBatches:
-		return s.batches(request.height, int(request.index), int(request.count), request.held)
+		return s.batches(request.height, int(request.index), int(request.count), request.held, request.fromStandby && s.Archive)
 	case askSignedBatches:
 		return s.signedBatches(request.height, int(request.index), int(request.count))
 	case askOutcomes:
@@ -65,9 +65,9 @@ func (s *server) blocks(first uint64, count uint32) (body []byte, err error) {
 	return body, nil
 }
 
-// batches returns those of a block's batches that the peer asks for and doesn't hold, without signatures, until the
-// answer is full. It reads no more of a large block than it sends.
-func (s *server) batches(height uint64, first, count int, held bitmap) (body []byte, err error) {
+// batches returns those of a block's batches that the peer asks for and doesn't hold, until the answer is full. It reads no
+// more of a large block than it sends. Only an archive's standby gets any signatures, or it would store each block twice.
+func (s *server) batches(height uint64, first, count int, held bitmap, asStored bool) (body []byte, err error) {
 	wanted := func(index int) bool { return index < first+count && !held.has(index) }
 	for next := first; next < first+count && len(body) < fullAnswer; {
 		some, err := s.Replica.ChosenBatches(height, next, fullAnswer-len(body), wanted)
@@ -75,7 +75,9 @@ func (s *server) batches(height uint64, first, count int, held bitmap) (body []b
 			return nil, errLacking
 		}
 		for _, data := range some {
-			if data != nil {
+			if data != nil && asStored {
+				body = wire.AppendBytes(body, data)
+			} else if data != nil {
 				body = wire.AppendBytes(body, mempool.Unsigned(data))
 			}
 		}

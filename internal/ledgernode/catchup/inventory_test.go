@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/harm"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -95,7 +96,17 @@ func TestABlockThatNobodyHasKeepsNoLaterRefOutOfTheIndex(t *testing.T) {
 	if wait = 3 * time.Minute; !indexes(40) || indexes(3) {
 		t.Fatalf("with the gaps %v it lacks a later ref, or has a lost one", returning.Store.Gaps())
 	}
-	lost = 0
+	returning.stop()
+	sound := returning.memory().Backup()
+	for how, spoil := range harm.ToFiles {
+		returning.files = sound.Backup()
+		spoil(returning.memory(), "data/archived-refs-skipped/from")
+		if returning.restart(); !returning.Replica.IsIndexing() {
+			t.Errorf("with its note %s, it takes the index to have no hole", how)
+		}
+		returning.stop()
+	}
+	lost, returning.files = 0, sound
 	if returning.restart(); !returning.Replica.IsIndexing() {
 		t.Error("a restart has hidden the hole")
 	}

@@ -76,6 +76,8 @@ type message struct {
 	// These fields are for answers.
 	holdings holdings
 	body     []byte
+	// fromStandby is set by the server, and is not sent.
+	fromStandby bool
 }
 
 // holdings are what a peer says that it can serve. They are unproven, and only decide whom to ask.

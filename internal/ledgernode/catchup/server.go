@@ -116,6 +116,7 @@ func (s *server) serveNext(now time.Time) {
 	}
 	s.sortWaiting()
 	next := s.waiting[0]
+	next.fromStandby = next.by == s.Self
 	s.waiting, s.serving = slices.Delete(s.waiting, 0, 1), true
 	var reply []byte
 	s.Jobs.Start(job.Job{Lane: job.Serve, Cost: answerCost, Work: func() error {

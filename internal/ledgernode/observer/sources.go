@@ -50,6 +50,9 @@ type relays struct {
 	mutex sync.Mutex
 	known *roster.Roster
 	all   []*relay
+	// left is the relay that was last left only for a change. fallsBack is set if another has been silent since.
+	left      *relay
+	fallsBack bool
 }
 
 func newRelays(known *roster.Roster) *relays {
@@ -134,8 +137,13 @@ func (r *relays) take() (taken *relay, failedBefore bool) {
 			taken, least = each, draw
 		}
 	}
+	if r.fallsBack && !r.left.inUse && r.left.failedAt.IsZero() && !now.Before(r.left.restUntil) && slices.Contains(r.all, r.left) {
+		taken = r.left
+	}
 	if taken == nil {
 		return nil, false
+	} else if taken == r.left {
+		r.left, r.fallsBack = nil, false
 	}
 	taken.inUse = true
 	return taken, !taken.failedAt.IsZero()
@@ -149,6 +157,18 @@ func (r *relays) release(used *relay, delivered, lied bool) {
 		used.restUntil = time.Now().Add(liarRest)
 	} else if delivered {
 		used.failedAt = time.Time{}
+	}
+}
+
+// noteEnding makes a change of relays cost one silence at most. In an outage the relay that was left may be the only one
+// that serves observers, among dozens that each take greetingTime to give up on.
+func (r *relays) noteEnding(of *relay, why error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if errors.Is(why, errRotation) {
+		r.left, r.fallsBack = of, false
+	} else if errors.Is(why, errLate) {
+		r.fallsBack = r.left != nil
 	}
 }
 
@@ -233,6 +253,7 @@ func (o *Observer) streamEnded(source *relay, delivered bool, why error) {
 	if code := connect.CodeOf(why); code == connect.CodeUnauthenticated || code == connect.CodeFailedPrecondition && !o.history.Latest().Parameters.Observers {
 		o.relays.noteVerdict(source, refused)
 	}
+	o.relays.noteEnding(source, why)
 	o.relays.release(source, delivered, lied)
 	o.noteTrouble(source, why)
 }

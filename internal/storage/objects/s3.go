@@ -117,7 +117,9 @@ func (s *S3) List(ctx context.Context, prefix, after string, limit int) (names [
 			return nil, s.explain(err)
 		}
 		for _, object := range page.Contents {
-			names = append(names, aws.ToString(object.Key))
+			if name := aws.ToString(object.Key); name != after { // SeaweedFS lists that too, in a bucket with versions.
+				names = append(names, name)
+			}
 		}
 	}
 	return names[:min(limit, len(names))], nil

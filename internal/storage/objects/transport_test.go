@@ -42,3 +42,15 @@ func TestAnObjectIsPutWithItsChecksum(t *testing.T) {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "b")
 	must.Succeed(t, must.Get(NewS3(Settings{Endpoint: server.URL, Name: "history"})).Put(t.Context(), "a", []byte("abc")))
 }
+
+func TestAListingNeverHasTheNameThatItStartsAfter(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "<ListBucketResult><Contents><Key>a</Key></Contents><Contents><Key>b</Key></Contents></ListBucketResult>")
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "a")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "b")
+	if names, err := must.Get(NewS3(Settings{Endpoint: server.URL, Name: "history"})).List(t.Context(), "", "a", 9); fmt.Sprint(names) != "[b]" {
+		t.Errorf("it lists %q, %v", names, err)
+	}
+}

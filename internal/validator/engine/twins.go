@@ -200,6 +200,11 @@ func (t *Twins) HasStandby() bool {
 	return t.standby.isOpen() && t.standby.final+mostLag >= t.active.final
 }
 
+// HasWholeStandby is HasStandby, but false while an archive's standby lacks some of the history.
+func (t *Twins) HasWholeStandby() bool {
+	return t.HasStandby() && !t.standby.repairing
+}
+
 // attachStandby has a second ledger node follow the one at an address. It is told only who is who, and how far the chain is.
 func (e *Engine) attachStandby(now time.Time, to LedgerLink, follows string) {
 	standby := &ledgerNode{LedgerLink: to, follows: follows}

@@ -266,3 +266,14 @@ func TestTheFirstTwinDoesNotComeBackTooSoon(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchivesStandbyIsReadyOnlyWithTheHistory(t *testing.T) {
+	pair := twinsAt(10, 10)
+	for _, lacks := range []bool{true, false} {
+		report := progress(10, false)
+		report.Repairing = lacks
+		if pair.twins.Hear(pair.now, pair.second, report); pair.twins.HasWholeStandby() == lacks {
+			t.Errorf("it lacks blocks: %t, and is ready: %[1]t", lacks)
+		}
+	}
+}
