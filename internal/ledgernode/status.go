@@ -137,6 +137,9 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
+	if n.standsBy() { // It is never caught up, and has always yet to check the signatures of its newest blocks.
+		return n.config.Store.Archive && (n.store.FirstGap() != store.Gap{} || n.catchUp.MayLackFiles())
+	}
 	return n.becomesArchive || n.config.Store.Archive && (!n.caughtUp || n.catchUp.MayLackHistory(n.final.Height))
 }
 

@@ -26,7 +26,7 @@ type Bookmarks struct {
 // A trail is one export's view of a member's bookmarks.
 type trail struct {
 	Bookmarks
-	// earlier are those that it found, and own is the one that it has left, if any.
+	// earlier are those that it found, and own are those that its next one replaces.
 	earlier, own []ID
 }
 

@@ -51,7 +51,7 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 	found, isKept := e.After == nil, e.After != nil
 	var last *receipt.FeedPage // with entries
 	trail := e.Bookmarks.open(c.ChainID(), signer.Member)
-	checkForks := sync.OnceValue(func() error { return e.checkPlainID(ctx, c, signer, trail.earlier) })
+	checkForks := sync.OnceValue(func() error { return e.checkPlainID(ctx, c, signer, trail) })
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		if err := checkForks(); err != nil { // Not before the first page, which may have waited for a fork to be resolved.
 			return err

@@ -65,8 +65,9 @@ func checkStart(first, after ID, bookmarks []ID) error {
 	return nil
 }
 
-// checkPlainID refuses an id that may be from a chain that was given up, by the node's word or by a later bookmark.
-func (e Export) checkPlainID(ctx context.Context, c *client.Client, signer instruction.Signer, bookmarks []ID) error {
+// checkPlainID refuses an id that may be from a chain that was given up, by the node's word or by a bookmark. Even an earlier
+// one counts, since another machine may have exported the rest.
+func (e Export) checkPlainID(ctx context.Context, c *client.Client, signer instruction.Signer, t *trail) error {
 	if e.After == nil || !e.After.isPlain() {
 		return nil
 	}
@@ -75,11 +76,18 @@ func (e Export) checkPlainID(ctx context.Context, c *client.Client, signer instr
 	} else if network.ForksResolvedTo > 0 {
 		return fmt.Errorf("%v may name another movement than yours, since %w", e.After, errFork)
 	}
-	for _, bookmark := range bookmarks {
-		if bookmark.Outcome > e.After.Outcome {
-			if err := checkBookmark(ctx, c, signer, bookmark); err != nil {
-				return err
-			}
+	for _, bookmark := range t.earlier {
+		if bookmark.Outcome == e.After.Outcome { // That is for checkStart.
+			continue
+		}
+		switch err, isBefore := checkBookmark(ctx, c, signer, bookmark), bookmark.Outcome < e.After.Outcome; {
+		case isBefore && errors.Is(err, client.ErrPruned):
+			t.Warn(fmt.Errorf("this machine's last export is too old to show a fork, so use --cursors: %w", err))
+			t.own = append(t.own, bookmark)
+		case err != nil:
+			return err
+		case isBefore:
+			t.own = append(t.own, bookmark)
 		}
 	}
 	return nil

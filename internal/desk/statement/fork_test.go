@@ -96,6 +96,21 @@ func TestEachWayOfNoticingAForkIsEnough(t *testing.T) {
 	}
 }
 
+func TestABookmarkBeforeAnotherMachinesIDCountsToo(t *testing.T) {
+	givenUp, desk := forkWith(t, "given-up"), Bookmarks{Directory: t.TempDir()}
+	must.Get(givenUp.export(Export{Bookmarks: desk}))
+	givenUp.Offer(givenUp.Transfer("more", 7).Encode())
+	givenUp.stepAt(time.Hour, 4)
+	next := Export{After: parsed(t, must.Get(givenUp.export(Export{}))[1].ID.String()), Bookmarks: desk}
+	if got, err := forkWith(t, "kept", "later", "last").export(next); !errors.Is(err, errFork) {
+		t.Errorf("it omits two movements, and gives %v, %v", got, err)
+	}
+	must.Get(givenUp.export(next))
+	if left := desk.open(givenUp.client.ChainID(), 1).earlier; len(left) != 1 {
+		t.Errorf("on its own chain it leaves the bookmarks %v", left)
+	}
+}
+
 func TestExportsOfOneChainLeaveOneBookmark(t *testing.T) {
 	p, desk := forkWith(t), Bookmarks{Directory: t.TempDir()}
 	for count, ref := range []string{"a", "b", "c"} {

@@ -43,7 +43,15 @@ func countLeaves(t *testing.T, w *world) map[stake.Index]int {
 func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.T) {
 	w, small := steepWorld(t, 1)
 	w.warmUp()
+	// At most moments a few more leaves are waiting to be turned away, so a relay's own are the fewest that it ever has.
 	leaves := countLeaves(t, w)
+	for range 200 {
+		w.run(10 * time.Millisecond)
+		now := countLeaves(t, w)
+		for relay := range leaves {
+			leaves[relay] = min(leaves[relay], now[relay])
+		}
+	}
 	for relay := range stake.Index(largeRelays) {
 		if count := leaves[relay]; count > leavesOnOneCore/2 || count < leavesOnOneCore/2*3/4 { // Some have just given it up as their oldest.
 			t.Errorf("relay %d has %d leaves", relay, leaves[relay])

@@ -35,8 +35,8 @@ type Twin struct {
 	wasCurrent bool
 	// takesOver is set from when it is made active until it says that it is. What it says meanwhile is a standby's.
 	takesOver bool
-	// isolated is as in its last link.Progress. owesPong is for the pings that it gets while it stands by.
-	isolated, owesPong bool
+	// isolated and repairing are as in its last link.Progress. owesPong is for the pings that it gets while it stands by.
+	isolated, repairing, owesPong bool
 }
 
 // isOpen reports whether there is such a ledger node, and it has opened its ledger.
@@ -168,7 +168,7 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 		switch report := report.(type) {
 		case link.Progress:
 			twin.final, twin.takesOver = report.Final.Height, twin.takesOver && !report.Fresh
-			twin.isolated = report.Isolated
+			twin.isolated, twin.repairing = report.Isolated, report.Repairing
 		case link.Pong:
 			twin.owesPong = false
 		case link.Listening:
