@@ -17,6 +17,7 @@ func BenchmarkWorstBlock(b *testing.B) {
 	}{
 		{"link-searches", (*attacker).searchLinks}, {"overdue-sides", (*attacker).passOverdueSides}, {"cancelled-links", (*attacker).cancelLinks},
 		{"contests", (*attacker).contest}, {"last-calls-in-a-stall", (*attacker).callInAStall}, {"coupons", (*attacker).payCoupons},
+		{"claims", (*attacker).raiseClaims},
 	} {
 		for _, members := range []int{1, 10} {
 			b.Run(fmt.Sprint(test.name, "/", members), func(b *testing.B) {
@@ -152,6 +153,27 @@ func (a *attacker) callInAStall() {
 	a.now = midnight
 	for range 10 {
 		a.pair()
+	}
+}
+
+// raiseClaims fills the spare room with repos in one bond, whose issuer then pays a coupon without a record date.
+func (a *attacker) raiseClaims() {
+	a.enter(a.fromAll(func() (all []instruction.Instruction) {
+		all = append(all, instruction.Instruction{Kind: instruction.Issue, Ref: fmt.Sprint("bonds", a.member), To: accountOf(a.member, 3), ISIN: isin(0), Quantity: 1 << 40},
+			instruction.Instruction{Kind: instruction.Fund, Ref: fmt.Sprint("cash", a.member), To: accountOf(a.member, 4), Currency: "USD", Amount: 1 << 50})
+		for range min(a.Limits.Borrowed, a.Limits.SpareOpen/a.members) {
+			repo := a.trade(instruction.DVP, instruction.Schedule{Repo: instruction.Repo{Due: midnight, Amount: 1}})
+			repo.Currency, repo.Amount = "USD", 1
+			all = append(all, repo)
+		}
+		return all
+	}))
+	leaves := len(a.pair(instruction.Instruction{Kind: instruction.Coupon, Ref: "coupon", From: accountOf(0, 4), ISIN: isin(0), Quantity: 1000, Currency: "USD", Amount: 1}))
+	for range 5 {
+		leaves += len(a.pair())
+	}
+	if leaves < 1<<17 {
+		panic(leaves)
 	}
 }
 

@@ -127,7 +127,9 @@ func (x *execution) reach(e state.Event) {
 		x.trading.NoteEnding(e.Ref(), false)
 	case state.PayoutDeferred:
 		x.SetClock(e.Value)
-		x.paying.TryDeferred(e.Subject)
+		if !x.paying.TryDeferred(e.Subject) {
+			return
+		}
 	}
 	x.PassEvent()
 }

@@ -33,6 +33,8 @@ type lifecycle struct {
 	tidings []tiding
 	// lifted has the obstacles whose trades are to be woken, from some number on.
 	lifted map[obstacle]int
+	// claimedOn has, by bond, the last day on which a trade owed a coupon without a record time.
+	claimedOn map[string]instruction.Date
 	// settled has the time at which each trade that has settled had entered, or was matched or opened.
 	settled map[sending]int64
 	cycles
@@ -50,7 +52,7 @@ func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle 
 func (l lifecycle) clone(now int64) lifecycle {
 	l.now, l.trades, l.admitted, l.opened = now, slices.Clone(l.trades), slices.Clip(l.admitted), slices.Clip(l.opened)
 	l.cycles, l.revokers, l.settled = l.cycles.clone(), map[uint64]bool{}, copyOf(l.settled)
-	l.lifted = map[obstacle]int{}
+	l.lifted, l.claimedOn = map[obstacle]int{}, copyOf(l.claimedOn)
 	maps.DeleteFunc(l.settled, func(_ sending, since int64) bool { return l.lastRegular-since > 10_000 })
 	for i, t := range l.trades {
 		l.trades[i] = new(*t)

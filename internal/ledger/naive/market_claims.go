@@ -1,6 +1,7 @@
 package naive
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/big"
@@ -41,6 +42,11 @@ func (n *Ledger) owingAtOnce(p *payout) (owing []*trade, areTooMany bool) {
 	owing = n.where(func(t *trade) bool {
 		return !n.oldRules && p.Kind == instruction.Coupon && p.Record == 0 && p.ISIN == t.transfer().ISIN && n.bearsClaim(t)
 	})
+	firstDay := func(t *trade) instruction.Date { return map[bool]instruction.Date{false: t.day}[t.progress.Closing] }
+	slices.SortStableFunc(owing, func(a, b *trade) int { return cmp.Compare(firstDay(a), firstDay(b)) })
+	if day, found := n.claimedOn[p.ISIN]; !found || day != n.file.Calendar().DateAt(n.now) {
+		return owing, false
+	}
 	for _, t := range owing {
 		owed := n.where(func(c *trade) bool {
 			return c.isClaim() && !c.inSpareRoom && c.terms().Sender() == t.transfer().From.Member

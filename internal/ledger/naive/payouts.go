@@ -149,6 +149,9 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 	n.payouts = append(n.payouts, p)
 	n.recordIfTime(p)
 	n.fund(p)
+	if len(owing) > 0 && !p.step.Ended() {
+		n.claimedOn[p.ISIN] = calendar.DateAt(n.now)
+	}
 	for _, t := range owing {
 		if !p.step.Ended() && !n.overdue(t) {
 			n.raiseClaim(t, p)

@@ -34,11 +34,15 @@ func newTightDay(seed uint64, validators []genesis.Validator) *day {
 	d := drawDay(seed, validators, tight)
 	d.file.Settlement.MaxPositions, d.file.Settlement.MaxOpen = pick[uint32](d, 0, 0, 8, 12, 16, 24, 40), pick[uint32](d, 0, 3, 12, 40)
 	d.spareRoom = pick(d, 0, 0, 8, 24) // That lends nothing to immediate sides, whose room a backlog can change.
-	hasFullPositions := d.IntN(3) == 0
+	hasFullPositions, coupons := d.IntN(3) == 0, 3*int(seed%2)
 	for i := 0; i < len(d.blocks); i += 2 {
 		d.next = d.blocks[i]
 		for range d.IntN(4) {
 			pick(d, d.addLoan, d.addSmallChange, d.addSmallChange)()
+		}
+		if d.IntN(6) == 0 && coupons < 4 { // More could find no room to wait.
+			coupons++
+			d.addCoupon()
 		}
 		if hasFullPositions && d.IntN(6) == 0 {
 			d.fillPosition()

@@ -11,8 +11,11 @@ func Encode(e codec.Encoder, all *Register) {
 	e.Numbers(all.numbered, uint64(len(all.byKey)))
 	for _, p := range all.where(func(*payout) bool { return true }) {
 		e.Write(wire.AppendBytes(e.AvailableBuffer(), p.Body))
-		e.Numbers(codec.PackFlags(p.swept, p.deferred), p.number, p.Newest.Height, uint64(p.Newest.Leaf), uint64(p.step), uint64(p.due), uint64(p.lapse))
+		e.Numbers(codec.PackFlags(p.swept, p.deferred, p.claiming), p.number, p.Newest.Height, uint64(p.Newest.Leaf), uint64(p.step), uint64(p.due), uint64(p.lapse))
 		e.Numbers(uint64(p.cursor.Member), p.cursor.Account)
+		if p.claiming {
+			e.Numbers(p.nextClaim[:]...)
+		}
 		e.Numbers(p.supply.High, p.supply.Low, p.reserved, p.paid.Quantity, p.paid.Amount, uint64(p.saved.Len()))
 		for word, quantity := range p.saved.All() {
 			holder := state.PartyOf(word[0])
@@ -48,11 +51,14 @@ func decodePayout(d *codec.Decoder, at *state.Version, books []*state.Book) *pay
 	}
 	account, open := books[member].Accounts.Find(p.terms.From.ID)
 	p.OpenInstruction = state.NewOpenInstruction(&p.terms, body, member)
-	d.Flags(&p.swept, &p.deferred)
+	d.Flags(&p.swept, &p.deferred, &p.claiming)
 	p.payer, p.bond = state.Party{Member: member, Account: account}, at.Assets.Index(state.AssetCode(p.terms.ISIN))
 	p.number, p.Newest.Height, p.Newest.Leaf = d.Number(), d.Number(), uint32(d.Number())
 	p.step, p.due, p.lapse = instruction.Outcome(d.Number()), int64(d.Number()), int64(d.Number())
 	p.cursor = state.Party{Member: uint32(d.Number()), Account: d.Number()}
+	if p.claiming {
+		d.Words(p.nextClaim[:])
+	}
 	p.supply, p.reserved, p.paid = state.Supply{High: d.Number(), Low: d.Number()}, d.Number(), instruction.Movement{Quantity: d.Number(), Amount: d.Number()}
 	sound := open && p.bond != state.UnknownAsset
 	for count := d.Count(codec.Unlimited); count > 0 && sound; count-- {

@@ -20,7 +20,7 @@ type outlook struct {
 	unpaid, untried []*payout
 	// short are those that await cash, by their last moments.
 	short []*payout
-	// hasUnreachedCoupon says that a coupon without a record time is deferred.
+	// hasUnreachedCoupon says that a coupon without a record time has claims to come.
 	hasUnreachedCoupon bool
 	// due has the first due time of the payouts that have yet to take their cash from a position. reached is the same
 	// without those that are deferred.
@@ -50,7 +50,7 @@ func (o *outlook) add(p *payout) {
 	}
 	if p.terms.Kind == instruction.Coupon {
 		o.records = append(o.records, p.terms.Record)
-		o.hasUnreachedCoupon = o.hasUnreachedCoupon || p.deferred && p.isUndatedCoupon()
+		o.hasUnreachedCoupon = o.hasUnreachedCoupon || p.hasClaimsToCome()
 	} else {
 		o.repayment = min(o.repayment, p.due)
 	}

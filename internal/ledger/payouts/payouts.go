@@ -55,6 +55,9 @@ type payout struct {
 	paid     instruction.Movement
 	// deferred says that the clock has yet to reach the payout's instruction.
 	deferred bool
+	// claiming says that it has been reached, but has claims to raise from nextClaim on.
+	claiming  bool
+	nextClaim state.ClaimsCursor
 	// swept says that the payout has joined its issuer's sweep. cursor is the first account that the sweep has not
 	// passed.
 	swept  bool
@@ -123,6 +126,9 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	if refusal := x.checkRoom(in.Kind, others, count); refusal != state.Unrefused && !isLeftToClock {
 		return refusal
 	}
+	if in.Kind == instruction.Coupon && in.Record == 0 && !x.OldRules {
+		x.CreditWatcher.WeighClaims(&in.Instruction)
+	}
 	all := x.ownPayouts()
 	all.numbered++
 	p := &payout{OpenInstruction: state.NewOpenInstruction(&in.Instruction, body, from.Member), number: all.numbered, height: x.Height,
@@ -135,7 +141,9 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	if p.deferred {
 		x.Note(state.Event{Kind: state.PayoutDeferred, Subject: p.number<<state.AssetBits | uint64(bond), Value: x.Now})
 	}
-	x.tryFirst(p)
+	for x.tryFirst(p); p.claiming; {
+		x.raiseNextClaim(p)
+	}
 	return state.Reported
 }
 
@@ -165,18 +173,23 @@ func (x *Run) countOlder(p *payout) (count int) {
 	return count
 }
 
-// tryFirst is advancePayout at a payout's own place in the chain, where a coupon without a record time raises its claims.
+// tryFirst is advancePayout at a payout's own place in the chain, where a coupon without a record time begins its claims.
 func (x *Run) tryFirst(p *payout) {
 	if p.deferred || !p.isUndatedCoupon() || x.OldRules {
 		x.advancePayout(p)
 		return
 	}
-	raiseClaims := x.CreditWatcher.PlanClaims(&p.terms)
-	if raiseClaims == nil {
+	if x.CreditWatcher.AdmitsClaims(&p.terms) {
+		x.advancePayout(p)
+	} else {
 		x.reportPayout(p, instruction.RecordWithinDay, instruction.Progress{})
-	} else if x.advancePayout(p); !p.step.Ended() {
-		raiseClaims()
 	}
+	p.claiming = !p.step.Ended()
+}
+
+// raiseNextClaim takes this block's own copy of a payout.
+func (x *Run) raiseNextClaim(p *payout) {
+	p.claiming, x.payouts.outlook = x.CreditWatcher.RaiseNextClaim(&p.terms, &p.nextClaim), nil
 }
 
 // NextClaims returns the first time as of which the clock may raise a coupon's claims, or math.MaxInt64.
@@ -208,7 +221,7 @@ func (x *Run) noteDue(p *payout) {
 	if total, fits := p.terms.Entitlement(p.supply.Low); fits && p.step != instruction.Paying {
 		x.due.Debits[from] = min(x.due.Debits[from]+total, state.MaxPosition)
 	}
-	if p.terms.Kind == instruction.Repay || p.deferred || p.terms.Record >= x.Clock {
+	if p.terms.Kind == instruction.Repay || p.deferred || p.claiming || p.terms.Record >= x.Clock {
 		x.due.Claiming = append(x.due.Claiming, &p.terms)
 	}
 }
@@ -329,21 +342,25 @@ func (x *Run) TryDue(isLastCall bool) {
 	}
 }
 
-// TryDeferred tries the payout that an event names by its number and its bond, unless it has ended.
-func (x *Run) TryDeferred(subject uint64) {
+// TryDeferred tries the payout that an event names by its number and its bond, unless it has ended. It reports false if it
+// must be called again.
+func (x *Run) TryDeferred(subject uint64) bool {
 	for i, key := range x.payouts.byBond[uint32(subject&state.UnknownAsset)] {
 		if x.payouts.byKey[key].number == subject>>state.AssetBits {
 			p := x.ownPayout(key)
-			if p.deferred, x.payouts.outlook = false, nil; x.Terms.Of(p.bond).Repaid {
+			if p.deferred, x.payouts.outlook = false, nil; p.claiming {
+				x.raiseNextClaim(p)
+			} else if x.Terms.Of(p.bond).Repaid {
 				x.reportPayout(p, instruction.Repaid, instruction.Progress{})
 			} else if refusal := x.checkRoom(p.terms.Kind, x.payouts.byBond[p.bond][:i], x.countOlder(p)); refusal != state.Unrefused {
 				x.reportPayout(p, refusal, instruction.Progress{})
 			} else {
 				x.tryFirst(p)
 			}
-			return
+			return !p.claiming
 		}
 	}
+	return true
 }
 
 // IsInPlay reports whether a ref is that of a payout which can still be cancelled. The backlog may act on it, or

@@ -63,16 +63,18 @@ func (all *Register) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
 	}
 }
 
-// UnreachedCouponsOf yields those of them that have no record time, and that the clock has yet to reach.
+// UnreachedCouponsOf yields those of them that have no record time, and whose claims the clock has yet to raise.
 func (all *Register) UnreachedCouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {
 	return func(yield func(*instruction.Instruction) bool) {
 		for _, key := range all.byBond[bond] {
-			if p := all.byKey[key]; p.deferred && p.isUndatedCoupon() && !yield(&p.terms) {
+			if p := all.byKey[key]; p.hasClaimsToCome() && !yield(&p.terms) {
 				return
 			}
 		}
 	}
 }
+
+func (p *payout) hasClaimsToCome() bool { return p.claiming || p.deferred && p.isUndatedCoupon() }
 
 func (p *payout) isUndatedCoupon() bool {
 	return p.terms.Kind == instruction.Coupon && p.terms.Record == 0

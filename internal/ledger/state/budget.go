@@ -14,6 +14,7 @@ const (
 	AdmitWork     = 2500
 	LeafWork      = 1500
 	CandidateWork = 4000
+	ClaimWork     = 4000
 	ChangeWork    = 2500
 	TryWork       = 1000
 )

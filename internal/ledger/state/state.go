@@ -105,9 +105,14 @@ type creditWatcher interface {
 	Lift(kind Obstacle, subject uint64)
 	// NoteEnding is told of each ending that the open trades don't write themselves.
 	NoteEnding(key instruction.RefKey, settled bool)
-	// PlanClaims returns what raises the market claims of a coupon without a record time, or nil if they are too many.
-	PlanClaims(coupon *instruction.Instruction) (raise func())
+	// These raise the market claims of a coupon without a record time.
+	WeighClaims(coupon *instruction.Instruction)
+	AdmitsClaims(coupon *instruction.Instruction) bool
+	RaiseNextClaim(coupon *instruction.Instruction, cursor *ClaimsCursor) bool
 }
+
+// A ClaimsCursor is how far that has got. It starts as zero.
+type ClaimsCursor [2]uint64
 
 // An Update is one block's way to change the state, and collects that block's outcomes.
 type Update struct {

@@ -41,7 +41,8 @@ func (r *Register) Changed(since *Register) rowlog.Rows {
 
 func encodeClock(e codec.Encoder, r *Register) {
 	e.Numbers(uint64(r.phase), uint64(r.cycle), r.reviewing, uint64(r.lastCycle), uint64(r.nextSweep))
-	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling, r.called != 0, r.wasMadeUp, r.lifted.Len() > 0))
+	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff, r.recording, r.rolling, r.called != 0, r.wasMadeUp, r.lifted.Len() > 0,
+		r.claimedOn.Len() > 0))
 	if r.called != 0 {
 		e.Numbers(uint64(r.called))
 	}
@@ -50,6 +51,12 @@ func encodeClock(e codec.Encoder, r *Register) {
 	}
 	for obstacle, next := range r.lifted.All() {
 		e.Numbers(obstacle[0], obstacle[1], next)
+	}
+	if r.claimedOn.Len() > 0 {
+		e.Number(r.claimedOn.Len())
+	}
+	for bond, day := range r.claimedOn.All() {
+		e.Numbers(bond[0], uint64(day))
 	}
 	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:], r.judged[:])...)
 	e.Numbers(uint64(r.noCallBefore), uint64(len(r.funded)))
@@ -133,13 +140,18 @@ func (d *registerDecoder) register() *Register {
 func (d *registerDecoder) clock(r *Register) {
 	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number()), reviewing: d.Number()}
 	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.Number()), int64(d.Number()), int(d.Number()), int(d.Number())
-	var hasCalled, hasLifted bool
-	if d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling, &hasCalled, &r.wasMadeUp, &hasLifted); hasCalled {
+	var hasCalled, hasLifted, hasClaimed bool
+	if d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff, &r.recording, &r.rolling, &hasCalled, &r.wasMadeUp, &hasLifted, &hasClaimed); hasCalled {
 		r.called = int64(d.Number())
 	}
 	if hasLifted {
 		for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 			r.lifted.Put([2]uint64{d.Number(), d.Number()}, d.Number())
+		}
+	}
+	if hasClaimed {
+		for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+			r.claimedOn.Put([1]uint64{d.Number()}, instruction.Date(d.Number()))
 		}
 	}
 	d.Words(r.pass.next[:])

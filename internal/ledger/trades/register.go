@@ -36,6 +36,8 @@ type Register struct {
 	// lifted has the obstacles whose trades have yet to be woken, from some number on.
 	lifted btree.Tree[[2]uint64, uint64]
 	recent recent
+	// claimedOn has, by bond, the last date on which a trade owed a coupon without a record time.
+	claimedOn btree.Tree[[1]uint64, instruction.Date]
 	// admitted is the key of the last trade that the clock has admitted.
 	admitted datedKey
 	// judged is how far it has got in looking for funded trades. None that it has left to a cycle has its last moment
@@ -128,6 +130,7 @@ func (r *Register) count(t *trade, change int) {
 func (r Register) Fork() *Register {
 	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
 	r.revokedKeys, r.notices, r.lifted = r.revokedKeys.Fork(), r.notices.Fork(), r.lifted.Fork()
+	r.claimedOn = r.claimedOn.Fork()
 	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
 	return &r
 }

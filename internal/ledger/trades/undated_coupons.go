@@ -1,7 +1,7 @@
 package trades
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -9,8 +9,8 @@ import (
 )
 
 // A coupon without a record time pays those who hold the bond at its own place in the chain, and raises its claims there.
-// An issuer can send one at will, so it gets no review of all open trades. An index finds the trades that owe it, and the
-// coupon is refused if they are too many. With a record date it would go through.
+// An issuer can send one at will, so it gets no review of all open trades. An index finds the trades that owe it. Once a
+// day those may be any number, as with a record date. A further coupon is refused if they are too many.
 
 // An owingKey is a trade's bond, the date after which it owes that bond's coupons, and its number.
 type owingKey [3]uint64
@@ -27,37 +27,70 @@ func (t *trade) owingKey() owingKey {
 	return owingKey{}
 }
 
-// PlanClaims finds the trades that owe a coupon without a record time. It returns nil if the coupon must be refused, and
-// otherwise the function that raises their claims. The clock must not be behind the coupon.
-func (x *Run) PlanClaims(coupon *instruction.Instruction) (raise func()) {
-	issuer, _ := x.Members.Index(coupon.Sender())
+// owingFrom yields the trades that may owe a coupon without a record time, from a place in the index on.
+func (x *Run) owingFrom(coupon *instruction.Instruction, first state.ClaimsCursor) iter.Seq[*trade] {
 	bond, today, name := state.AssetCode(coupon.ISIN), uint64(x.Calendar.DateAt(x.Now)), coupon.RefKey()
-	var owing []*trade
-	for key := range x.queues.owing.From(owingKey{bond}) {
-		if key[0] != bond || key[1] >= today {
-			break
-		}
-		x.Charge(state.SeekWork)
-		t := x.register.trade(key[2])
-		if t.since > x.Now || t.since == x.Now && slices.Contains(t.extra().claims, name) {
-			continue
-		}
-		share := x.register.ownShare(issuer)
-		if share.misses++; share.misses > x.Limits.Misses+x.Limits.Work || x.hasTooManyClaims(t) {
-			return nil
-		}
-		if !x.isOverdue(t) {
-			owing = append(owing, t)
+	return func(yield func(*trade) bool) {
+		for key := range x.queues.owing.From(owingKey{bond, first[0], first[1]}) {
+			if key[0] != bond || key[1] >= today {
+				return
+			}
+			x.Charge(state.SeekWork)
+			t := x.register.trade(key[2])
+			cameLater := t.since > x.Now || t.since == x.Now && slices.Contains(t.extra().claims, name)
+			if !cameLater && !yield(t) {
+				return
+			}
 		}
 	}
-	slices.SortFunc(owing, func(a, b *trade) int { return cmp.Compare(a.number, b.number) })
-	return func() {
-		for _, old := range owing {
+}
+
+// isFirstOfItsDay reports whether no coupon without a record time has found a trade in the same bond today.
+func (x *Run) isFirstOfItsDay(coupon *instruction.Instruction) bool {
+	day, found := x.register.claimedOn.Find([1]uint64{state.AssetCode(coupon.ISIN)})
+	return !found || day != x.Calendar.DateAt(x.Now)
+}
+
+// WeighClaims leaves a new coupon to the clock, if its claims are more work than a block's instructions may do.
+func (x *Run) WeighClaims(coupon *instruction.Instruction) {
+	if x.isAhead() {
+		return
+	}
+	for range x.owingFrom(coupon, state.ClaimsCursor{}) {
+		if x.chargeExtra(state.ClaimWork + 2*state.ChangeWork + state.LeafWork); x.isAhead() {
+			return
+		}
+	}
+}
+
+// AdmitsClaims reports false if a coupon must be refused for its claims. The clock must not be behind it.
+func (x *Run) AdmitsClaims(coupon *instruction.Instruction) bool {
+	if x.isFirstOfItsDay(coupon) {
+		return true
+	}
+	issuer, _ := x.Members.Index(coupon.Sender())
+	for t := range x.owingFrom(coupon, state.ClaimsCursor{}) {
+		share := x.register.ownShare(issuer)
+		if share.misses++; share.misses > x.Limits.Misses+x.Limits.Work || x.hasTooManyClaims(t) {
+			return false
+		}
+	}
+	return true
+}
+
+// RaiseNextClaim sees to the next trade that owes a coupon, and reports false if there is none.
+func (x *Run) RaiseNextClaim(coupon *instruction.Instruction, cursor *state.ClaimsCursor) bool {
+	for old := range x.owingFrom(coupon, *cursor) {
+		*cursor = state.ClaimsCursor{old.owingKey()[1], old.number + 1}
+		x.register.claimedOn.Put([1]uint64{old.bond}, x.Calendar.DateAt(x.Now))
+		if x.Charge(state.ClaimWork); !x.isOverdue(old) {
 			t := new(*old)
 			x.raiseClaims(t, []*instruction.Instruction{x.recordedNow(coupon)})
 			x.replace(old, t)
 		}
+		return true
 	}
+	return false
 }
 
 // hasTooManyClaims keeps an issuer from multiplying the open trades in every block, by paying tiny coupons.
