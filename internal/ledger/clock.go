@@ -101,6 +101,9 @@ func (x *execution) reach(e state.Event) {
 		if x.beginLastCall(e.Value) {
 			return // The event stays, since there may be another last call before it.
 		}
+		if !x.OldRules { // A due time moves the clock, even if all its trades have overtaken it.
+			x.SetClock(e.Value)
+		}
 	case state.Tick:
 		x.beginMoment(e.Value, trades.NoCycle)
 	case state.ClosingTick:
@@ -143,6 +146,9 @@ func (x *execution) beginLastCall(block int64) bool {
 	}
 	call, cutOff := x.trading.NextLastCall(latest), x.Hours().NextCutOff(x.Clock)
 	due := x.trading.NextDue()
+	if !x.OldRules && x.Clock != 0 {
+		call = min(call, x.nextMissedCycle(stalled, min(call, due)))
+	}
 	switch record := min(x.payouts.NextRecord(x.Clock), x.NextChangeOfHours(x.Clock)); {
 	case record <= min(call, due) && record < cutOff:
 		x.SetClock(record)
@@ -159,6 +165,19 @@ func (x *execution) beginLastCall(block int64) bool {
 		return false
 	}
 	return true
+}
+
+// nextMissedCycle returns when a stall's next cycle comes, if that is before some time, and otherwise any time that is not.
+// Without those, what falls due early in a stall would have to compete with all that comes later.
+func (x *execution) nextMissedCycle(stalled, before int64) int64 {
+	from := func(time int64) int64 { return max(stalled, trades.CycleTimeFrom(max(time, x.Clock), x.interval())) }
+	if next := from(x.Clock); next >= before || x.trading.AwaitsCycle() || x.paying.AwaitsCycle() {
+		return next
+	}
+	if due, found := x.payouts.NextDue(); found {
+		return from(due)
+	}
+	return math.MaxInt64
 }
 
 // beginCall begins a last call, unless the chain has stalled by then. A last call does only what its own trades pay for, and

@@ -716,6 +716,8 @@ var mutants = []mutant{
 		`r.aside > 0 &&`, `r.aside < 0 &&`, []string{ledger}},
 	{"a position that is emptied later makes room in the backlog", ledger + "/trades/contests.go",
 		`contested || x.contestsLimits(t)`, `contested`, []string{ledger}},
+	{"what falls due in a stall waits for its end", ledger + "/clock.go",
+		`!x.OldRules && x.Clock != 0 {`, `false {`, []string{ledger}},
 	{"a trade overtakes a sweep", ledger + "/trades/overtaking.go",
 		`payer.sweeps > 0`, `false`, []string{ledger}},
 	{"a trade overtakes a request that awaits its turn", ledger + "/trades/overtaking.go",

@@ -14,6 +14,8 @@ import (
 type cycles struct {
 	lastRegular, lastCall int64
 	wasMadeUp             bool
+	// isStirred says that a position which a queued trade lacks has been credited since the last moment.
+	isStirred bool
 	// judged is the last due time whose funded trades have settled.
 	judged int64
 	// missed and placed count each member's misses and sure places since the last regular cycle began.
@@ -90,6 +92,7 @@ func (n *Ledger) lastCallsBefore(end, lastDue int64) {
 				n.now = min(n.now, p.lapse)
 			}
 		}
+		n.now = min(n.now, n.nextMissedCycle(reached))
 		due, isDue := n.nextDue(reached, min(n.now, lastDue))
 		if isDue {
 			n.now = due
@@ -122,6 +125,23 @@ func (n *Ledger) cycleGap() int64 {
 
 func (n *Ledger) hasStalledBy(time int64) bool {
 	return !n.oldRules && time-n.lastRegular >= n.cycleGap()+250
+}
+
+func (n *Ledger) nextMissedCycle(reached int64) int64 {
+	first := int64(instruction.MaxTime)
+	if n.isStirred || len(n.tidings)+len(n.lifted) > 0 ||
+		slices.ContainsFunc(n.trades, func(t *trade) bool { return t.fresh || t.step == instruction.AwaitingDate && t.due <= reached }) {
+		first = reached
+	}
+	for _, p := range n.payouts {
+		if p.step != instruction.AwaitingCash || n.positions[position{p.From, p.Currency}] >= p.priceOf(p.supply()).Uint64() {
+			first = min(first, max(p.due, reached))
+		}
+	}
+	if n.oldRules {
+		return instruction.MaxTime
+	}
+	return max(first+(n.cycleGap()-first%n.cycleGap())%n.cycleGap(), n.lastRegular+n.cycleGap()+250)
 }
 
 func (n *Ledger) makeUpCycle() {
@@ -161,6 +181,7 @@ func (n *Ledger) moment(at occasion) {
 	for at.isCycle && n.answerFirst() {
 		n.drainAll()
 	}
+	n.isStirred = false
 	n.dateFrom(before)
 }
 

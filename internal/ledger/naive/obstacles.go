@@ -60,6 +60,7 @@ func (n *Ledger) setPosition(at position, quantity uint64) {
 	if n.positions[at] = quantity; min(before, 1) != min(quantity, 1) {
 		n.lift(obstacle{refusal: instruction.LimitReached, member: at.account.Member})
 	}
+	n.isStirred = n.isStirred || quantity > before && slices.ContainsFunc(n.trades, func(t *trade) bool { return t.queued && t.lacks() == at })
 	if before > max(quantity, math.MaxInt64/8) {
 		n.lift(obstacle{refusal: instruction.Overflow, member: at.account.Member})
 	}

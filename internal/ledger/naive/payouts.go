@@ -166,11 +166,16 @@ func (p *payout) priceOf(held *big.Int) *big.Int {
 	return price.Div(price, new(big.Int).SetUint64(p.Quantity))
 }
 
-func (n *Ledger) fund(p *payout) {
-	supply, cash := new(big.Int), position{p.From, p.Currency}
+func (p *payout) supply() *big.Int {
+	supply := new(big.Int)
 	for _, held := range p.holders {
 		supply.Add(supply, new(big.Int).SetUint64(held))
 	}
+	return supply
+}
+
+func (n *Ledger) fund(p *payout) {
+	supply, cash := p.supply(), position{p.From, p.Currency}
 	total, most := p.priceOf(supply), big.NewInt(1e18-1)
 	outcome := n.refusePayout(p.Instruction)
 	switch p.due = n.pastHolidays(p.due); {

@@ -93,6 +93,14 @@ func (all *Register) NextLapse(from int64) int64 {
 	return math.MaxInt64
 }
 
+// NextDue returns the first due time of a payout that awaits its date.
+func (all *Register) NextDue() (due int64, found bool) {
+	if untried := all.look().untried; len(untried) > 0 {
+		return untried[0].due, true
+	}
+	return 0, false
+}
+
 // IsPaying reports whether any payout has taken its cash.
 func (all *Register) IsPaying() bool { return len(all.look().unpaid) < len(all.byKey) }
 

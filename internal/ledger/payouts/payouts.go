@@ -342,6 +342,17 @@ func (x *Run) TryDue(isLastCall bool) {
 	}
 }
 
+// AwaitsCycle reports whether a payout has holders to pay, or has got the cash that it awaited.
+func (x *Run) AwaitsCycle() bool {
+	return x.payouts.IsPaying() || slices.ContainsFunc(x.payouts.look().short, func(p *payout) bool {
+		x.Charge(state.TryWork)
+		p = x.payouts.byKey[p.Newest.Key]
+		from := x.cashOf(p, p.payer)
+		total, _ := p.terms.Entitlement(p.supply.Low)
+		return x.Usable(from, x.Read(&from)) >= total
+	})
+}
+
 // TryDeferred tries the payout that an event names by its number and its bond, unless it has ended. It reports false if it
 // must be called again.
 func (x *Run) TryDeferred(subject uint64) bool {

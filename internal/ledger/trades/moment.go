@@ -103,6 +103,19 @@ func (r *Register) MissesCycleFrom(interval int64) int64 {
 	return r.lastCycle + max(interval, minCycleGap) + jitter
 }
 
+// CycleTimeFrom rounds a time up to a whole number of gaps. So trades that fall due close together share a cycle in a stall too.
+func CycleTimeFrom(time, interval int64) int64 {
+	gap := max(interval, minCycleGap)
+	return (time + gap - 1) / gap * gap
+}
+
+// AwaitsCycle reports whether anything has happened to the open trades that no cycle has seen.
+func (x *Run) AwaitsCycle() bool {
+	due, _, isDated := x.queues.dated.First()
+	news, _, hasNews := x.register.notices.First()
+	return isDated && due.time() <= x.Now || hasNews && int64(news[0]) <= x.Now || x.queues.fresh.Len()+x.register.stirred.Len()+x.register.lifted.Len() > 0
+}
+
 // MakeUpCycle is BeginMoment for a regular cycle that a stall has left out.
 func (x *Run) MakeUpCycle(interval int64) {
 	gap := max(interval, minCycleGap)
