@@ -451,6 +451,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [639](bugs/bug-639-after-an-obstacle.md) | after an obstacle, a trade lost its priority or missed its cut-off | mended |
 | [642](bugs/bug-642-a-later-cancellation-makes-room.md) | in a backlog, a later cancellation makes room for an earlier trade | mended |
 | [651](bugs/bug-651-a-stall-gave-cover-away.md) | after a stall, what came later took a due trade's cover | mended |
+| [653](bugs/bug-653-links-defeated-priority.md) | links defeated priority | mended |
 | [657](bugs/bug-657-audit-called-a-true-refusal-wrong.md) | the audit called a true refusal wrong | mended |
 | [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
 | [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | mended |

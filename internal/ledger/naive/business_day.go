@@ -147,7 +147,7 @@ func (n *Ledger) fail(t *trade) {
 	if !known {
 		failing = instruction.Failing
 	}
-	if t.queued, t.fresh, t.wakes, t.obstacles = false, false, 0, nil; t.step != instruction.OnHold {
+	if t.queued, t.fresh, t.wakes, t.obstacles, t.groupsPriority = false, false, 0, nil, 0; t.step != instruction.OnHold {
 		t.step, t.failing = instruction.AwaitingDate, failing
 	}
 	wasDue := t.due < t.cutOff

@@ -186,11 +186,20 @@ func (n *Ledger) moment(at occasion) {
 }
 
 func (n *Ledger) drainAll() {
-	n.drain(instruction.Normal)
-	for _, t := range n.where(func(t *trade) bool {
+	isUntried := func(t *trade) bool {
 		return t.queued && (t.step == instruction.AwaitingLink || t.step == instruction.Failing)
-	}) {
-		n.tellWhatItLacks(t)
+	}
+	for {
+		n.drain(instruction.Normal)
+		switch t := cmp.Or(n.where(isUntried)...); {
+		case t == nil:
+			return
+		case t.step == instruction.Failing || t.hasLinks():
+			n.tellWhatItLacks(t)
+		case !n.catchUp(t):
+			outcome, moved := n.try(t, t.allowsParts())
+			n.report(t, n.answer(t, outcome), moved)
+		}
 	}
 }
 
@@ -302,7 +311,10 @@ func (n *Ledger) retry(t *trade) {
 		return
 	}
 	outcome, moved := n.try(t, t.allowsParts())
-	if before := t.step; isShortage(outcome) {
+	if before := t.step; isShortage(outcome) && before == instruction.AwaitingLink && !t.waits() {
+		n.step(t, outcome)
+		return
+	} else if isShortage(outcome) {
 		n.tellWhatItLacks(t)
 	} else if answer := n.answer(t, outcome); answer != before {
 		n.report(t, answer, moved)

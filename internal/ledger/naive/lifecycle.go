@@ -262,7 +262,7 @@ func compatible(a, b instruction.Matching) bool {
 
 // advance is what an instruction does to a trade that it has entered, matched, held or released.
 func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instruction.Movement) {
-	if t.failing, t.obstacles = 0, nil; t.step == instruction.Unmatched {
+	if t.failing, t.obstacles, t.groupsPriority = 0, nil, 0; t.step == instruction.Unmatched {
 		return t.step, instruction.Movement{}
 	}
 	if t.isSweep() {

@@ -186,7 +186,7 @@ func (n *Ledger) linkBack(newcomer *trade, in instruction.Instruction) {
 }
 
 func (t *trade) park() {
-	t.step, t.failing, t.queued, t.fresh, t.wakes, t.obstacles = instruction.AwaitingLink, 0, false, false, 0, nil
+	t.step, t.failing, t.queued, t.fresh, t.wakes, t.obstacles, t.groupsPriority = instruction.AwaitingLink, 0, false, false, 0, nil, 0
 }
 
 func (n *Ledger) isReady(t *trade) bool {
@@ -196,6 +196,12 @@ func (n *Ledger) isReady(t *trade) bool {
 }
 
 func (n *Ledger) consider(t *trade, isRetry bool) {
+	if rolled := *t; !t.hasLinks() && !n.oldRules && n.roll(&rolled) == 0 && rolled.due <= n.now {
+		*t = rolled
+		t.park()
+		t.joinQueue()
+		return
+	}
 	if !t.hasLinks() {
 		before := t.step
 		t.wakes = 0
@@ -263,6 +269,11 @@ func (n *Ledger) parkAllBut(c *carrier, trades []*trade) {
 		before := t.step
 		if t.park(); c != nil && t == c.trade {
 			t.step, t.lacking, t.need, t.queued = c.step, c.lacking, c.need, true
+			for _, other := range trades {
+				if !n.oldRules {
+					t.groupsPriority = max(t.groupsPriority, other.ownPriority())
+				}
+			}
 		}
 		if t.step != before {
 			n.step(t, t.step)

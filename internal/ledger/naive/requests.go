@@ -82,13 +82,13 @@ func (n *Ledger) modify(t *trade, in instruction.Instruction, sides instruction.
 	if refusal := t.remember(in, sides); refusal != 0 {
 		return refusal
 	}
-	before, step := setting{t.priority(), t.allowsParts()}, t.step
+	before, step := setting{t.ownPriority(), t.allowsParts()}, t.step
 	for i, side := range []instruction.Sides{instruction.FromSide, instruction.ToSide} {
 		if own := &t.settings[i]; sides&side != 0 || sides == t.agreed() {
 			*own = setting{*cmp.Or(change.Priority, &own.priority), *cmp.Or(change.Partial, &own.partial)}
 		}
 	}
-	if before != (setting{t.priority(), t.allowsParts()}) {
+	if before != (setting{t.ownPriority(), t.allowsParts()}) {
 		t.unit = n.bonds[t.transfer().ISIN].BondTerms
 		if outcome, moved := n.advance(t, true); outcome != step {
 			n.report(t, outcome, moved)

@@ -54,6 +54,8 @@ type trade struct {
 	wakes int64
 	// obstacles are those that it is filed under.
 	obstacles []obstacle
+	// groupsPriority is the highest in the group that it carries.
+	groupsPriority instruction.Priority
 }
 
 // A setting is what a MODIFY can change.
@@ -78,6 +80,10 @@ func (t *trade) waits() bool {
 }
 
 func (t *trade) priority() instruction.Priority {
+	return max(t.ownPriority(), t.groupsPriority)
+}
+
+func (t *trade) ownPriority() instruction.Priority {
 	return max(t.settings[0].priority, t.settings[1].priority)
 }
 
@@ -162,7 +168,8 @@ func (t *trade) isFresh() bool  { return t.fresh }
 
 // hold takes a trade out of the clock's hands.
 func (t *trade) hold() {
-	t.step, t.failing, t.queued, t.fresh, t.wakes, t.obstacles = instruction.OnHold, 0, false, false, 0, nil
+	t.park()
+	t.step = instruction.OnHold
 }
 
 // byAsset sorts as numbers in base 36 do.

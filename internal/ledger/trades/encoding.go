@@ -88,7 +88,8 @@ func encodeTrade(e codec.Encoder, t *trade) {
 	}
 	e.Numbers(uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
 		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
-		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed, t.obstruction != 0))
+		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed, t.obstruction != 0,
+			t.groupsPriority == instruction.High, t.groupsPriority == instruction.Top))
 	if t.obstruction != 0 {
 		e.Numbers(uint64(t.obstruction))
 	}
@@ -203,10 +204,11 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	t.held, t.cancelling = instruction.Sides(d.Number()), instruction.Sides(d.Number())
 	t.lacking, t.wakes, t.deferredTo = instruction.Outcome(d.Number()), int64(d.Number()), int64(d.Number())
 	t.misses, t.rests = uint8(d.Number()), uint8(d.Number())
-	var isObstructed bool
-	if d.Flags(&t.fresh, &t.borrowed, &isObstructed); isObstructed {
+	var isObstructed, isHigh, isTop bool
+	if d.Flags(&t.fresh, &t.borrowed, &isObstructed, &isHigh, &isTop); isObstructed {
 		t.obstruction = obstruction(d.Number())
 	}
+	t.groupsPriority = min(instruction.Priority(codec.PackFlags(isHigh, isTop)), instruction.Top)
 	if t.setMarks(marks(d.Borrow(d.Count(maxMarksSize)))); len(t.extra().marks)%markEntrySize != 0 {
 		d.Fail("bad marks")
 	}

@@ -88,7 +88,7 @@ func (x *Run) isReady(t *trade) bool {
 // consider is the clock's way to try a live trade that has links, or is parked.
 func (x *Run) consider(t *trade, isRetry bool) {
 	if !t.hasLinks() {
-		x.advanceAgain(t, new(*t))
+		x.enqueueFollower(t)
 		return
 	}
 	group, whole := x.groupOf(t)
@@ -111,6 +111,19 @@ func (x *Run) consider(t *trade, isRetry bool) {
 	}
 }
 
+// enqueueFollower has a trade whose last link has gone tried in its turn among its rivals.
+func (x *Run) enqueueFollower(old *trade) {
+	t := new(*old)
+	if t.leaveQueue(); x.roll(t) != 0 || t.due > x.Now || x.OldRules {
+		x.advanceAgain(old, new(*old))
+		return
+	}
+	t.awaitDate()
+	t.step = instruction.AwaitingLink
+	x.replace(old, t)
+	x.register.stir(t.lacks(), t.urgency())
+}
+
 func (x *Run) park(old *trade) {
 	t := *old
 	t.leaveQueue()
@@ -131,9 +144,14 @@ func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
 		} else {
 			t.lack(instruction.AwaitingSecurities, debit.Quantity)
 		}
+		for _, other := range group {
+			if !x.OldRules {
+				t.groupsPriority = max(t.groupsPriority, other.priority)
+			}
+		}
 		if !isShort {
 			t.step = instruction.AwaitingLink
-			x.register.stir(t.lacks(), t.priority)
+			x.register.stir(t.lacks(), t.urgency())
 		} else if isMiss {
 			x.countMiss(&t)
 		}
@@ -141,7 +159,7 @@ func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
 	}
 }
 
-// isUntried reports whether a trade carries a group that was covered when it joined its queue, or has just been woken.
+// isUntried reports whether a trade carries a group that was covered when it joined its queue, or has just been woken or lost its last link.
 func (t *trade) isUntried() bool {
 	return (t.step == instruction.AwaitingLink || t.step == instruction.Failing) && t.lacking != 0 && t.wakes == 0
 }
@@ -153,6 +171,12 @@ func (x *Run) tellNextCarrier() bool {
 	if found {
 		old := x.register.trade(next[0])
 		t := *old
+		if t.step == instruction.AwaitingLink && !t.hasLinks() { // It may not be one that waits.
+			if !x.stopUnlessLive(old) {
+				x.tryInEarnest(old, &t)
+			}
+			return true
+		}
 		t.step = t.lacking
 		x.report(old, &t, t.step, t.progress())
 	}

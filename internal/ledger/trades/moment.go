@@ -232,7 +232,7 @@ func (x *Run) ringNextAlarm() bool {
 		t := new(*old)
 		t.wakes = 0
 		x.replace(old, t)
-		x.register.stir(t.lacks(), t.priority)
+		x.register.stir(t.lacks(), t.urgency())
 	}
 	return true
 }
@@ -255,7 +255,7 @@ func (x *Run) admitNext() bool {
 		x.Charge(state.AdmitWork + t.surcharge())
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})
-		x.register.stir(t.lacks(), t.priority)
+		x.register.stir(t.lacks(), t.urgency())
 	}
 	return true
 }

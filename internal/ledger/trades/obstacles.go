@@ -122,7 +122,7 @@ func (x *Run) wake(old *trade, lifted state.Obstacle) {
 	}
 	if !t.hasLinks() {
 		x.replace(old, t)
-		x.register.stir(t.lacks(), t.priority)
+		x.register.stir(t.lacks(), t.urgency())
 		return
 	}
 	t.lacking, t.need, t.fresh = 0, 0, false

@@ -12,11 +12,14 @@ func priorityOf(rank uint64) instruction.Priority {
 	return instruction.Top - instruction.Priority(rank)
 }
 
+// urgency is the priority with which a trade is queued.
+func (t *trade) urgency() instruction.Priority { return max(t.priority, t.groupsPriority) }
+
 // A trade's class is its priority and its day in classBits: the highest priority sorts first, and then the earliest day.
 const dayBits, classBits = 22, 24
 
 func (t *trade) class() uint64 {
-	return rankOf(t.priority)<<dayBits | uint64(min(max(t.day, 0), 1<<dayBits-1))
+	return rankOf(t.urgency())<<dayBits | uint64(min(max(t.day, 0), 1<<dayBits-1))
 }
 
 // priorityIn returns the priority of a word that ends with a class.

@@ -233,7 +233,7 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 	case t.isUntried():
 		q.untried.Remove([1]uint64{t.number})
 	}
-	if queued != (shortKey{}) && t.priority > instruction.Normal {
+	if queued != (shortKey{}) && t.urgency() > instruction.Normal {
 		q.urgent += change
 	}
 	if t != nil && t.isUnagreed() && !t.isAside() {

@@ -87,8 +87,8 @@ func (x *Run) offerOf(key state.PositionKey) *trade {
 func (r *ready) file(offer *trade, inHand instruction.Priority) {
 	switch {
 	case offer == nil:
-	case offer.priority < inHand:
-		r.stir(offer.lacks(), offer.priority)
+	case offer.urgency() < inHand:
+		r.stir(offer.lacks(), offer.urgency())
 	default:
 		r.offers.Add(offer.offerKey())
 	}
@@ -131,7 +131,7 @@ func (x *Run) retry(old *trade) {
 		return
 	}
 	t := *old
-	outcome, progress := x.try(&t, x.deliverable(&t), true)
+	outcome, progress := x.try(&t, x.deliverable(&t), t.wait || t.step != instruction.AwaitingLink)
 	if !outcome.Ended() && outcome != instruction.RepoOpened && outcome != instruction.Failing {
 		x.countMiss(&t)
 	}
@@ -179,7 +179,7 @@ func (x *Run) reprice(old *trade) *trade {
 		t.lacking, t.need = instruction.AwaitingSecurities, t.leastPart()
 	case price < t.need:
 		t.need = price
-		x.register.stir(t.lacks(), t.priority)
+		x.register.stir(t.lacks(), t.urgency())
 	default:
 		return old
 	}

@@ -92,6 +92,8 @@ type standing struct {
 	misses, rests uint8
 	// obstruction is zero unless it is filed under an obstacle.
 	obstruction obstruction
+	// groupsPriority is the highest in the group that it carries, if it does.
+	groupsPriority instruction.Priority
 }
 
 // leaveQueue keeps the counts, so that a hold and a release buy no more misses.

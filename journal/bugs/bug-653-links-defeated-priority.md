@@ -1,0 +1,13 @@
+# Bug 653: links defeated priority
+
+**Found by** an independent model-run test of the core, on real processes.
+
+**How it showed.** A payment of top priority lapsed, since its cover went to a normal trade that was `after` that credit, or to a market claim. And a top trade that was `with` an earlier normal one lost its cash to a normal rival.
+
+**Cause.** A trade was tried as soon as its link was met, past all queues. A group was queued with its carrier's own priority.
+
+**Fix.** The first joins its queue, and is tried in its turn. A carrier has its group's highest priority.
+
+**Cost.** Protocol version 3. Each step of a chain of links also goes through a queue.
+
+**Test.** The ledger's script `links`.
