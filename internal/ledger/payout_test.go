@@ -233,9 +233,11 @@ func TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind(t *testing.T) {
 	}
 	s := newIssue(0, 1000, start...)
 	s.Limits.Work = 1
+	s.block(t)
 	s.block(t, coupon("coupon", 0))
 	for first := 0; first < rounds*units; first += units {
 		for number := first; number < first+units; number++ {
+			s.now -= 990 // Five seconds without a closing block would be a stall, in which the clock pays.
 			s.block(t, instruction.Instruction{Kind: instruction.Open, To: stop(number + units)},
 				instruction.Instruction{Kind: instruction.FOP, From: stop(number), To: stop(number + units), ISIN: payingBond, Quantity: 1})
 		}
