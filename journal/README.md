@@ -680,6 +680,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [648](bugs/bug-648-relays-beside-an-observer.md) | a desk with an observer takes relays' receipts | mended |
 | [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
+| [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | mended |
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
 | [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |

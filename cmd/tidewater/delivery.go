@@ -75,7 +75,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		case ctx.Err() != nil:
 			return fmt.Errorf("no ending yet, and it may still settle: %s to find out (%w)", again, ctx.Err())
 		case client.IsUndecided(err):
-			return fmt.Errorf("%s. That has %w, so keep the ref: %s once that is mended, or void it", printable(err.Error()), errUndecided, again)
+			return fmt.Errorf("%w. That has %w, so keep the ref: %s once that is mended, or void it", printableError{err}, errUndecided, again)
 		}
 		return err
 	})

@@ -63,7 +63,7 @@ func newRestoreKeyCommand() *cobra.Command {
 	return newRecoveryCommand(instruction.RestoreKey, cobra.Command{
 		Use:     "restore-key --key FILE --ref REF --member NUMBER --version VERSION --public-key KEY",
 		Short:   "Give a member the key that was announced, once nobody has objected",
-		Long:    "Give a member the very key that announce-key gave notice of. It is refused until the delay is over.\nFor an operator, this first sends the set-operators that puts the new key in the table, and waits for it." + operatorsHelp,
+		Long:    "Give a member the very key that announce-key gave notice of. It is refused until the delay is over.\nFor an operator, this also sends the set-operators that puts the new key in the table, and waits for it." + operatorsHelp,
 		Example: "  tidewater restore-key --key operator-a.key --ref K-9 --member 9 --version 1 --public-key 1ba8...aa71 --draft K-9.draft",
 	})
 }
@@ -72,13 +72,6 @@ func newRecoveryCommand(kind instruction.Kind, help cobra.Command) *cobra.Comman
 	in := instruction.Instruction{Kind: kind}
 	var s submission
 	command := s.operatorsCommand(&in, help)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		s.prepare = func() error { return s.listBeforeRestoring(command, &in, proposal{keys: s.keys}) }
-		if err := s.run(command, in); err != nil || s.draft != "" || s.signOnly {
-			return err
-		}
-		return s.restoreInTable(command, &in, proposal{keys: s.keys})
-	}
 	command.Flags().Uint64Var(&in.Version, "version", 0, "the new key's `VERSION`: one more than that of the key that was lost")
 	cli.Require(command, "version")
 	requirePublicKey(command, &in, "the member's new public `KEY`")

@@ -26,6 +26,12 @@ func printable(text string) string {
 	return text
 }
 
+// A printableError may have a node's words in it.
+type printableError struct{ error }
+
+func (e printableError) Error() string { return printable(e.error.Error()) }
+func (e printableError) Unwrap() error { return e.error }
+
 // printFields prints names and values in two columns, with amounts in their currency's decimals.
 func printFields(output io.Writer, fields []receipt.Field) error {
 	buffered := bufio.NewWriter(output) // The table writes each cell by itself.

@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
-	"encoding/hex"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -12,84 +13,116 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// listBeforeRestoring puts an operator's announced key in the table, and waits for that change to start, since the ledger
-// restores the key only then. It does nothing before any other instruction, or one that the ledger will refuse anyway.
-// next has the keys at hand, and the file of a draft if others must sign too.
-func (d *delivery) listBeforeRestoring(command *cobra.Command, in *instruction.Instruction, next proposal) error {
-	if in.Kind != instruction.RestoreKey {
-		return nil
-	}
-	err := d.run(command, func(ctx context.Context, c *client.Client) error {
-		asked := time.Now()
-		now, err := governance.ReadSince(ctx, c, asked)
-		if err != nil || !awaitsTable(now, in, asked) {
-			return err
+// restore sends a restoration, and for an operator also the list that puts its key in the table. The ledger says which comes
+// first: the restoration is always tried, and a list goes ahead of it only if that is all that it lacks.
+// next has the keys at hand, and the file of the list's draft if others must sign too.
+func (d *delivery) restore(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer, next proposal) error {
+	err := d.send(command, in, signers...)
+	if awaitsTable(err) {
+		if err = d.seatFirst(command, &in, next); err != nil {
+			return fmt.Errorf("nothing is restored yet, since an operator's new key must first be in the table: %w. Then run the same command again", err)
 		}
-		last := now.JudgeOf(now.New(new(epoch.SetOperators)))
-		if err := d.proposeRestoredKey(command, in, &epoch.SetOperators{Operators: slices.Clone(last.Operators), Threshold: last.Threshold}, next); err != nil {
-			return err
-		}
-		_, err = governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !awaitsTable(s, in, asked) })
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("nothing is restored yet, since an operator's new key must first be in the table: %w. Then run the same command again", err)
+		err = d.send(command, in, signers...)
 	}
-	return nil
+	switch {
+	case err == nil:
+		return d.seatAfterwards(command, &in, next)
+	case awaitsTable(err):
+		return errors.New("nothing is restored yet, since the list with the operator's new key was retracted: see `tidewater governance`, and run the same command again")
+	case d.concluded != nil && d.concluded.Outcome.Refused(), errors.As(err, new(*client.RefUsedError)):
+		return errors.Join(err, d.checkNotSeated(command, &in))
+	}
+	return err
 }
 
-func awaitsTable(now *governance.State, in *instruction.Instruction, at time.Time) bool {
-	table := now.Base()
-	kept, isDue := len(table.Operators), false
-	for _, notice := range now.Notices {
-		if listed, sits := table.Operator(notice.Member); sits && notice.UntilMs < at.UnixMilli() && notice.Key != hex.EncodeToString(listed.Key[:]) {
-			kept, isDue = kept-1, isDue || notice.Member == in.Subject && notice.Key == hex.EncodeToString(in.Key[:])
-		}
-	}
-	return isDue && kept >= int(table.Threshold) && now.Epoch.GuardsAmendments()
+func awaitsTable(err error) bool {
+	said, isUndecided := errors.AsType[*client.UndecidedError](err)
+	return isUndecided && said.Reason == instruction.ErrAwaitsTable.Reason && said.Field == instruction.ErrAwaitsTable.Field
 }
 
-// restoreInTable follows an operator's restored key with the list that puts it in the table, which in protocol version 2
-// can only come second. Until then that operator can approve no amendment. It does nothing after any other instruction.
-func (d *delivery) restoreInTable(command *cobra.Command, in *instruction.Instruction, next proposal) error {
-	if in.Kind != instruction.RestoreKey {
-		return nil
-	}
-	list := new(epoch.SetOperators)
-	err := d.run(command, func(ctx context.Context, c *client.Client) error {
+// seatFirst proposes the list, and waits until it has started or been retracted.
+func (d *delivery) seatFirst(command *cobra.Command, in *instruction.Instruction, next proposal) error {
+	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		now, err := governance.ReadPresent(ctx, c)
-		if err == nil && isStillLost(now, c.Verifier().History(), d.concluded) {
-			last := now.JudgeOf(now.New(list))
-			list.Operators, list.Threshold = slices.Clone(last.Operators), last.Threshold
+		if err != nil {
+			return err
 		}
+		if err := d.proposeRestoredKey(command, in, now, next); err != nil {
+			return err
+		}
+		if _, err := governance.ReadPresent(ctx, c); err != nil { // No later answer is from before the list.
+			return err
+		}
+		_, err = governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !s.MayAppoint(in.Subject, genesis.Key(in.Key)) })
 		return err
 	})
-	if err != nil {
+}
+
+// seatAfterwards follows a restoration with the list, if the table still has the lost key. That is so in protocol version 2,
+// and if too few operators could approve a list.
+func (d *delivery) seatAfterwards(command *cobra.Command, in *instruction.Instruction, next proposal) error {
+	var now *governance.State
+	var isLost bool
+	err := d.run(command, func(ctx context.Context, c *client.Client) (err error) {
+		now, err = governance.ReadPresent(ctx, c)
+		isLost = err == nil && isStillLost(now, c.Verifier().History(), d.concluded)
+		return err
+	})
+	switch {
+	case err != nil:
 		return fmt.Errorf("the key is restored, but if it is an operator's, set-operators must follow, so run the same command again: %w", err)
+	case !isLost:
+		return nil
 	}
-	if err := d.proposeRestoredKey(command, in, list, next); err != nil {
+	if err := d.proposeRestoredKey(command, in, now, next); err != nil {
 		return fmt.Errorf("the key is restored, but operator %d can approve no amendment until it is in the table: %w", in.Subject, err)
 	}
 	return nil
 }
 
-// proposeRestoredKey proposes a list with a restoration's key in it, unless it has that already or lacks the member.
-func (d *delivery) proposeRestoredKey(command *cobra.Command, in *instruction.Instruction, list *epoch.SetOperators, next proposal) error {
-	at := slices.IndexFunc(list.Operators, func(o epoch.Operator) bool { return o.Member == in.Subject && o.Key != genesis.Key(in.Key) })
+// checkNotSeated is for a restoration that is refused. It may have been voided, objected to or left to expire after its list.
+func (d *delivery) checkNotSeated(command *cobra.Command, in *instruction.Instruction) error {
+	return d.run(command, func(ctx context.Context, c *client.Client) error {
+		now, err := governance.Glance(ctx, c)
+		if err != nil {
+			return err
+		}
+		if listed, _ := lastList(now).Operator(in.Subject); listed.Key != genesis.Key(in.Key) {
+			return nil
+		}
+		return fmt.Errorf("operator %d is listed with that key. Unless it is restored under another ref, set-operators must give it back its own", in.Subject)
+	})
+}
+
+// lastList returns the operators as they will be once all that waits has started.
+func lastList(now *governance.State) *epoch.Epoch {
+	return now.JudgeOf(now.New(new(epoch.SetOperators)))
+}
+
+// proposeRestoredKey proposes the last list with a restoration's key in it, unless it has that already or lacks the member.
+func (d *delivery) proposeRestoredKey(command *cobra.Command, in *instruction.Instruction, now *governance.State, next proposal) error {
+	last := lastList(now)
+	at := slices.IndexFunc(last.Operators, func(o epoch.Operator) bool { return o.Member == in.Subject && o.Key != genesis.Key(in.Key) })
 	if at < 0 {
 		return nil
 	}
+	list := &epoch.SetOperators{Operators: slices.Clone(last.Operators), Threshold: last.Threshold}
 	list.Operators[at].Key = genesis.Key(in.Key)
 	unfinished := fmt.Sprintf("that takes set-operators --threshold %d", list.Threshold)
 	for _, operator := range list.Operators {
 		unfinished += fmt.Sprintf(" %d=%x", operator.Member, operator.Key[:])
 	}
-	if next.keys == nil {
+	drafted := fmt.Errorf("%s. Its draft is %s: have that cosigned and submitted now, or delete it for a new one", unfinished, next.draft)
+	switch {
+	case hasLiveDraft(next.draft, now.New(list), now.Epoch):
+		return drafted
+	case next.keys == nil:
 		return fmt.Errorf("%s. Run that now", unfinished)
 	}
 	command.PrintErrf("Member %d is an operator, so set-operators puts its new key in the table.\n", in.Subject)
@@ -102,9 +135,20 @@ func (d *delivery) proposeRestoredKey(command *cobra.Command, in *instruction.In
 	if err != nil {
 		return fmt.Errorf("%s: %w", unfinished, err)
 	} else if next.draft != "" {
-		return fmt.Errorf("%s. Its draft is %s: have that cosigned and submitted now", unfinished, next.draft)
+		return drafted
 	}
 	return nil
+}
+
+// hasLiveDraft reports whether a file has a draft that does the same as an amendment, and whose approvals still count.
+func hasLiveDraft(path string, wanted *epoch.Amendment, latest *epoch.Epoch) bool {
+	text, _ := os.ReadFile(path)
+	draft, err := drafts.ParseDraft(text, latest)
+	if err != nil || draft.Amendment() == nil {
+		return false
+	}
+	wanted.Serial = draft.Amendment().Serial
+	return wanted.SameAs(draft.Amendment()) && time.Now().UnixMilli() < draft.Expiry
 }
 
 // isStillLost reports whether the table is to keep a key of an operator's from before a restoration. A key that has come
@@ -113,6 +157,6 @@ func isStillLost(now *governance.State, history *epoch.History, restoration *rec
 	member := restoration.Instruction.Subject
 	then, _ := history.InForceAt(restoration.Height).Operator(member)
 	sitting, sits := now.Base().Operator(member)
-	last, _ := now.JudgeOf(now.New(new(epoch.SetOperators))).Operator(member)
+	last, _ := lastList(now).Operator(member)
 	return sits && last.Key == sitting.Key && (sitting.Key == then.Key || sitting.Serial <= restoration.Time)
 }

@@ -170,15 +170,45 @@ func startFirstChange(t *testing.T, chain *apitest.Chain) {
 }
 
 func TestTheDraftOfAnOperatorsRestorationWaitsForTheTable(t *testing.T) {
-	chain := apitest.StartWithArchives(t, 2, 0, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
-	expect := openDeskOn(t, chain)
-	startFirstChange(t, chain)
-	restoring := " --key 0.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
-	expect("announce-key --ref N --key 1.key"+restoring, "outcome settled", "")
+	expect, restoring := announceOperatorsKey(t)
 	expect("restore-key --ref K --draft K"+restoring, "", "")
 	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
 	expect("status K --key 0.key", "status unknown", "")
-	expect("cosign K.operators --key 0.key --submit", "outcome settled", "")
+	expect("cosign K.operators --key 0.key", "yet_to_sign nobody", "")
+	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
+	expect("cosign K.operators --submit", "outcome settled", "")
 	expect("cosign K --submit", "outcome settled", "")
 	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
+}
+
+func TestARestorationThatIsRefusedTakesNoSeat(t *testing.T) {
+	expect, restoring := announceOperatorsKey(t)
+	expect("void --key 0.key --ref K", "", "")
+	expect("restore-key --ref K"+restoring+" --key 1.key", "", "it was voided")
+	expect("restore-key --ref K --draft K"+restoring, "", "")
+	expect("cosign K --key 1.key --submit", "", "ref")
+	if _, err := os.Stat("K.operators"); err == nil {
+		t.Error("a list is drafted for a restoration that was voided")
+	}
+	expect("object --key 3.key --ref O", "outcome settled", "")
+	expect("set-stake 1=90 --key 0.key --key 3.key", "outcome settled", "")
+}
+
+func TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft(t *testing.T) {
+	expect, restoring := announceOperatorsKey(t)
+	expect("restore-key --ref K --draft K"+restoring, "", "")
+	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
+	expect("cosign K.operators --key 0.key --submit", "outcome settled", "")
+	expect("void --key 0.key --ref K", "", "")
+	expect("cosign K --key 0.key --submit", "", "set-operators must give it back its own")
+}
+
+// announceOperatorsKey puts up a notice of new.key for operator 3, and returns the flags that restore it, but for a second signer.
+func announceOperatorsKey(t *testing.T) (expect func(line, output, failure string) string, restoring string) {
+	chain := apitest.StartWithArchives(t, 2, 0, func(file *genesis.File) { file.Roles.RecoveryDelay = 1 })
+	expect = openDeskOn(t, chain)
+	startFirstChange(t, chain)
+	restoring = " --key 0.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
+	expect("announce-key --ref N --key 1.key"+restoring, "outcome settled", "")
+	return expect, restoring
 }

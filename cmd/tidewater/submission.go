@@ -31,8 +31,6 @@ type submission struct {
 	schedule map[string]string
 	// complete, unless it is nil, fills in the terms that follow from others.
 	complete func(*instruction.Instruction)
-	// prepare, unless it is nil, does what must come before the sending.
-	prepare func() error
 }
 
 // command returns a command that submits the given instruction, once its flags have filled it in.
@@ -87,10 +85,8 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	}
 	s.noteCosignatures(command, cosignaturesOf(&in, signers))
 	if s.draft == "" && !s.signOnly {
-		if s.prepare != nil {
-			if err := s.prepare(); err != nil {
-				return err
-			}
+		if in.Kind == instruction.RestoreKey {
+			return s.restore(command, in, signers, proposal{keys: s.keys})
 		}
 		return s.send(command, in, signers...)
 	}

@@ -43,6 +43,9 @@ type presentMembers struct {
 	users *users.Register
 }
 
+func (x *execution) present() presentMembers  { return presentMembers{&x.Members, x.users} }
+func (m *Membership) present() presentMembers { return presentMembers{&m.members, m.users} }
+
 func (p presentMembers) IsOperator(id uint64) bool {
 	return slices.Contains((*p.at).Roles.Operators, id)
 }
@@ -73,7 +76,7 @@ func (r *registry) authorise(in *instruction.Instruction) error {
 
 // followHeader starts the proposed change, or retires the old table and its operators, if the block's header says so.
 func (x *execution) followHeader() {
-	x.amending = amendments.Block{Pending: x.amendments, Members: presentMembers{&x.Members, x.users}, Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
+	x.amending = amendments.Block{Pending: x.amendments, Members: x.present(), Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
 	retired := x.amending.FollowHeader(x.block.Starts, x.block.Retires)
 	x.amendments = x.amending.Pending
 	if retired {
@@ -97,7 +100,7 @@ func (x *execution) proposeChange() {
 
 // checkAmendment is the admission check of an instruction that carries one.
 func (m *Membership) checkAmendment(in *instruction.Instruction) error {
-	return m.admission.Check(amendments.Block{Pending: m.amendments, Members: presentMembers{&m.members, m.users}, Scheme: *m.scheme, Time: m.time}, in)
+	return m.admission.Check(amendments.Block{Pending: m.amendments, Members: m.present(), Scheme: *m.scheme, Time: m.time}, in)
 }
 
 func decodeAmendments(d *codec.Decoder) *amendments.Pending {

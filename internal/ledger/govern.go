@@ -92,14 +92,22 @@ func (x *execution) reinstate(subject uint64) instruction.Outcome {
 // be good again.
 func (x *execution) addKey(id uint64, p *state.Prepared) instruction.Outcome {
 	holder := x.OwnMembers().Find(id)
-	switch {
-	case len(holder.Keys) >= x.ledger.Limits.KeyVersions:
-		return instruction.LimitReached
-	case slices.ContainsFunc(holder.Keys, func(earlier state.MemberKey) bool { return earlier.Key == p.Key }), x.users.HasKey(id, p.Key):
-		return instruction.NotPermitted
+	if outcome := x.present().checkNextKey(id, p.Key, &x.ledger.Limits); outcome != instruction.Settled {
+		return outcome
 	}
 	holder.Keys, holder.Notice = append(slices.Clip(holder.Keys), state.MemberKey{Key: p.Key, Origin: p.OwnKey, Height: x.Height}), nil
 	x.amending.ForgetWithdrawals(id)
 	x.amending.RetractOutdatedLists()
+	return instruction.Settled
+}
+
+// checkNextKey returns the outcome that addKey would have.
+func (p presentMembers) checkNextKey(id uint64, key instruction.Key, limits *Limits) instruction.Outcome {
+	switch keys := (*p.at).Find(id).Keys; {
+	case len(keys) >= limits.KeyVersions:
+		return instruction.LimitReached
+	case slices.ContainsFunc(keys, func(earlier state.MemberKey) bool { return earlier.Key == key }), p.users.HasKey(id, key):
+		return instruction.NotPermitted
+	}
 	return instruction.Settled
 }

@@ -28,6 +28,7 @@ type Membership struct {
 	height     uint64
 	time       int64
 	scheme     *chain.Scheme
+	limits     *Limits
 	admission  amendments.Admission
 }
 
@@ -37,7 +38,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
 		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, addedAt: final.HolidayHeights, cutOffs: final.CutOffs, users: final.users, openTerms: new(final.registry).OpenTerms,
-		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
+		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme, limits: &l.Limits,
 	})
 }
 
@@ -61,10 +62,15 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 	if in.ClosingLeg && m.amendments.Epoch.Version == genesis.OldestVersion {
 		return instruction.Malformed.At("closing_leg", "needs protocol version 3. Until the network is upgraded, leave it out")
 	}
-	if err := m.Authorise(in); err != nil || in.Kind != instruction.Amend {
+	switch err := m.Authorise(in); {
+	case err != nil:
 		return err
+	case in.Kind == instruction.Amend:
+		return m.checkAmendment(in)
+	case m.present().awaitsTable(in, m.amendments, m.limits, m.time):
+		return instruction.ErrAwaitsTable
 	}
-	return m.checkAmendment(in)
+	return nil
 }
 
 // CheckNames is the part of CheckParties that anyone may be told: whether an instruction names only members.

@@ -16,7 +16,7 @@ func (x *execution) forgetRefs() {
 }
 
 // execute gives an instruction its outcome. It gets none, and leaves its ref as it was, if it is malformed, is not
-// signed by those who may speak for its sender, was signed well after the block's time, or can't use its ref.
+// signed by those who may speak for its sender, was signed well after the block's time, can't use its ref, or awaitsTable.
 func (x *execution) execute(p *state.Prepared, index int) {
 	if p.Malformed || p.ClosingLeg && x.OldRules || x.authorise(&p.Instruction) != nil {
 		return
@@ -25,6 +25,9 @@ func (x *execution) execute(p *state.Prepared, index int) {
 		return
 	}
 	if x.checkRef(p.Name(), x.checkedOf(&p.Instruction), x.Height) != nil {
+		return
+	}
+	if x.present().awaitsTable(&p.Instruction, x.amendments, &x.ledger.Limits, x.block.Time) {
 		return
 	}
 	x.refs.Use(p.Name())

@@ -25,13 +25,15 @@ type series struct {
 	gone      map[genesis.Key]bool
 	restored  map[genesis.Key]bool
 	suspended map[uint64]bool
+	// mislaid keys approve no amendment. They still sign instructions, in place of their members' users.
+	mislaid map[genesis.Key]bool
 	// drafts have never been accepted. voided has the serials of those that an approver has voided.
 	drafts []instruction.Instruction
 	voided map[uint64]bool
 }
 
 func newSeries(t *testing.T, seed uint64) *series {
-	return &series{council: newCouncil(t, 1), random: rand.New(rand.NewPCG(seed, 0)),
+	return &series{council: newCouncil(t, 1), random: rand.New(rand.NewPCG(seed, 0)), mislaid: map[genesis.Key]bool{},
 		gone: map[genesis.Key]bool{}, restored: map[genesis.Key]bool{}, suspended: map[uint64]bool{}, voided: map[uint64]bool{}}
 }
 
@@ -47,7 +49,7 @@ func (s *series) deciders(e *epoch.Epoch) []uint64 {
 func (s *series) amenders(e *epoch.Epoch) []uint64 {
 	return slices.DeleteFunc(s.deciders(e), func(member uint64) bool {
 		operator, _ := e.Operator(member)
-		return operator.Key != s.keyOf(member)
+		return operator.Key != s.keyOf(member) || s.mislaid[operator.Key]
 	})
 }
 
@@ -76,31 +78,57 @@ func (s *series) announce(member uint64, key instruction.Key) (restoration instr
 	return in
 }
 
-// restore does no more than the ledger demands.
-func (s *series) restore(member uint64) {
-	s.gone[s.keyOf(member)] = true
-	in := s.announce(member, ledgertest.Key(member, s.versions[member]+1))
-	if !s.settles(in) {
-		if s.putInTable(member, genesis.Key(in.Key)); !s.settles(in) {
-			s.Fatalf("member %d's key can't be restored", member)
-		}
+// restore does no more than the ledger demands. All the notices go up first.
+func (s *series) restore(members ...uint64) {
+	var restorations []instruction.Instruction
+	for _, member := range members {
+		restorations = append(restorations, s.announce(member, ledgertest.Key(member, s.versions[member]+1)))
 	}
-	s.versions[member]++
-	s.restored[s.keyOf(member)] = true
+	for _, in := range restorations {
+		if !s.settles(in) {
+			if s.putInTable(in.Subject, genesis.Key(in.Key)); !s.settles(in) {
+				s.Fatalf("member %d's key can't be restored", in.Subject)
+			}
+		}
+		s.versions[in.Subject]++
+		s.restored[s.keyOf(in.Subject)] = true
+	}
 }
 
-// putInTable gives one operator another key, and leaves out those whose keys are gone.
-func (s *series) putInTable(member uint64, key genesis.Key) {
-	s.tidyUp()
-	table := s.Membership().Succession().Epoch
-	if _, sits := table.Operator(member); !sits {
-		return
+func (s *series) loseAndRestore(member uint64) {
+	s.gone[s.keyOf(member)] = true
+	s.restore(member)
+}
+
+// loseAny takes keys that the table may not be able to spare. Their members must get their assets back all the same.
+func (s *series) loseAny() {
+	var members []uint64
+	for _, member := range s.random.Perm(4)[:1+s.random.IntN(4)] {
+		members = append(members, uint64(member))
+		s.mislaid[s.keyOf(uint64(member))] = true
 	}
-	list := s.operators(table.Threshold, slices.DeleteFunc(s.deciders(table), func(other uint64) bool { return other == member })...)
-	list.Operators = append(list.Operators, epoch.Operator{Member: member, Key: key})
-	if s.draft(list); len(s.drafts) > 0 && s.handIn(len(s.drafts)-1) {
+	s.restore(members...)
+}
+
+// putInTable gives one operator another key, and changes nothing else, as restore-key does.
+func (s *series) putInTable(member uint64, key genesis.Key) {
+	s.finish()
+	s.wait(epoch.ApprovalLife)
+	if s.proposeKey(member, key) {
 		s.moveOn()
 	}
+}
+
+func (s *series) proposeKey(member uint64, key genesis.Key) bool {
+	table := s.Membership().Succession().Epoch
+	at := slices.Index(table.OperatorMembers(), member)
+	if at < 0 {
+		return false
+	}
+	list, drafts := &epoch.SetOperators{Operators: slices.Clone(table.Operators), Threshold: table.Threshold}, len(s.drafts)
+	list.Operators[at].Key = key
+	s.draft(list)
+	return len(s.drafts) > drafts && s.handIn(drafts)
 }
 
 // canLose is the one assumption: no key is lost that the operators in office can't do without. One whose key was restored
@@ -188,26 +216,28 @@ func (s *series) step() {
 			s.gone[s.keyOf(member)] = true
 		}
 	case choice < 17 && s.canLose(member):
-		s.restore(member)
+		s.loseAndRestore(member)
 	default:
 		s.moveOn()
 	}
 }
 
-// tidyUp lets all that waits take effect, and then does what the operators would before they amend.
-func (s *series) tidyUp() {
-	finish := func() {
-		for s.Membership().Succession().Change != nil {
-			s.moveOn()
-		}
+// finish lets all that waits take effect.
+func (s *series) finish() {
+	for s.Membership().Succession().Change != nil {
+		s.moveOn()
 	}
-	finish()
+}
+
+// tidyUp does what the operators would before they amend.
+func (s *series) tidyUp() {
+	s.finish()
 	s.wait(epoch.ApprovalLife)
 	for member := range uint64(4) {
 		s.suspended[member] = s.suspended[member] && !s.settles(instruction.Instruction{Kind: instruction.Reinstate, Subject: member})
 		s.rekey(member)
 	}
-	finish()
+	s.finish()
 }
 
 func (s *series) canAmend() bool {
@@ -233,10 +263,62 @@ func TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect(t *testing.T) {
 	}
 }
 
+func TestAnyKeysThatAreLostAfterAnySeriesAreRestored(t *testing.T) {
+	for seed := range *seriesCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSeries(t, seed)
+			for range seed % 25 {
+				s.step()
+			}
+			s.loseAny()
+		})
+	}
+}
+
+func TestAnObjectionRetractsAWaitingListWithTheAnnouncedKey(t *testing.T) {
+	s := newSeries(t, 0)
+	restoration := s.announce(3, ledgertest.Key(99, 0))
+	if !s.proposeKey(3, genesis.Key(restoration.Key)) || !s.settles(instruction.Instruction{Kind: instruction.Object, By: 3}) {
+		t.Fatal("the list or the objection is refused")
+	}
+	if s.finish(); !slices.Contains(s.amenders(s.Membership().Succession().Epoch), 3) {
+		t.Error("the operator has objected, and has lost its seat")
+	}
+}
+
+func TestOnlyARestorationThatLacksNothingElseAwaitsTheTable(t *testing.T) {
+	for name, spoil := range map[string]func(*series, *instruction.Instruction){
+		"":                nil,
+		"expired":         func(_ *series, in *instruction.Instruction) { in.Expiry = 1 },
+		"another key":     func(_ *series, in *instruction.Instruction) { in.Key = ledgertest.Key(99, 0) },
+		"another version": func(_ *series, in *instruction.Instruction) { in.Version++ },
+		"no member":       func(_ *series, in *instruction.Instruction) { in.Subject = 9999 },
+		"an earlier key": func(s *series, in *instruction.Instruction) {
+			s.loseAndRestore(3)
+			again := s.announce(3, ledgertest.Key(3, 0))
+			in.Key, in.Version = again.Key, again.Version
+		},
+	} {
+		s := newSeries(t, 0)
+		in := s.announce(3, ledgertest.Key(3, 1))
+		if in.Ref, in.Expiry = "R", math.MaxInt64; spoil != nil {
+			spoil(s, &in)
+		}
+		s.run(Block{})
+		body := ledgertest.Body(in, s.versions, 1)
+		rejection := s.Membership().CheckParties(new(must.Get(instruction.DecodeBody(body))))
+		outcomes := s.run(Block{Bodies: [][]byte{body}})
+		if awaits := spoil == nil; (rejection == instruction.ErrAwaitsTable) != awaits || (len(outcomes) == 0) != awaits {
+			t.Errorf("%q: a relay says %v, and the ledger %v", name, rejection, outcomes)
+		}
+	}
+}
+
 func TestARestoredKeyCountsAsLostUntilItIsInTheTable(t *testing.T) {
 	s := newSeries(t, 0)
 	s.expect(instruction.Settled, s.approved(s.operators(3, 0, 1, 3), 0, 1))
-	s.restore(3)
+	s.loseAndRestore(3)
 	s.expect(instruction.Settled, instruction.Instruction{Kind: instruction.AddUser, By: 1, Key: keyOfUser("rob"), Rights: &instruction.Rights{Name: "rob", Role: instruction.Root}})
 	s.expect(instruction.NotPermitted, instruction.Instruction{Kind: instruction.RevokeUser, By: 1})
 	if !s.canAmend() {
@@ -246,8 +328,8 @@ func TestARestoredKeyCountsAsLostUntilItIsInTheTable(t *testing.T) {
 
 func TestRestorationsAloneKeepTheOperatorsAbleToAmend(t *testing.T) {
 	s := newSeries(t, 0)
-	s.restore(3)
-	if s.restore(1); !s.canAmend() {
+	s.loseAndRestore(3)
+	if s.loseAndRestore(1); !s.canAmend() {
 		t.Error("all three hold their present keys, and can't amend")
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
@@ -34,6 +35,9 @@ func (x *execution) object(member uint64) instruction.Outcome {
 		return instruction.NotAnnounced
 	}
 	x.OwnMembers().Find(member).Notice = nil
+	if !x.OldRules { // One may have the notice's key.
+		x.amending.RetractOutdatedLists()
+	}
 	return instruction.Settled
 }
 
@@ -43,7 +47,7 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 		return instruction.NotAnnounced
 	case x.block.Time <= notice.Until:
 		return instruction.TooSoon
-	case !x.OldRules && x.awaitsTable(notice):
+	case x.present().lacksOnlyASeat(&p.Instruction, x.amendments, &x.ledger.Limits, x.block.Time): // It has waited for a user's approval.
 		return instruction.NotPermitted
 	}
 	outcome := x.addKey(p.Subject, p)
@@ -56,26 +60,26 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 	return outcome
 }
 
-// awaitsTable reports whether an operator's new key must first be put in the table. The ledger can't do that itself, since
-// leaves take only the operators' own approvals. If it could be left undone, the lost key would stay there, and after a few
-// restorations nobody could amend. The exception is for a table that has lost too many keys already: that must not
-// cost a member its assets too.
-func (x *execution) awaitsTable(notice *Notice) bool {
-	table := x.amendments.Base()
-	if listed, sits := table.Operator(notice.Member); !sits || listed.Key == genesis.Key(notice.Key) {
+// awaitsTable reports whether an instruction is an operator's restoration that lacks only its key in the table. The ledger
+// can't put it there, since leaves take only the operators' own approvals. If that could be left undone, the lost key would
+// stay, and after a few restorations nobody could amend. So such an instruction gets no outcome and keeps its ref, and
+// relays say why. That is all that a desk needs to know: it sends the list when it is told to, and never for a
+// restoration that would be refused.
+func (p presentMembers) awaitsTable(in *instruction.Instruction, pending *amendments.Pending, limits *Limits, now int64) bool {
+	return in.Kind == instruction.RestoreKey && now <= in.Expiry && p.lacksOnlyASeat(in, pending, limits, now)
+}
+
+func (p presentMembers) lacksOnlyASeat(in *instruction.Instruction, pending *amendments.Pending, limits *Limits, now int64) bool {
+	if !pending.Epoch.GuardsAmendments() {
 		return false
 	}
-	var kept uint32
-	for _, operator := range table.Operators {
-		_, isKept := x.ownKey(operator.Member)
-		if key, isDue := x.amending.Members.DueKey(operator.Member, x.block.Time); isDue {
-			isKept = key == operator.Key
-		}
-		if isKept {
-			kept++
-		}
-	}
-	return kept >= table.Threshold
+	key, isDue := p.DueKey(in.Subject, now)
+	wouldSettle := isDue && key == genesis.Key(in.Key) && (*p.at).Find(in.Subject).Notice.Version == in.Version &&
+		p.checkNextKey(in.Subject, in.Key, limits) == instruction.Settled
+	table := pending.Base()
+	listed, sits := table.Operator(in.Subject)
+	// If too few can approve the list, that must not cost a member its assets too.
+	return wouldSettle && sits && listed.Key != key && amendments.Approvers(p, table.Operators, now) >= int(table.Threshold)
 }
 
 // revokeKey replaces a key that was stolen. It also stops whatever the thief may have signed and left waiting: the

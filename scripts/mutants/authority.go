@@ -5,7 +5,11 @@ func init() { mutants = append(mutants, authorityMutants...) }
 // authorityMutants each let something take effect, or be read, without the authority for it.
 var authorityMutants = []mutant{
 	{"authority: an operator's key is restored before the table has it", "internal/ledger/recovery.go",
-		`return kept >= table.Threshold`, `return kept >= 99`, []string{"internal/ledger"}},
+		`>= int(table.Threshold)`, `>= 99`, []string{"internal/ledger"}},
+	{"authority: a list with a key that was objected to stays", ledger + "/recovery.go",
+		`x.amending.RetractOutdatedLists()`, ``, []string{ledger}},
+	{"authority: a voided restoration takes the seat", "internal/ledgernode/replica/admission.go",
+		` && r.IsDoneWith(in)`, ` && false`, []string{"cmd/tidewater"}},
 	{"authority: a voided draft's approval counts", ledger + "/amendments/withdrawals.go",
 		`if lapse <= c.amendments.withdrawn[approval.Member] {`, `if false {`, []string{ledger}},
 	{"authority: an expired draft's approval counts", ledger + "/amendments/withdrawals.go",

@@ -232,7 +232,7 @@ func (c *check) screenOperatorKey(terms *epoch.ReplaceOperatorKey) error {
 }
 
 // screenOperators screens an amendment that the operators have approved. That includes two checks that package epoch
-// can't make: no operator that it names may be suspended, or have replaced the named key as a member.
+// can't make: no operator that approves it or that it brings in may be suspended, or have replaced the named key as a member.
 func (c *check) screenOperators() error {
 	track := trackOf(c.amendment)
 	earlier := c.amendments.inTrack(track)
@@ -254,26 +254,37 @@ func (c *check) screenOperators() error {
 		operator, _ := judge.Operator(approval.Member)
 		named = append(named, epoch.Operator{Member: approval.Member, Key: operator.Key})
 	}
-	if terms, appoints := c.amendment.Terms.(*epoch.SetOperators); appoints {
-		present := slices.DeleteFunc(slices.Clone(terms.Operators), c.isAboutToBeRestored)
-		if len(present) < min(len(terms.Operators), int(terms.Threshold)) {
-			return errors.New("the list must reach its threshold without the keys that have yet to be restored")
-		}
-		named = append(named, present...)
+	terms, appoints := c.amendment.Terms.(*epoch.SetOperators)
+	if appoints {
+		named = append(named, slices.DeleteFunc(slices.Clone(terms.Operators), c.keepsSeat)...)
 	}
 	for _, operator := range named {
 		if !c.members.IsPresentKey(operator.Member, operator.Key) || c.members.IsSuspended(operator.Member) {
 			return fmt.Errorf("member %d is not an operator in good standing with that key", operator.Member)
 		}
 	}
+	if appoints && c.amendments.Epoch.GuardsAmendments() && Approvers(c.members, terms.Operators, c.now) < min(len(terms.Operators), int(terms.Threshold)) {
+		return errors.New("the list must reach its threshold without operators who are suspended, or whose key is replaced, revoked or to be restored")
+	}
 	return c.checkApprovalsStand()
 }
 
-// isAboutToBeRestored reports whether a list gives a sitting operator the key of a notice that has run out.
-func (c *check) isAboutToBeRestored(named epoch.Operator) bool {
-	_, sits := c.amendments.Base().Operator(named.Member)
+// keepsSeat reports whether a list leaves a sitting operator its key, or gives it that of a notice that has run out.
+func (c *check) keepsSeat(named epoch.Operator) bool {
+	sitting, sits := c.amendments.Base().Operator(named.Member)
 	key, isDue := c.members.DueKey(named.Member, c.now)
-	return sits && isDue && key == named.Key && c.amendments.Epoch.GuardsAmendments()
+	return sits && (named.Key == sitting.Key || isDue && named.Key == key) && c.amendments.Epoch.GuardsAmendments()
+}
+
+// Approvers counts the operators of a list who can be relied on to approve an amendment now: each is listed with its
+// present key, is not suspended, and has let no notice run out.
+func Approvers(members Members, list []epoch.Operator, now int64) (count int) {
+	for _, operator := range list {
+		if _, isLost := members.DueKey(operator.Member, now); !isLost && members.IsPresentKey(operator.Member, operator.Key) && !members.IsSuspended(operator.Member) {
+			count++
+		}
+	}
+	return count
 }
 
 // verify makes the same checks of the amendment, signatures included, that every validator will later make of the

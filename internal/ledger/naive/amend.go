@@ -250,16 +250,16 @@ func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 	if !appoints {
 		return true
 	}
-	awaited := 0
+	guarded := n.Amendments.Epoch.GuardsAmendments()
 	for _, operator := range terms.Operators {
-		_, sits := n.Amendments.base().Operator(operator.Member)
-		if pending, announced := n.notices[operator.Member]; sits && announced && n.now > pending.until && pending.key == instruction.Key(operator.Key) && n.Amendments.Epoch.GuardsAmendments() {
-			awaited++
-		} else if !good(operator.Member, operator.Key) {
+		sitting, sits := n.Amendments.base().Operator(operator.Member)
+		pending, announced := n.notices[operator.Member]
+		stays := sitting.Key == operator.Key || announced && n.now > pending.until && pending.key == instruction.Key(operator.Key)
+		if !(guarded && sits && stays) && !good(operator.Member, operator.Key) {
 			return false
 		}
 	}
-	return awaited == 0 || len(terms.Operators)-awaited >= int(terms.Threshold)
+	return !guarded || n.reliable(terms.Operators) >= min(len(terms.Operators), int(terms.Threshold))
 }
 
 func (a *PendingAmendments) passes(amendment *epoch.Amendment, now int64) bool {

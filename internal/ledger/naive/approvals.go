@@ -174,12 +174,26 @@ func (n *Ledger) retractListsThatNeed(id uint64) {
 	}
 }
 
-func (n *Ledger) hasTableLostTooMany() bool {
-	table := n.Amendments.base()
-	return len(slices.DeleteFunc(slices.Clone(table.Operators), func(operator epoch.Operator) bool {
-		if pending, announced := n.notices[operator.Member]; announced && n.now > pending.until {
-			return pending.key != instruction.Key(operator.Key)
-		}
-		return n.revoked[n.ownKey(operator.Member)]
-	})) < int(table.Threshold)
+func (n *Ledger) reliable(list []epoch.Operator) int {
+	return len(slices.DeleteFunc(slices.Clone(list), func(operator epoch.Operator) bool {
+		member := n.Members[operator.Member]
+		pending, announced := n.notices[operator.Member]
+		return announced && n.now > pending.until || member.Suspended || member.Key != instruction.Key(operator.Key) || n.revoked[n.ownKey(operator.Member)]
+	}))
+}
+
+func (n *Ledger) awaitsTable(in instruction.Instruction) bool {
+	if in.Kind != instruction.RestoreKey || n.oldRules {
+		return false
+	}
+	table, member := n.Amendments.base(), n.Members[in.Subject]
+	pending, announced := n.notices[in.Subject]
+	if !announced || pending.key != in.Key || in.Version != member.KeyVersion+1 || n.blockTime <= pending.until {
+		return false
+	}
+	if int(in.Version) == n.limits.KeyVersions || member.Key == in.Key || slices.Contains(n.pastKeys[in.Subject], in.Key) || n.users[asUser(in.Subject, in.Key)].key == in.Key {
+		return false
+	}
+	listed, sits := table.Operator(in.Subject)
+	return sits && instruction.Key(listed.Key) != in.Key && n.reliable(table.Operators) >= int(table.Threshold)
 }

@@ -46,6 +46,9 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 			return instruction.NotAnnounced
 		}
 		delete(n.notices, in.By)
+		if !n.oldRules {
+			n.retractReplacedKeys()
+		}
 	case instruction.RestoreKey:
 		if !announced || pending.key != in.Key || in.Version != subject.KeyVersion+1 {
 			return instruction.NotAnnounced
@@ -53,7 +56,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		if now <= pending.until {
 			return instruction.TooSoon
 		}
-		if listed, sits := n.Amendments.base().Operator(in.Subject); sits && instruction.Key(listed.Key) != in.Key && !n.oldRules && !n.hasTableLostTooMany() {
+		if n.awaitsTable(in) {
 			return instruction.NotPermitted
 		}
 		outcome := n.giveKey(in.Subject, in.Key)

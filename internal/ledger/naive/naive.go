@@ -113,7 +113,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.checkOffices()
 	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
-		if err == nil && n.authorised(in) && !(in.ClosingLeg && n.oldRules) {
+		if err == nil && n.authorised(in) && !(in.ClosingLeg && n.oldRules) && (now > in.Expiry || !n.awaitsTable(in)) {
 			n.take(in, now)
 		}
 	}

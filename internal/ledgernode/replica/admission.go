@@ -69,7 +69,7 @@ func (r *Replica) CheckParties(in *instruction.Instruction) error {
 		return nil // It may be a retry, which would be called a repeat of itself. CheckRef deals with it.
 	}
 	rejection := view.members.CheckParties(in)
-	if rejection == nil {
+	if rejection == nil || rejection == instruction.ErrAwaitsTable && r.IsDoneWith(in) { // No list would help a ref that is used.
 		return nil
 	}
 	if verdict := r.CheckRef(in); verdict.Answered || verdict.Rejection == ledger.ErrUsed && r.hasCurrentKey(in) {
