@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,14 +62,26 @@ func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request Fe
 		}
 	}
 	from := func(n *Connection) (bool, error) { return f.readFrom(ctx, n) }
-	if err = f.read(ctx, from); request.AllowWithheld && errors.Is(err, ErrSomeAccounts) {
-		if !request.seeksProofs && !c.believes(f.refused) {
-			return fmt.Errorf("that this key may read only some accounts is %w", ErrUnconfirmed)
-		}
+	err = f.read(ctx, from)
+	if !f.wasWithheld || !errors.Is(err, ErrSomeAccounts) && !errors.Is(err, ErrPruned) {
+		return err
+	}
+	switch isLimited := request.seeksProofs || errors.Is(err, ErrSomeAccounts) && c.believes(f.refused) || c.isListedAsLimited(ctx, signer); {
+	case isLimited && request.AllowWithheld:
 		f.sources, f.limited = sources{client: c}, true
 		return f.read(ctx, from)
+	case isLimited:
+		return ErrSomeAccounts
+	case request.AllowWithheld && errors.Is(err, ErrSomeAccounts):
+		return fmt.Errorf("that this key may read only some accounts is %w", ErrUnconfirmed)
 	}
 	return err
+}
+
+// isListedAsLimited asks credible nodes for a user's rights, which even those know that have pruned the history.
+func (c *Client) isListedAsLimited(ctx context.Context, signer instruction.Signer) bool {
+	listed, err := c.Users(ctx, signer)
+	return err == nil && slices.ContainsFunc(listed.Users, func(u User) bool { return u.Key == signer.Public() && !u.HasAllAccounts() })
 }
 
 // mayBeGivenUp reports whether a cursor may lie in blocks that a migration gave up. Only what was kept has a number.
@@ -94,8 +107,8 @@ type feedReader struct {
 	floor uint64
 	// complete is that of the last page, so that a node which is behind can't take it back.
 	complete receipt.Completeness
-	// limited says that the signer has turned out to read only some accounts.
-	limited bool
+	// wasWithheld says that some node has withheld outcomes, and limited that the signer does read only some accounts.
+	wasWithheld, limited bool
 }
 
 // readFrom passes on one node's pages, until the feed is over or the node has to be left.
@@ -171,6 +184,7 @@ func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.Fee
 	case page.Member != f.signer.Member || f.signer.KeyVersion < instruction.FirstUser:
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	case !f.limited:
+		f.wasWithheld = true
 		return nil, ErrSomeAccounts
 	}
 	if page.Complete.Height < f.complete.Height {

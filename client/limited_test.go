@@ -1,11 +1,13 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
@@ -13,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -101,6 +104,30 @@ func TestAUserIsTakenForLimitedOnlyOnTheWordOfCredibleNodes(t *testing.T) {
 			c := warmClient(t, chain, nodesOf(chain)[:count])
 			if err := c.Feed(testContext(t), user, FeedRequest{AllowWithheld: true}, func(*receipt.FeedPage) error { return nil }); !errors.Is(err, want) {
 				t.Errorf("from %d of 4 nodes: %v", count, err)
+			}
+		}
+	})
+}
+
+func (l *liar) ListUsers(ctx context.Context, request *v1.ListUsersRequest) (*v1.ListUsersResponse, error) {
+	return l.honest.ListUsers(asCaller(ctx), request)
+}
+
+func TestRelaysThatHavePrunedStillSayWhetherAUserIsLimited(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		user, add := limitedUser(chain)
+		settleDirectly(chain, add, chain.Transfer("T-1", 1))
+		chain.Run(testInterval / 2)
+		for _, want := range []error{nil, ErrPruned} {
+			pruned := lie{feed: noFeed, any: func(response proto.Message) {
+				if said, is := response.(*v1.ListUsersResponse); is && want != nil { // So the archive withholds without a right to.
+					said.Users[0].Rights = (&instruction.Rights{Name: "anna", Role: add.Rights.Role}).Append(nil)
+				}
+			}}
+			c := warmClient(t, chain, []Node{nodesOf(chain)[0], startLiar(t, chain, 1, pruned), startLiar(t, chain, 2, pruned)})
+			if err := c.Feed(testContext(t), user, FeedRequest{AllowWithheld: true}, func(*receipt.FeedPage) error { return nil }); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
 			}
 		}
 	})

@@ -681,6 +681,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
 | [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | mended |
+| [676](bugs/bug-676-a-promise-was-signed-as-no-schedule.md) | TypeScript signed a promise as no schedule, and an empty `--node` meant every relay | mended |
+| [679](bugs/bug-679-a-limited-user-could-not-read-one-archive.md) | a limited user could not read pruned history from one archive | mended |
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
 | [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |

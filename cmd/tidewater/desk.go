@@ -73,11 +73,6 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 			return fmt.Errorf("--receipt: %w", err)
 		}
 	}
-	for flag, given := range map[string][]string{"own-node": d.ownNodes, "node": d.nodes} {
-		if command.Flags().Changed(flag) && len(given) == 0 {
-			return fmt.Errorf("--%s: the value is empty; give one, or leave the flag out", flag)
-		}
-	}
 	file, err := d.loadGenesis()
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ func ReadExactly(command *cobra.Command) {
 			// With another default, an empty value is not taken for none.
 			flag.Value = filled{flag.Value, command, flag.DefValue != ""}
 		case "stringSlice", "stringArray":
-			flag.Value = filled{flag.Value, command, true}
+			flag.Value = filled{flag.Value, command, false}
 			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // Or the help would give an empty list as the default.
 		}
 	})

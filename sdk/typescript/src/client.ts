@@ -17,7 +17,7 @@ import { type FeedOptions, FeedReader } from "./sources.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
 import { type OpenTrade, parseOpenTrade } from "./trades.js";
 import { type Speaker, unconfirmed } from "./trust.js";
-import { check, fromBase64, toBase64URL } from "./wire.js";
+import { check, checkRecord, fromBase64, toBase64URL } from "./wire.js";
 
 /** Give a verifier that has your handovers, such as loadVerifier's. With only a genesis, each run starts from there. */
 export type ClientOptions = ({ verifier: Verifier } | { genesis: Genesis }) & Connections & {
@@ -81,7 +81,9 @@ export class Client {
    * The chain's time can lag, so an instruction that has expired is sent only once a final block is dated after that. One that was
    * signed earlier waits for a block of about the present, so that it can't count as of a time before it was sent.
    */
-  async transfer(wanted: Terms | Draft, keys: Signer | Signer[], { signal = AbortSignal.timeout(defaultWaitMs), onStep }: TransferOptions = {}): Promise<Ending> {
+  async transfer(wanted: Terms | Draft, keys: Signer | Signer[], options: TransferOptions = {}): Promise<Ending> {
+    checkRecord(options, "options");
+    const { signal = AbortSignal.timeout(defaultWaitMs), onStep } = options;
     const [draft, given]: [Draft, Signer[]] = ["terms" in wanted ? wanted : { terms: wanted }, Array.isArray(keys) ? keys : [keys]];
     const signers = given.filter(({ member }, i) => i === given.findIndex((each) => each.member === member));
     const keyOf = (member: bigint) => signers.find((each) => each.member === member);
@@ -126,6 +128,8 @@ export class Client {
 
   /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must. */
   async *feed(signer: Signer, options: FeedOptions = {}): AsyncGenerator<FeedPage> {
+    checkRecord(options, "options");
+    checkRecord(options.from ?? {}, "from");
     checkKept(this.verifier.genesis, options.from ?? {});
     if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
     yield* new FeedReader(this.nodes, signer, options).pages();

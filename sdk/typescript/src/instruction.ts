@@ -7,7 +7,7 @@ import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
 import { type Change, type Schedule, changeCodec, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule, timeOfDayCodec } from "./schedule.js";
 import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
-import { Reader, check, equal, join, list, sized, u8, varint } from "./wire.js";
+import { Reader, check, checkFlags, equal, join, list, sized, u8, varint } from "./wire.js";
 
 export interface Account { member: bigint; account: string }
 export interface Securities { isin: string; quantity: bigint }
@@ -232,7 +232,10 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
       if (flags & 1) return { sender: reader.varint(), ref, ...(flags & 2 ? { closingLeg: true } : {}) };
       return flags & 2 ? { ref, closingLeg: true } : ref;
     },
-    check: (target) => checkRef(typeof target === "string" ? target : target.ref, "target"),
+    check(target) {
+      checkRef(typeof target === "string" ? target : target.ref, "target");
+      if (typeof target !== "string") checkFlags({ closingLeg: target.closingLeg });
+    },
   },
   subject: member,
   otherOperators: {
@@ -382,6 +385,7 @@ const copyOfSignature = ({ member, keyVersion, signedAt, signature, path }: Sign
  * The ledger gives a trade one try however late it enters, so the expiry is brought forward to the give-up time.
  */
 export function complete(draft: Draft): Instruction {
+  check(Array.isArray(draft.signatures ?? []), "signatures must be a list");
   const [terms, signatures] = [copyOf(draft.terms), Array.from(draft.signatures ?? [], copyOfSignature)];
   const { checked = madeUpAt(terms.ref), expiry = BigInt(Date.now() + defaultLifeMs) } = draft;
   return { terms, checked, expiry: signatures.length === 0 && outlivesGiveUp({ terms, expiry }) ? terms.schedule!.giveUp! : expiry, signatures };

@@ -3,7 +3,7 @@
 import { check } from "./wire.js";
 
 export function checkRef(ref: string, name: string): void {
-  const length = [...ref].length;
+  const length = typeof ref === "string" ? [...ref].length : 0;
   check(length >= 1 && length <= 35 && !/\p{Surrogate}/u.test(ref), `${name} must be 1 to 35 characters`);
 }
 

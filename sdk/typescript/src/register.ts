@@ -31,7 +31,7 @@ export const bondTermsCodec: Codec<BondTerms> = {
 export const nameCodec: Codec<string> = {
   write: sized,
   read: (reader) => reader.text(),
-  check: (name) => check(/^[^\p{Cc}\p{Surrogate}]+$/u.test(name) && join([name]).length <= 140, "name must have 1 to 140 bytes, without control characters"),
+  check: (name) => check(typeof name === "string" && /^[^\p{Cc}\p{Surrogate}]+$/u.test(name) && join([name]).length <= 140, "name must have 1 to 140 bytes, without control characters"),
 };
 
 /** An Asset is a bond or a currency. Only a bond that has had a REGISTER has terms. */

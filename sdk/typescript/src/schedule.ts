@@ -2,7 +2,7 @@
 
 import type { Codec } from "./instruction.js";
 import { checkAccount } from "./names.js";
-import { type Reader, check, join, sized, u8, varint } from "./wire.js";
+import { type Reader, check, checkFlags, checkRecord, join, sized, u8, varint } from "./wire.js";
 
 const priorities = ["normal", "high", "top"] as const;
 export type Priority = (typeof priorities)[number];
@@ -143,7 +143,9 @@ export const changeCodec: Codec<Change> = {
 const withoutBlanks = <T extends object>(values: T): T => Object.fromEntries(Object.entries(values).filter(([, value]) => value)) as T;
 
 export function checkSchedule(schedule: Schedule, ofSecurities: boolean, oneSided: boolean): void {
-  const { tradeDate, due = 0n, giveUp = 0n, wait, hold, partial, priority = "normal", commonRef, fromClient, toClient, with: _with, after: _after, closingDue: _due, closingAmount: _amount, noClaims: _noClaims, linkColleague: _colleague, ...others } = schedule;
+  const { tradeDate, due = 0n, giveUp = 0n, wait, hold, partial, priority = "normal", commonRef, fromClient, toClient, with: _with, after: _after, closingDue: _due, closingAmount: _amount, noClaims, linkColleague, ...others } = schedule;
+  checkRecord(schedule, "schedule");
+  checkFlags({ wait, hold, partial, noClaims, linkColleague });
   check(Object.keys(others).length === 0, `a schedule has no ${Object.keys(others)[0]}`);
   check(priorities.includes(priority), "priority must be normal, high or top");
   check(due <= maxTime && giveUp <= maxTime, "due and giveUp must be between the years 1970 and 9999");

@@ -1,11 +1,12 @@
 // Reading a member's feed from nodes of which none is trusted.
 //
 // Every page is proven, so a bad node can only be slow. But a user that is limited to some accounts gets the other outcomes as
-// hashes, and nothing proves that a user is limited. So such pages count only once credible nodes have all sent one.
+// hashes, and nothing proves that a user is limited. So such pages count only once credible nodes have said that it is.
 //
 // One node is read for as long as it keeps up with the chain. While none
 // does, another is called every 0.64 s, and whichever brings news first is kept: a stream that brings no news is closed.
 
+import { canvass } from "./canvass.js";
 import { Undecided } from "./errors.js";
 import { type Cursor, type FeedPage, openFeed } from "./feed.js";
 import type { Signer } from "./instruction.js";
@@ -38,6 +39,18 @@ class Withheld extends Error {}
 /** A Source is one node's stream. */
 interface Source { node: string; call: AbortController; pages: AsyncGenerator<FeedPage>; hasAnswered?: boolean }
 
+/** isLimited is for when a node has withheld outcomes. It asks the others for the user's rights, which even those know that have pruned the history. */
+async function isLimited(nodes: Nodes, signer: Signer, withholder: Speaker, signal: AbortSignal): Promise<boolean> {
+  const [claim, number] = [`${signer.member} ${signer.keyVersion} is limited`, String(signer.keyVersion)];
+  if (nodes.trust.confirms(claim, withholder)) return true;
+  const agreeing = await canvass(nodes, signal, async (node, call, identified) => {
+    const token = await nodes.token(signer, await nodes.numberOf(node, call));
+    const { users: [user] = [] } = await nodes.call(node, "ListUsers", { fromNumber: number }, call, token, identified);
+    check(user?.number === number && user.fields?.accounts, "the user is not limited");
+  });
+  return agreeing.some((speaker) => nodes.trust.confirms(claim, speaker));
+}
+
 async function* pagesAt(nodes: Nodes, node: string, signer: Signer, from: Cursor, { detail = "outcomes", follow }: FeedOptions, signal: AbortSignal): AsyncGenerator<FeedPage> {
   const checkFresh = nodes.freshness();
   const request = { fromNumber: from.number?.toString(), fromHeight: from.height?.toString(), fromTimeMs: from.timeMs?.toString(), detail: `DETAIL_${detail.toUpperCase()}`, follow };
@@ -47,7 +60,7 @@ async function* pagesAt(nodes: Nodes, node: string, signer: Signer, from: Cursor
     if (BigInt(said.nextNumber ?? 0) === from.number && performance.now() < verifiedAt + skipEmptyMs) continue;
     const page = await nodes.proven(node, signal, () => openFeed(nodes.verifier, fromBase64(said.finality), fromBase64(said.page), from, detail));
     check(page.member === signer.member && (page.withheld.length === 0 || signer.keyVersion >= firstUser), "the history is another member's, or an outcome is withheld");
-    if (page.withheld.length > 0 && !nodes.trust.confirms(`${signer.member} ${signer.keyVersion} is limited`, speaker)) throw new Withheld();
+    if (page.withheld.length > 0 && !(await isLimited(nodes, signer, speaker, signal))) throw new Withheld();
     check(!nodes.isByRetiredTable(page.head), "its newest block is of a table that has retired");
     check(page.atHead || page.entries >= leastPageEntries || said.page.length >= leastPageLength, "it sends too little at a time");
     check(!follow || page.reached >= (from.number ?? 0n), "it has yet to reach the cursor");

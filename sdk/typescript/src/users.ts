@@ -2,7 +2,7 @@
 
 import { checkAccount, checkAsset, checkRef } from "./names.js";
 import { describeTime, maxTime } from "./schedule.js";
-import { type Reader, check, join, list, sized, u8, varint } from "./wire.js";
+import { type Reader, check, checkFlags, join, list, sized, u8, varint } from "./wire.js";
 
 const roles = ["read", "instruct", "approve", "root"] as const;
 const maxListed = 16;
@@ -39,6 +39,7 @@ export const rightsCodec = {
   }),
   check({ name, role, until, prefix, accounts, unlimited, limits }: Rights): void {
     check(roles.includes(role), "role must be read, instruct, approve or root");
+    checkFlags({ unlimited });
     check(until <= maxTime, "until must be a time from 1970 to 9999, in milliseconds");
     check(accounts.length <= maxListed && limits.length <= maxListed, `a user has at most ${maxListed} accounts, and as many limits`);
     check(!accounts.some((each) => /,|\*./.test(each)), "an account has a comma, or a * that is not at its end");
@@ -58,7 +59,10 @@ export const rightsCodec = {
 export const policyCodec = {
   write: ({ roots, approveFreeDeliveries }: Policy): Uint8Array => join([u8(roots), u8(approveFreeDeliveries ? 1 : 0)]),
   read: (reader: Reader): Policy => ({ roots: reader.u8(), approveFreeDeliveries: reader.flag() }),
-  check: ({ roots }: Policy): void => check(roots >= 1 && roots <= maxListed, `roots must be 1 to ${maxListed}`),
+  check({ roots, approveFreeDeliveries }: Policy): void {
+    check(roots >= 1 && roots <= maxListed, `roots must be 1 to ${maxListed}`);
+    check(typeof approveFreeDeliveries === "boolean", "approveFreeDeliveries must be true or false");
+  },
 };
 
 /** describeRights names them as a receipt's file does. */

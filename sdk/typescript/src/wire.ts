@@ -15,6 +15,16 @@ export function check(condition: unknown, problem: string): asserts condition {
   if (!condition) throw new Invalid(problem);
 }
 
+/** checkRecord is for an object whose fields may all be left out. A promise, a function or a Map would otherwise pass for an empty one. */
+export function checkRecord(value: unknown, name: string): void {
+  check(Object.prototype.toString.call(value) === "[object Object]" && !("then" in (value as object)), `${name} must be an object with fields, and no promise, function, list or Map`);
+}
+
+/** checkFlags keeps a promise, or the text "false", from counting as true. A flag may be left out. */
+export function checkFlags(flags: Record<string, unknown>): void {
+  for (const name in flags) check(typeof (flags[name] ?? false) === "boolean", `${name} must be true or false`);
+}
+
 export const hashSize = 32;
 export const saltSize = 16;
 

@@ -5,7 +5,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { Client, type ClientOptions, type Post, RefUsed, type Rights, type Signer, type Stream, type Terms, Undecided, signerFromSeed, userNumber } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { pinnedPost } from "../src/pinned.js";
-import { postBy } from "../src/transport.js";
+import { StreamEnded, postBy } from "../src/transport.js";
 import { Devnet } from "./devnet.js";
 
 const payment = (ref: string, member = 2n, amount = 1n): Terms => ({ kind: "PAY", ref, from: { member, account: "1" }, to: { member: 3n, account: "1" }, cash: { currency: "USD", amount } });
@@ -48,6 +48,17 @@ test("among four equal relays", { timeout: 300_000 }, async (t) => {
     const likeFetch = postBy((url, body, abort, headers) => honest.stream!(url, body, abort, headers));
     assert.deepEqual(await paymentsIn(clientWith({ nodes: nodes.map((node, validator) => ({ node, validator })), post: likeFetch }), limited), []);
     await assert.rejects(paymentsIn(clientWith({ nodes: [nodes[0]] }), limited), /^Undecided: that this key may read only some accounts/);
+  });
+
+  await t.test("those that have pruned the history still say whether a user is limited", async () => {
+    const token = await new Nodes(client.verifier, { nodes }).token(limited, 0);
+    const post = postBy((url, body, abort, headers, identified) => {
+      if (!url.endsWith("/Feed")) return honest.stream!(url, body, abort, headers, identified);
+      if (!url.startsWith(nodes[0])) throw new StreamEnded("not_found", "pruned");
+      return honest.stream!(url, body, abort, { ...headers, Authorization: `Bearer ${token}` }, identified);
+    });
+    assert.deepEqual(await paymentsIn(clientWith({ post }), limited), []);
+    await assert.rejects(paymentsIn(clientWith({ post }), reader), /no node in reach/);
   });
 
   await t.test("one can't end a feed early, by repeating what it said before", async () => {

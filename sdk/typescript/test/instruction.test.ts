@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Invalid, type Terms, Verifier, decodeInstruction, encodeInstruction, sign, signerFromFile, signerFromSeed, validate } from "../src/index.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { Client, Invalid, type Rights, type Terms, Verifier, decodeInstruction, encodeInstruction, sign, signerFromFile, signerFromSeed, validate } from "../src/index.js";
 import { seal } from "../src/envelope.js";
+import { postBy } from "../src/transport.js";
 import { cases, genesis, inRepository } from "./files.js";
 
 const chainId = Uint8Array.of(7, ...new Uint8Array(31));
@@ -120,4 +122,48 @@ test("terms are signed alike, whatever kind of objects hold them", async () => {
     await assert.rejects(sign(chainId, { terms: deeply({ ...terms, kind: "FOP" }) }, signer(5n)), /FOP has no cash/);
   }
   assert.deepEqual(half.terms.schedule, dated.schedule);
+});
+
+test("a promise, a function or a Map is refused in place of any part of a draft", async () => {
+  const [by, key, { from, to, securities, cash }] = [5n, ed25519.getPublicKey(new Uint8Array(32)), terms];
+  const schedule = { tradeDate: "2027-01-04", due: 1n, giveUp: expiry, wait: true, hold: true, partial: false, priority: "top", noClaims: true } as const;
+  const rights: Rights = { name: "anna", role: "instruct", until: 0n, prefix: "A-", accounts: ["1"], unlimited: false, limits: [] };
+  const all: Terms[] = [
+    { ...terms, schedule },
+    { ...terms, kind: "DELIVER", schedule: { commonRef: "C", fromClient: "F", toClient: "T", with: "W", after: "A", linkColleague: false, closingDue: expiry, closingAmount: 1n } },
+    { kind: "COUPON", ref: "R", from, securities, cash, record: 1n, schedule: { due: 2n, wait: true } },
+    { kind: "OPEN", ref: "R", to, unsolicited: false },
+    { kind: "CANCEL", ref: "R", by, target: { sender: 2n, ref: "T", closingLeg: true } },
+    { kind: "MODIFY", ref: "R", by, target: "T", change: { priority: "top", partial: true } },
+    { kind: "REGISTER", ref: "R", by, asset: securities.isin, bondTerms: { currency: "USD", maturity: "2030-01-01", minimum: 1n, multiple: 1n } },
+    { kind: "ADMIT", ref: "R", by, subject: 9n, key, bic: "", name: "Bank" },
+    { kind: "ADD_USER", ref: "R", by, key, rights },
+    { kind: "ADD_USER", ref: "R", by, key, rights: { ...rights, limits: [{ asset: "USD", each: 1n, daily: 2n }] } },
+    { kind: "SET_POLICY", ref: "R", by, policy: { roots: 1, approveFreeDeliveries: false } },
+  ];
+  function* spoilt(value: any, odd: unknown, path: string): Generator<[string, any]> {
+    for (const name of Array.isArray(value) || value.constructor === Object ? Object.keys(value) : []) {
+      const withPart = (part: unknown) => Object.assign(structuredClone(value), { [name]: part });
+      yield [`${path}.${name}`, withPart(odd)];
+      for (const [deeper, part] of spoilt(value[name], odd, `${path}.${name}`)) yield [deeper, withPart(part)];
+    }
+  }
+  const taken = new Set<string>();
+  for (const each of all) {
+    const draft = { terms: { ...each, stamp: 5n }, checked: 1n, expiry, signatures: [] };
+    await sign(chainId, draft, signer(5n));
+    for (const odd of [Promise.resolve({ hold: true }), () => ({ hold: true }), new Map([["hold", true]]), new Date(5)]) {
+      for (const [path, wrong] of spoilt(draft, odd, each.kind)) await sign(chainId, wrong, signer(5n)).then(() => taken.add(path), () => {});
+    }
+  }
+  assert.deepEqual([...taken], []);
+  for (const wrong of [true, 5, [], { hold: "false" }] as any[]) await assert.rejects(sign(chainId, { terms: { ...terms, schedule: wrong } }, signer(5n)), Invalid);
+  await assert.rejects(sign(chainId, { terms: { kind: "SET_POLICY", ref: "R", by, policy: { roots: 1 } as any } }, signer(5n)), Invalid);
+});
+
+test("a promise is not taken for the start of a feed, or for no options", async () => {
+  const [client, promise, signal]: [Client, any, AbortSignal] = [new Client({ genesis, nodes: ["https://node.invalid"], post: postBy(() => assert.fail()) }), Promise.resolve({}), AbortSignal.abort()];
+  await assert.rejects(client.outcomes(signer(5n), promise, signal).next(), Invalid);
+  await assert.rejects(client.feed(signer(5n), promise).next(), Invalid);
+  await assert.rejects(client.transfer(terms, [signer(5n), signer(2n)], signal as any), Invalid);
 });
