@@ -46,6 +46,8 @@ type candidate struct {
 	failing bool
 	// awayAt is when the node came back from failing, or has last been behind since.
 	awayAt time.Time
+	// lostAt is when a link to the node was last given up for want of an acknowledgement.
+	lostAt time.Time
 	// witness is the link to the node, if the node is connected only as a witness. The node is then outside the pool,
 	// but still in line for it.
 	witness        *link

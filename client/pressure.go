@@ -38,11 +38,7 @@ func (l *link) owesRoom() bool {
 }
 
 func (s *submission) roomRequest() *v1.RoomRequest {
-	room := &v1.RoomRequest{Member: s.sender}
-	for _, e := range s.envelopes {
-		room.Bytes += uint32(len(e.encoded))
-	}
-	return room
+	return &v1.RoomRequest{Member: s.sender, Bytes: uint32(s.bytes())}
 }
 
 // askForRoom asks the relays that were full about the oldest submission that has no copy.

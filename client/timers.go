@@ -77,6 +77,8 @@ const (
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
 	// acknowledgement, and inUsePingInterval for a link that has an envelope to replicate, or will probably get the next.
 	pingInterval, minPingInterval, inUsePingInterval = time.Second, 200 * time.Millisecond, 100 * time.Millisecond
+	// promptUpload is about how long requests may queue for a narrow line: see uplink.go.
+	promptUpload = time.Second
 	// answerTimeout is how long a node has to connect, or to acknowledge a message while it sends nothing else.
 	answerTimeout = 5 * time.Second
 	// greetingTimeout is how long the client goes on with a handshake, although another relay stands in after answerTimeout.

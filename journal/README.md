@@ -682,6 +682,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
 | [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | mended |
 | [676](bugs/bug-676-a-promise-was-signed-as-no-schedule.md) | TypeScript signed a promise as no schedule, and an empty `--node` meant every relay | mended |
+| [677](bugs/bug-677-one-relay-kept-half-silent-connections-alive.md) | one relay that answered kept half-silent connections alive | mended |
+| [678](bugs/bug-678-a-file-never-passed-a-narrow-uplink.md) | a file never got through a narrow uplink | mended |
 | [679](bugs/bug-679-a-limited-user-could-not-read-one-archive.md) | a limited user could not read pruned history from one archive | mended |
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
 | [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |

@@ -1,0 +1,13 @@
+# Bug 677: one relay that answered kept half-silent connections alive
+
+**Found by** an independent model-run test of the fix of bug 635.
+
+**How it showed.** Three of a gateway's four connections lost what it sent. An instruction waited 32 s for credible nodes.
+
+**Cause.** Such connections were made afresh only if no relay at all heeded the client.
+
+**Fix.** Each is made afresh after 5 s. Only if that relay's last one was given up within a minute, and others serve, does it get 30 s, since a relay under siege would otherwise never get to it. The instruction now waits 8 s.
+
+**Cost.** A connection to a relay under siege loses its turn once. One that breaks this way twice in a minute still takes 30 s.
+
+**Test.** `TestConnectionsThatOnlyBringNewsAreMadeAfreshThoughOneRelayHeedsTheClient`.
