@@ -583,6 +583,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [479](bugs/bug-479-unsafe-defaults.md) | `keygen` wrote a plain key unasked, and `init` took a key that had voted | mended |
 | [482](bugs/bug-482-new-passphrase-never-read.md) | a running node never read a new passphrase | mended |
 | [511](bugs/bug-511-one-file-on-narrow-links.md) | on narrow links, one member's file delays every other | mended |
+| [671](bugs/bug-671-links-that-were-wide.md) | one member's file delayed every other on links that had been wide | mended |
+| [675](bugs/bug-675-petitions-among-many-relays.md) | a petition was too large for the express lanes of very many relays | mended |
 | [483](bugs/bug-483-specification-refuses-true-files.md) | a verifier that followed the specification refused true files, and TypeScript's overflowed its stack | mended |
 | [513](bugs/bug-513-standbys-never-link.md) | standbys that had taken over never linked to each other | mended |
 | [514](bugs/bug-514-takeover-strands-blocks.md) | a takeover stranded the newest blocks, or never came | mended |

@@ -34,6 +34,7 @@ const (
 	// that they carry flightGrowth times as much.
 	firstFlight, flightGrowth = 128 << 10, 8
 	flightTime                = 500 * time.Millisecond
+	proofHalfLife             = 2 * time.Second
 	// trickle is a few single transfers, which don't wait for what others have on its way.
 	trickle = 4 << 10
 	// A slowed batcher's room doubles in one paceDoubling, is 16 times as large after two, and has no limit after paceLifetime.
@@ -58,17 +59,25 @@ func (s *surroundings) isCongested() bool {
 type pace struct {
 	usual, slowedTo float64
 	slowedAt        time.Time
-	// proven is the load that the links have been seen to carry in flightTime. Only congestion lowers it.
-	proven int
+	// proven is the load that the links have been seen to carry in flightTime, as of provenAt.
+	proven   int
+	provenAt time.Time
+}
+
+// carries is what the links are taken to carry in flightTime. They may have narrowed since they were last filled, so
+// an old proof fades, and the next large file starts slowly again.
+func (p *pace) carries(now time.Time) int {
+	faded := float64(p.proven) * math.Exp2(-float64(now.Sub(p.provenAt))/float64(proofHalfLife))
+	return max(int(faded), min(p.proven, firstFlight))
 }
 
 // noteArrival takes the time in which some load was replicated.
-func (p *pace) noteArrival(load int, took time.Duration, isCongested bool) {
+func (p *pace) noteArrival(now time.Time, load int, took time.Duration, isCongested bool) {
 	carried := int(float64(load) * float64(flightTime) / float64(max(took, flightTime/flightGrowth)))
-	if carried > p.proven {
-		p.proven = carried
+	if carried > p.carries(now) {
+		p.proven, p.provenAt = carried, now
 	} else if isCongested && took > flightTime {
-		p.proven = max(carried, p.proven/2)
+		p.proven, p.provenAt = max(carried, p.carries(now)/2), now
 	}
 }
 
@@ -99,7 +108,7 @@ func (p *Pool) outrunsLinks(payer uint64, load int) bool {
 		p.pace.slowedTo, p.pace.slowedAt = max(backOff*p.pace.usual, leastRoom), p.now
 		return own+load+cut > trickle
 	}
-	return own > firstFlight/4 && own/weight >= 2*p.pace.proven-inFlight-cut || queued.byPayer[payer]/weight >= p.pace.room(p.now)-cut
+	return own > firstFlight/4 && own/weight >= 2*p.pace.carries(p.now)-inFlight-cut || queued.byPayer[payer]/weight >= p.pace.room(p.now)-cut
 }
 
 // isAlone reports whether this relay has a link to no other, and can check a block by itself. Nothing is then on its links, and
@@ -132,6 +141,6 @@ func (p *Pool) hasArrived(h *heldBatch) bool {
 func (p *Pool) timeArrival(h *heldBatch) {
 	if !h.own.isTimed && p.hasArrived(h) {
 		h.own.isTimed = true
-		p.pace.noteArrival(h.own.flight, p.now.Sub(h.checkedAt), p.isCongested())
+		p.pace.noteArrival(p.now, h.own.flight, p.now.Sub(h.checkedAt), p.isCongested())
 	}
 }

@@ -15,6 +15,8 @@ const (
 	minSlots, maxSlots = 8, 64
 	// mostUnpaid is the largest block that the guards against faulty relays grow with.
 	mostUnpaid = 24 << 20
+	// leastExpress has room for a petition, which can have no dispatch. An express lane has so much if blocks are large enough.
+	leastExpress = 8 << 10
 	// longestRoundTrip is between the regions that are furthest apart.
 	longestRoundTrip = 160 * time.Millisecond
 	// catchUpPoll is how soon checks and fetches go on once catching up has ended, or is stuck.
@@ -30,7 +32,7 @@ type limits struct {
 	// slots is how many batches may wait in each lane. A block has a place for all of them, if it has 16 for each relay.
 	slots int
 	// express and bulk are the lanes' credit: a lane takes another batch while less than this waits in it. All express
-	// lanes together have a quarter of unpaid. The bulk lanes have far more than a block, since few are busy at once.
+	// lanes together have a quarter of unpaid, or of a block if relays are very many. The bulk lanes have far more than a block, since few are busy at once.
 	express, bulk int
 
 	interval, timeout, clockTolerance time.Duration
@@ -41,6 +43,7 @@ func newLimits(network *chain.Network) limits {
 	l := limits{blockBatches: int(p.MaxBlockBatches), block: int(p.MaxBlockBytes)}
 	l.unpaid = min(l.block, mostUnpaid)
 	l.slots, l.express, l.bulk = min(max(l.blockBatches/(2*relays), minSlots), maxSlots), l.unpaid/4/relays, max(l.block/4, 4*l.block/relays)
+	l.express = max(l.express, min(leastExpress, l.block/4/relays))
 	l.interval, l.timeout, l.clockTolerance = p.BlockInterval.Duration(), p.IterationTimeout.Duration(), p.ClockTolerance.Duration()
 	return l
 }

@@ -112,10 +112,14 @@ func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
 }
 
 // reviewWitnesses counts a batch as replicated once a few relays have it, or enough to check a block with this one.
+//
+// Behind a one-way cut a few relays still hear each other, but no proposer. So where every relay acknowledges, the holders
+// must also be more than a quorum can do without.
 func (p *Pool) reviewWitnesses(h *heldBatch) {
 	holders := stake.SetOf(p.Self)
 	holders.AddAll(h.own.witnesses)
-	if h.own.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) || p.canCheck(holders) {
+	isHeard := p.routes.groups != nil || 3*p.Network.Table.Sum(holders) >= p.Network.Table.Total()
+	if h.own.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) && isHeard || p.canCheck(holders) {
 		h.own.isReplicated, p.replicatedCutAt = true, timer.Later(p.replicatedCutAt, h.checkedAt)
 		h.own.announceAt = p.announceAt(h)
 		p.submissions.noteReplicated(h)

@@ -198,3 +198,27 @@ func TestARelayThatNeedsNoOtherIsNoSlowerWhileItsFellowIsDown(t *testing.T) {
 		t.Errorf("it takes a load of %d beside its fellow, %d while that is down, and %d if it has none", usual, down, alone)
 	}
 }
+
+func TestAFileKeepsNoOtherWaitingOnLinksThatWereWideForAnEarlierOne(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	w := newWorld(t, 10)
+	sendFile := func(length time.Duration) {
+		for range 16 {
+			w.flood(flooders[:1], 1000, length, w.relays[:3]...)
+		}
+	}
+	sendFile(second)
+	w.run(15 * second)
+	for _, n := range w.relays {
+		n.egress = 5000 * 1000 / 8
+	}
+	sendFile(20 * second)
+	turn := 0
+	w.every(300*ms, 20*second, func() {
+		turn++
+		w.relays[turn%10].insist(w.makeUpMany(uint64(turn), 1), func(*transfer) {})
+	})
+	w.run(30 * second)
+	w.expectWithin(8*second, w.honest(), inBlock)
+}

@@ -364,3 +364,14 @@ func TestARelayThatLosesItsDiskAndFillsASlotAgainLosesNothing(t *testing.T) {
 	w.waits(w.transfers, inBlock)
 	w.expectDrained()
 }
+
+func TestRelaysThatOnlyEachOtherHearCallNothingReplicated(t *testing.T) {
+	const mute = 6
+	w := newStalledWorld(t, 20)
+	w.lose = func(from, to stake.Index, _ []byte) bool { return from < mute && to >= mute }
+	lost := w.submit(w.relays[0])
+	heard := w.submit(w.relays[mute])
+	if w.run(2 * second); !lost.replicated.IsZero() || heard.replicated.IsZero() {
+		t.Errorf("the mute relay's is replicated at %v and the other's at %v", lost.replicated, heard.replicated)
+	}
+}
