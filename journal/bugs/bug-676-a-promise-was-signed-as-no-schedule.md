@@ -6,7 +6,7 @@
 
 **Cause.** A schedule's names were checked, but not what kind of object had them. A promise also passed for `true`, as in a user's `unlimited`, and for the start of a feed. Flags that take lists were exempt from the rule against empty values, but for `--own-node`.
 
-**Fix.** A schedule, a cursor and the options of `transfer` and `feed` must be ordinary objects, a flag true or false, and a ref or a name text. No list flag takes an empty value.
+**Fix.** A schedule, a cursor, and options of `transfer` or `feed` without a signal must be ordinary objects, a flag true or false, and a ref or a name text. No list flag takes an empty value.
 
 **Cost.** A JavaScript program that gives `wait: 1` is refused.
 

@@ -82,7 +82,7 @@ export class Client {
    * signed earlier waits for a block of about the present, so that it can't count as of a time before it was sent.
    */
   async transfer(wanted: Terms | Draft, keys: Signer | Signer[], options: TransferOptions = {}): Promise<Ending> {
-    checkRecord(options, "options");
+    if (!options.signal) checkRecord(options, "options");
     const { signal = AbortSignal.timeout(defaultWaitMs), onStep } = options;
     const [draft, given]: [Draft, Signer[]] = ["terms" in wanted ? wanted : { terms: wanted }, Array.isArray(keys) ? keys : [keys]];
     const signers = given.filter(({ member }, i) => i === given.findIndex((each) => each.member === member));
@@ -128,7 +128,7 @@ export class Client {
 
   /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must. */
   async *feed(signer: Signer, options: FeedOptions = {}): AsyncGenerator<FeedPage> {
-    checkRecord(options, "options");
+    if (!options.signal) checkRecord(options, "options");
     checkRecord(options.from ?? {}, "from");
     checkKept(this.verifier.genesis, options.from ?? {});
     if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
