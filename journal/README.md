@@ -379,7 +379,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [225](bugs/bug-225-an-old-rotation-finished-again.md) | an interrupted rotation turned the next one into none | mended |
 | [226](bugs/bug-226-a-repeat-judged-by-later-operators.md) | a command that was run again was judged by later operators | mended |
 | [227](bugs/bug-227-a-healthy-archive-with-an-unread-backup.md) | a restored archive said that it was healthy before it had read its backup | mended |
-| [228](bugs/bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | mended |
+| [228](bugs/bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
 | [229](bugs/bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
 | [230](bugs/bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | mended |
 | [231](bugs/bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | mended |
@@ -594,6 +594,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [620](bugs/bug-620-init-took-a-rotated-key.md) | `init` took a key that had voted, after a rotation or a migration | mended |
 | [641](bugs/bug-641-the-audit-did-not-know-turns.md) | the audit called a transfer that awaited its turn a broken promise | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
+| [674](bugs/bug-674-new-relays-that-cannot-link.md) | a change started though its new relays could not reach each other | **open** |
+| [681](bugs/bug-681-slow-new-relays.md) | a change waits only 26 s for its new relays | **open** |
+| [682](bugs/bug-682-a-hung-remote-ledger-node.md) | a hung ledger node on another machine is not replaced | **open** |
+| [683](bugs/bug-683-large-envelopes-need-a-dispatch.md) | a large envelope with no dispatch is rejected | **open** |
+| [684](bugs/bug-684-the-zone-is-fixed.md) | a network's zone can't change | **open** |
 | [518](bugs/bug-518-lost-disk-in-an-outage.md) | one lost disk in an outage stops the chain | **open** |
 | [519](bugs/bug-519-silent-links.md) | silent links are not dialled again | mended |
 | [520](bugs/bug-520-straggler-had-caught-up.md) | a validator that had caught up was judged a straggler | mended |

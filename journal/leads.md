@@ -62,4 +62,9 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A relay whose only fellow is down never leaves its slow start | Mended, under 511 | Its test |
 | | A demoted relay with a dead standby is never ready for a new version | Not tried | |
 | | With 240 refs kept, a simulated run left 615 of 3,600 rows unanswered | The simulator's fault. Its stand-in for a history never said up to which height a ref was unused, so no desk signed again | It left 616, and now none: `TestRandomRefsAreAnsweredInTimeByALedgerThatKeepsFew` |
+| | Give-up times that were staggered before an outage all expire | 508 | Its second case |
+| | A petition starves beside light traffic | 510 | Read: its fix covers any envelope with no dispatch |
+| | A petition is too large among very many relays | 675 | Its test |
+| | A dispatch key that is no longer good has a file dropped in silence | Refuted since 509 | `TestALargeFileIsAnsweredThoughItsDispatchKeyHasBeenRevoked` |
+| | New relays that can't reach each other stall the chain | 674 | Its test |
 | | An observer whose permit has just ended refuses a desk that reconnects for that receipt | Not traced | Two tests failed so, on starved cores |

@@ -38,11 +38,24 @@ func TestBusinessDaysAreCountedOnlyWithTheNetworksHolidays(t *testing.T) {
 }
 
 func TestASuspendedMembersLargeFileIsAnswered(t *testing.T) {
+	expect := openDeskWithALargeFile(t)
+	expect("suspend --key 3.key --key 0.key --ref S --member 1", "outcome settled", "")
+	expect("submit cancels.csv --key 1.key", "3000 refused, 0 rejected, 0 unknown", "did not settle")
+}
+
+func TestALargeFileIsAnsweredThoughItsDispatchKeyHasBeenRevoked(t *testing.T) {
+	expect := openDeskWithALargeFile(t)
+	expect("keygen user --member 1 --plain --out reader.key", "", "")
+	expect("user add --key 1.key --name reader --role read --public-key "+expect("public-key reader.key", "", ""), "outcome settled", "")
+	expect("user revoke --key 1.key --name reader", "outcome settled", "")
+	expect("submit cancels.csv --key 1.key --dispatch-key reader.key", "3000 refused, 0 rejected, 0 unknown", "did not settle")
+}
+
+func openDeskWithALargeFile(t *testing.T) func(line, printed, failure string) string {
 	testkit.Slow(t)
 	_, expect := openDesk(t, func(f *genesis.File) {
 		f.Parameters.MaxBlockBytes = 1 << 20
 	})
-	expect("suspend --key 3.key --key 0.key --ref S --member 1", "outcome settled", "")
 	var file strings.Builder
 	for i := range 3000 {
 		fmt.Fprintf(&file, "C-%030d,CANCEL,T-%030d\n", i, i)
@@ -50,7 +63,7 @@ func TestASuspendedMembersLargeFileIsAnswered(t *testing.T) {
 	if err := os.WriteFile("cancels.csv", []byte("ref,kind,target\n"+file.String()), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expect("submit cancels.csv --key 1.key", "3000 refused, 0 rejected, 0 unknown", "did not settle")
+	return expect
 }
 
 func TestALineAndTheSameFlagsSignTheSameTerms(t *testing.T) {

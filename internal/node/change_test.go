@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -376,4 +377,20 @@ func TestAVersionWaitsForAStandbyThatHasNotBeenHeardAndNoOtherChangeDoes(t *test
 	}
 	standby.run(node.ServeLedgerNodes)
 	v.awaitEpoch(2)
+}
+
+// The others have its address from the chain, and could call it.
+func TestANewcomerThatLosesItsWholeHomeComesBackThoughItKnowsNoLiveAddress(t *testing.T) {
+	if openbug.MayFail(t, 228, "it doesn't vote") {
+		return
+	}
+	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {})
+	newcomer := n.loseNewcomersDisk()
+	newcomer.home.Paths.Data = filepath.Join(t.TempDir(), "data")
+	newcomer.start()
+	newcomer.awaitReason("yet to reach a validator")
+	time.Sleep(10 * time.Second)
+	if status, err := newcomer.api.Status(t.Context()); err != nil || !status.Voting {
+		t.Errorf("it doesn't vote: %s (%v)", status.GetReason(), err)
+	}
 }

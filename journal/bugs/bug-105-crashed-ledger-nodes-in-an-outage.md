@@ -27,4 +27,7 @@ We tried making one validator in eight a relay, which gives the bench's 2,000 25
 **Cost.** Those 30 validators have 24 ledger nodes, and see every transfer, where 16 did. A network of up to 24 has no leaves. A reserve that takes the relays beyond 83% of stake raises the ledger share, to 50% at most.
 A genesis that raises `relay_stake_percent` for the sake of more copies must now raise `check_stake_percent` too. All validators must have the same rule. No format changes.
 
+**Why no threshold mends it.** Let relays hold `S`, and a certificate need `c`. Beside an outage of 30%, ledger nodes with `S − 30% − c` may fail. Beside a malicious third, disks with under `c − 33.3%` may be lost. Those add up to `S − 63.3%` whatever `c` is, so each unit of slack is taken from a receipt's safety.
+We tried the least share, which is 37% or half of the relays' stake. This bug's test then passes, and bug 83's still fails. But so does `TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked`: the chain stops for good. So we dropped it. The status names the cause, and the remedy.
+
 **Test.** `TestTheReserveStandsInForLedgerNodesThatFailInAnOutage`, `TestAReserveCostsNeitherCopiesNorSlackAndLeavesNoTwoCertificates`, `TestAStallForWantOfALedgerNodeIsBlamedOnIt`, and for what is open `TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage`

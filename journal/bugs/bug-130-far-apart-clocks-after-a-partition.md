@@ -34,4 +34,7 @@ What is left to try is a cheap probe every second, together with a proof that th
 
 We also weighed dropping the trial and the Refusal altogether, now that every envelope says when it was sent. That would end the bug and remove a mechanism. But a desk can lie about that time, and after a stall an honest proposer would then backdate its instruction. So the trial stays.
 
+A third attempt shortened the trial. After a Refusal, a ticket whose lower rival had had its timeout was dated only as late as its contents needed. Of 80 such runs 17 took over 5 s, and the worst 7.3 s. With repeats every second too, 7 did, and 5.5 s.
+The marked test then passed, but only by its seeds. We kept neither.
+
 **Test.** `TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSecondsOfAPartition` is expected to fail.

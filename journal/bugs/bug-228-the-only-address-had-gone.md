@@ -8,8 +8,8 @@
 
 **Fix.** A validator keeps a second copy of the list beside `data/`, where its key and settings usually lie. And the guide's newcomer now has the founders' own `addresses.csv`. Our first advice, to join by all of them, was [bug 234](bug-234-joining-by-every-founder.md). The status says that it may have reached nobody.
 
-What is left is a limit: with its whole home lost, a validator knows only the addresses that its operator gives it. A relay could take a caller's list of addresses for the time being, though nothing proves that list. But nobody calls a leaf, so relays would also have to call on every validator that is absent.
+**Open.** With its whole home lost, a validator knows only the addresses that its operator gives it. A relay could take a caller's list of addresses for the time being, though nothing proves that list. But nobody calls a leaf, so relays would also have to call on every validator that is absent. That has not been built, but nothing forbids it, so this is no limit of every design.
 
 **Cost.** A false list now outlasts the loss of `data/`, until the operator removes the copy too.
 
-**Test.** `TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFoundersAddresses`. `TestANewcomerThatLosesItsDiskComesBackThoughTheValidatorThatItJoinedByHasGone`.
+**Test.** `TestANewcomerThatLosesItsWholeHomeComesBackThoughItKnowsNoLiveAddress` is expected to fail. `TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFoundersAddresses`. `TestANewcomerThatLosesItsDiskComesBackThoughTheValidatorThatItJoinedByHasGone`.

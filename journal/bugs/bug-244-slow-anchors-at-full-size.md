@@ -20,4 +20,7 @@ One seed can't tell a regression from luck at the edge.
 
 **Fix.** None. We took out [the crowded wait](bug-77-collapse-on-crowded-machines.md), and then [the larger ledger share](bug-1-receipts-for-lost-blocks.md). Both runs had the same first waits of over 11 s, so neither is the cause.
 
+**That test's computer is too slow for any protocol.** Its one core is full, and only 2% of that is votes: the rest checks, stores and executes rows. Every certificate needs that ledger node, so this is [bug 83](bug-83-slow-ledger-nodes.md).
+We did find waste. A ticket that kept to the timetable for the sake of slow clocks won, and skipped most of its 81 batches. We let it do so only after a Refusal. That left 7,821 rows late in place of 7,820, so we dropped it.
+
 **Test.** `TestAnOutageKeepsTheWaitThoughOneNeededComputerIsFull` is expected to fail. It shows only the cause that is left, and harshly. The case itself takes about eight minutes and several GB. In 16 runs of 30 and 60 validators on slow computers, rows were late, but no honest validator was left unread.

@@ -27,4 +27,7 @@ With a load average of 200 on six cores, `lost-archives` still shows it. Members
 
 **Cost.** One look-up for each pending envelope at each block. A member in single file waits up to one more block.
 
-**Test.** `TestWhatIsBarredOnItsWayToABlockIsSoonSignedAgainEachTime`, `TestRandomRefsGetThroughALedgerThatForgetsFasterThanTheyArrive`, `TestAClientThatHasFallenBehindSkipsOldNewsButNoReceipt`
+We also tried single file from the first barring. In the marked test 6 rows were then late in place of 99, and the worst waited 10.8 s. But every desk that must read its history once would then wait twice as long for a minute, so we dropped it.
+Single file itself takes up to two trips through the chain. To end that, the ledger would have to keep a ref for some blocks whatever `refs_kept` says, and its memory would lose that bound.
+
+**Test.** `TestRandomRefsAreOnTimeOnBusyCoresThoughTheLedgerKeepsFew` is expected to fail. `TestWhatIsBarredOnItsWayToABlockIsSoonSignedAgainEachTime`, `TestRandomRefsGetThroughALedgerThatForgetsFasterThanTheyArrive`, `TestAClientThatHasFallenBehindSkipsOldNewsButNoReceipt`

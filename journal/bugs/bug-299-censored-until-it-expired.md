@@ -9,4 +9,6 @@ At `dae06831`, with 18 validators, 43 such waits were late, and the worst took 1
 
 **Cause.** Not traced. Validators took five of the ten cores on average, so bug 77 is not a sure explanation.
 
+In the marked test the cores are full without censors too, and rows wait 7.9 to 10.2 s in six seeds. Censors then cost about one block, which is the least that a faulty proposer can cost. With [fewer messages from clients](bug-77-collapse-on-crowded-machines.md#a-stalls-backlog) its worst wait fell from 13.6 to 11.8 s.
+
 **Test.** In the simulator censors cost 5.3 s on idle cores, and 13.6 s on busy ones: `TestRowsAreOnTimeOnBusyCoresUnderCensorship` is expected to fail. Its cause may not be this one. `scripts/promises/play.py siege-3000 DIR --seed 41608` plays it.

@@ -88,6 +88,30 @@ Earlier, executing no candidate that has a rival gained nothing. Nor did having 
 **What is left.** On full cores, a proposer that is faulty or cut off has [still made rows wait over 10 s](bug-198-all-tickets-at-once.md). A return still adds work that a full machine has no room for, and the last ledger nodes take 30 s. Where the window is smaller than a few submissions and stays half full, large ones still lose to small ones: in the outside check on three cores, which were full before any return, one waited 61 s with a first form of these fixes, and 55 s without.
 We have not tested the slower repairs or the founders' rule apart from the rest.
 
+## A stall's backlog
+
+**How it showed.** We played 12 validators and 60 clients on two simulated cores, about 90% busy, with waits of under 4 s. After a stall of 16 s blocks came on time again, but the waits stayed at 20 s, and the backlog grew.
+
+**Cause.** We counted the API's messages by kind. A client that finds blocks late seals twice as many envelopes, and each then gets further copies. So there were three to four times as many submissions as before, for the same rows. The queues kept relays late, and that kept the clients at it.
+
+**Fix.** A client measures how long its submissions wait to be acknowledged. Beyond 100 ms it spaces its envelopes and pings by six times the excess, up to 2 s.
+
+| Late rows of 36,000, one run each, at a slowness of | 2.6 | 2.8 | 3.2 |
+|---|---|---|---|
+| Before | 12,225 | 17,068 | |
+| Nothing more for a relay that is 0.5 s late | 6,608 | | |
+| Fewer pings alone | | 16,086 | |
+| Fewer envelopes, by the delay of the quickest third of the relays | | 5,104 | 24,463 |
+| Fewer envelopes, by the delay of its own submissions | | 0 | 6,140 |
+| **And fewer pings** | 0 | 0 | 73 |
+| And more patience with slow relays | | | 0 |
+
+We left the last out, since liars could earn that patience. Relays that are quick only because they are behind and unused spoil any figure that is taken over the whole pool.
+
+**Cost.** On overloaded relays an instruction waits up to 2 s at its desk. On cores that were too few all along, the worst wait rose from 8.3 to 9.5 s.
+
+**What is left.** The TypeScript client has no such rule. Nor does it help where executing takes the time: with each row weighing as twelve, on cores that were already too few, blocks grew to 30 s of work with or without it. The express lanes lie outside the window, and a ledger node checks new batches while it executes.
+
 ## Bandwidth
 
 **Cause.** The window measured processors, but not links. Batches waited in queues for seconds, and each relay asked again for what it lacked, through the same queues. No candidate was ever held by enough relays, so every block was empty.
@@ -108,4 +132,4 @@ Cuts of at least 32 KiB brought back the stalls, and sorting a submission by its
 After a power cut of crowded machines, ledger nodes start 2 to 5 s later: with 46 real validators and 10 s of darkness, the worst wait went from 17.3 to 21.1 s, and no row was late. From a slowdown of 8 on, a faulty proposer that withholds its candidate's batches wastes up to 2.4 s in place of 0.6 s, faulty collectors up to 1.6 s of a round, and an emergency block or a first repeat comes up to 1.8 s later.
 Whoever has had submissions refused for some seconds can then get one in at every relay at once, beyond the window. On a crowded machine an archive says `repairing` for up to 16 times as long. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
 
-**Test.** `TestCrowdedRelaysProposeNoRivalWhileACandidateAwaitsItsCheck`, `TestOnACrowdedMachineTheLowestTicketHasLongerToItselfUnlessItIsUnfit`, `TestALargeSubmissionIsSoonLetInWhileTheWindowStaysEmpty`, `TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare`, `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`
+**Test.** `TestAStallsBacklogDrainsOnCoresThatOnlyJustCarryTheLoad`, `TestCrowdedRelaysProposeNoRivalWhileACandidateAwaitsItsCheck`, `TestOnACrowdedMachineTheLowestTicketHasLongerToItselfUnlessItIsUnfit`, `TestALargeSubmissionIsSoonLetInWhileTheWindowStaysEmpty`, `TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare`, `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`

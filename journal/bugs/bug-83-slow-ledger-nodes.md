@@ -16,4 +16,6 @@ That mends the bug for small networks. At full size it stays open, as bug 105 do
 
 **Cost.** A sound ledger node that needs over 20 s of a core for one step is replaced, until its allowance has doubled enough.
 
+The least ledger share [did not mend it either](bug-105-crashed-ledger-nodes-in-an-outage.md). For that test to pass, a receipt would have to rest on 34% of stake, of which all but 0.7% may be malicious.
+
 **Test.** `TestALedgerNodeInAnEndlessLoopIsReplaced`, `TestOnlyAProcessThatComputesAndFinishesNothingIsLooping`, `TestTheReserveStandsInForLedgerNodesThatFailInAnOutage`, and for what is open `TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow`

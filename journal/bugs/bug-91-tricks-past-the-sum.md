@@ -39,4 +39,6 @@ No attack that is written stacks all of its tricks on one transfer, so these fig
 
 **Cost.** On a quick network, a seal that really is spoilt is given up about 0.35 s later. The sum is unchanged. The TypeScript client asks up to five relays in a healthy wait of 2.7 s, where it asked two. They have the instruction already, so each costs a call, a lookup and a receipt, and with `pinnedPost` [a handshake](bug-46-empty-submissions.md).
 
+We also had a relay pass a validated block on to all others if it came late. The marked test still failed: where that block can't be ratified, everyone then waits for it.
+
 **Test.** `TestAClosingBlockCannotBeGivenATicket`, `TestAnAttestationThatIsShownEarlyEarnsNoVeto`, `TestRelaysThatAreCutOffInTurnKeepThePromisedWait`, `TestAStudysDeskKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn`, and the TypeScript client's "turns from silent nodes as soon as the desk of the simulator's studies does". `TestARivalThatFewRelaysAreShownHoldsUpNoHonestBlock` is expected to fail, and shows one trick's cause.

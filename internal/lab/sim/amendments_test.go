@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -100,4 +101,23 @@ func TestAChangeThatIsNotReadyHoldsUpNoUpgrade(t *testing.T) {
 	w.operators.addPhantom()
 	w.operators.amend(w.operators.approve(&epoch.Upgrade{Version: chain.FirstVersion, Parameters: withRelays(6)}))
 	expect(t, w, 2*time.Minute, "the upgrade is in force", func() bool { return w.operators.epoch().Parameters.MinimumRelays == 6 })
+}
+
+// Four leaves are to take over nearly all stake. Each reaches the old relays, and none of the other three.
+func TestAChangeWaitsUntilItsNewRelaysReachEachOther(t *testing.T) {
+	if openbug.Fails(t, 674, "not within 10s: a transfer is confirmed") {
+		return
+	}
+	w := amendable(t, withRelays(4))
+	var stakes []epoch.Stake
+	for _, m := range w.machines[6:] {
+		stakes, m.unseen = append(stakes, epoch.Stake{Validator: m.index, Amount: 10_000}), stake.SetOf(6, 7, 8, 9)
+	}
+	w.operators.amend(w.operators.approve(&epoch.SetStakes{Stakes: stakes}))
+	w.run(time.Minute)
+	expectTransfer(t, w, promisedWait)
+	for _, m := range w.machines[6:] {
+		m.unseen = nil
+	}
+	expect(t, w, time.Minute, "the change is in force", func() bool { return w.judge.handovers > 0 })
 }

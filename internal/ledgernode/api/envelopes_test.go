@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -145,5 +146,19 @@ func TestARequestsEnvelopesHoldOnlySoMany(t *testing.T) {
 	envelope := d.seal(slices.Repeat([]*instruction.Instruction{d.Transfer("r", 1)}, 100)...)
 	if _, err := d.Submit(d.ctx, &v1.SubmitRequest{Instructions: slices.Repeat([][]byte{envelope}, 41)}); connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALargeEnvelopeIsTakenWithoutADispatch(t *testing.T) {
+	if openbug.Fails(t, 683, "needs one that is addressed") {
+		return
+	}
+	d := newDesk(t, func(f *genesis.File) { f.Parameters.MaxBlockBytes = 1 << 20 })
+	var all []*instruction.Instruction
+	for i := range 1500 {
+		all = append(all, d.Transfer(fmt.Sprint("T-", i), 1))
+	}
+	if status := must.Get(d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{d.seal(all...)}})).Statuses[0]; status.Rejection != nil {
+		t.Error(status.Rejection.Problem)
 	}
 }

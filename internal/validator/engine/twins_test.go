@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 type namedLink struct {
@@ -275,5 +276,20 @@ func TestAnArchivesStandbyIsReadyOnlyWithTheHistory(t *testing.T) {
 		if pair.twins.Hear(pair.now, pair.second, report); pair.twins.HasWholeStandby() == lacks {
 			t.Errorf("it lacks blocks: %t, and is ready: %[1]t", lacks)
 		}
+	}
+}
+
+func TestAHungRemoteLedgerNodeIsGivenUpThoughItHasNoStandby(t *testing.T) {
+	if openbug.Fails(t, 682, "it still counts as linked") {
+		return
+	}
+	pair := twinsAt(10, 10)
+	pair.twins.Leave(pair.now, pair.second)
+	pair.unanswered = true
+	for second := range 60 {
+		pair.twins.Review(pair.now.Add(time.Duration(second)*time.Second), 10+uint64(second))
+	}
+	if pair.attached != "" {
+		t.Error("it still counts as linked")
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
@@ -296,4 +297,18 @@ func TestAfterAFalseReadyTheChainWaitsOnlyUntilANewRelayHasTheLedger(t *testing.
 		refute bcd settles the transfer
 		quick e
 		await bcd settles the transfer`)
+}
+
+func TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 681, "await bcd settles the transfer") {
+		return
+	}
+	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
+		slow e
+		change a=24 b=19 c=19 d=12 e=20 f=6
+		run 40s
+		stop af
+		transfer
+		await bcd settles the transfer within=10s`)
 }

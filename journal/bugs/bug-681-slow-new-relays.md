@@ -1,0 +1,11 @@
+# Bug 681: a change waits only 26 s for its new relays
+
+**Found by** an independent model-run review of the limits that our documents called those of any design.
+
+**How it shows.** If new relays with over 3.3% of stake take longer to fetch the ledger, and faulty stake signs Ready and falls silent, transfers wait for them.
+
+**Cause.** [Two promises can't both hold](../limit-slow-new-relays.md). But only the 10 s are the brief's. That a change takes effect with 70% connected is our own, so this is a choice.
+
+**Fix.** None. Waiting for ever would mend it, but then one faulty new relay could block a conviction, or the retiring of a leaked key, until the operators acted. Left to try: wait for ever only in changes that the operators ask for.
+
+**Test.** `TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger` is expected to fail.
