@@ -6,6 +6,8 @@
 
 **The fix.** A survey looks at the end of each segment, bundle, file of histories, day's books and inherited file. An archive is not whole until the first is over, and it goes on while the archive runs. It needs no list of sizes, since a segment's successor, a bundle's index and a trailer each say where a file must end.
 
+The same probe then removed `repaired/` together with its list. Looking for the heights that the log skips missed the repaired signatures. So an archive now always keeps the list, and reads everything if that is lost: `TestAnArchiveMissesItsRepairedBlocksThoughTheirListHasGoneToo`.
+
 **The cost.** An archive is `repairing` after each start until it has opened all its files, and then opens 256 every five seconds. A bit that rots in place still waits for a read or the scrub.
 
 `TestAHealthyArchiveIsEnoughAloneWhateverFileWasHarmed`, `TestARunningArchiveNoticesFilesThatAreEmptiedWithoutItsScrub`.

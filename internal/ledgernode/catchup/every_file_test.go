@@ -90,7 +90,7 @@ func (n *node) awaitHealth() error {
 		}
 		c.runUntil(5*time.Second, func() bool { return n.height() >= peersHeight && !n.Active() && !n.MayLackHistory(n.height()) })
 	}
-	return fmt.Errorf("it is never healthy, at height %d with the gaps %v", n.height(), n.Store.Gaps())
+	return fmt.Errorf("it is never healthy, at height %d with the gaps %v, the unsigned heights %v, and indexing: %t", n.height(), n.Store.Gaps(), n.Store.Unsigned(), n.Replica.IsIndexing())
 }
 
 // isEnoughAlone cuts the archive off and restarts it. Its questions may find damage in an index, which it must own up to, and
@@ -186,4 +186,18 @@ func TestARunningArchiveNoticesFilesThatAreEmptiedWithoutItsScrub(t *testing.T) 
 			t.Errorf("with an empty file in %s: %v", kind, err)
 		}
 	}
+}
+
+func TestAnArchiveMissesItsRepairedBlocksThoughTheirListHasGoneToo(t *testing.T) {
+	_, n := seasonedArchive(t)
+	want := must.Get(n.answers())
+	n.stop()
+	for _, path := range n.memory().Paths() {
+		if strings.HasPrefix(path, "data/repaired") {
+			harm.ToFiles["deleted"](n.memory(), path)
+		}
+	}
+	n.restart()
+	n.putOffScrub()
+	must.Succeed(t, cmp.Or(n.awaitHealth(), n.isEnoughAlone(want)))
 }

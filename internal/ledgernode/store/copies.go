@@ -20,6 +20,10 @@ import (
 
 const identityFile = "identity"
 
+// keepsList ends an identity if there must be a list of bundles. Without that list nothing shows which are lost, so the directory
+// counts as a copy. Earlier builds kept none.
+const keepsList = 1
+
 // unreadFile is there from then until the files that are no blocks have been read too.
 const unreadFile = "unread"
 
@@ -34,7 +38,8 @@ func (s *Store) MarkRead() error { return s.removeFile(unreadFile) }
 // one doesn't match.
 func (s *Store) doubtIfCopied() error {
 	path := filepath.Join(s.directory, identityFile)
-	original, err := s.holdsOwnIdentity(path)
+	lacksList := isLost(s.loadList(&gapList{name: s.bundled.name}))
+	original, err := s.holdsOwnIdentity(path, lacksList)
 	if err != nil && !isLost(err) {
 		return err
 	}
@@ -51,23 +56,27 @@ func (s *Store) doubtIfCopied() error {
 	}
 	_, err = disk.ReadFile(s.fs, unread)
 	s.isUnreadCopy = !errors.Is(err, fs.ErrNotExist)
+	s.bundled.unsaved = lacksList
+	if err := s.saveList(&s.bundled); err != nil {
+		return err
+	}
 	return disk.Replace(s.fs, path, func(w io.Writer) error {
 		identity, err := s.fs.Identify(path + disk.UnfinishedSuffix)
 		if err == nil {
 			encoded, _ := binary.Append(nil, binary.LittleEndian, identity)
-			_, err = w.Write(record.Append(nil, kindIdentity, encoded))
+			_, err = w.Write(record.Append(nil, kindIdentity, encoded, []byte{keepsList}))
 		}
 		return err
 	})
 }
 
-func (s *Store) holdsOwnIdentity(path string) (bool, error) {
+func (s *Store) holdsOwnIdentity(path string, lacksList bool) (bool, error) {
 	contents, err := s.readSingleRecord(path)
 	if err != nil {
 		return false, err
 	}
 	var held disk.Identity
-	if _, err := binary.Decode(contents, binary.LittleEndian, &held); err != nil {
+	if size, err := binary.Decode(contents, binary.LittleEndian, &held); err != nil || size < len(contents) && lacksList {
 		return false, ErrCorrupt
 	}
 	actual, err := s.fs.Identify(path)
