@@ -8,6 +8,8 @@
 
 **Fix.** In version 3, a date's cut-off closes it only once that date has begun. We did not go by the changes that are known for later dates: operators may set the usual hours again only on the day of the early close, and a clock that is behind would see changes that came later.
 
+At first a cycle rolled such a trade. An independent model-run test showed that, after a stall, this came too late for the trade to be judged funded in the morning. The clock now rolls it at its due time.
+
 **Cost.** A trade that is due after a later date's cut-off, and gives up before the next morning, is refused at its due time. It used to be refused as it entered.
 
-**Test.** The last part of the script `cut-offs`, and a mutant.
+**Test.** Two parts of the script `cut-offs`, and a mutant.

@@ -8,8 +8,8 @@
 
 **Tried.** We first had the trades of earlier days tried before netting. An independent model-run test showed that one then took the balance that a `top` trade needed in that netting.
 
-**Fix.** In version 3, netting protects a trade that is falling due again as it does one with priority, behind all of those.
+**Fix.** In version 3, netting protects a trade of an earlier day as it does one with priority, behind all of those.
 
-**Cost.** Each morning's first cycle searches for the failed trades, within the same 8 million steps.
+**Cost.** Netting also searches for those trades, within the same 8 million steps.
 
-**Test.** The last two parts of the script `cut-offs`.
+**Test.** Two parts of the script `cut-offs`.

@@ -27,7 +27,13 @@ func (n *Ledger) settleFunded() {
 	}
 	slices.SortStableFunc(funded, func(a, b *trade) int { return round[a] - round[b] })
 	for _, t := range funded {
-		if t.hasLinks() || n.now > n.lapse(t) || t.revoked != 0 || n.isOnHoliday(n.now) || n.cutOffOf(t) <= n.now {
+		if n.cutOffOf(t) <= n.now {
+			if ending := n.roll(t); ending != 0 {
+				n.step(t, ending)
+			}
+			continue
+		}
+		if t.hasLinks() || n.now > n.lapse(t) || t.revoked != 0 || n.isOnHoliday(n.now) {
 			continue
 		}
 		untried := *t

@@ -32,13 +32,6 @@ func (n *Ledger) net(candidates []*trade, thorough bool) (putOff bool) {
 			offered, about = append(offered, claim), append(about, nil)
 		}
 	}
-	isOlder := false
-	for i, t := range slices.Backward(about) {
-		isOlder = isOlder || t != nil && t.step == instruction.AwaitingDate && t.day < n.file.Calendar().DateAt(n.now) && !n.oldRules
-		if isOlder && t != nil {
-			offered[i].Standing = netting.Urgent
-		}
-	}
 	var balances []int64
 	for _, at := range positions {
 		balances = append(balances, int64(n.positions[at]))
@@ -69,7 +62,7 @@ func (n *Ledger) reprice(t *trade) {
 
 func (n *Ledger) asCandidate(t *trade, legs netting.Trade) netting.Candidate {
 	offered := netting.Candidate{Trade: legs, Member: uint32(slices.Index(n.admitted, t.lacks().account.Member))}
-	if t.priority() != instruction.Normal {
+	if t.priority() != instruction.Normal || t.day < n.file.Calendar().DateAt(n.now) && !n.oldRules {
 		offered.Standing = netting.Urgent
 	}
 	return offered

@@ -152,7 +152,8 @@ func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bo
 	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isSigned(p.Instruction) })
 	n.revokers[member] = true
 	for _, t := range n.trades {
-		if slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
+		isOldClaim := t.isClaim() && t.raisedBy == nil && !n.oldRules
+		if isOldClaim || slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
 			t.revoked |= t.sidesOf(member)
 		}
 	}

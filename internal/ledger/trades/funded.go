@@ -49,7 +49,7 @@ func (x *Run) judgeNext() bool {
 	x.some = some
 	x.Charge(state.SeekWork + len(some)*state.JudgeWork)
 	for _, t := range x.warmed(&x.some, x.resolveDebits, x.reachDebits) {
-		if x.isFunded(t) {
+		if t.isDueAfterHours() || x.isFunded(t) {
 			r.funded = append(r.funded, uint64(t.sides[0].Sender)<<numberBits|t.number)
 		} else {
 			r.noCallBefore = min(r.noCallBefore, t.lapse)
@@ -98,7 +98,9 @@ func (x *Run) settleNextFunded() bool {
 	}
 	r.funded = r.funded[count:]
 	for _, t := range x.warmed(&x.some, x.resolveTrade, x.reachTrade) {
-		if !x.settleFunded(t) {
+		if t.isDueAfterHours() && t.step == instruction.AwaitingDate {
+			x.postpone(t) // A cycle might come too late for it to be judged in the morning.
+		} else if !x.settleFunded(t) {
 			r.noCallBefore = min(r.noCallBefore, t.lapse)
 		}
 	}

@@ -70,31 +70,19 @@ func (x *Run) net(candidates []*trade) (putOff bool) {
 
 // offer lists a set's trades and the claims on it by priority, the trades first. It also returns each trade's place in that list.
 func (x *Run) offer(set *netSet) (offered []netting.Candidate, places []int) {
-	claims, priority, older := x.claimsOn(set), instruction.Top, x.countOlder(set.trades)
+	claims, priority, today := x.claimsOn(set), instruction.Top, int32(x.Calendar.DateAt(x.Now))
 	offered, places = make([]netting.Candidate, 0, len(set.trades)), make([]int, 0, len(set.trades))
 	for i, t := range x.warmed(&set.trades) {
 		for ; priority > t.priority; priority-- {
 			offered = append(offered, claims[priority]...)
 		}
 		candidate := netting.Candidate{Trade: set.legs[i], Member: t.lacks().Member}
-		if t.priority > instruction.Normal || i < older {
+		if t.priority > instruction.Normal || t.day < today && !x.OldRules {
 			candidate.Standing = netting.Urgent
 		}
 		offered, places = append(offered, candidate), append(places, len(offered))
 	}
 	return offered, places
-}
-
-// countOlder counts trades, which are in order of precedence, up to the last that is falling due again after an earlier day.
-// Netting would go by value alone, but those must keep their places.
-func (x *Run) countOlder(trades []*trade) (count int) {
-	today := int32(x.Calendar.DateAt(x.Now))
-	for i, t := range trades {
-		if t.day < today && t.step == instruction.AwaitingDate && !x.OldRules {
-			count = i + 1
-		}
-	}
-	return count
 }
 
 func (x *Run) settleTogether(set *netSet, taken []bool) {
