@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// ErrNoRetractions means that the network can't take a cosignature back.
-var ErrNoRetractions = errors.New("a cosignature can be retracted only from protocol version 3")
+// ErrNoRetractions means that the network or the key can't take a cosignature back.
+var ErrNoRetractions = errors.New("a cosignature can be retracted only from protocol version 3, and by a user only under its prefix")
 
 // Retract takes back what the signer's member has cosigned so far under some refs, whoever their sender is. Any of that
 // which has yet to reach the ledger will end as cancelled. A trade that is open stays open: cancel it.
@@ -25,7 +25,9 @@ func (c *Client) Retract(ctx context.Context, signer instruction.Signer, refs ..
 	}
 	answers := make(chan error, len(refs))
 	done := func(r *receipt.Ending, err error) {
-		if err == nil && r.Outcome != instruction.Settled {
+		if err == nil && r.Outcome == instruction.NotPermitted {
+			err = ErrNoRetractions
+		} else if err == nil && r.Outcome != instruction.Settled {
 			err = fmt.Errorf("the retraction was refused: %v", r.Outcome)
 		}
 		answers <- err
@@ -42,7 +44,9 @@ func (c *Client) Retract(ctx context.Context, signer instruction.Signer, refs ..
 		}
 	}
 	for range refs {
-		failure = cmp.Or(failure, <-answers)
+		if err := <-answers; failure == nil || failure == ErrNoRetractions {
+			failure = cmp.Or(err, failure)
+		}
 	}
 	return failure
 }

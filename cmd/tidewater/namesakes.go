@@ -46,7 +46,7 @@ func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client
 	if err != nil {
 		return nil, err
 	} else if first > 0 {
-		command.PrintErrf("note: your first %d outcomes were not searched for a cosigned trade of that ref which has settled.\n", first)
+		command.PrintErrf("note: not all of your first %d outcomes could be searched for a cosigned trade of that ref which has settled.\n", first)
 	}
 	for _, r := range slices.Backward(recent) {
 		add(r.Instruction.Ref, namesake{sender: r.Instruction.Sender(), newest: r})

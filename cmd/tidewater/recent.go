@@ -14,15 +14,17 @@ import (
 const searchedOutcomes = 1 << 16
 
 // recentOutcomes returns the wanted ones among a member's last outcomes, as far back as nodes keep those, and the number
-// from which it has looked.
+// from which it has seen them all.
 func recentOutcomes(ctx context.Context, c *client.Client, signer instruction.Signer, isWanted func(*instruction.Instruction) bool) (found []*receipt.Receipt, first uint64, _ error) {
-	var end uint64
+	var end, afterWithheld uint64
 	errEnough := errors.New("enough")
 	readBefore := func(from receipt.Cursor, before uint64) error {
 		var earlier []*receipt.Receipt
 		err := c.Feed(ctx, signer, client.FeedRequest{From: from, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 			for _, o := range page.Outcomes {
-				if o.Receipt != nil && o.Number < before && isWanted(&o.Instruction) {
+				if o.Receipt == nil {
+					afterWithheld = max(afterWithheld, o.Number+1)
+				} else if o.Number < before && isWanted(&o.Instruction) {
 					earlier = append(earlier, o.Receipt)
 				}
 			}
@@ -52,5 +54,5 @@ func recentOutcomes(ctx context.Context, c *client.Client, signer instruction.Si
 			first = from
 		}
 	}
-	return found, first, nil
+	return found, max(first, afterWithheld), nil
 }

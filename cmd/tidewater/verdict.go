@@ -115,6 +115,9 @@ func (j judge) repeat(ctx context.Context, refusal *receipt.Receipt) (*receipt.R
 	}
 	target, err := newestReceipt(ctx, j.client, j.signer, sender, ref)
 	if err != nil {
+		if request.Kind == instruction.Cancel && request.TargetSender != nil && !instruction.IsClaimRef(ref) && j.client.Retract(ctx, j.signer, ref) == nil {
+			j.command.PrintErrln("note: if you have cosigned a draft of that ref which has yet to be submitted, that is now stopped.")
+		}
 		return nil, err
 	}
 	done, err := fulfilment(request, target)

@@ -109,6 +109,10 @@ func TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft(t *testing.T) {
 	}
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale+" --ref F", "yet_to_sign nobody", "")
+	expect("void --key 2.key --ref F", "", "has used the ref")
+	expect("cancel --key 2.key --target F --target-sender 1", "", "nothing to cancel")
+	expect("cosign sale --submit", "outcome cancelled", "refused: cancelled")
 	for _, key := range []string{"2.key", "ben.key"} {
 		expect("void --ref T-1 --key "+key, "", `which you have cosigned, is "settled"`)
 	}

@@ -8,7 +8,12 @@ import (
 
 // retract takes back what a member has cosigned under a ref. A clock that is right may be ahead of the block by the tolerance.
 func (x *execution) retract(in *instruction.Instruction) instruction.Outcome {
-	x.refs.Retract(&in.Signatures[0], in.Target, x.block.Time+int64(x.amendments.Epoch.Parameters.ClockTolerance))
+	switch that, all := x.users.MayRetract(&in.Signatures[0], in.Target); {
+	case !that:
+		return instruction.NotPermitted
+	case !x.refs.Retract(in.By, in.Target, x.block.Time+int64(x.amendments.Epoch.Parameters.ClockTolerance), all):
+		return instruction.LimitReached
+	}
 	return instruction.Settled
 }
 
@@ -16,7 +21,7 @@ func (x *execution) retract(in *instruction.Instruction) instruction.Outcome {
 // must not count, or that operator could end any decision by adding its own.
 func (x *execution) lacksConsent(in *instruction.Instruction) bool {
 	isRetracted := func(s instruction.Signature) bool {
-		return s.Member != in.Sender() && x.refs.IsRetracted(&s, in.Ref, func(version uint64) bool { return x.users.Reaches(s.Member, version, in) })
+		return s.Member != in.Sender() && x.refs.IsRetracted(&s, in.Ref)
 	}
 	if !slices.ContainsFunc(in.Signatures[1:], isRetracted) {
 		return false

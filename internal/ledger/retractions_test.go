@@ -27,7 +27,8 @@ func TestARetractionEndsWhatNeedsThatCosignatureAndNothingElse(t *testing.T) {
 		"signed afterwards":        {in: sale, signers: []uint64{2, 77}, ref: "T", later: 2001, stands: true},
 		"another ref":              {in: sale, signers: []uint64{2, 77}, ref: "U", stands: true},
 		"the account's user":       {in: sale, signers: []uint64{2, 77}, ref: "T", account: "0"},
-		"another account's user":   {in: sale, signers: []uint64{2, 77}, ref: "T", account: "1", stands: true},
+		"another account's user":   {in: sale, signers: []uint64{2, 77}, ref: "T", account: "1"},
+		"another prefix's user":    {in: sale, signers: []uint64{2, 77}, ref: "U", account: "0", stands: true},
 		"the member's own":         {in: oneBond, signers: []uint64{2}, ref: "T", stands: true},
 		"an operator that counts":  {in: suspension, signers: []uint64{0, 3}, ref: "T"},
 		"an operator that doesn't": {in: suspension, signers: []uint64{0, 1, 3}, ref: "T", stands: true},
@@ -35,7 +36,7 @@ func TestARetractionEndsWhatNeedsThatCosignatureAndNothingElse(t *testing.T) {
 		c, by, versions := newCouncil(t, 4), one.signers[len(one.signers)-1], map[uint64]uint64{}
 		if one.account != "" {
 			c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.AddUser, By: by, Key: user,
-				Rights: &instruction.Rights{Name: "anna", Prefix: "R", Role: instruction.Instructor, Accounts: []string{one.account}}})
+				Rights: &instruction.Rights{Name: "anna", Prefix: "T", Role: instruction.Instructor, Accounts: []string{one.account}}})
 			versions[by] = user.UserNumber()
 		}
 		expect := func(want instruction.Outcome, body []byte) {
@@ -47,7 +48,8 @@ func TestARetractionEndsWhatNeedsThatCosignatureAndNothingElse(t *testing.T) {
 			c.Commit()
 			c.restart()
 		}
-		expect(instruction.Settled, ledgertest.Body(instruction.Instruction{Kind: instruction.Cancel, By: by, Ref: "R", Expiry: math.MaxInt64,
+		isPermitted := one.account == "" || one.ref == "T"
+		expect(map[bool]instruction.Outcome{true: instruction.Settled, false: instruction.NotPermitted}[isPermitted], ledgertest.Body(instruction.Instruction{Kind: instruction.Cancel, By: by, Ref: "TR", Expiry: math.MaxInt64,
 			Target: one.ref, TargetSender: new(uint64(instruction.Anyone))}, versions))
 		one.in.Ref, one.in.Expiry = "T", math.MaxInt64
 		for _, member := range one.signers {

@@ -97,3 +97,21 @@ func TestAReplayAnnouncesOnlyTheClaimsThatWereRaisedInIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimSaysThatTheBondIsRepaidOnlyIfItIs(t *testing.T) {
+	for kind, want := range map[instruction.Kind]string{instruction.Coupon: "CLAI", instruction.Repay: "TRAN TRAN"} {
+		for _, record := range []int64{0, midnight.UnixMilli()} {
+			o := inMemory(t)
+			repo := o.purchase("R", 500)
+			repo.Kind, repo.Schedule.Partial, repo.Schedule.Repo = instruction.DVP, false, instruction.Repo{Due: midnight.AddDate(0, 0, 6).UnixMilli(), Amount: 501_30}
+			o.offerAndSettle(repo)
+			o.offer(instruction.Instruction{Kind: kind, Ref: "P", From: repo.From, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 1_00, Record: record}, 0, 3)
+			o.settle()
+			o.now = midnight
+			o.settle()
+			if got := strings.Join(regexp.MustCompile("CLAI|TRAN").FindAllString(o.summary(), -1), " "); got != want {
+				t.Errorf("a %v with the record time %d gives\n%s", kind, record, o.summary())
+			}
+		}
+	}
+}

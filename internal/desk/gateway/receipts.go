@@ -116,7 +116,11 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 	ref, acted := r.Instruction.Ref, g.reading.acted
 	e.SellersAmount = cmp.Or(g.reading.sellersAmount(r.Receipt), e.SellersAmount)
 	background := iso20022.Background{Previous: e.Outcome, Modified: e.Modified || acted[act{instruction.Modify, ref}],
-		Unasked: !acted[act{instruction.Cancel, ref}], SellersAmount: e.SellersAmount}
+		Unasked: !acted[act{instruction.Cancel, ref}], SellersAmount: e.SellersAmount,
+		ClosesRepo: g.Progress.Repaid == repayment{r.Instruction.ISIN, r.Instruction.Record}}
+	if r.Outcome == instruction.Repaid && r.Progress.Closing {
+		g.Progress.Repaid = repayment{r.Instruction.ISIN, int64(r.AsOf())}
+	}
 	if e.Outcome == 0 && g.wasRaisedBeforeReplay(r.Receipt) {
 		background.Previous = instruction.AwaitingLink
 	}

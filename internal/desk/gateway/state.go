@@ -81,10 +81,17 @@ type progress struct {
 	CashKeptFrom int64
 	// HalfMatched is the name of an entry whose match has been noted, while that of its other side is still to be.
 	HalfMatched string
+	// Repaid is when a repayment last ended a closing leg, and in which bond. That leg's claims follow it.
+	Repaid repayment
 	// SplitHeight is a block within which a gateway of format 1 stopped. SplitPostings counts the postings that it had made
 	// of that block, and that have yet to be read again.
 	SplitHeight   uint64
 	SplitPostings int
+}
+
+type repayment struct {
+	ISIN string
+	AsOf int64
 }
 
 // An allegement has the other member's encoded instruction, unless a gateway of format 1 noted it.

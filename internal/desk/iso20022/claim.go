@@ -25,12 +25,12 @@ func asPayment(claim *receipt.Receipt) *receipt.Receipt {
 }
 
 // announceClaim gives notice of a claim that the ledger has raised. t is asPayment's, and r the claim's own receipt.
-func (t *trade) announceClaim(r *receipt.Receipt) Reply {
+func (t *trade) announceClaim(r *receipt.Receipt, closesRepo bool) Reply {
 	claim := &r.Instruction
 	sender, target := claim.TargetName()
 	reason := fmt.Sprintf("It is the coupon on %s that were undelivered on the record date %v.", t.faceAmount(claim.ISIN, claim.Quantity), t.dateAt(claim.Record-1))
 	code := "CLAI"
-	if !t.Network.Calendar().IsEndOfDay(claim.Record) {
+	if closesRepo {
 		code, reason = "TRAN", "The bond has been repaid, so the repo closes in cash: the principal against the closing amount."
 	}
 	return t.reply(Generation,

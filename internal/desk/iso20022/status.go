@@ -23,6 +23,8 @@ type Background struct {
 	Unasked bool
 	// SellersAmount, unless it is 0, settles in place of the buyer's own.
 	SellersAmount uint64
+	// ClosesRepo says that a claim is what a repayment has left of a repo. Its own terms are like those of a coupon's.
+	ClosesRepo bool
 }
 
 // Report returns the replies for a receipt of a trade in securities. The source is the message that gave rise to the
@@ -34,7 +36,7 @@ func (d *Desk) Report(r *receipt.Receipt, source *Message, background Background
 		r.Instruction.Amount = background.SellersAmount
 	}
 	if r.Instruction.Kind == instruction.Claim && previous == 0 && !r.Outcome.Ended() {
-		return []Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r)}
+		return []Reply{d.trade(&asPayment(r).Instruction, source).announceClaim(r, background.ClosesRepo)}
 	} else if r.Instruction.Kind == instruction.Claim {
 		r, previous = asPayment(r), instruction.AwaitingLink
 	}

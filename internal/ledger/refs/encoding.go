@@ -34,7 +34,7 @@ func (m *Memory) Parts() iter.Seq[[]byte] {
 			emit(wire.AppendBool(append(part, r.key[:]...), m.reservations.isLive(r)))
 		}
 		for _, r := range m.retractions.inOrder.All() {
-			emit(append(wire.AppendUvarints(buffer, r.member, r.number, r.version, uint64(r.upTo)), r.key[:]...))
+			emit(append(wire.AppendUvarints(buffer, r.member, r.number, uint64(r.upTo)), r.key[:]...))
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (d *decoder) reservation(r *wire.Reader) {
 }
 
 func (d *decoder) retraction(r *wire.Reader) {
-	read := &retraction{member: r.Uvarint(), number: r.Uvarint(), version: r.Uvarint(), upTo: int64(r.Uvarint())}
+	read := &retraction{member: r.Uvarint(), number: r.Uvarint(), upTo: int64(r.Uvarint())}
 	r.Fill(read.key[:])
 	d.retractions.add(read)
 }

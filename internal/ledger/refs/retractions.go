@@ -2,7 +2,6 @@ package refs
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
@@ -10,79 +9,71 @@ import (
 
 // A cosigner knows a draft only by its sender's ref, and the ledger doesn't know it at all until it is submitted. So to
 // stop it, a member retracts all that it has cosigned under that ref so far. A draft may be kept for ever, and retractions
-// can't be. The oldest that is kept therefore stands for all before it: it takes back every earlier signature.
+// can't be. So one that is forgotten becomes its member's floor, which takes back every signature up to its time.
 
-// MaxRetractions is how many of a member's retractions count for only their own refs.
+// MaxRetractions is how many refs a member's retractions are kept for.
 const MaxRetractions = 4096
 
 type retraction struct {
-	// number counts the member's earlier ones, and version is the key that made it.
-	member, number, version uint64
-	key                     instruction.RefKey
+	// number orders a member's. Its floor has 0, and no key.
+	member, number uint64
+	key            instruction.RefKey
 	// upTo is the latest signing time that it takes back. It never falls from one to the next.
 	upTo int64
 }
 
+// A retractor sums up one member's retractions.
+type retractor struct {
+	count  int
+	newest retraction
+}
+
 type retractions struct {
-	inOrder btree.Tree[[2]uint64, *retraction]
-	// byRef has each key's newest for a ref.
-	byRef btree.Tree[[4]uint64, *retraction]
+	inOrder, byRef btree.Tree[[2]uint64, *retraction]
+	members        btree.Tree[[1]uint64, retractor]
 }
 
-func (r *retraction) inByRef() [4]uint64 {
-	return [4]uint64{binary.BigEndian.Uint64(r.key[:]), binary.BigEndian.Uint64(r.key[8:]), r.version}
+func wordsOf(key instruction.RefKey) [2]uint64 {
+	return [2]uint64{binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:])}
 }
 
-func (r *retractions) fork() retractions { return retractions{r.inOrder.Fork(), r.byRef.Fork()} }
+func (r *retractions) fork() retractions {
+	return retractions{r.inOrder.Fork(), r.byRef.Fork(), r.members.Fork()}
+}
 
 func (r *retractions) add(one *retraction) {
-	r.inOrder.Put([2]uint64{one.member, one.number}, one)
-	r.byRef.Put(one.inByRef(), one)
+	if r.inOrder.Put([2]uint64{one.member, one.number}, one); one.number > 0 {
+		r.byRef.Put(wordsOf(one.key), one)
+		r.members.Put([1]uint64{one.member}, retractor{r.members.Get([1]uint64{one.member}).count + 1, *one})
+	}
 }
 
-// ends returns a member's newest, and the one that stands for those which are forgotten. Either may be nil.
-func (r *retractions) ends(member uint64) (newest, floor *retraction) {
-	for _, last := range r.inOrder.DownFrom([2]uint64{member, math.MaxUint64}) {
-		if last.member != member {
-			break
+// Retract takes back what a member has cosigned under a ref up to a time, in Unix milliseconds. Unless it is asked by a key
+// that may stop all the member's drafts, it reports false sooner than raise the floor to within a draft's longest life.
+func (m *Memory) Retract(member uint64, ref string, upTo int64, mayStopAll bool) bool {
+	all, key := &m.retractions, instruction.KeyOfRef(member, ref)
+	before, dropped := all.members.Get([1]uint64{member}), all.byRef.Get(wordsOf(key))
+	if dropped == nil && before.count == MaxRetractions {
+		oldest, _ := all.inOrder.Seek([2]uint64{member, 1})
+		if dropped = all.inOrder.Get(oldest); !mayStopAll && dropped.upTo > m.block.Time-LongestReservation.Milliseconds() {
+			return false
 		}
-		return last, r.inOrder.Get([2]uint64{member, last.number - MaxRetractions})
+		all.add(&retraction{member: member, upTo: dropped.upTo})
 	}
-	return nil, nil
+	if dropped != nil {
+		all.inOrder.Remove([2]uint64{member, dropped.number})
+		all.byRef.Remove(wordsOf(dropped.key))
+		all.members.Put([1]uint64{member}, retractor{count: before.count - 1})
+	}
+	all.add(&retraction{member, before.newest.number + 1, key, max(upTo, before.newest.upTo)})
+	return true
 }
 
-// Retract notes that a key takes back what its member has cosigned under a ref up to a time, in Unix milliseconds.
-func (m *Memory) Retract(by *instruction.Signature, ref string, upTo int64) {
-	all, made := &m.retractions, &retraction{member: by.Member, version: by.KeyVersion, key: instruction.KeyOfRef(by.Member, ref), upTo: upTo}
-	newest, floor := all.ends(by.Member)
-	if newest != nil {
-		made.number, made.upTo = newest.number+1, max(upTo, newest.upTo)
-	}
-	if floor != nil {
-		if all.inOrder.Remove([2]uint64{floor.member, floor.number}); all.byRef.Get(floor.inByRef()) == floor {
-			all.byRef.Remove(floor.inByRef())
-		}
-	}
-	all.add(made)
-}
-
-// IsRetracted reports whether a cosignature under a ref has been taken back, by a key for which mayCancel holds.
-func (m *Memory) IsRetracted(signature *instruction.Signature, ref string, mayCancel func(version uint64) bool) bool {
-	newest, floor := m.retractions.ends(signature.Member)
-	if newest == nil || signature.SignedAt > newest.upTo {
-		return false
-	}
-	if floor != nil && signature.SignedAt > instruction.SentLater && signature.SignedAt <= floor.upTo {
-		return true
-	}
-	sought := retraction{key: instruction.KeyOfRef(signature.Member, ref)}
-	for _, one := range m.retractions.byRef.From(sought.inByRef()) {
-		if one.key != sought.key {
-			break
-		}
-		if signature.SignedAt <= one.upTo && mayCancel(one.version) {
-			return true
-		}
-	}
-	return false
+// IsRetracted reports whether a cosignature under a ref has been taken back.
+func (m *Memory) IsRetracted(signature *instruction.Signature, ref string) bool {
+	all := &m.retractions
+	reaches := func(r *retraction) bool { return r != nil && signature.SignedAt <= r.upTo }
+	of := all.members.Get([1]uint64{signature.Member})
+	return of.count > 0 && reaches(&of.newest) &&
+		(reaches(all.inOrder.Get([2]uint64{signature.Member})) || reaches(all.byRef.Get(wordsOf(instruction.KeyOfRef(signature.Member, ref)))))
 }

@@ -194,8 +194,8 @@ func (r *Register) HasLimits(member, version uint64) bool {
 	return user != nil && user.Role != instruction.Root && !user.Unlimited
 }
 
-// Reaches reports whether a key has, or had when it was revoked, all of its member's accounts that an instruction uses.
-func (r *Register) Reaches(member, version uint64, in *instruction.Instruction) bool {
-	user := r.Find(member, version)
-	return user == nil || stakeOf(in, member).isWithin(user.Rights)
+// MayRetract reports whether a key may take back its member's cosignatures under a ref, and whether it may under any.
+func (r *Register) MayRetract(by *instruction.Signature, ref string) (that, all bool) {
+	user := r.Find(by.Member, by.KeyVersion)
+	return user == nil || strings.HasPrefix(ref, user.Prefix), user == nil || user.Prefix == ""
 }
