@@ -707,6 +707,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [672](bugs/bug-672-reencrypt-never-ended.md) | `bucket reencrypt` never ended on a bucket with versions | mended |
 | [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | mended |
 | [680](bugs/bug-680-permit-overwrote-a-key.md) | `permit --out` overwrote a key | mended |
+| [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
 
 | What no design can mend | |
 |---|---|

@@ -33,7 +33,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A replay announces a claim again | 646 | Its test |
 | | A replay forgets `ModCxlAllwd` | True, and in the manual. No instruction on the ledger has it | Read |
 | | A part is confirmed before its acceptance | 645 | Its test |
-| | A gateway that stopped within a block repeats it after `migrate` | 643 | A unit test only |
+| | A gateway that stopped within a block repeats it after `migrate` | 643 | Its test, and release 0.1 |
 | | Two equal instructions for a holiday are both accepted | 644 | Its test |
 | | A gateway fails on an observer alone | Refuted | An instruction and its hold, on a devnet |
 | | Power cuts, another user's inbox, over 16 relays | Power cuts only on a simulated disk. The rest was not tried | `crash_test.go` |

@@ -20,6 +20,7 @@ type oldState struct {
 		progress
 		// Cursor is a block, and a place among all members' outcomes in it.
 		Cursor struct{ Height, Order uint64 }
+		Ended  endedSpan
 	}
 	Entries table[string, oldEntry]
 	// Requests has, by TxId, the place of each request in its message, a space, and that message's id.
@@ -31,8 +32,6 @@ type oldEntry struct {
 	Signed []byte
 	// Rejected means that the back office was told so. The old signature is void on the new chain, so that stays true.
 	Rejected bool
-	// Ended is the time of its ending's block, or 0.
-	Ended int64
 }
 
 // A Migration says what Migrate has done.
@@ -75,7 +74,11 @@ func migrate(f folders, kept string) (done Migration, _ error) {
 		return done, err
 	}
 	if done.Converted = true; old.Progress.Cursor.Order > 0 {
-		old.noteSplitBlock(converted)
+		endings, err := f.lastEndings(old.Progress.Ended)
+		if err != nil {
+			return Migration{IsGateway: true}, fmt.Errorf("%s: %w", f.path(endedFolder), err)
+		}
+		converted.noteSplitBlock(endings)
 	}
 	j := &journal{fs: f.fs, path: f.path(journalFile)}
 	return done, errors.Join(j.rewrite(converted), j.close())

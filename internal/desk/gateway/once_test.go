@@ -2,18 +2,20 @@ package gateway
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func TestABlockThatFormat1HadBegunToReportIsReportedOnce(t *testing.T) {
 	var whole string
-	for reported := range 8 {
+	for reported := range 11 {
 		o := inMemory(t)
 		for i := range 2 {
 			short, waiting := o.gift(fmt.Sprint("SHORT", i), 5000), o.purchase(fmt.Sprint("WAITS", i), 5)
@@ -25,16 +27,25 @@ func TestABlockThatFormat1HadBegunToReportIsReportedOnce(t *testing.T) {
 			alleged.Amount, alleged.Schedule = 1, instruction.Schedule{}
 			o.offer(alleged)
 		}
+		sale := o.purchase("MATCHED", 5000)
+		sale.Kind, sale.Schedule.Partial = instruction.Deliver, false
+		o.offer(o.purchase("LATER", 5000))
+		o.offer(sale)
 		o.step()
-		g, old, outcomes := o.gateway, new(oldState), o.histories[1]
+		g, span, outcomes := o.gateway, endedSpan{Newest: 1}, o.histories[1]
+		index := must.Get(refindex.Open(o.fs, g.folders.path(endedFolder), refindex.Options{Random: rand.New(rand.NewPCG(0, 0))}))
 		for _, outcome := range outcomes[:reported] {
 			g.note(outcome)
 		}
 		for name, e := range g.Entries.rows {
-			old.Entries.set(name, &oldEntry{entry: *e, Ended: o.now.UnixMilli()})
+			if e.Outcome.Ended() {
+				must.Do(index.Append([]refindex.Entry{{Key: keyOfEnding(name), Terms: [16]byte{9: 1}}}))
+				span.End++
+			}
 		}
+		must.Do(index.Close())
 		g.Progress.Cursor = receipt.Cursor{Height: outcomes[0].Height}
-		old.noteSplitBlock(g.state)
+		g.noteSplitBlock(must.Get(g.folders.lastEndings(span)))
 		must.Do(g.commit())
 		o.migrate()
 		o.restart()

@@ -33,7 +33,7 @@ type state struct {
 	Queries  table[uint64, query]   `json:",omitzero"`
 	// Admitted are the BICs of members who are not founders. Nodes may prune the receipts that proved them.
 	Admitted table[uint64, string] `json:",omitzero"`
-	// OldEndings are the refs whose endings a gateway of format 1 reported last, if it stopped within a block.
+	// OldEndings are the keys of the trades whose endings a gateway of format 1 reported last, if it stopped within a block.
 	OldEndings table[string, struct{}] `json:",omitzero"`
 
 	// requested counts, by TxId, the entries of requests.
