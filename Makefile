@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz mutants demo check test test-quick test-nodes test-computing test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
+.PHONY: build promises faults fuzz mutants demo check test test-quick test-nodes test-computing test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -98,6 +98,10 @@ endif
 # For example: make faults FLAGS='-only kill -at-once 2'
 faults: build
 	go run ./scripts/faults $(FLAGS)
+
+# The second checker's cases that together exercise all its checks. They need SeaweedFS, and an idle machine.
+promises: build
+	scripts/promises/test bin all
 
 # One-line faults, each of which some test must notice. For example: make mutants FLAGS='-only ledger'
 mutants:

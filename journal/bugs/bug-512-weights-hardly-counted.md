@@ -18,6 +18,6 @@ Ten equal flooders now get within 8% of each other, where it was 49%. We set no 
 
 **Cost.** A member that sends more than its share of a backlog can't use the express lanes, but for requests of up to 4 KiB. Without that exception, an independent model-run test saw its single transfers wait 7 to 12 s.
 
-Two old limits are not met. After a power cut, what desks send again is checked afresh: `TestAfterAPowerCutWhatWasStoredIsOrderedOnce` is expected to fail. And the simulator's flood of replays still asks that only 1 MiB is read, where it asked for two blocks' worth.
+One old limit is not met. After a power cut, what desks send again is checked afresh: `TestAfterAPowerCutWhatWasStoredIsOrderedOnce` is expected to fail.
 
 **Test.** `TestFromTheStartOfABacklogMembersShareBlocksByWeight`, `TestTenMembersThatFloodEveryRelayDelayOnlyThemselves` and `TestMembersThatWantMoreShareALaneByWeightAndByLoad` have their old limits again. The last once asked that plain transfers get three to six times as many as waiting trades. Their loads now differ only 2.2 times, so it asks for equal loads within a quarter.

@@ -7,6 +7,18 @@
 **Put back.** The poll's test awaits every node again. [Bug 512](bug-512-weights-hardly-counted.md) has the mempool's tests.
 The judge's budget of work counts the chain's heights again, and not each validator's own. Every trial of `TestSmallTrials` runs with leaves again, and also without.
 
-**Tried.** The fork's test sends each amendment eight times. With one copy it fails in its setup, since a relay of the other chain may get that copy. What it asserts is unchanged.
+| Test | Now |
+|---|---|
+| The fork's amendments | Each is sent once, to a relay of its own chain |
+| The flood of replays | It goes on until two blocks' worth have been read |
+| The only holder of a batch | The test fails if its junk is too little to hide the batch |
+| The tutorial's coupon, by messages | It has one day again |
+| The client's backlog | It sends single instructions again |
+| The console's stall | It is tried again only if it began at a height that has no iterations |
+| The checker's cut-offs | The load has cash again, and the replay judges it |
+| The checker's flooders | Their trades are in the load. Only a flooder's may be `too many open instructions` |
+| The checker's archives | They still get 120 s to mend a lost disk, but all must then have done so |
+| The night's 60 s | It is [bug 666](bug-666-a-night-takes-over-ten-seconds.md) |
 
-**Open.** The others have not been tried: the console's repeated stall, the archive's retries, the backlog's envelopes, the tutorial's coupon, the checker's allowances, and the night's 60 s.
+**Open.** Two tests have their old limits again, and are expected to fail. Both are about wasted work.
+`TestAfterAPowerCutWhatWasStoredIsOrderedOnce` counts signatures that are checked afresh. `TestLargeAnswersThatAreSecondsLateAreSeldomAskedForAgain` counts 157 requests where 150 are allowed. Asking less often would slow the fetch of a batch whose answer is truly lost.
