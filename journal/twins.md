@@ -12,7 +12,7 @@ Bugs 513, 532, 612 to 616 and 637 were all in the choice between a relay's two l
 
 The active twin gives way once it has had a handicap for a turn, while the other has had neither that nor a worse one. From the worst, they are: silent, cut off, behind, stuck on a block, and unknown to desks.
 
-A standby finds out whether it is cut off by probing the other relays. A relay counts as reached if its published ledger port answers, or its validator does for its standby. Neither depends on which twin is active there. A validator passes calls on whenever its standby is active.
+A standby finds out whether it is cut off by probing the other relays. A relay counts as reached if its published ledger port answers, or its validator does for its twins. Neither depends on which of those is active, since the validator passes calls on to either.
 
 | On real processes | Before | Now |
 |---|---|---|
@@ -30,12 +30,14 @@ A standby finds out whether it is cut off by probing the other relays. A relay c
 | Probe with a pass, or through the passage | A key has one place at each peer, so the probe would evict its twin's call |
 | Probe with a bare TCP connection | A validator's open port says nothing of its ledger nodes |
 | Go back only to an archive that is whole | Tried. A standby always lacks its newest signatures, so it never went back. Asking only for no gaps still kept desks out for as long as a repair took, and the active one can repair from its twin anyway |
+| Pass calls on only to an active standby | Tried. A probe then passed where no link could be made. An independent model-run test shut only a first machine's ledger port, and saw 11 changes in 70 s and waits of 18.5 s |
 | Publish both addresses | It changes the table's format |
 
 ## Costs
 
 - Going back is a second takeover, in good times.
 - A probe is half a handshake. A standby makes a round of them every 10 s, and about one a second in trouble. A round ends once enough stake has answered. Probes wait in the strangers' line, so a flood there can keep a cut-off twin active.
+- A link that was made through a validator stays there until it breaks, and uses that machine's line.
 - Being stuck shows only in the active twin, so those turns are still blind, and double.
 - A first machine that passes its probes and fails when active is tried again, at last every 32 s or so.
 - A standby of an older build makes no probes, and counts as in reach.

@@ -54,7 +54,7 @@ func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config
 // assemble makes the API, the console and the metrics. The backend need only say who the node is, and what it offers desks.
 func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index) uint32) {
 	backend.Network, backend.Status, backend.Evidence, backend.Now = l.network, l.describe, l.node.Evidence, l.trueTime
-	backend.AwaitWaking = l.pulse.awaitReading
+	backend.Pulse = &l.pulse
 	l.api = api.New(backend)
 	l.status = l.qualified(l.describe)
 	l.console = console.New(console.Node{

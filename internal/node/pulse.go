@@ -44,8 +44,15 @@ func (p *pulse) readBy(now time.Time) (_ time.Time, isPaused bool) {
 	}
 }
 
-// awaitReading holds a question up until then, or until the silence is long enough for doubt.
-func (p *pulse) awaitReading() {
+// IsReading reports whether that time is still to come.
+func (p *pulse) IsReading() bool {
+	now := time.Now()
+	until, _ := p.readBy(now)
+	return now.Before(until)
+}
+
+// AwaitReading holds a question up until then, or until the silence is long enough for doubt.
+func (p *pulse) AwaitReading() {
 	for !p.isSilent(time.Now()) {
 		if until, isPaused := p.readBy(time.Now()); !isPaused {
 			time.Sleep(time.Until(until))

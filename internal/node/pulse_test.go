@@ -42,7 +42,9 @@ func TestAQuestionWaitsUntilANodeHasReadWhatItMissedInAShortPause(t *testing.T) 
 				woke := time.Now().Add(pause)
 				defer time.AfterFunc(pause, func() { p.beat(woke, woke) }).Stop()
 				time.Sleep(pause - early)
-				p.awaitReading()
+				if p.IsReading() {
+					p.AwaitReading()
+				}
 				if hasRead := time.Since(woke) >= readingTime; hasRead != (pause > standingInterval) {
 					t.Errorf("asked %v before the end of a silence of %v, it answers %v after that", early, pause, time.Since(woke))
 				}

@@ -153,8 +153,8 @@ func (s *supervisor) reviewTwins(ctx context.Context) {
 		s.loop.urgently(func(now time.Time) {
 			s.twins.Review(now, s.engine.Status().Final)
 			s.hasStandby.Store(s.twins.HasWholeStandby())
-			address, isActive := s.twins.Unpublished()
-			s.transport.PassOn(ledgers, address, isActive)
+			address, isOpen := s.twins.Passage(now)
+			s.transport.PassOn(ledgers, address, isOpen)
 		})
 	}
 }

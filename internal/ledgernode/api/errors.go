@@ -65,8 +65,8 @@ func (s *Server) holds(height uint64) bool {
 
 // awaitCurrent is like checkCurrent, but gives the ledger lagTime to reach the height that is known to be final now.
 func (s *Server) awaitCurrent() error {
-	if s.backend.AwaitWaking != nil && s.checkSure() == nil {
-		s.backend.AwaitWaking()
+	if s.isWaking() && s.checkSure() == nil {
+		s.backend.Pulse.AwaitReading()
 	}
 	known := s.status().KnownFinal
 	if s.checkSure() == nil && s.backend.Ledger.Final().Height < known {
@@ -77,8 +77,15 @@ func (s *Server) awaitCurrent() error {
 	return s.checkReached(known)
 }
 
+func (s *Server) isWaking() bool { return s.backend.Pulse != nil && s.backend.Pulse.IsReading() }
+
 // checkCurrent fails unless the ledger has every block that the node knows to be final. Call it before reading the ledger.
-func (s *Server) checkCurrent() error { return s.checkReached(s.status().KnownFinal) }
+func (s *Server) checkCurrent() error {
+	if s.isWaking() {
+		return retryError(connect.CodeUnavailable, "this node has just been paused", catchUpPause)
+	}
+	return s.checkReached(s.status().KnownFinal)
+}
 
 func (s *Server) checkReached(known uint64) error {
 	if err := s.checkSure(); err != nil {

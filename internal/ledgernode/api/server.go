@@ -90,8 +90,8 @@ type Pool interface {
 
 // Backend is the rest of the node.
 type Backend struct {
-	// AwaitWaking, if not nil, waits until a node that has just been paused has read what it has missed.
-	AwaitWaking func()
+	// Pulse is nil if the node can't notice its pauses.
+	Pulse Pulse
 
 	Network *chain.Network
 	Self    stake.Index
@@ -207,4 +207,10 @@ func (s *Server) handler(pages http.Handler) http.Handler {
 	describe(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.Handle("/", limitPages(pages))
 	return mux
+}
+
+// A Pulse knows whether a node has just been paused, and has yet to read what it has missed.
+type Pulse interface {
+	IsReading() bool
+	AwaitReading()
 }

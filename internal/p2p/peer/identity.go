@@ -125,7 +125,7 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		if t.passOn(&s.socket, hello.SupportedProtos, visit) {
 			return nil, errPassedOn
 		}
-		forProbe := t.answerForStandby(hello.SupportedProtos)
+		forProbe := t.answerForTwins(hello.SupportedProtos)
 		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil && forProbe == nil {
 			return nil, err
 		}

@@ -32,8 +32,8 @@ func (t *Transport) Probe(ctx context.Context, address string, keys []genesis.Ke
 	return errors.Is(gate.Client(socket, config).Handshake(ctx, maxHandshakeBytes), errProbe)
 }
 
-// answerForStandby returns how a validator answers a probe in its standby's place, or nil if the call is no such probe.
-func (t *Transport) answerForStandby(offered []string) *tls.Config {
+// answerForTwins returns how a validator answers a probe for its active ledger node, or nil if the call is no such probe.
+func (t *Transport) answerForTwins(offered []string) *tls.Config {
 	p := t.passage.Load()
 	if p == nil || p.address == "" || !slices.Equal(offered, []string{p.protocol}) {
 		return nil

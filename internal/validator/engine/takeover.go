@@ -65,7 +65,9 @@ func (t *Twins) Review(now time.Time, final uint64) {
 	// Going back can wait for the block in hand.
 	if answers && reason < handicaps && (reason != secondBest || !ours[stuck]) {
 		t.troubles[reason].prolong(turns[reason])
-		t.active.HandedBack = reason == secondBest
+		if t.active.HandedBack = reason == secondBest; t.active.HandedBack && !ours[cutOff] {
+			t.troubles[cutOff].extra = 0 // The last change did help.
+		}
 		t.Leave(now, t.active)
 	}
 }

@@ -30,6 +30,8 @@ type Twin struct {
 	// address is where it listens for other ledger nodes, once it has said so.
 	address string
 	heardAt time.Time
+	// dialsFrom is when it opened or was made active, whichever is later.
+	dialsFrom time.Time
 	// final is its newest final height. wasCurrent is set once it has kept up with the chain as the active one.
 	final      uint64
 	wasCurrent bool
@@ -124,7 +126,7 @@ func (t *Twins) Join(now time.Time, twin *Twin) {
 }
 
 func (t *Twins) activate(now time.Time, twin *Twin) {
-	t.active, twin.heardAt = twin, now
+	t.active, twin.heardAt, twin.dialsFrom = twin, now, now
 	for h := range t.troubles {
 		t.troubles[h].fineAt = now
 	}
@@ -172,7 +174,7 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 		case link.Pong:
 			twin.owesPong = false
 		case link.Listening:
-			t.versions[twin.Name] = twin.Version
+			t.versions[twin.Name], twin.dialsFrom = twin.Version, now
 			if twin.address = report.Address; twin == t.active {
 				t.introduce(now)
 			}
@@ -185,14 +187,13 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 	}
 }
 
-// Unpublished returns the address of the ledger node that no peer knows, if that is open, and whether it is the active one.
-func (t *Twins) Unpublished() (address string, isActive bool) {
-	for _, twin := range []*Twin{t.active, t.standby} {
-		if twin.isOpen() && twin.Unpublished {
-			return twin.address, twin == t.active
-		}
+// Passage returns the active ledger node's address, and whether peers' calls to the validator are to be passed on to it. One that
+// they know gets a turn to make its links directly, since a link keeps its route.
+func (t *Twins) Passage(now time.Time) (address string, isOpen bool) {
+	if !t.active.isOpen() {
+		return "", false
 	}
-	return "", false
+	return t.active.address, t.active.Unpublished || now.Sub(t.active.dialsFrom) >= firstTurn
 }
 
 // HasStandby reports whether a second ledger node is ready to take over.

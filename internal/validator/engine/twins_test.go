@@ -228,8 +228,8 @@ func TestTheFitterTwinBecomesActiveAndStaysSo(t *testing.T) {
 		if pair.play(firstTurn); pair.attached != want || pair.play(time.Hour) > 0 {
 			t.Errorf("scene %04b: it went from the %s to the %s, and should stay on the %s", scene, before, pair.attached, want)
 		}
-		if address, isActive := pair.twins.Unpublished(); address != "second:1" || isActive != (want == "second") {
-			t.Errorf("scene %04b: calls go to %q: %t", scene, address, isActive)
+		if address, isOpen := pair.twins.Passage(pair.now); address != want+":1" || !isOpen {
+			t.Errorf("scene %04b: calls go to %q: %t", scene, address, isOpen)
 		}
 		pair.first.isolated, pair.second.isolated, pair.state.isolated, pair.standbyHangs = false, false, false, false
 		if pair.play(firstTurn); pair.attached != "first" {
@@ -250,6 +250,17 @@ func TestAFirstTwinThatOnlySeemsWellIsTriedEverLessOften(t *testing.T) {
 	}
 	if changes < 16 || changes > 26 {
 		t.Errorf("they changed places %d times in five minutes", changes)
+	}
+}
+
+func TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn(t *testing.T) {
+	pair := twinsAt(10, 10)
+	pair.second.Unpublished = true
+	for try := range 4 {
+		if pair.state.isolated = true; pair.play(firstTurn) != 1 {
+			t.Fatalf("try %d lasts longer", try)
+		}
+		pair.play(returnTurn << try)
 	}
 }
 
