@@ -58,20 +58,6 @@ func (n *network) awaitMetric(admin, name string, least uint64) {
 	n.Fatalf("%s stays at %q, below %d", name, text, least)
 }
 
-// awaitWhole waits for a new archive to be healthy. It must read the whole history first, which is the longer the slower the
-// machine has been. So it fails only once the chain has grown severalfold, or stands still.
-func (v *validator) awaitWhole() {
-	v.Helper()
-	isWhole := func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_HEALTHY }
-	for began, status := v.awaitFinal(), new(v1.GetNetworkResponse); !isWhole(status); {
-		last := status.Final.GetHeight()
-		if last > 4*began {
-			v.Fatalf("validator %d, which began at height %d, is never whole: %v", v.number, began, status)
-		}
-		status = v.await("whole, or further on", func(next *v1.GetNetworkResponse) bool { return isWhole(next) || next.Final.GetHeight() > last })
-	}
-}
-
 func (n *network) expectOldReceiptFrom(node client.Node, old *receipt.Receipt) {
 	n.Helper()
 	desk := must.Get(client.New(client.Options{Genesis: n.cluster.Genesis, Nodes: []client.Node{node}, OnlyNodes: true}))
@@ -110,13 +96,8 @@ func TestANewArchiveAndANewObserverStartFromABucket(t *testing.T) {
 	first.stop()
 	withBucket(first)
 	first.start()
-	// Each height is awaited by itself, since a deadline for all of them would measure the machine.
-	for more := range uint64(140) { // The others keep nothing that old, or the new archive would not skip it.
-		first.awaitVoting(old.Height + more + 1)
-	}
-	for more := range uint64(100) {
-		n.awaitMetric(first.home.Ledger.Admin, "bucket_height", old.Height+more+1)
-	}
+	first.awaitVoting(old.Height + 140) // The others keep nothing that old, or the new archive would not skip it.
+	n.awaitMetric(first.home.Ledger.Admin, "bucket_height", old.Height+100)
 
 	second.stop()
 	n.check(os.RemoveAll(second.home.Ledger.Data))
@@ -124,7 +105,7 @@ func TestANewArchiveAndANewObserverStartFromABucket(t *testing.T) {
 	second.home.Paths.Opening += ".absent" // So it starts from a checkpoint, however short the chain is.
 	second.start()
 	n.awaitMetric(second.home.Ledger.Admin, "bucket_offloaded_height", old.Height)
-	second.awaitWhole()
+	second.awaitCondition(v1.Condition_CONDITION_HEALTHY)
 	n.expectOldReceiptFrom(n.cluster.Nodes([]int{1})[0], old)
 
 	observer := &validator{network: n, number: len(n.validators), home: must.Get(config.Load(n.cluster.ObserverHome(0))), api: n.client.Connect(n.cluster.Observers[0].Node)}
@@ -132,7 +113,7 @@ func TestANewArchiveAndANewObserverStartFromABucket(t *testing.T) {
 	observer.start()
 	t.Cleanup(observer.stop)
 	n.awaitMetric(observer.home.Listen.Admin, "bucket_offloaded_height", old.Height)
-	observer.awaitWhole()
+	observer.awaitCondition(v1.Condition_CONDITION_HEALTHY)
 	n.expectOldReceiptFrom(n.cluster.Observers[0].Node, old)
 
 	// A peer without the bucket gets the old blocks and books from those that have it.
@@ -143,7 +124,7 @@ func TestANewArchiveAndANewObserverStartFromABucket(t *testing.T) {
 		v.start()
 		v.awaitVoting(first.awaitFinal())
 	}
-	n.validators[2].awaitWhole()
+	n.validators[2].awaitCondition(v1.Condition_CONDITION_HEALTHY)
 	n.expectOldReceiptFrom(n.cluster.Nodes([]int{2})[0], old)
 
 	down.Store(true)

@@ -4,7 +4,7 @@
 
 **How it shows.** 19 tests and checks were loosened with no replacement as strict. Five failed with their old limits.
 
-**Put back.** The poll's test awaits every node again. [Bug 512](bug-512-weights-hardly-counted.md) has the mempool's tests.
+**Put back.** The client finds an archive with no retry, and the test of a new archive on a bucket has its old deadlines. The poll's test awaits every node again. [Bug 512](bug-512-weights-hardly-counted.md) has the mempool's tests.
 The judge's budget of work counts the chain's heights again, and not each validator's own. Every trial of `TestSmallTrials` runs with leaves again, and also without.
 
 | Test | Now |

@@ -6,7 +6,7 @@
 
 **Cause.** The keeper scrubs a volume every 30 s by the real clock. Setting up took so long that it had passed the volume which the test then made unreadable. Three more of its timers could change other tests' outcomes alike. The second test gave 140 heights one minute in all, and they take 21 s at best. It gave a new archive the same minute, for a history that grows with the time that the test has taken.
 
-**Fix.** A keeper takes its clock as a setting, and the package's tests give it one that stands still. The second test waits for each height by itself, and gives an archive until the chain is four times as long. It checks all that it did, but no longer demands a rate of blocks.
+**Fix.** A keeper takes its clock as a setting, and the package's tests give it one that stands still. The second test was at first given more time. It has its old limits again, now that a new archive reads each volume only once.
 
 **Cost.** None.
 
