@@ -285,9 +285,3 @@ func (in *Instruction) validateTarget() error {
 	}
 	return checkRef("target", in.Target)
 }
-
-// IsRetraction reports whether it is a Cancel of what its member has cosigned under the target's name, for any sender, and
-// has yet to reach the ledger.
-func (in *Instruction) IsRetraction() bool {
-	return in.Kind == Cancel && in.TargetSender != nil && *in.TargetSender == Anyone
-}

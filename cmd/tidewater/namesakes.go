@@ -25,8 +25,8 @@ type namesake struct {
 }
 
 // findNamesakes returns, by their refs, those that are open, those in the recent history, and those that were signed on this
-// machine. It leaves out drafts that are retracted, and are known never to have reached the ledger.
-func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer, areRetracted bool) (map[string][]namesake, error) {
+// machine. It tells the user what that leaves out.
+func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) (map[string][]namesake, error) {
 	open, err := c.OpenTrades(ctx, signer, nil)
 	if err != nil {
 		return nil, err
@@ -48,10 +48,11 @@ func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client
 	} else if first > 0 {
 		command.PrintErrf("note: not all of your first %d outcomes could be searched for a cosigned trade of that ref which has settled.\n", first)
 	}
+	command.PrintErrf("note: this is only about member %d's own ref. A draft that it has cosigned under another member's can still settle, until that member voids it.\n", signer.Member)
 	for _, r := range slices.Backward(recent) {
 		add(r.Instruction.Ref, namesake{sender: r.Instruction.Sender(), newest: r})
 	}
-	if areRetracted && first == 0 || cacheDirectory() == "" {
+	if cacheDirectory() == "" {
 		return found, nil
 	}
 	signed, err := drafts.ReadCosignatures(cosignaturesPath(c.ChainID()))

@@ -233,13 +233,7 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, answers []bulk.Answer) (err error) {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
-	var voided []string
-	for _, answer := range answers {
-		if answer.Err == nil {
-			voided = append(voided, voidedIn(answer.Receipt)...)
-		}
-	}
-	j, t := newJudge(ctx, command, c, f.signer, voided...), &f.tally
+	j, t := newJudge(ctx, command, c, f.signer), &f.tally
 	for _, answer := range answers {
 		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))

@@ -22,36 +22,14 @@ import (
 // for files alike. It goes by the receipt of what was to be stopped or released, and finds for the command only if no
 // namesake can have been meant.
 type judge struct {
-	command *cobra.Command
-	client  *client.Client
-	signer  instruction.Signer
-	// namesakes looks for them once.
+	client    *client.Client
+	signer    instruction.Signer
 	namesakes func() (map[string][]namesake, error)
 }
 
-// newJudge returns one that works within ctx. Before it looks for namesakes, it retracts the member's cosignatures under
-// the refs that are to be stopped. So none can reach the ledger after it has looked.
-func newJudge(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer, stopped ...string) judge {
-	return judge{command, c, signer, sync.OnceValues(func() (map[string][]namesake, error) {
-		if stopped != nil {
-			if err := c.Retract(ctx, signer, stopped...); errors.Is(err, client.ErrNoRetractions) {
-				command.PrintErrf("note: a draft of that ref which was cosigned elsewhere is not stopped, since %v.\n", err)
-				stopped = nil
-			} else if err != nil {
-				return nil, err
-			}
-		}
-		return findNamesakes(ctx, command, c, signer, stopped != nil)
-	})}
-}
-
-// voidedIn lists a receipt's ref if nothing of its sender's has moved under that or will, and it is no amendment's.
-func voidedIn(r *receipt.Receipt) []string {
-	in := &r.Instruction
-	if _, isDraft := epoch.SerialOfDraft(in.Ref); isDraft || in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || mayHaveMoved(r)) {
-		return nil
-	}
-	return []string{in.Ref}
+// newJudge returns one that looks for namesakes once, within ctx.
+func newJudge(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) judge {
+	return judge{c, signer, sync.OnceValues(func() (map[string][]namesake, error) { return findNamesakes(ctx, command, c, signer) })}
 }
 
 var errNotVoided = errors.New("not voided")
@@ -64,7 +42,7 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 		return j.withdrawal(ctx, serial, r)
 	case r.Progress.Closing:
 		return fmt.Errorf("%w: a repo has opened under the ref, and its closing leg is %q", errNotVoided, r.Outcome.String())
-	case voidedIn(r) == nil:
+	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || mayHaveMoved(r)):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
 	}
 	if err := j.checkNoNamesake(ctx, in.Ref, instruction.Cancel); err != nil {
@@ -90,7 +68,7 @@ func (j judge) checkNoNamesake(ctx context.Context, ref string, request instruct
 		}
 		switch r, err := newestReceipt(ctx, j.client, j.signer, other.sender, ref); {
 		case err != nil:
-			return fmt.Errorf("you have cosigned member %d's draft of that ref, and no ending of it was found (%s)", other.sender, printable(err.Error()))
+			return fmt.Errorf("you have cosigned member %d's draft of that ref, which only that member can void, and no ending of it was found (%s)", other.sender, printable(err.Error()))
 		case !r.Outcome.Ended(), request == instruction.Cancel && mayHaveMoved(r), request == instruction.Release && r.Outcome != instruction.Settled:
 			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is %q%s", other.sender, r.Instruction.Kind, r.Outcome.String(), settledPart(r))
 		}
@@ -115,19 +93,11 @@ func (j judge) repeat(ctx context.Context, refusal *receipt.Receipt) (*receipt.R
 	}
 	target, err := newestReceipt(ctx, j.client, j.signer, sender, ref)
 	if err != nil {
-		if request.Kind == instruction.Cancel && request.TargetSender != nil && !instruction.IsClaimRef(ref) && j.client.Retract(ctx, j.signer, ref) == nil {
-			j.command.PrintErrln("note: if you have cosigned a draft of that ref which has yet to be submitted, that is now stopped.")
-		}
 		return nil, err
 	}
 	done, err := fulfilment(request, target)
 	if awaitsOtherSide(target) && refusal.Outcome != instruction.AlreadyRequested { // Only that says which side has asked.
 		return nil, err
-	}
-	if done != nil && request.Kind == instruction.Cancel && request.TargetSender == nil {
-		if err := newJudge(ctx, j.command, j.client, j.signer, ref).checkNoNamesake(ctx, ref, request.Kind); err != nil {
-			return nil, err
-		}
 	}
 	return done, err
 }

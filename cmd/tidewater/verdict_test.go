@@ -40,19 +40,13 @@ func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
 			if own == "settled" {
 				why = "has used the ref"
 			}
+			clitest.WriteText(t, ".", "void.csv", fmt.Sprintf("ref,kind\n%s,VOID\n", ref))
+			expect("submit void.csv --key 2.key", why, "may have stopped nothing")
+			expect("void --key 2.key --ref "+ref, "", why)
 			expect("cancel --key 2.key --target "+ref, "", "cosigned")
 			if theirs != "settled" {
 				expect("release --key 2.key --target "+ref, "", "cosigned")
 			}
-			clitest.WriteText(t, ".", "void.csv", fmt.Sprintf("ref,kind\n%s,VOID\n", ref))
-			if theirs == "draft" && own != "settled" {
-				expect("submit void.csv --key 2.key", "1 settled", "")
-				expect("cosign --submit "+ref, "outcome cancelled", "refused: cancelled")
-				continue
-			}
-			expect("submit void.csv --key 2.key", why, "may have stopped nothing")
-			expect("void --key 2.key --ref "+ref, "", why)
-			expect("cancel --key 2.key --target "+ref, "", "cosigned")
 		}
 	}
 }
@@ -87,35 +81,26 @@ func TestACancelThatIsRunAgainAnswersAsTheFirstWould(t *testing.T) {
 	must.Succeed(t, <-waited)
 }
 
-func TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft(t *testing.T) {
+func TestVoidKnowsOfASettledTradeThatWasCosignedOnAnotherMachine(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
 	expect("user add --key 2.key --name ben --role instruct --accounts 0 --prefix T --public-key "+expect("keygen user --plain --member 2 --out ben.key", "", ""), "settled", "")
-	expect("void --key 2.key --ref again", "outcome cancelled", "")
-	expect("pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --ref own --hold --no-wait", "on hold", "")
-	expect("cancel --key 2.key --target own", "is cancelled", "")
-	clitest.WriteText(t, ".", "void.csv", "ref,kind\nother,VOID\nline,VOID\n")
-	for ref, stop := range map[string]string{
-		"here": "void --key 2.key --ref here", "new": "void --key 2.key --ref new", "again": "void --key 2.key --ref again",
-		"T-9": "void --key ben.key --ref T-9", "line": "submit void.csv --key 2.key", "own": "cancel --key 2.key --target own",
-	} {
-		expect("transfer --key 1.key --key 2.key --draft sale "+smallSale+" --ref "+ref, "yet_to_sign nobody", "")
-		if ref != "here" {
-			t.Setenv("XDG_CACHE_HOME", t.TempDir())
-		}
-		expect(stop, "cancelled", "")
-		expect("cosign sale --submit", "outcome cancelled", "refused: cancelled")
-		expect(stop, "cancelled", "")
-	}
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale+" --ref F", "yet_to_sign nobody", "")
-	expect("void --key 2.key --ref F", "", "has used the ref")
-	expect("cancel --key 2.key --target F --target-sender 1", "", "nothing to cancel")
-	expect("cosign sale --submit", "outcome cancelled", "refused: cancelled")
 	for _, key := range []string{"2.key", "ben.key"} {
 		expect("void --ref T-1 --key "+key, "", `which you have cosigned, is "settled"`)
 	}
+}
+
+func TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine(t *testing.T) {
+	if openbug.Fails(t, 556, `want "cosigned"`) {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	t.Setenv("HOME", t.TempDir())
+	expect("void --key 2.key --ref T-1", "", "cosigned")
 }
 
 // openPruningDesk has no archive. Member 2 has bought under member 1's ref T-1, elsewhere, and that block is pruned.
@@ -124,7 +109,6 @@ func openPruningDesk(t *testing.T) func(line, printed, failure string) string {
 	expect := openDeskOn(t, chain)
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
-	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale+" --ref T-2", "yet_to_sign nobody", "")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	for _, node := range chain.Nodes {
 		awaitPruning(t, node)
@@ -132,10 +116,8 @@ func openPruningDesk(t *testing.T) func(line, printed, failure string) string {
 	return expect
 }
 
-func TestVoidNeedsNoArchiveToStopADraft(t *testing.T) {
-	expect := openPruningDesk(t)
-	expect("void --key 2.key --ref T-2", "outcome cancelled", "")
-	expect("cosign sale --submit", "outcome cancelled", "refused: cancelled")
+func TestVoidNeedsNoArchive(t *testing.T) {
+	openPruningDesk(t)("void --key 2.key --ref T-2", "outcome cancelled", "")
 }
 
 func TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned(t *testing.T) {

@@ -30,10 +30,9 @@ receipt can't show. It also ends an instruction that awaits approval.
 To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
 of that draft, and of any earlier one.
 
-A trade that you have only cosigned has its sender's ref, which may be spelt like one of yours. From
-protocol version 3, this also retracts all that you have cosigned under that name so far, on any
-machine: such a draft ends as cancelled. It fails if such a trade is open, or has settled among your
-last 65,536 outcomes.`,
+A trade that you have only cosigned has its sender's ref, and not yours. Only the sender can void
+that. So this fails if such a trade is open, has settled among your last 65,536 outcomes, or was
+cosigned on this machine and may settle. It can't know of a draft that was cosigned elsewhere.`,
 		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return v.void(command) },
@@ -57,7 +56,7 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
-		verdict := newJudge(ctx, command, c, signer, voidedIn(r)...).void(ctx, r)
+		verdict := newJudge(ctx, command, c, signer).void(ctx, r)
 		if verdict != nil && !errors.Is(verdict, errNotVoided) { // Its "cancelled" would mislead.
 			return verdict
 		}

@@ -44,10 +44,6 @@ func (x *execution) execute(p *state.Prepared, index int) {
 		x.amending.NoteVoid(&p.Instruction)
 	case p.Kind == instruction.Reserve:
 		leaf.Outcome = x.reserveRef(p)
-	case p.IsRetraction() && !x.OldRules:
-		leaf.Outcome = x.retract(&p.Instruction)
-	case len(p.Signatures) > 1 && x.lacksConsent(&p.Instruction):
-		leaf.Outcome = instruction.Cancelled
 	default:
 		var stopped bool
 		if leaf.Outcome, stopped = x.vetting.Admit(p, leaf.Body); !stopped {

@@ -6,21 +6,19 @@
 
 **Cause.** Each member has its own refs, so the buyer's is truly void. `void` looked for another sender's trade of that ref only among the open ones.
 
-**A first try** noted each cosignature in the cache of the machine that signed. That left other machines and programs.
+**Fix, in part.** The commands note each cosignature in `cosigned.jsonl` in their cache, before it leaves the process. `void` also reads the member's last 65,536 outcomes, as far as nodes keep them. It fails for any cosigned trade of that ref that it finds in either, unless that has ended and moved nothing. Otherwise it says that it has stopped only the member's own ref, and whether it could read the whole history.
 
-**Fix.** Nothing can find a draft that is on its way round, so `void` now stops it. In protocol version 3, a `CANCEL` whose target's sender is *anyone* retracts what its member has cosigned under that ref so far. `void`, a `VOID` line and a repeated `cancel` send one before they claim success. They then look among the open trades and in the member's proven history for one that got there first.
+**Still open** for what was cosigned on another machine or by a program: a draft that has yet to be submitted, and a settled one that is older than that, hidden from the user, or an operators' decision.
 
-| Other ways | Why not |
-|---|---|
-| The `VOID` itself retracts | It gets no outcome if the member's own ref is used, as by an earlier `void`. |
-| A retraction also covers later signatures | Refs such as `T-1` recur between firms, so it would end next year's trades. |
-| Retractions lapse, or have a quota | A draft can outlast any time, and a file of 5,000 `VOID` lines would fail. So those of 4,096 refs are kept, and one that is forgotten covers all refs. |
-| `void` demands to be told whose ref is meant | That is complete, but every script that uses `void` would fail. |
+**Retractions were built, and undone.** A `CANCEL` had the ledger end whatever its member had cosigned under that ref so far, and `void` sent one. The bug's case passed. But two independent model-run tests found eight faults, and two of them lie in the idea:
 
-An independent model-run test broke the first form of this. A user's retraction counted only for the accounts that it had when the draft arrived, so a change of its rights undid it, and one without the account stopped nothing. Now only the prefix counts, at once, as for a `VOID`. A signature with no time outlived the floor, and no longer does. A user with a prefix could raise the floor, and a file that was run again counted twice.
+- A draft can be kept for ever, and retractions can't. So a forgotten one either lets its draft settle after all, or must cover every older signature. With the second, a long file of `VOID` lines ended unrelated drafts, and a signature with no time could never count again.
+- "So far" goes by the cosigner's clock. One that was 20 s fast escaped, with status 0. To cover later signatures too would end next year's trades, since refs such as `T-1` recur between firms.
 
-**What is left.** Nothing settles after a `void` that succeeded, unless the cosigner's clock was fast by more than the tolerance, or the network is in version 2, or the ref lacks the user's prefix. The last two `void` then says. It can still miss what had settled *before*: a trade behind the member's last 65,536 outcomes, in accounts that the user can't read, or in blocks that no node in reach keeps, which it says too, and an operators' decision, which is not in a cosigner's history. To read a whole history has no bound.
+The others were about who may retract. By accounts, a change of rights undid a retraction. By prefix, a clerk could end an operator's signature on a suspension. Ending another's draft is worse than this bug.
 
-**Cost.** `void` takes a second block, even as a repeat, and reads up to about 10 MB. It also ends another firm's draft that the member has cosigned under the same name, and its sender must then choose another ref. A member that voids over 4,096 refs ends all drafts that it had cosigned before those, and from then on its programs must date their cosignatures, as `Signer.At` does. A user with a prefix gets status 1 beyond 4,096 in 32 days. If a cosigned trade of that name has settled, `void` of the member's own ref works, but has status 1.
+**What is left to try** is for `void` to demand to be told whose ref is meant. That is complete, and needs nothing of the ledger, but every script that uses `void` would fail until it is changed.
 
-**Test.** `TestWhatSaysThatItHasStoppedARefHasStoppedItsCosignedDraft` takes the place of the one that was expected to fail. `TestARetractionEndsWhatNeedsThatCosignatureAndNothingElse`, `TestARetractionHoldsForEverInBoundedRoom`, `TestVoidNeedsNoArchiveToStopADraft`. `TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned` is expected to fail.
+**Cost.** About 50 bytes on disk for each cosignature, and `void` reads up to about 10 MB. If a cosigned trade of that name has settled, or may, `void` of the member's own ref works, but has status 1.
+
+**Test.** `TestACosignersVoidDoesNotPassForTheEndOfADraft`, `TestVoidKnowsOfASettledTradeThatWasCosignedOnAnotherMachine`, `TestVoidNeedsNoArchive`. `TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine` and `TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned` are expected to fail.

@@ -8,8 +8,8 @@ const keycache = "client/internal/keycache"
 var deskMutants = []mutant{
 	{"desk: a member's own ref passes for one that it has cosigned", "cmd/tidewater/verdict.go",
 		`range all[ref] {`, `range all[""] {`, []string{"cmd/tidewater"}},
-	{"desk: a retracted cosignature counts", "internal/ledger/once.go",
-		`len(p.Signatures) > 1 && x.lacksConsent`, `len(p.Signatures) > 99 && x.lacksConsent`, []string{ledger}},
+	{"desk: void passes over a cosigned trade that has settled", "cmd/tidewater/namesakes.go",
+		`slices.Backward(recent)`, `slices.Backward(recent[:0])`, []string{"cmd/tidewater"}},
 	{"desk: a draft shares its change with the caller", "client/sealing.go",
 		`copyOf(in.Change.Partial)`, `in.Change.Partial`, []string{client}},
 	{"desk: a buyer is shown its own amount", "internal/desk/statement/leg.go",

@@ -15,7 +15,6 @@ type refs struct {
 	used         int
 	senders      map[uint64]pages
 	reservations []reservation
-	retractions  []retraction
 }
 
 // pages are one sender's refs.
@@ -158,10 +157,6 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 		n.voidDraft(in, now)
 	case in.Kind == instruction.Reserve:
 		n.addLeaf(in, n.reserveRef(in, now))
-	case in.IsRetraction() && !n.oldRules:
-		n.addLeaf(in, n.retractCosignatures(in, now))
-	case n.lacksConsent(in):
-		n.addLeaf(in, instruction.Cancelled)
 	default:
 		n.judge(in)
 		return

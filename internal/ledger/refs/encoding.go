@@ -10,18 +10,13 @@ import (
 )
 
 // Parts yields the encoding of all the memory but its keys, which are rows. First come the counts, then each sender
-// followed by its pages, then each reservation, then each retraction. A part is valid until the next is yielded. Equal
-// memories have equal parts.
+// followed by its pages, then each reservation. A part is valid until the next is yielded. Equal memories have equal parts.
 func (m *Memory) Parts() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var buffer []byte
 		more := true
 		emit := func(part []byte) { buffer, more = part[:0], more && yield(part) }
-		counts := wire.AppendUvarints(buffer, m.used, m.reservations.made, uint64(len(m.senders)), uint64(m.reservations.all.Len()))
-		if retractions := m.retractions.inOrder.Len(); retractions > 0 { // Protocol version 2 has neither them nor their count.
-			counts = wire.AppendUvarints(counts, uint64(retractions))
-		}
-		emit(counts)
+		emit(wire.AppendUvarints(buffer, m.used, m.reservations.made, uint64(len(m.senders)), uint64(m.reservations.all.Len())))
 		for _, id := range m.inOrder() {
 			s := m.senders[id]
 			emit(s.floors.append(s.stems.append(wire.AppendUvarints(buffer, id, s.horizon, s.keys.first, uint64(len(s.full))))))
@@ -32,9 +27,6 @@ func (m *Memory) Parts() iter.Seq[[]byte] {
 		for _, r := range m.reservations.all.All() {
 			part := wire.AppendUvarints(buffer, r.number, r.reserver, r.sender, r.bar, uint64(r.until))
 			emit(wire.AppendBool(append(part, r.key[:]...), m.reservations.isLive(r)))
-		}
-		for _, r := range m.retractions.inOrder.All() {
-			emit(append(wire.AppendUvarints(buffer, r.member, r.number, uint64(r.upTo)), r.key[:]...))
 		}
 	}
 }
@@ -61,21 +53,15 @@ func (t tops) append(out []byte) []byte {
 // earlier memory of the same chain, for which it counts as a call of Next.
 func Read(next func() []byte, earlier *Memory) (*Loader, error) {
 	d := decoder{Memory: new(Memory), next: next, earlier: earlier}
-	var senders, reservations, retractions uint64
+	var senders, reservations uint64
 	d.part(func(r *wire.Reader) {
 		d.used, d.reservations.made, senders, reservations = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
-		if r.Remaining() > 0 {
-			retractions = r.Uvarint()
-		}
 	})
 	for ; senders > 0 && d.err == nil; senders-- {
 		d.sender()
 	}
 	for ; reservations > 0 && d.err == nil; reservations-- {
 		d.part(d.reservation)
-	}
-	for ; retractions > 0 && d.err == nil; retractions-- {
-		d.part(d.retraction)
 	}
 	if d.err != nil {
 		return nil, fmt.Errorf("the memory of refs: %w", d.err)
@@ -130,12 +116,6 @@ func (d *decoder) reservation(r *wire.Reader) {
 	read := &reservation{number: r.Uvarint(), reserver: r.Uvarint(), sender: r.Uvarint(), bar: r.Uvarint(), until: int64(r.Uvarint())}
 	r.Fill(read.key[:])
 	d.addReservation(read, r.Bool())
-}
-
-func (d *decoder) retraction(r *wire.Reader) {
-	read := &retraction{member: r.Uvarint(), number: r.Uvarint(), upTo: int64(r.Uvarint())}
-	r.Fill(read.key[:])
-	d.retractions.add(read)
 }
 
 func readStems(r *wire.Reader) *stems {

@@ -58,7 +58,6 @@ type Memory struct {
 	senders      map[uint64]*sender
 	ownsSenders  bool
 	reservations reservations
-	retractions  retractions
 	// owned is the sender that own returned last, and ownedID what it was given. An envelope's refs are all one sender's.
 	owned   *sender
 	ownedID uint64
@@ -91,7 +90,7 @@ type page struct {
 
 // Next returns the memory with which the next block begins. Heights must rise.
 func (m *Memory) Next(block Block) *Memory {
-	next := &Memory{block: block, used: m.used, senders: m.senders, reservations: m.reservations.fork(), retractions: m.retractions.fork()}
+	next := &Memory{block: block, used: m.used, senders: m.senders, reservations: m.reservations.fork()}
 	for id, s := range m.senders {
 		for next.mayForget(s) {
 			s = next.own(id)

@@ -193,9 +193,3 @@ func (r *Register) HasLimits(member, version uint64) bool {
 	user := r.Find(member, version)
 	return user != nil && user.Role != instruction.Root && !user.Unlimited
 }
-
-// MayRetract reports whether a key may take back its member's cosignatures under a ref, and whether it may under any.
-func (r *Register) MayRetract(by *instruction.Signature, ref string) (that, all bool) {
-	user := r.Find(by.Member, by.KeyVersion)
-	return user == nil || strings.HasPrefix(ref, user.Prefix), user == nil || user.Prefix == ""
-}
