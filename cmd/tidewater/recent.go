@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -13,12 +14,15 @@ import (
 // searchedOutcomes is about 10 MB of a member's history.
 const searchedOutcomes = 1 << 16
 
-// recentOutcomes returns the wanted ones among a member's last outcomes, as far back as nodes keep those, and the number
+// searchTime keeps a slow line or a hung archive from holding a command up.
+const searchTime = 5 * time.Second
+
+// recentOutcomes returns the wanted ones among a member's last outcomes, as far back as nodes give those in time, and the number
 // from which it has seen them all.
 func recentOutcomes(ctx context.Context, c *client.Client, signer instruction.Signer, isWanted func(*instruction.Instruction) bool) (found []*receipt.Receipt, first uint64, _ error) {
 	var end, afterWithheld uint64
 	errEnough := errors.New("enough")
-	readBefore := func(from receipt.Cursor, before uint64) error {
+	readBefore := func(ctx context.Context, from receipt.Cursor, before uint64) error {
 		var earlier []*receipt.Receipt
 		err := c.Feed(ctx, signer, client.FeedRequest{From: from, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 			for _, o := range page.Outcomes {
@@ -39,15 +43,24 @@ func recentOutcomes(ctx context.Context, c *client.Client, signer instruction.Si
 		found = append(earlier, found...)
 		return nil
 	}
-	if err := readBefore(receipt.Cursor{Height: math.MaxInt64}, 0); err != nil {
+	if err := readBefore(ctx, receipt.Cursor{Height: math.MaxInt64}, 0); err != nil {
 		return nil, 0, err
 	}
 	first = end
 	least := first - min(first, searchedOutcomes)
-	for from := least; least < first; from = (least + first) / 2 {
-		switch err := readBefore(receipt.Cursor{Number: from}, first); {
+	searching, cancel := context.WithTimeout(ctx, searchTime)
+	defer cancel()
+	for isPruned := false; least < first; {
+		const firstStretch = 256
+		from := first - min(first-least, max(3*(end-first), firstStretch)) // The newest come first.
+		if isPruned {
+			from = (least + first) / 2
+		}
+		switch err := readBefore(searching, receipt.Cursor{Number: from}, first); {
+		case err != nil && searching.Err() != nil:
+			return found, max(first, afterWithheld), ctx.Err()
 		case errors.Is(err, client.ErrPruned):
-			least = from + 1
+			least, isPruned = from+1, true
 		case err != nil:
 			return nil, 0, err
 		default:

@@ -48,13 +48,15 @@ func checkSpellings(ctx context.Context, command *cobra.Command, c *client.Clien
 	if len(alike) == 0 {
 		return nil
 	}
-	earlier, _, err := recentOutcomes(ctx, c, signer, func(in *instruction.Instruction) bool {
+	earlier, first, err := recentOutcomes(ctx, c, signer, func(in *instruction.Instruction) bool {
 		like, isNumber := likenessOf(in)
 		return isNumber && alike[like] != nil
 	})
 	if err != nil { // A key that has been replaced can't read the history, and must still get its receipts.
 		command.PrintErrf("warning: these refs are numbers, and it is not known whether a spreadsheet has respelt them (%v)\n", printable(err.Error()))
 		return ctx.Err()
+	} else if first > 0 {
+		command.PrintErrf("note: these refs are numbers, and not all of your first %d outcomes could be searched for other spellings of them.\n", first)
 	}
 	sent := map[instruction.RefKey]bool{}
 	for _, r := range earlier {

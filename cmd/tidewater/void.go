@@ -31,7 +31,7 @@ To stop a trade that is open, use cancel. For the draft of an amendment, it with
 of that draft, and of any earlier one.
 
 A trade that you have only cosigned has its sender's ref, and not yours. Only the sender can void
-that. So this fails if such a trade is open, has settled among your last 65,536 outcomes, or was
+that. So this fails if such a trade is open, has settled among your recent outcomes, or was
 cosigned on this machine and may settle. It can't know of a draft that was cosigned elsewhere.`,
 		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,

@@ -6,7 +6,7 @@
 
 **Cause.** Each member has its own refs, so the buyer's is truly void. `void` looked for another sender's trade of that ref only among the open ones.
 
-**Fix, in part.** The commands note each cosignature in `cosigned.jsonl` in their cache, before it leaves the process. `void` also reads the member's last 65,536 outcomes, as far as nodes keep them. It fails for any cosigned trade of that ref that it finds in either, unless that has ended and moved nothing. Otherwise it says that it has stopped only the member's own ref, and whether it could read the whole history.
+**Fix, in part.** The commands note each cosignature in `cosigned.jsonl` in their cache, before it leaves the process. `void` also reads the member's last 65,536 outcomes, as far as nodes give them in 5 s. It fails for any cosigned trade of that ref that it finds in either, unless that has ended and moved nothing. Otherwise it says that it has stopped only the member's own ref, and whether it could read the whole history.
 
 **Still open** for what was cosigned on another machine or by a program: a draft that has yet to be submitted, and a settled one that is older than that, hidden from the user, or an operators' decision.
 

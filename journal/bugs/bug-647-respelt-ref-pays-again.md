@@ -8,8 +8,8 @@
 
 **Fix.** If a file has refs that are numbers, `submit` first reads the member's recent history. It sends nothing if a new line has the kind, accounts and figures of an instruction under another spelling of its number. To refuse such refs outright would have stopped desks that never open a spreadsheet, and to look up every spelling would have made each of their files need an archive.
 
-**What is left.** It looks at the last 65,536 outcomes that nodes in reach keep, and only warns if the key can't read those. It doesn't know a ref that was turned into a date, or that lost digits beyond the fifteenth.
+**What is left.** It looks at the last 65,536 outcomes that nodes give in 5 s, the newest first, and only warns if the key can't read those. It doesn't know a ref that was turned into a date, or that lost digits beyond the fifteenth.
 
-**Cost.** Up to about 10 MB of reading for such a file.
+**Cost.** Up to about 10 MB of reading, and 5 s, for such a file. At first there was no such bound, and an independent model-run test showed that a slow line or a paused archive kept the file from being sent.
 
-**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`.
+**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`. The bound has been shown only by that test's scripts.
