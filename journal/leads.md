@@ -12,9 +12,11 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | Nodes differ after a wrapped sum, or an undone block | 402, 401 | Rough days |
 | | An own repo's link, an issuer's overflow, a payee's quota, a colleague's key | 408, 409, 412 | Their cases |
 | | New cut-offs hold a funded trade back | True, and in the manual | Read |
-| | The agenda has no bound of its own | True, unchanged | Read |
+| | The agenda has no bound of its own | True, unchanged. A bound would refuse transfers, so only a shorter backlog helps: 287 | Read. At 96 bytes for a plain `DVP`, 20,000 a second add 0.6 GB in that bug's 308 s |
 | | A dated trade that enters late is refused, though its block later covers it | 657: the audit was wrong | Its test |
-| | A zone's change of clocks, and migrated trades | Not tried | |
+| | A zone's change of clocks moves a cut-off, a closing or a record time | Refuted | `TestCutOffsAndDueDatesKeepToLocalTimeWhenTheClocksChange` |
+| | Migrated trades miss claims, cut-offs or the end of a suspension | Refuted | `TestImportedTradesEndAsThoseThatEnteredDo` |
+| | A group waits though one of its trades may not, a rollover that comes early binds to the opening leg, and a claim outlives a repaid sale | True, and in the specification | Read |
 | History | Two failed reads delete a sound manifest | 589 | Its test |
 | | A checkpoint's piece is not in the store | 590 | Its test |
 | | `/health` ignores holes in `histories/` | 591 | Its test |

@@ -44,6 +44,7 @@ func openMarket(holdings []ledger.Holding, accounts []ledger.Account, quotas gen
 	file := &genesis.File{Opening: must.Get(ledger.WriteOpening(&opening, holdings, accounts...)), Settlement: quotas}
 	ledgertest.NewMarket(1).Found(file)
 	file.Roles.Issuers = append(file.Roles.Issuers, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	file.Roles.CashAgents = []uint64{0}
 	file.Parameters, file.Validators = genesis.DefaultParameters(), []genesis.Validator{{Stake: 1}}
 	return &market{Ledger: must.Get(ledger.Open(file, &opening, int64(opening.Len()))), file: file, now: midnight - hour}
 }

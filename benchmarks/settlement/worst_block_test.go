@@ -159,8 +159,8 @@ func (a *attacker) callInAStall() {
 // raiseClaims fills the spare room with repos in one bond, whose issuer then pays a coupon without a record date.
 func (a *attacker) raiseClaims() {
 	a.enter(a.fromAll(func() (all []instruction.Instruction) {
-		all = append(all, instruction.Instruction{Kind: instruction.Issue, Ref: fmt.Sprint("bonds", a.member), By: 1, To: accountOf(a.member, 3), ISIN: isin(0), Quantity: 1 << 40},
-			instruction.Instruction{Kind: instruction.Fund, Ref: fmt.Sprint("cash", a.member), By: 2, To: accountOf(a.member, 4), Currency: "USD", Amount: 1 << 50})
+		all = append(all, instruction.Instruction{Kind: instruction.Issue, Ref: fmt.Sprint("bonds", a.member), To: accountOf(a.member, 3), ISIN: isin(0), Quantity: 1 << 40},
+			instruction.Instruction{Kind: instruction.Fund, Ref: fmt.Sprint("cash", a.member), To: accountOf(a.member, 4), Currency: "USD", Amount: 1 << 50})
 		for range min(a.Limits.Borrowed, a.Limits.SpareOpen/a.members) {
 			repo := a.trade(instruction.DVP, instruction.Schedule{Repo: instruction.Repo{Due: midnight, Amount: 1}})
 			repo.Currency, repo.Amount = "USD", 1
@@ -168,9 +168,7 @@ func (a *attacker) raiseClaims() {
 		}
 		return all
 	}))
-	payer := accountOf(1, 4)
-	a.pair(instruction.Instruction{Kind: instruction.Open, Ref: "open", To: payer}, instruction.Instruction{Kind: instruction.Fund, Ref: "fund", By: 2, To: payer, Currency: "USD", Amount: 1 << 50})
-	leaves := len(a.pair(instruction.Instruction{Kind: instruction.Coupon, Ref: "coupon", From: payer, ISIN: isin(0), Quantity: 1000, Currency: "USD", Amount: 1}))
+	leaves := len(a.pair(instruction.Instruction{Kind: instruction.Coupon, Ref: "coupon", From: accountOf(0, 4), ISIN: isin(0), Quantity: 1000, Currency: "USD", Amount: 1}))
 	for range 5 {
 		leaves += len(a.pair())
 	}

@@ -10,4 +10,6 @@
 
 **Cost.** Protocol version 3. That member can now put the clock behind instead.
 
+**What is left.** On an idle machine, `BenchmarkWorstBlock/contests/10` takes 2.1 s, where the aim is 2. That is a full block of transfers which must all wait, as two million trades fall due. On busy cores it has taken 6 s. Fetching those trades from memory in batches gained nothing.
+
 **Test.** The ledger's script `turns`, and `BenchmarkWorstBlock`.

@@ -53,11 +53,11 @@ func (w *netWindow) offerNew(number uint64) bool {
 
 // isOutranked reports whether a queued trade of higher priority would debit one of the same positions.
 func (x *Run) isOutranked(t *trade) bool {
-	if t.priority == instruction.Top {
+	if t.urgency() == instruction.Top {
 		return false
 	}
 	for leg := range t.moving {
-		if x.Charge(state.SeekWork); x.queues.isWantedAbove(leg.from, t.priority) {
+		if x.Charge(state.SeekWork); x.queues.isWantedAbove(leg.from, t.urgency()) {
 			return true
 		}
 	}
