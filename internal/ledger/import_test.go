@@ -11,6 +11,7 @@ import (
 )
 
 func TestImportedTradesEndAsThoseThatEnteredDo(t *testing.T) {
+	steps := []instruction.Outcome{instruction.AwaitingSecurities, instruction.AwaitingCash, instruction.AwaitingDate, instruction.OnHold, instruction.Unmatched, instruction.AwaitingCash}
 	fatesOf := func(isImported bool, budget int) map[string]string {
 		s := newScript(t, math.MaxInt)
 		s.block("1s", `failing DVP 2>3 bond=150 EUR=10 wait
@@ -22,9 +23,10 @@ hopeless PAY 0>2 EUR=9999_00 wait give-up=Mon20:00`)
 		if tip, l := s.play.tip(), s.play.Ledger; isImported {
 			im := &Importer{file: s.play.file, at: &layer{registry: tip.registry}, books: l.store.Books}
 			im.at.register = trades.NewRegister()
-			for _, leaf := range s.play.last.Leaves {
-				in := must.Get(instruction.DecodeBody(leaf.Body))
-				im.AddTrade(ImportedTrade{Sides: []*instruction.Instruction{&in}, Step: leaf.Outcome, Day: im.file.Calendar().DateAt(max(in.Schedule.Due, tip.Time))})
+			for i, ref := range []string{"failing", "parts", "dated", "held", "side", "hopeless"} {
+				in := must.Get(instruction.DecodeBody(tip.register.OpenUnder(new(s.sent[ref]).RefKey()).Body))
+				held := map[bool]instruction.Sides{true: instruction.FromSide}[in.Schedule.Hold]
+				im.AddTrade(ImportedTrade{Sides: []*instruction.Instruction{&in}, Step: steps[i], Held: held, Day: im.file.Calendar().DateAt(max(in.Schedule.Due, tip.Time))})
 			}
 			s.play.Ledger = must.Get(restore(im.file, tip.Height, encode(im.Snapshot())))
 		}

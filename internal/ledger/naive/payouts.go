@@ -128,7 +128,7 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 	}
 	calendar, p := n.file.Calendar(), &payout{Instruction: in, due: n.onBusinessDay(max(in.Record, in.Schedule.Due))}
 	switch refusal := cmp.Or(n.refusePayout(in), n.checkAssets(in)); {
-	case refusal != 0:
+	case refusal != 0 && (refusal != instruction.Repaid || n.oldRules):
 		return refusal
 	case in.Record != 0 && in.Record <= n.now:
 		return instruction.RecordPassed
@@ -136,6 +136,8 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 		return instruction.RecordWithinDay
 	case in.Schedule.GiveUp != 0 && max(n.now, p.due) > in.Schedule.GiveUp:
 		return instruction.Lapsed
+	case refusal != 0:
+		return refusal
 	case in.Kind == instruction.Repay && count(func(p *payout) bool { return p.ISIN == in.ISIN && p.Kind == instruction.Repay }) > 0:
 		return instruction.BeingRepaid
 	case count(func(p *payout) bool { return p.ISIN == in.ISIN }) >= 4, count(func(p *payout) bool { return p.Sender() == in.Sender() }) >= n.limits.Payouts:

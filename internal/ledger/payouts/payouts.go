@@ -107,7 +107,7 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	if refusal == state.Unrefused {
 		_, refusal = x.CheckAssets(in)
 	}
-	if refusal != state.Unrefused {
+	if refusal != state.Unrefused && (refusal != instruction.Repaid || x.OldRules) {
 		return refusal
 	}
 	bond := x.Assets.Index(in.Bond)
@@ -120,6 +120,8 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 		return instruction.RecordWithinDay
 	case in.Schedule.GiveUp != 0 && max(x.dueTimeOf(&in.Instruction), x.Now) > in.Schedule.GiveUp:
 		return instruction.Lapsed
+	case refusal == instruction.Repaid: // This comes last, since a backlog can hide it.
+		return refusal
 	}
 	// The backlog may end the others, so the clock decides, unless there are twice too many.
 	isLeftToClock := x.Overtaking && !x.OldRules && len(others) < 2*maxPayoutsOfBond && count < 2*x.Limits.Payouts
