@@ -68,17 +68,18 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
       ({ leaves }: any) => ({ leaves: flip(leaves) }), ({ indexes }: any) => ({ indexes: indexes.toReversed() }), () => ({ count: 1 }), () => ({ count: "x" }),
       ({ hashes = "" }: any) => ({ hashes: toBase64(join([fromBase64(hashes), new Uint8Array(32)])) }),
     ];
+    const honest = () => ({});
     const sendAll = (forge: (shared: object) => object) => {
       const stop = new AbortController();
       const liar = new Client({ genesis: table, nodes: [relay.node], post: async (...call) => {
         const answer = JSON.parse(await post(...call));
         for (const { shared } of answer.finals ?? []) Object.assign(shared, forge(shared));
-        if (answer.statuses.every(({ stage }: any) => stage === "STAGE_FINAL")) setImmediate(() => stop.abort());
+        if (forge !== honest && answer.statuses.every(({ stage }: any) => stage === "STAGE_FINAL")) setImmediate(() => stop.abort());
         return JSON.stringify(answer);
       } });
-      return Promise.all([1, 2, 3, 4, 5, 6].map((i) => liar.transfer(trade(`S-${i}`, 1n), [desk, buyer], stop).catch(() => undefined)));
+      return Promise.all([1, 2, 3, 4, 5, 6].map((i) => liar.transfer(trade(`S-${i}`, 1n), [desk, buyer], stop).catch((error) => assert.ok(forge !== honest, error))));
     };
-    for (const ending of await sendAll(() => ({}))) devnet.verify(ending!.file);
+    for (const ending of await sendAll(honest)) devnet.verify(ending!.file);
     for (const forge of forgeries) assert.deepEqual((await sendAll(forge)).filter(Boolean), []);
     const { signed, file } = await client.authorisation(relay, desk, { sender: 1n, ref: "S-5" });
     assert.ok(signed.signatures.every(({ path }) => path));
