@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -29,6 +30,8 @@ type ledgerNode struct {
 	following bool
 	// greeted is set once the link's first notice has been sent. owesPong is set from a Ping until its answer.
 	greeted, owesPong bool
+	// owesVerdict is set from a Check until any Verdict, or until a candidate is final without one.
+	owesVerdict bool
 	// headway counts its reports of Progress, and isolated and repairing are what the last one said.
 	headway             uint64
 	isolated, repairing bool
@@ -105,7 +108,11 @@ func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 		switch report := report.(type) {
 		case link.Progress:
 			e.ledger.headway, e.ledger.isolated, e.ledger.repairing = e.ledger.headway+1, report.Isolated, report.Repairing
+			if !chain.IsClosing(report.Final.Height) && !e.network.IsEmergency(report.Final.Iteration) {
+				e.ledger.owesVerdict = false
+			}
 		case link.Verdict:
+			e.ledger.owesVerdict = false
 			e.steps.Note(e.core.Ratified+1, timeline.Checked, now)
 		case link.Forked:
 			e.checkFork(report.From, report.Proof)
@@ -129,6 +136,11 @@ func (e *Engine) isFollowed() bool { return e.ledger != nil && e.ledger.followin
 func (e *Engine) tell(now time.Time, notices ...link.Notice) {
 	if len(notices) > 0 && e.isFollowed() {
 		e.noteSteps(now, notices)
+		for _, notice := range notices {
+			if _, isCheck := notice.(link.Check); isCheck {
+				e.ledger.owesVerdict = true
+			}
+		}
 		e.tellStanding(e.judge())
 		e.sendAfterSaves(now, notices...)
 	}

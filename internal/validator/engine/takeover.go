@@ -20,7 +20,7 @@ const (
 	cutOff
 	// behind: it lacks over mostLag final blocks.
 	behind
-	// stuck: it doesn't execute the next block, whose batches only its twin may have. That shows only in the active one.
+	// stuck: it doesn't check or execute the next block, whose batches only its twin may get. That shows only in the active one.
 	stuck
 	// secondBest: desks don't know its address.
 	secondBest
@@ -35,6 +35,8 @@ const (
 	mostLag = 8
 	// firstTurn is time to make links or to execute a block. returnTurn is how long the first choice must have been well.
 	firstTurn, returnTurn = 3 * time.Second, time.Second
+	// suspicionTime bounds how long desks do without a first choice that may only seem well.
+	suspicionTime = 10 * time.Minute
 )
 
 // A turn doubles with each change that doesn't help, so that slow work still ends, and a twin that only seems well is tried
@@ -62,13 +64,19 @@ func (t *Twins) Review(now time.Time, final uint64) {
 			reason = min(reason, h)
 		}
 	}
-	// Going back can wait for the block in hand.
-	if answers && reason < handicaps && (reason != secondBest || !ours[stuck]) {
+	if theirs[cutOff] && now.Sub(t.standby.dialsFrom) >= firstTurn { // Its probes show the fault, and so will show its end.
+		t.suspectUntil = time.Time{}
+	}
+	// Going back can wait for the block in hand. And a suspect is not tried while the chain may stop if it fails again.
+	staysAway := ours[stuck] || now.Before(t.suspectUntil) && t.seats.ledgerState().lowOnStake
+	if answers && reason < handicaps && (reason != secondBest || !staysAway) {
 		t.troubles[reason].prolong(turns[reason])
 		if t.active.HandedBack = reason == secondBest; t.active.HandedBack && !ours[cutOff] {
 			t.troubles[cutOff].extra = 0 // The last change did help.
 		}
-		t.Leave(now, t.active)
+		if t.Leave(now, t.active); reason != silent && !ours[secondBest] {
+			t.suspectUntil = now.Add(suspicionTime)
+		}
 	}
 }
 
@@ -86,7 +94,7 @@ func (t *Twins) judgeActive(now time.Time, final uint64) (has [handicaps]bool) {
 	has[cutOff] = isOpen && state.isolated
 	// One that has yet to catch up is left to do so, or the two would keep interrupting each other.
 	has[behind] = lags && (active.wasCurrent || t.standby.isOpen() && active.final+mostLag < t.standby.final)
-	has[stuck] = isOpen && !lags && !state.isolated && state.executed < state.ratified && state.executed == t.executed
+	has[stuck] = isOpen && !lags && !state.isolated && (state.owesVerdict || state.executed < state.ratified && state.executed == t.executed)
 	has[secondBest] = active.Unpublished
 	t.executed = state.executed
 	return has

@@ -60,12 +60,18 @@ type seats interface {
 type ledgerState struct {
 	// executed is the height that it has executed, and ratified the height that it should.
 	executed, ratified uint64
-	// isolated is as in link.Progress.
-	isolated bool
+	// isolated and owesVerdict are as in ledgerNode.
+	isolated, owesVerdict bool
+	// lowOnStake is as in link.Standing.
+	lowOnStake bool
 }
 
 func (e *Engine) ledgerState() ledgerState {
-	return ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified, isolated: e.ledger != nil && e.ledger.isolated}
+	state := ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified, lowOnStake: e.Status().LowOnStake()}
+	if e.ledger != nil {
+		state.isolated, state.owesVerdict = e.ledger.isolated, e.ledger.owesVerdict
+	}
+	return state
 }
 
 func (e *Engine) isRelay() bool { return e.roster.IsRelay(e.self) }
@@ -79,6 +85,8 @@ type Twins struct {
 	// executed is as of the last Review.
 	executed uint64
 	troubles [handicaps]trouble
+	// suspectUntil is set while the first choice has failed in a way that its probes don't show.
+	suspectUntil time.Time
 	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
 	// warnedOf is the last version that the log has said they hold up.
@@ -145,7 +153,7 @@ func (t *Twins) Leave(now time.Time, twin *Twin) {
 		return
 	}
 	next := t.standby
-	t.standby = nil
+	t.standby, t.suspectUntil = nil, time.Time{}
 	t.seats.detachStandby()
 	if twin == next {
 		return

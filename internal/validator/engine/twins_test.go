@@ -106,7 +106,7 @@ func (t *testTwins) reviewAfter(wait time.Duration) string {
 }
 
 func TestLedgerNodesThatAreStuckTakeEverLongerTurns(t *testing.T) {
-	for _, state := range []ledgerState{{executed: 10, ratified: 12}, {executed: 12, ratified: 12, isolated: true}} {
+	for _, state := range []ledgerState{{executed: 10, ratified: 12}, {owesVerdict: true}, {executed: 12, ratified: 12, isolated: true}} {
 		pair := twinsAt(10, 10)
 		pair.state = state
 		pair.reviewAfter(0)
@@ -261,6 +261,32 @@ func TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn(t *testing.T) {
 			t.Fatalf("try %d lasts longer", try)
 		}
 		pair.play(returnTurn << try)
+	}
+}
+
+func TestAFirstTwinWithAHiddenFaultIsNotTriedWhileStakeIsLow(t *testing.T) {
+	for name, clear := range map[string]func(*testTwins){
+		"stake is back":   func(pair *testTwins) { pair.state.lowOnStake = false },
+		"it was long ago": func(pair *testTwins) { pair.now = pair.now.Add(suspicionTime) },
+		"it has restarted": func(pair *testTwins) {
+			pair.twins.Leave(pair.now, pair.first)
+			pair.twins.Join(pair.now, pair.first)
+		},
+		"its probes have seen a cut end": func(pair *testTwins) {
+			pair.first.isolated = true
+			pair.play(time.Second)
+			pair.first.isolated = false
+		},
+	} {
+		pair := twinsAt(10, 10)
+		pair.second.Unpublished, pair.state = true, ledgerState{owesVerdict: true, lowOnStake: true}
+		pair.play(firstTurn)
+		if pair.state.owesVerdict = false; pair.play(time.Minute) > 0 || pair.attached != "second" {
+			t.Fatal("it is tried again")
+		}
+		if clear(pair); pair.play(firstTurn) != 1 {
+			t.Errorf("it stays away, though %s", name)
+		}
 	}
 }
 
