@@ -8,8 +8,10 @@
 
 **Tried.** We first had the trades of earlier days tried before netting. An independent model-run test showed that one then took the balance that a `top` trade needed in that netting.
 
-**Fix.** In version 3, netting protects a trade of an earlier day as it does one with priority, behind all of those.
+**Fix, in part.** In version 3, netting protects a trade of an earlier day as it does one with priority, behind all of those.
 
 **Cost.** Netting also searches for those trades, within the same 8 million steps.
 
-**Test.** Two parts of the script `cut-offs`.
+**Open.** Netting takes neither parts nor linked trades. For those with priority it keeps cover back by claims, but it makes none for age. We have not tried that.
+
+**Test.** Two parts of the script `cut-offs`. `TestAnOlderTradesPartGoesBeforeAYoungerTrade` is expected to fail.
