@@ -9,7 +9,7 @@
 A movement's id is only a number. At first nodes told desks their `forks_resolved_to`, and `export` then refused every id. An independent model-run test got a stale id past a node that lacked the setting. Exports now go by the root of the member's history, which each block's hash covers:
 
 - A cursor, which `--cursors` prints, is the id with that root. It needs nothing else.
-- For plain ids, each export leaves its last cursor in the desk's cache, before it prints. An id is refused if any bookmark is not on the chain. At first those before it were left out, which a test with two machines got past.
+- For plain ids, each export leaves its last cursor in the desk's cache, before it prints. An id is refused if any bookmark is not on the chain. At first those before it were left out, which a test with two machines got past. If no node answers for such an earlier one in 5 s, the export warns and goes on.
 - An export that follows stops at a page that doesn't continue the last.
 
 A plain id on a machine with no bookmark is the same input on both chains, so only the node's word can stop it. That check stays. We considered putting the hash in the id itself. But old and new programs would then give one movement two ids, and a database would book it twice after an ordinary upgrade.

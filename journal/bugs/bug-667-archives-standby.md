@@ -6,6 +6,8 @@
 
 **The fix.** The metric waits for the old blocks. An archive sends its own standby the batches as it has stored them.
 
+A test of that fix found that with blocks of 250 ms a new standby never fetched an old block. Its sessions kept step with the repairs' look of each second, which was skipped during one. It now makes up for that look: `TestAStandbyMakesUpForALookThatFellInASession`.
+
 **The cost.** The metric stays 0 while no node has some block. Such a standby still takes over.
 
 `TestAnArchivesStandbyIsReadyOnlyWithTheHistory`, `TestAnArchivesStandbyStoresEachBlockOnce`.

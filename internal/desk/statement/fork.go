@@ -77,20 +77,33 @@ func (e Export) checkPlainID(ctx context.Context, c *client.Client, signer instr
 		return fmt.Errorf("%v may name another movement than yours, since %w", e.After, errFork)
 	}
 	for _, bookmark := range t.earlier {
-		if bookmark.Outcome == e.After.Outcome { // That is for checkStart.
-			continue
+		var err error
+		if bookmark.Outcome < e.After.Outcome {
+			err = t.checkEarlier(ctx, c, signer, bookmark)
+		} else if bookmark.Outcome > e.After.Outcome { // One at the id is for checkStart.
+			err = checkBookmark(ctx, c, signer, bookmark)
 		}
-		switch err, isBefore := checkBookmark(ctx, c, signer, bookmark), bookmark.Outcome < e.After.Outcome; {
-		case isBefore && errors.Is(err, client.ErrPruned):
-			t.Warn(fmt.Errorf("this machine's last export is too old to show a fork, so use --cursors: %w", err))
-			t.own = append(t.own, bookmark)
-		case err != nil:
+		if err != nil {
 			return err
-		case isBefore:
-			t.own = append(t.own, bookmark)
 		}
 	}
 	return nil
+}
+
+// checkEarlier only warns if it can't tell, since the bookmark may need an archive where the export needs none.
+func (t *trail) checkEarlier(ctx context.Context, c *client.Client, signer instruction.Signer, bookmark ID) error {
+	asking, stop := context.WithTimeout(ctx, lagTime)
+	defer stop()
+	err := checkBookmark(asking, c, signer, bookmark)
+	isPruned := errors.Is(err, client.ErrPruned)
+	if err == nil || isPruned {
+		t.own = append(t.own, bookmark)
+	}
+	if isPruned || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		t.Warn(fmt.Errorf("no node shows whether this machine's last export was of this chain, so use --cursors: %w", err))
+		return nil
+	}
+	return err
 }
 
 func checkBookmark(ctx context.Context, c *client.Client, signer instruction.Signer, bookmark ID) error {

@@ -174,3 +174,14 @@ func TestAnExportThatFollowsStopsIfItsNodeComesBackOnAnotherFork(t *testing.T) {
 		t.Errorf("it omits the movement \"kept\": %v", err)
 	}
 }
+
+func TestAnEarlierBookmarkThatNoNodeAnswersForInTimeIsKeptAndStopsNothing(t *testing.T) {
+	p := forkWith(t, "a", "b")
+	all := must.Get(p.export(Export{}))
+	var warning error
+	desk := &trail{Bookmarks: Bookmarks{Warn: func(err error) { warning = err }}}
+	p.Nodes[0].Fail(apitest.Paused)
+	if err := desk.checkEarlier(t.Context(), p.client, p.signer(1), all[0].ID); err != nil || warning == nil || len(desk.own) > 0 {
+		t.Errorf("it gives %v, warns of %v, and would remove %v", err, warning, desk.own)
+	}
+}

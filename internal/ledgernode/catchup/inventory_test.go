@@ -153,3 +153,20 @@ func TestTheIndexDoesNotWaitForARepairThatIsOnlySlow(t *testing.T) {
 		t.Errorf("with the gaps %v, it doesn't go back for the blocks that have come", returning.Store.Gaps())
 	}
 }
+
+// A standby has a session for every block, and those may keep step with the looks.
+func TestAStandbyMakesUpForALookThatFellInASession(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	c.follow(8, c.nodes...)
+	c.run(time.Minute)
+	standby := c.nodes[3]
+	standby.StandsBy = true
+	c.follow(10, c.nodes[:3]...)
+	standby.post(c.now, func(now time.Time) {
+		standby.repairs.wakeAt = now
+		standby.Reach(now, 10)
+	})
+	if !c.runUntil(scrubInterval*9/10, func() bool { return len(standby.repairs.lacking) > 0 }) {
+		t.Errorf("at height %d it has not looked for what it lacks", standby.height())
+	}
+}

@@ -45,6 +45,8 @@ type repairs struct {
 	// the whole history for damage again.
 	passAt, scrubAt time.Time
 	looking         bool
+	// owesLook is for a standby. That has a session for each block, which may be open whenever a look is due.
+	owesLook bool
 	// failed is set if this pass has given up on a height.
 	failed bool
 	// skippedTo is the last height of the gaps that the index of refs has been told of.
@@ -110,11 +112,12 @@ func (r *repairs) advance(now time.Time) {
 			break
 		}
 	}
-	if now.Before(r.wakeAt) {
+	if !now.Before(r.wakeAt) {
+		r.wakeAt = now.Add(scrubInterval)
+	} else if !r.owesLook {
 		return
 	}
-	r.wakeAt = now.Add(scrubInterval)
-	if r.session == nil && !r.looking {
+	if r.owesLook = r.session != nil && r.StandsBy; r.session == nil && !r.looking {
 		r.look(now)
 	}
 }
