@@ -8,6 +8,6 @@
 
 **Fix.** In version 3 a claim keeps the keys that signed its trade. That covers the two claims of a repo that is closed in cash.
 
-**Cost.** Up to a few dozen bytes for each open claim. One that was raised in version 2 has no signers, so any revocation of its members holds it.
+**Cost.** Up to a few dozen bytes for each open claim. One that was raised in version 2 has no signers, so any revocation by its members holds it, also one from before the upgrade.
 
-**Test.** The last two parts of the script `claims`, and a mutant.
+**Test.** Three parts of the script `claims`, and a mutant.

@@ -12,6 +12,6 @@
 
 **Cost.** Netting also searches for those trades, within the same 8 million steps.
 
-**Open.** Netting takes neither parts nor linked trades. For those with priority it keeps cover back by claims, but it makes none for age. We have not tried that.
+**Open.** Netting takes neither parts nor linked trades. For those with priority it keeps cover back by claims, but it makes none for age. Nor does it on a night of several windows, if the two are in different ones. We have not tried that.
 
 **Test.** Two parts of the script `cut-offs`. `TestAnOlderTradesPartGoesBeforeAYoungerTrade` is expected to fail.

@@ -107,6 +107,9 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.extraRoom, n.pastKeys, n.sharedCash = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), copyOf(n.sharedCash)
 	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
 	n.blockTime, n.oldRules = now, n.Amendments.Epoch.Version == genesis.OldestVersion
+	for _, t := range n.where(func(t *trade) bool { return t.revokedAtUpgrade != 0 && !n.oldRules }) {
+		t.revoked, t.revokedAtUpgrade = t.revoked|t.revokedAtUpgrade, 0
+	}
 	n.copyPayouts()
 	n.lastCalls(parentTime)
 	n.followHeader(now)

@@ -152,8 +152,11 @@ func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bo
 	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isSigned(p.Instruction) })
 	n.revokers[member] = true
 	for _, t := range n.trades {
-		isOldClaim := t.isClaim() && t.raisedBy == nil && !n.oldRules
-		if isOldClaim || slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
+		isOldClaim := t.isClaim() && t.raisedBy == nil
+		if isOldClaim && n.oldRules {
+			t.revokedAtUpgrade |= t.sidesOf(member)
+		}
+		if isOldClaim && !n.oldRules || slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
 			t.revoked |= t.sidesOf(member)
 		}
 	}
@@ -192,7 +195,7 @@ func (n *Ledger) catchUp(t *trade) bool {
 			n.addLeaf(*t.request, instruction.Cancelled)
 			t.request, t.progress.Cancelling = nil, 0
 		}
-		t.progress.Held, t.revoked = t.progress.Held|t.revoked, 0
+		t.progress.Held, t.revoked, t.revokedAtUpgrade = t.progress.Held|t.revoked, 0, 0
 		t.hold()
 		n.step(t, instruction.OnHold)
 	default:

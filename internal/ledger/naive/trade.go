@@ -36,6 +36,8 @@ type trade struct {
 	claimedAtPar uint64
 	// inherited are the sides on which a claim is held only because its trade was.
 	inherited instruction.Sides
+	// revokedAtUpgrade are the sides of a claim that have revoked any key in protocol version 2.
+	revokedAtUpgrade instruction.Sides
 	// raisedBy are the sides of a claim's trade.
 	raisedBy []instruction.Instruction
 	// releasedWithinLimits are the sides whose last hold a user with limits has lifted.

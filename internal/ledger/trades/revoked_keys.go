@@ -13,9 +13,6 @@ import (
 // allKeys stands for a revocation that stops all of a member's trades, whichever key has signed them.
 const allKeys = math.MaxUint64
 
-// anyKey stands for each revocation, for the claims of protocol version 2, which don't know who signed their trades.
-const anyKey = allKeys - 1
-
 // DisownAllOf is DisownSignedWith for all of a member's keys.
 func (x *Run) DisownAllOf(id uint64) { x.DisownSignedWith(id, allKeys) }
 
@@ -27,9 +24,6 @@ func (x *Run) DisownSignedWith(id, version uint64) {
 	share.revocations++
 	share.revoking = 1
 	x.register.revokedKeys.Put([2]uint64{uint64(member), version}, share.revocations)
-	if !x.OldRules {
-		x.register.revokedKeys.Put([2]uint64{uint64(member), anyKey}, share.revocations)
-	}
 }
 
 // isRevokedSince reports whether one of a member's revocations after the one that a trade has seen applies to that trade.
@@ -37,7 +31,8 @@ func (x *Run) DisownSignedWith(id, version uint64) {
 func (x *Run) isRevokedSince(t *trade, member, seen uint32) bool {
 	r := x.register
 	names := func(version uint64) bool { return r.revokedKeys.Get([2]uint64{uint64(member), version}) > seen }
-	if seen > r.shareOf(member).revocations || names(allKeys) || t.kind == instruction.Claim && t.extra().signers == nil && names(anyKey) {
+	lacksSigners := t.kind == instruction.Claim && t.extra().signers == nil // Protocol version 2 has raised it.
+	if seen > r.shareOf(member).revocations || names(allKeys) || lacksSigners && !x.OldRules {
 		return true
 	}
 	for open := range t.withRequest {
