@@ -18,6 +18,6 @@ func (o *Options) keepToObservers() {
 	listed := len(o.Nodes)
 	o.Nodes, o.OnlyNodes = slices.DeleteFunc(o.Nodes, func(n Node) bool { return !n.Own && !n.isObserver() }), true
 	if len(o.Nodes) < listed && o.Warn != nil {
-		o.Warn(errors.New("the relays are not used beside an observer, which would not check their receipts: see docs/observers.md"))
+		o.Warn(errors.New("the relays are not used beside an observer, which would not check their receipts. Name it as your own, or what has no proof stays unconfirmed: see docs/observers.md"))
 	}
 }

@@ -58,7 +58,9 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | TypeScript can't reserve a ref, and its `void` doesn't end what awaits approval | True. The first is undecided, and the second gives the open instruction's receipt, so neither is a wrong answer | Read |
 | | A stream outlasts its permit, an expired token ends a feed, `cosign` checks no signature, `A~pledge`, `replace-key`, doubled receipts, `2,600` | 476, 502, 480, 478, 473, 496, 486 | Their cases |
 | | Five gaps in the specification of proofs | Four are filled. The fifth is about test data | Read |
-| | TypeScript in a stall, and slow recovery after a cut | Not tried | |
+| | TypeScript fills its thread in a stall | True, unchanged | At 20 transfers a second through a stall of 35 s, on full cores, timers were up to 2.6 s late. All 600 settled |
+| | Slow recovery after a cut | Not tried | |
+| | With one parallel iteration alone, `upgrade` fails | Not shown | It worked in one run, and eight payments took up to 6 s |
 | Network | Several members fill a relay's memory | 594 | Its test |
 | | A signing record is used with another chain's genesis | 593 | Its test |
 | | A relay whose only fellow is down never leaves its slow start | Mended, under 511 | Its test |
