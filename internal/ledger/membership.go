@@ -28,7 +28,6 @@ type Membership struct {
 	height     uint64
 	time       int64
 	scheme     *chain.Scheme
-	limits     *Limits
 	admission  amendments.Admission
 }
 
@@ -38,7 +37,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
 		members: final.Members, assets: final.Assets, terms: final.Terms, holidays: final.Holidays, addedAt: final.HolidayHeights, cutOffs: final.CutOffs, users: final.users, openTerms: new(final.registry).OpenTerms,
-		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme, limits: &l.Limits,
+		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }
 
@@ -67,7 +66,7 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 		return err
 	case in.Kind == instruction.Amend:
 		return m.checkAmendment(in)
-	case m.present().awaitsTable(in, m.amendments, m.limits, m.time):
+	case m.present().awaitsTable(in, m.amendments, &state.StandardLimits, m.time): // Only tests have other limits.
 		return instruction.ErrAwaitsTable
 	}
 	return nil
