@@ -6,4 +6,6 @@
 
 **Cause.** Not traced, since we kept no record of the run. We guess that these were first receipts of waiting trades, which the bench's rule doesn't time. Two runs at full size kept that promise.
 
+It did not show at a fiftieth of the size, on ten validators with that seed: the worst of 55,597 waits took 2.4 s.
+
 **Test.** None. `tidelab workload --scenario deep-book --validators 100 --seed 8837` makes the load.
