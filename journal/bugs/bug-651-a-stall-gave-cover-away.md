@@ -8,6 +8,8 @@
 
 **Fix.** In a stall, the clock runs a cycle within one interval of whatever needs one. [Bug 580](bug-580-stall-lapses-a-covered-circle.md) had feared that such times would show the budget, through the funded trades that overtake. They don't, since those leave their due times on the agenda, and these now move the clock.
 
+Two things were missing at first. Another such test showed that a credit after a cycle's netting needs a further cycle. And on random day 2462 an overtaking trade caused a cycle, by a notice for a follower that had lapsed.
+
 To run every missed cycle would cost 43,200 for a day's stall, nearly all of them idle.
 
 **Cost.** Protocol version 3. A block that is over 250 ms late may begin with a cycle. A rest that ends in a stall causes none.

@@ -8,6 +8,8 @@
 
 **Fix.** The first joins its queue, and is tried in its turn. A carrier has its group's highest priority.
 
-**Cost.** Protocol version 3. Each step of a chain of links also goes through a queue.
+At first a follower that doesn't wait was refused in its first retry, before another had brought its cash. Another such test showed that. It is now refused only after the drain.
+
+**Cost.** Protocol version 3. A group that was queued in version 2 keeps its carrier's priority until it is next considered. Each step of a chain of links also goes through a queue.
 
 **Test.** The ledger's script `links`.

@@ -16,6 +16,8 @@ type cycles struct {
 	wasMadeUp             bool
 	// isStirred says that a position which a queued trade lacks has been credited since the last moment.
 	isStirred bool
+	// owesCycle says that any has, beside a queued trade, since a cycle that was made up began.
+	owesCycle bool
 	// judged is the last due time whose funded trades have settled.
 	judged int64
 	// missed and placed count each member's misses and sure places since the last regular cycle began.
@@ -129,7 +131,7 @@ func (n *Ledger) hasStalledBy(time int64) bool {
 
 func (n *Ledger) nextMissedCycle(reached int64) int64 {
 	first := int64(instruction.MaxTime)
-	if n.isStirred || len(n.tidings)+len(n.lifted) > 0 ||
+	if n.isStirred || n.owesCycle || len(n.tidings)+len(n.lifted) > 0 ||
 		slices.ContainsFunc(n.trades, func(t *trade) bool { return t.fresh || t.step == instruction.AwaitingDate && t.due <= reached }) {
 		first = reached
 	}
@@ -146,7 +148,7 @@ func (n *Ledger) nextMissedCycle(reached int64) int64 {
 
 func (n *Ledger) makeUpCycle() {
 	n.lastRegular = max(n.lastRegular+n.cycleGap(), n.now-7*n.cycleGap())
-	n.wasMadeUp = true
+	n.wasMadeUp, n.owesCycle = true, false
 	clear(n.missed)
 	clear(n.placed)
 	n.moment(occasion{isCycle: true, isRegular: true, paysHolders: true})
@@ -156,7 +158,7 @@ func (n *Ledger) makeUpCycle() {
 func (n *Ledger) endBlock(isEmpty bool) {
 	isRegular := isEmpty && (n.now-n.lastRegular >= 1000 || n.wasMadeUp)
 	if isRegular {
-		n.lastRegular, n.wasMadeUp = n.now, false
+		n.lastRegular, n.wasMadeUp, n.owesCycle = n.now, false, false
 		clear(n.missed)
 		clear(n.placed)
 	}
@@ -312,7 +314,7 @@ func (n *Ledger) retry(t *trade) {
 	}
 	outcome, moved := n.try(t, t.allowsParts())
 	if before := t.step; isShortage(outcome) && before == instruction.AwaitingLink && !t.waits() {
-		n.step(t, outcome)
+		n.miss(t)
 		return
 	} else if isShortage(outcome) {
 		n.tellWhatItLacks(t)

@@ -19,7 +19,9 @@ func (n *Ledger) nextDue(first, last int64) (due int64, found bool) {
 // settleFunded sees to the trades that fall due now.
 func (n *Ledger) settleFunded() {
 	n.judged = n.now
-	funded := n.sorted(byBond, func(t *trade) bool { return t.step == instruction.AwaitingDate && t.due == n.now && n.isFunded(t) })
+	funded := n.sorted(byBond, func(t *trade) bool {
+		return t.step == instruction.AwaitingDate && t.due == n.now && (n.cutOffOf(t) <= n.now || n.isFunded(t))
+	})
 	first, round, counts := len(n.Leaves), map[*trade]int{}, map[uint64]int{}
 	for _, t := range funded {
 		round[t] = counts[t.terms().Sender()] / 1024

@@ -61,6 +61,7 @@ func (n *Ledger) setPosition(at position, quantity uint64) {
 		n.lift(obstacle{refusal: instruction.LimitReached, member: at.account.Member})
 	}
 	n.isStirred = n.isStirred || quantity > before && slices.ContainsFunc(n.trades, func(t *trade) bool { return t.queued && t.lacks() == at })
+	n.owesCycle = n.owesCycle || quantity > before && n.wasMadeUp && slices.ContainsFunc(n.trades, (*trade).isQueued)
 	if before > max(quantity, math.MaxInt64/8) {
 		n.lift(obstacle{refusal: instruction.Overflow, member: at.account.Member})
 	}

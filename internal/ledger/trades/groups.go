@@ -197,7 +197,7 @@ func (x *Run) settleGroup(group []*trade, plan *state.Plan) {
 	netted := plan.Move()
 	for _, t := range group {
 		for leg := range t.moving {
-			x.Credited(x.PlaceOf(leg.from)) // With less, it may offer a smaller trade that has precedence.
+			x.stirQueueOf(x.PlaceOf(leg.from)) // With less, it may offer a smaller trade that has precedence.
 		}
 	}
 	x.bookTogether(slices.Values(group), netted)

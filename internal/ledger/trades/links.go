@@ -224,6 +224,28 @@ func (x *Run) NoteEnding(key instruction.RefKey, settled bool) {
 	}
 }
 
+// hasNews reports whether a notice's time has come, and it has a trade to tell. It drops those that have none: a trade that
+// overtakes the clock leaves one even for a follower that the backlog ends.
+func (x *Run) hasNews() bool {
+	for {
+		next, _, found := x.register.notices.First()
+		if !found || int64(next[0]) > x.Now {
+			return false
+		}
+		if x.isLinkedTo(next.ref()) {
+			return true
+		}
+		x.Charge(state.SeekWork)
+		x.register.notices.Remove(next)
+	}
+}
+
+func (n notice) ref() (key instruction.RefKey) {
+	binary.BigEndian.PutUint64(key[:], n[1])
+	binary.BigEndian.PutUint64(key[8:], n[2])
+	return key
+}
+
 // passNotice tells one more trade of the first notice. It reports false if no notice's time has come.
 func (x *Run) passNotice() bool {
 	next, _, found := x.register.notices.First()
@@ -231,9 +253,7 @@ func (x *Run) passNotice() bool {
 		return false
 	}
 	x.Charge(state.SeekWork)
-	ended := link{after: next[3] == 0}
-	binary.BigEndian.PutUint64(ended.key[:], next[1])
-	binary.BigEndian.PutUint64(ended.key[8:], next[2])
+	ended := link{key: next.ref(), after: next[3] == 0}
 	switch key, found := x.queues.links.first(ended); {
 	case !found:
 		x.register.notices.Remove(next)

@@ -61,7 +61,7 @@ func (r *Register) IsIdle() bool { return r.phase == idle && r.reviewing == 0 }
 func (x *Run) BeginMoment(cycle CycleKind) {
 	r := x.register
 	if r.phase, r.cycle = lapsing, cycle; cycle == RegularCycle {
-		r.lastCycle, r.wasMadeUp = x.Now, false
+		r.lastCycle, r.wasMadeUp, r.owesCycle = x.Now, false, false
 		for member := range r.shares {
 			r.shares[member].misses, r.shares[member].places = 0, 0
 		}
@@ -112,8 +112,7 @@ func CycleTimeFrom(time, interval int64) int64 {
 // AwaitsCycle reports whether anything has happened to the open trades that no cycle has seen.
 func (x *Run) AwaitsCycle() bool {
 	due, _, isDated := x.queues.dated.First()
-	news, _, hasNews := x.register.notices.First()
-	return isDated && due.time() <= x.Now || hasNews && int64(news[0]) <= x.Now || x.queues.fresh.Len()+x.register.stirred.Len()+x.register.lifted.Len() > 0
+	return isDated && due.time() <= x.Now || x.hasNews() || x.register.owesCycle || x.queues.fresh.Len()+x.register.stirred.Len()+x.register.lifted.Len() > 0
 }
 
 // MakeUpCycle is BeginMoment for a regular cycle that a stall has left out.

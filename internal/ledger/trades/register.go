@@ -52,6 +52,8 @@ type Register struct {
 	swept                shortKey
 	// wasMadeUp says that the last regular cycle was no block's, and so doesn't put off the next block's.
 	wasMadeUp bool
+	// owesCycle says that a position has been credited since such a cycle began, which may have made a circle possible.
+	owesCycle bool
 }
 
 // A share is what the register knows of one member. It has nothing to do with a member's share of a block.

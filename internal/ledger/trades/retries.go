@@ -44,6 +44,12 @@ func (r *ready) stir(key state.PositionKey, priority instruction.Priority) {
 
 // Credited sees to it that the trades which wait for a position, if there are any, are tried again.
 func (x *Run) Credited(at state.Place) {
+	r := x.register
+	r.owesCycle = r.owesCycle || r.wasMadeUp && x.queues.short.Len() > 0
+	x.stirQueueOf(at)
+}
+
+func (x *Run) stirQueueOf(at state.Place) {
 	if x.queues.short.Len() == 0 {
 		return
 	}
@@ -131,11 +137,11 @@ func (x *Run) retry(old *trade) {
 		return
 	}
 	t := *old
-	outcome, progress := x.try(&t, x.deliverable(&t), t.wait || t.step != instruction.AwaitingLink)
+	outcome, progress := x.try(&t, x.deliverable(&t), true)
 	if !outcome.Ended() && outcome != instruction.RepoOpened && outcome != instruction.Failing {
 		x.countMiss(&t)
 	}
-	if outcome == t.lacking && old.step == instruction.AwaitingDate {
+	if outcome == t.lacking && (old.step == instruction.AwaitingDate || old.step == instruction.AwaitingLink && !t.wait) {
 		t.step, outcome = old.step, old.step
 	}
 	x.reportIfNew(old, &t, outcome, progress)
