@@ -7,7 +7,7 @@ import { Desk } from "./desk.js";
 import { RefUsed, Undecided } from "./errors.js";
 import { type Cursor, type FeedOutcome, type FeedPage, checkKept } from "./feed.js";
 import type { Genesis } from "./genesis.js";
-import { type Draft, type Instruction, type Signer, type Terms, complete, inSigningOrder, outlivesGiveUp, sender, validate } from "./instruction.js";
+import { type Draft, type Instruction, type Signer, type Terms, checkDraft, complete, inSigningOrder, outlivesGiveUp, sender, validate } from "./instruction.js";
 import { learnNewestBlock } from "./newest.js";
 import { type Archive, Behind, type Connections, Nodes, answered, lagMs, restMs, sleep, waitMs } from "./nodes.js";
 import { Order } from "./order.js";
@@ -17,7 +17,7 @@ import { type FeedOptions, FeedReader } from "./sources.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
 import { type OpenTrade, parseOpenTrade } from "./trades.js";
 import { type Speaker, unconfirmed } from "./trust.js";
-import { check, checkRecord, fromBase64, toBase64URL } from "./wire.js";
+import { check, checkNames, checkRecord, fromBase64, toBase64URL } from "./wire.js";
 
 /** Give a verifier that has your handovers, such as loadVerifier's. With only a genesis, each run starts from there. */
 export type ClientOptions = ({ verifier: Verifier } | { genesis: Genesis }) & Connections & {
@@ -85,6 +85,8 @@ export class Client {
     if (!options.signal) checkRecord(options, "options");
     const { signal = AbortSignal.timeout(defaultWaitMs), onStep } = options;
     const [draft, given]: [Draft, Signer[]] = ["terms" in wanted ? wanted : { terms: wanted }, Array.isArray(keys) ? keys : [keys]];
+    checkDraft(draft);
+    checkNames(options, "options", ["signal", "onStep"]);
     const signers = given.filter(({ member }, i) => i === given.findIndex((each) => each.member === member));
     const keyOf = (member: bigint) => signers.find((each) => each.member === member);
     const fixed = draft.signatures?.some(({ member }) => !keyOf(member)) ?? false;
@@ -129,6 +131,7 @@ export class Client {
   /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must. */
   async *feed(signer: Signer, options: FeedOptions = {}): AsyncGenerator<FeedPage> {
     if (!options.signal) checkRecord(options, "options");
+    checkNames(options, "options", ["from", "detail", "follow", "signal"]);
     checkRecord(options.from ?? {}, "from");
     checkKept(this.verifier.genesis, options.from ?? {});
     if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));

@@ -7,7 +7,7 @@ import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
 import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
 import { type Change, type Schedule, changeCodec, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule, timeOfDayCodec } from "./schedule.js";
 import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
-import { Reader, check, checkFlags, equal, join, list, sized, u8, varint } from "./wire.js";
+import { Reader, check, checkFlags, checkNames, equal, join, list, sized, u8, varint } from "./wire.js";
 
 export interface Account { member: bigint; account: string }
 export interface Securities { isin: string; quantity: bigint }
@@ -369,6 +369,8 @@ export function madeUpAt(ref: string): bigint {
 /** A Draft is an instruction that may lack signatures. It expires after a day, unless it says otherwise. */
 export type Draft = Pick<Instruction, "terms"> & Partial<Instruction>;
 
+export const checkDraft = (draft: Draft): void => checkNames(draft, "a draft", ["terms", "checked", "expiry", "signatures"]);
+
 /** copyOf gives exactly the terms that would be signed now, whatever kind of objects hold them: proxies, classes with getters, or heirs of defaults. */
 function copyOf(terms: Terms): Terms {
   checkTerms(terms);
@@ -393,6 +395,7 @@ export function complete(draft: Draft): Instruction {
 
 /** sign adds signatures. Members may sign in any order, each on its own machine. */
 export async function sign(chainId: Uint8Array, draft: Draft, ...signers: Signer[]): Promise<Instruction> {
+  checkDraft(draft);
   const instruction = complete(draft);
   const { terms, checked, signatures } = instruction;
   if (signers.some(({ member }) => member === sender(terms)) && checked !== madeUpAt(terms.ref)) {

@@ -20,6 +20,11 @@ export function checkRecord(value: unknown, name: string): void {
   check(Object.prototype.toString.call(value) === "[object Object]" && !("then" in (value as object)), `${name} must be an object with fields, and no promise, function, list or Map`);
 }
 
+/** checkNames keeps a field that is misspelt or in the wrong place from being dropped in silence. */
+export function checkNames(value: object, name: string, known: string[]): void {
+  for (const field of Object.keys(value)) check(known.includes(field), `${name} has no ${field}`);
+}
+
 /** checkFlags keeps a promise, or the text "false", from counting as true. A flag may be left out. */
 export function checkFlags(flags: Record<string, unknown>): void {
   for (const name in flags) check(typeof (flags[name] ?? false) === "boolean", `${name} must be true or false`);

@@ -161,6 +161,15 @@ test("a promise, a function or a Map is refused in place of any part of a draft"
   await assert.rejects(sign(chainId, { terms: { kind: "SET_POLICY", ref: "R", by, policy: { roots: 1 } as any } }, signer(5n)), Invalid);
 });
 
+test("a field in the wrong place is not dropped in silence", async () => {
+  const [client, signal, keys] = [new Client({ genesis, nodes: ["https://node.invalid"], post: postBy(() => assert.fail()) }), AbortSignal.abort(), [signer(5n), signer(2n)]];
+  const draft: any = { terms, schedule: { hold: true } };
+  await assert.rejects(sign(chainId, draft, ...keys), /has no schedule/);
+  await assert.rejects(client.transfer(draft, keys, { signal }), /has no schedule/);
+  await assert.rejects(client.transfer(terms, keys, { signal, expiry } as any), /has no expiry/);
+  await assert.rejects(client.feed(keys[0], { signal, number: 5n } as any).next(), /has no number/);
+});
+
 test("a promise is not taken for the start of a feed, or for no options", async () => {
   const [client, promise, signal]: [Client, any, AbortSignal] = [new Client({ genesis, nodes: ["https://node.invalid"], post: postBy(() => assert.fail()) }), Promise.resolve({}), AbortSignal.abort()];
   await assert.rejects(client.outcomes(signer(5n), promise, signal).next(), Invalid);
