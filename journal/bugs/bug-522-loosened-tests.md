@@ -18,7 +18,10 @@ The judge's budget of work counts the chain's heights again, and not each valida
 | The checker's cut-offs | The load has cash again, and the replay judges it |
 | The checker's flooders | Their trades are in the load. Only a flooder's may be `too many open instructions` |
 | The checker's archives | They still get 120 s to mend a lost disk, but all must then have done so |
-| The night's 60 s | It is [bug 666](bug-666-a-night-takes-over-ten-seconds.md) |
+| Bug 37's signing time | [Bug 112](bug-112-a-poll-outvoted-right-clocks.md) has the test without one, which is expected to fail |
+| The night's 60 s | Both checkers still allow it. It is [bug 666](bug-666-a-night-takes-over-ten-seconds.md) |
 
 **Open.** Two tests have their old limits again, and are expected to fail. Both are about wasted work.
 `TestAfterAPowerCutWhatWasStoredIsOrderedOnce` counts signatures that are checked afresh. `TestLargeAnswersThatAreSecondsLateAreSeldomAskedForAgain` counts 157 requests where 150 are allowed. Asking less often would slow the fetch of a batch whose answer is truly lost.
+
+The leaf whose relays are all down still has a stake of 100. With 999 it has too many relays for that case to be set up.

@@ -143,6 +143,7 @@ class Replay:
         blocks = by_height(filter(self.is_first, endings), lambda answer: answer.height)
         # A row that had no ending when its member's feed was read may have had one in the next block.
         known = min((ending.height for ending in self.record.endings.values() if ending.outcome == "unknown"), default=math.inf)
+        self.outcomes.note = f"only up to height {known}, since some rows had no ending by then" if known < max(blocks, default=0) else ""
         for height in sorted(height for height in {*range(self.record.highest_final + 1), *blocks, *statements} if height <= known):
             for _, answers in groupby(blocks[height], key=lambda answer: answer.netted):
                 self.execute(list(answers))

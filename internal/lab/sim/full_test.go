@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const largeRelays, smallRelays, leavesOnOneCore = 3, 20, 64
@@ -59,6 +60,19 @@ func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.
 	}
 	w.drop(small, false)
 	expectTransfer(t, w, promisedWait)
+}
+
+func TestNoRelayIsOverfullWhileAllOthersAnswer(t *testing.T) {
+	if openbug.Fails(t, 689, "has 3[34] leaves") {
+		return
+	}
+	w, _ := steepWorld(t, 1)
+	leaves := countLeaves(t, w.warmUp())
+	for relay := range stake.Index(largeRelays) {
+		if leaves[relay] > leavesOnOneCore/2 {
+			t.Errorf("relay %d has %d leaves", relay, leaves[relay])
+		}
+	}
 }
 
 func TestLeavesGoBackToFullRelaysWhenTheOthersDropTheirVotes(t *testing.T) {
