@@ -663,6 +663,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [616](bugs/bug-616-takeover-after-a-silent-cut.md) | a takeover after a silent cut took 18 s | mended |
 | [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | mended |
 | [685](bugs/bug-685-leaf-waited-for-a-dead-standby.md) | a former relay waited for its dead standby before a new version | mended |
+| [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | **open** |
+| [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | mended |
 | [635](bugs/bug-635-half-silent-connections-of-a-client.md) | a client waited 30 s on connections that lost only what it sent | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |

@@ -10,7 +10,11 @@ import (
 // chain has stalled or the clock is wrong, it is in doubt for wakingTime, by when it has heard from any peer that it can reach.
 //
 // After a shorter pause it has missed little, and only needs a moment to read that.
-type pulse struct{ last atomic.Pointer[beat] }
+type pulse struct {
+	last atomic.Pointer[beat]
+	// isSlow says that the validator is of an older build, which is often silent for that long.
+	isSlow bool
+}
 
 type beat struct {
 	at, wokeAt time.Time
@@ -35,7 +39,7 @@ func (p *pulse) beat(now, trueTime time.Time) {
 // readBy returns when the node should know all that it has missed so far, and whether a pause may still be going on.
 func (p *pulse) readBy(now time.Time) (_ time.Time, isPaused bool) {
 	switch last := p.last.Load(); {
-	case last == nil:
+	case last == nil || p.isSlow:
 		return time.Time{}, false
 	case now.Sub(last.at) > shortestPause:
 		return now.Add(readingTime), true

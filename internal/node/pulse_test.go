@@ -52,3 +52,10 @@ func TestAQuestionWaitsUntilANodeHasReadWhatItMissedInAShortPause(t *testing.T) 
 		}
 	}
 }
+
+func TestAnOlderValidatorsSilenceHoldsUpNoQuestion(t *testing.T) {
+	p := pulse{isSlow: true}
+	if p.beat(time.Now().Add(-2*time.Second), time.Now()); p.IsReading() {
+		t.Error("it is taken for a pause")
+	}
+}

@@ -65,3 +65,14 @@ A new client was answered at once, so an old one now does what a restart would. 
 The TypeScript client holds nothing across calls but its list of those under way. A call whose transport or signer ignored its deadline stayed on that list for ever, and its node was never called again. Every call now ends at its deadline.
 
 Neither shows what the cause was. Four more runs of `tag-team`, with 180 real clients, 20 validators and 300 rows a second, answered every row, and no client had to start afresh. The first was without the change. They shared four cores with other work, and 145 to 7,128 of their 33,000 rows were late.
+
+## Starved desks have the symptom
+
+We ran 180 real clients and 20 validators through repeated outages of 30%, at 200 rows a second, on four full cores.
+
+- With three outages, all 35,119 rows were answered, after waits of up to 83 s.
+- Beside other tests on the same cores, the load never began. The chain passed height 220, while clients gave 173 warnings such as "20 relays are being called and 0 are connected". The last failure was no answer in 123, a dial that timed out in 31, and a broken pipe in 13.
+
+A client waits 30 s for a handshake, but gives a dial only 5 s, and a relay gives a caller only 10 s. On a machine that is slower than that, every call fails and is made again within a second. `TestADeskWhoseHandshakesAreSlowStillGetsItsReceipt` shows this, and is expected to fail. It may explain why clients never recovered, but not why they all lost their links at once while their senders ran on time. So the cause is still unknown.
+
+Bug 519 was in the links between nodes, and stalled the chain, so it doesn't fit.

@@ -271,26 +271,39 @@ func keepSecondChain(t *testing.T, w *world, abandoned []*machine, isShorter boo
 	}
 }
 
-// The other chain has handed over.
-func TestTheLongerChainOfAForkCanBeKept(t *testing.T) {
+// forkWithAHandover has the first chain change its table after a while, and the second run for as long as given.
+func forkWithAHandover(t *testing.T, beforeChange, second time.Duration) (*world, []*machine) {
 	w := must.Get(Study{Stakes: slices.Repeat([]uint64{100}, 10), Parameters: withRelays(10), Changes: true}.world(0))
 	w.operators.anchor = w.machines[0]
 	w.warmUp()
 	amendment := w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 5, Amount: 101}}})
 	abandoned := w.forkAround(func() {
-		w.runRegardless(20 * time.Second)
+		w.runRegardless(beforeChange)
 		for range 8 { // A relay of the other chain rejects its copy.
 			w.operators.amend(amendment)
 		}
 		w.runRegardless(time.Minute)
-	}, func() { w.runRegardless(2 * time.Minute) })
+	}, func() { w.runRegardless(second) })
 	if abandoned[0].process.history.Latest().Number == 0 {
 		t.Fatal("the first chain has not handed over")
 	}
+	return w, abandoned
+}
+
+func TestTheLongerChainOfAForkCanBeKept(t *testing.T) {
+	w, abandoned := forkWithAHandover(t, 20*time.Second, 2*time.Minute)
 	keepSecondChain(t, w, abandoned, false)
 }
 
 func TestTheShorterChainOfAForkCanBeKept(t *testing.T) {
 	w := running(t, 10, slices.Repeat([]uint64{100}, 10)...)
 	keepSecondChain(t, w, w.forkAround(func() { w.run(time.Minute) }, func() { w.runRegardless(20 * time.Second) }), true)
+}
+
+func TestAForkHaltsEveryNodeThoughItsLongerChainHasHandedOver(t *testing.T) {
+	if openbug.Fails(t, 687, "has not halted") {
+		return
+	}
+	w, _ := forkWithAHandover(t, time.Minute, 20*time.Second)
+	expectAllToHalt(t, w)
 }

@@ -64,7 +64,7 @@ func (t *Twins) Review(now time.Time, final uint64) {
 			reason = min(reason, h)
 		}
 	}
-	if theirs[cutOff] && now.Sub(t.standby.dialsFrom) >= firstTurn { // Its probes show the fault, and so will show its end.
+	if t.suspectedOf == cutOff && theirs[cutOff] && now.Sub(t.standby.dialsFrom) >= firstTurn { // Its probes show the fault, and so will show its end.
 		t.suspectUntil = time.Time{}
 	}
 	// Going back can wait for the block in hand. And a suspect is not tried while the chain may stop if it fails again.
@@ -75,7 +75,7 @@ func (t *Twins) Review(now time.Time, final uint64) {
 			t.troubles[cutOff].extra = 0 // The last change did help.
 		}
 		if t.Leave(now, t.active); reason != silent && !ours[secondBest] {
-			t.suspectUntil = now.Add(suspicionTime)
+			t.suspectUntil, t.suspectedOf = now.Add(suspicionTime), reason
 		}
 	}
 }

@@ -87,6 +87,7 @@ type Twins struct {
 	troubles [handicaps]trouble
 	// suspectUntil is set while the first choice has failed in a way that its probes don't show.
 	suspectUntil time.Time
+	suspectedOf  handicap
 	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
 	// warnedOf is the last version that the log has said they hold up.

@@ -273,7 +273,7 @@ func TestAFirstTwinWithAHiddenFaultIsNotTriedWhileStakeIsLow(t *testing.T) {
 			pair.twins.Join(pair.now, pair.first)
 		},
 		"its probes have seen a cut end": func(pair *testTwins) {
-			pair.first.isolated = true
+			pair.first.isolated, pair.twins.suspectedOf = true, cutOff
 			pair.play(time.Second)
 			pair.first.isolated = false
 		},
@@ -281,7 +281,9 @@ func TestAFirstTwinWithAHiddenFaultIsNotTriedWhileStakeIsLow(t *testing.T) {
 		pair := twinsAt(10, 10)
 		pair.second.Unpublished, pair.state = true, ledgerState{owesVerdict: true, lowOnStake: true}
 		pair.play(firstTurn)
-		if pair.state.owesVerdict = false; pair.play(time.Minute) > 0 || pair.attached != "second" {
+		pair.state.owesVerdict, pair.first.isolated = false, true // Its narrow line has yet to drain.
+		pair.play(2 * firstTurn)
+		if pair.first.isolated = false; pair.play(time.Minute) > 0 || pair.attached != "second" {
 			t.Fatal("it is tried again")
 		}
 		if clear(pair); pair.play(firstTurn) != 1 {
