@@ -141,15 +141,16 @@ func TestSmallTrials(t *testing.T) {
 		)},
 		{name: "random", flags: "--scenario random --duration 34s"},
 	}
-	for _, trial := range trials {
-		trial.name, trial.bench = trial.name+"-with-leaves", trial.bench+" "+withLeaves
-		trials = append(trials, trial)
-	}
-	for _, trial := range trials {
-		t.Run(trial.name, func(t *testing.T) {
+	for _, plain := range trials {
+		t.Run(plain.name, func(t *testing.T) {
 			t.Parallel()
-			if r := runSmall(t, program, trial); len(r.misses) > 0 {
-				t.Error(r.row())
+			leafy := plain
+			leafy.name, leafy.bench = plain.name+"-with-leaves", plain.bench+" "+withLeaves
+			// They take turns. With twice as many networks at once, attackers get too few heights to play their tricks in.
+			for _, each := range []trial{plain, leafy} {
+				if r := runSmall(t, program, each); len(r.misses) > 0 {
+					t.Error(r.row())
+				}
 			}
 		})
 	}
