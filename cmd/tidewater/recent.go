@@ -48,18 +48,18 @@ func recentOutcomes(ctx context.Context, c *client.Client, signer instruction.Si
 	}
 	first = end
 	least := first - min(first, searchedOutcomes)
-	searching, cancel := context.WithTimeout(ctx, searchTime)
-	defer cancel()
-	for isPruned := false; least < first; {
-		const firstStretch = 256
-		from := first - min(first-least, max(3*(end-first), firstStretch)) // The newest come first.
+	deadline := time.Now().Add(searchTime)
+	for isPruned := false; least < first && time.Now().Before(deadline); {
+		from := first - min(first-least, max(end-first, 1)) // The newest come first.
 		if isPruned {
 			from = (least + first) / 2
 		}
-		switch err := readBefore(searching, receipt.Cursor{Number: from}, first); {
-		case err != nil && searching.Err() != nil:
-			return found, max(first, afterWithheld), ctx.Err()
-		case errors.Is(err, client.ErrPruned):
+		// What only a hung archive has must leave time for what the relays have.
+		step, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+		err := readBefore(step, receipt.Cursor{Number: from}, first)
+		isLate := err != nil && step.Err() != nil && ctx.Err() == nil
+		switch cancel(); {
+		case isLate || errors.Is(err, client.ErrPruned):
 			least, isPruned = from+1, true
 		case err != nil:
 			return nil, 0, err

@@ -10,6 +10,6 @@
 
 **What is left.** It looks at the last 65,536 outcomes that nodes give in 5 s, the newest first, and only warns if the key can't read those. It doesn't know a ref that was turned into a date, or that lost digits beyond the fifteenth.
 
-**Cost.** Up to about 10 MB of reading, and 5 s, for such a file. At first there was no such bound, and an independent model-run test showed that a slow line or a paused archive kept the file from being sent.
+**Cost.** Up to about 10 MB of reading, and 5 s, for such a file. At first there was no such bound, and an independent model-run test showed that a slow line or a paused archive kept the file from being sent. Then one read from a paused archive used up the 5 s, so each read now gets half of what is left.
 
 **Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`. The bound has been shown only by that test's scripts.
