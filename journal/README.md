@@ -632,7 +632,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
 | [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
-| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | mended |
+| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | **open** |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |
 | [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |
@@ -664,7 +664,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | mended |
 | [685](bugs/bug-685-leaf-waited-for-a-dead-standby.md) | a former relay waited for its dead standby before a new version | mended |
 | [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | **open** |
-| [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | mended |
+| [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | **open** |
 | [635](bugs/bug-635-half-silent-connections-of-a-client.md) | a client waited 30 s on connections that lost only what it sent | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |

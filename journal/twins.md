@@ -39,5 +39,5 @@ A standby finds out whether it is cut off by probing the other relays. A relay c
 - A probe is half a handshake. A standby makes a round of them every 10 s, and about one a second in trouble. A round ends once enough stake has answered. Probes wait in the strangers' line, so a flood there can keep a cut-off twin active.
 - A link that was made through a validator stays there until it breaks, and uses that machine's line.
 - Being stuck shows only in the active twin, so those turns are still blind, and double.
-- A first machine that passes its probes and fails when active is tried again, at last every 32 s or so. An independent model-run test narrowed a needed one's line, and each try then cost 11 to over 40 s. So owing a verdict now counts as stuck, and such a machine is tried only each ten minutes while under 80% of stake is present. A relay that every block needs even with all stake present still pays for each try.
+- A first machine that passes its probes and fails when active is tried again, at last every 32 s or so. An independent model-run test narrowed a needed one's line, and each try then cost 11 to over 40 s. So owing a verdict now counts as stuck. The rest is [open](bugs/bug-688-hand-back-to-a-faulty-machine.md).
 - A standby of an older build makes no probes, and counts as in reach.

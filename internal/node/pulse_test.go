@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent(t *testing.T) {
@@ -57,5 +59,17 @@ func TestAnOlderValidatorsSilenceHoldsUpNoQuestion(t *testing.T) {
 	p := pulse{isSlow: true}
 	if p.beat(time.Now().Add(-2*time.Second), time.Now()); p.IsReading() {
 		t.Error("it is taken for a pause")
+	}
+}
+
+func TestEvenABriefPauseIsNoticed(t *testing.T) {
+	if openbug.Fails(t, 569, "it speaks of the present") {
+		return
+	}
+	var p pulse
+	paused := time.Unix(1e9, 0)
+	p.beat(paused, paused)
+	if _, isPaused := p.readBy(paused.Add(450 * time.Millisecond)); !isPaused {
+		t.Error("it speaks of the present, though it may have slept through a seal")
 	}
 }

@@ -10,6 +10,8 @@
 
 That left shorter pauses: after one of 3 s, a confirmed transfer was unknown for up to 0.12 s. Notices now come four times a second. After a silence of over 0.5 s, questions about the present wait for 1 s, while the node reads what it has missed. We chose a wait over `unavailable`, since busy machines have such silences all the time. At first rejections didn't wait, and an independent model-run test had a new key's transfer rejected in 7 of 8 returns.
 
-**Cost.** Such questions get `unavailable` for about a block longer after a long pause, and wait for up to 1 s after a short one. Receipts don't wait. A node that needs over 1 s to hear of a block is behind without knowing it, like one that is cut off. So is one after a pause of under 0.5 s, or under 4 s beside a validator of an older build, whose notices come too seldom.
+**Cost.** Such questions get `unavailable` for about a block longer after a long pause, and wait for up to 1 s after a short one. Receipts don't wait.
+
+**Open.** `TestEvenABriefPauseIsNoticed` is expected to fail. A node that needs over 1 s to hear of a block is behind without knowing it, like one that is cut off. So is one after a pause of under 0.5 s, or under 4 s beside a validator of an older build, whose notices come too seldom.
 
 **Test.** `TestANodeThatHasWokenIsInDoubtUntilItHasABlockOfThePresent`, `TestAQuestionWaitsUntilANodeHasReadWhatItMissedInAShortPause`

@@ -6,6 +6,8 @@
 
 **Cause.** Its probes passed. They are small, and a validator answered them though it passed no call on. And a ledger node that could check no candidate didn't count as stuck.
 
-**Fix and cost.** A validator passes calls on to either twin. Owing a verdict counts as stuck. A first machine whose fault the probes miss is not tried for ten minutes while stake is low. [The rule's entry](../twins.md) has the costs.
+**Mended in part.** A validator passes calls on to either twin, which mends the shut port. Owing a verdict counts as stuck, so the standby takes over again. But on a narrow line, or one that loses large packets, each try still kept transfers waiting for up to 17 s.
 
-**Tests.** `TestAFirstTwinWithAHiddenFaultIsNotTriedWhileStakeIsLow`, `TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn`
+**Tried, and undone.** Such a machine was kept away for ten minutes while stake was low. Four runs of eight then had no late transfer. But after brief cuts, all relays stayed on standbys that no desk knew, which was worse. Left to try is a probe that moves a block's worth of data.
+
+**Tests.** `TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn`. `TestAFirstTwinWithAHiddenFaultIsNotTriedAgain` is expected to fail.

@@ -35,8 +35,6 @@ const (
 	mostLag = 8
 	// firstTurn is time to make links or to execute a block. returnTurn is how long the first choice must have been well.
 	firstTurn, returnTurn = 3 * time.Second, time.Second
-	// suspicionTime bounds how long desks do without a first choice that may only seem well.
-	suspicionTime = 10 * time.Minute
 )
 
 // A turn doubles with each change that doesn't help, so that slow work still ends, and a twin that only seems well is tried
@@ -64,19 +62,13 @@ func (t *Twins) Review(now time.Time, final uint64) {
 			reason = min(reason, h)
 		}
 	}
-	if t.suspectedOf == cutOff && theirs[cutOff] && now.Sub(t.standby.dialsFrom) >= firstTurn { // Its probes show the fault, and so will show its end.
-		t.suspectUntil = time.Time{}
-	}
-	// Going back can wait for the block in hand. And a suspect is not tried while the chain may stop if it fails again.
-	staysAway := ours[stuck] || now.Before(t.suspectUntil) && t.seats.ledgerState().lowOnStake
-	if answers && reason < handicaps && (reason != secondBest || !staysAway) {
+	// Going back can wait for the block in hand.
+	if answers && reason < handicaps && (reason != secondBest || !ours[stuck]) {
 		t.troubles[reason].prolong(turns[reason])
 		if t.active.HandedBack = reason == secondBest; t.active.HandedBack && !ours[cutOff] {
 			t.troubles[cutOff].extra = 0 // The last change did help.
 		}
-		if t.Leave(now, t.active); reason != silent && !ours[secondBest] {
-			t.suspectUntil, t.suspectedOf = now.Add(suspicionTime), reason
-		}
+		t.Leave(now, t.active)
 	}
 }
 

@@ -62,12 +62,10 @@ type ledgerState struct {
 	executed, ratified uint64
 	// isolated and owesVerdict are as in ledgerNode.
 	isolated, owesVerdict bool
-	// lowOnStake is as in link.Standing.
-	lowOnStake bool
 }
 
 func (e *Engine) ledgerState() ledgerState {
-	state := ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified, lowOnStake: e.Status().LowOnStake()}
+	state := ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified}
 	if e.ledger != nil {
 		state.isolated, state.owesVerdict = e.ledger.isolated, e.ledger.owesVerdict
 	}
@@ -85,9 +83,6 @@ type Twins struct {
 	// executed is as of the last Review.
 	executed uint64
 	troubles [handicaps]trouble
-	// suspectUntil is set while the first choice has failed in a way that its probes don't show.
-	suspectUntil time.Time
-	suspectedOf  handicap
 	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
 	// warnedOf is the last version that the log has said they hold up.
@@ -154,7 +149,7 @@ func (t *Twins) Leave(now time.Time, twin *Twin) {
 		return
 	}
 	next := t.standby
-	t.standby, t.suspectUntil = nil, time.Time{}
+	t.standby = nil
 	t.seats.detachStandby()
 	if twin == next {
 		return
