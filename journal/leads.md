@@ -22,13 +22,20 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | `/health` ignores holes in `histories/` | 591 | Its test |
 | | An archive is long in checking its bucket | 592 is one cause | The runs were not repeated |
 | | Only the block that was read is repaired | Refuted for damage in one stretch | Its test passes unchanged |
-| | An archive is healthy with files that were emptied in place | True until the scrub gets there | Seen once |
+| | An archive is healthy with files that were emptied in place | 663. A flipped bit still waits for the scrub | Its test |
 | | A retired archive on another machine is not started | 622 | Its test |
-| | A damaged `opening.state` is not named | 623. `init` still doesn't check it | Its test |
+| | A damaged `opening.state` is not named | 623, 661 | Their tests |
 | | Object Lock, and the container's certificates | 624 | Neither was tried for real |
 | | A migration of nodes that stop at random, under load | Refuted | Of eight runs, four migrated, and four refused and ran again |
-| | An archive's standby is ready without the history | Not traced | Old receipts took 60 s after a takeover, once |
-| | Two rotations at once, a standby's migration, a genesis with no operator, a limit of 1,024 files | Not tried | |
+| | An archive's standby is ready without the history | 667 | Its tests |
+| | Two rotations at once, a genesis with no operator, a limit of 1,024 files, `permit` overwrites a key | 660, 661, 662, 680 | Their tests |
+| | A standby lacks the history from before a migration | Refuted | It got that from its twin, on real processes |
+| | A proposed `set-stake` vanishes, no `camt.053`, `--replay-from`, `bucket check` skips books, `[bucket]` is removed, no way back, a lost `key.age` | 423, 460, 461, 431, 432, 424, 427 | Their cases |
+| | A gap that can't be filled keeps the repaired blocks below it out of feeds | True. They may be another chain's, and the node says `repairing` | Read |
+| | An unreadable manifest in a bucket is taken for damaged | Harmless: that only adds a checkpoint | Read |
+| | A second bucket reuses the first's key and id | True. The two then count as one copy | Read |
+| | An archive is still `repairing` after 60 s | Not traced | Seen on crowded machines, which repair at 128 KB/s |
+| | The alerts under Prometheus itself | Not tried | |
 | Gateway | `camt.053` lacks cash that a migration gave up | 596 | A unit test only |
 | | `sese.024` gives the buyer's own amount | 493 | Its test |
 | | A request that is renewed twice is called a repeat | 630 | A unit test only |
@@ -64,11 +71,14 @@ These are suspected bugs, from independent model-run tests and from our own note
 | Network | Several members fill a relay's memory | 594 | Its test |
 | | A signing record is used with another chain's genesis | 593 | Its test |
 | | A relay whose only fellow is down never leaves its slow start | Mended, under 511 | Its test |
-| | A demoted relay with a dead standby is never ready for a new version | Not tried | |
+| | A demoted relay with a dead standby is never ready for a new version | 685 | Its test |
 | | With 240 refs kept, a simulated run left 615 of 3,600 rows unanswered | The simulator's fault. Its stand-in for a history never said up to which height a ref was unused, so no desk signed again | It left 616, and now none: `TestRandomRefsAreAnsweredInTimeByALedgerThatKeepsFew` |
 | | Give-up times that were staggered before an outage all expire | 508 | Its second case |
 | | A petition starves beside light traffic | 510 | Read: its fix covers any envelope with no dispatch |
 | | A petition is too large among very many relays | 675 | Its test |
 | | A dispatch key that is no longer good has a file dropped in silence | Refuted since 509 | `TestALargeFileIsAnsweredThoughItsDispatchKeyHasBeenRevoked` |
 | | New relays that can't reach each other stall the chain | 674 | Its test |
-| | An observer whose permit has just ended refuses a desk that reconnects for that receipt | Not traced | Two tests failed so, on starved cores |
+| | An observer whose permit has just ended refuses a desk that reconnects for that receipt | True, and meant. Relays still give it | Read |
+| | A validator that goes back to an old build just before a new version still counts as ready | True, unchanged | Read |
+| | A validator's own port shows a lower final height than its ledger node | True, unchanged. They are two processes | Read |
+| | In the case `night-desks` on starved cores, with 29,212 rows unanswered, the checks `steps`, `dates` and `funded` failed | Not traced | Seen once, and the record was not kept |
