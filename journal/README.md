@@ -481,7 +481,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
 | [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
 | [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed | mended |
-| [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omitted settlements | mended |
+| [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omitted settlements | **open** |
 | [443](bugs/bug-443-afresh-after-a-bad-upgrade.md) | after the second way back from a bad upgrade, a fresh ledger never started | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
 | [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
@@ -687,7 +687,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [633](bugs/bug-633-a-pruned-ref-failed-its-batch.md) | one old ref failed the others of its batch | mended |
 | [634](bugs/bug-634-voided-amendment-seemed-undecided.md) | an amendment under a voided ref seemed undecided | mended |
 | [636](bugs/bug-636-empty-own-node.md) | an empty `--own-node` meant the relays | mended |
-| [647](bugs/bug-647-respelt-ref-pays-again.md) | a ref that a spreadsheet has respelt pays again | mended |
+| [647](bugs/bug-647-respelt-ref-pays-again.md) | a ref that a spreadsheet has respelt pays again | **open** |
 | [648](bugs/bug-648-relays-beside-an-observer.md) | a desk with an observer takes relays' receipts | mended |
 | [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAFileWhoseRefsWereRespeltIsNotPaidAgain(t *testing.T) {
@@ -27,6 +28,18 @@ func TestAFileWhoseRefsWereRespeltIsNotPaidAgain(t *testing.T) {
 	expect("positions --key 1.key", "USD 7.00", "")
 	submit("5 43 20270109000000002", "1", "3 settled", "")
 	submit("42", "2", "1 settled", "")
+}
+
+func TestARefThatLostItsLastDigitsIsNotPaidAgain(t *testing.T) {
+	if openbug.Fails(t, 647, "got <nil>, want") {
+		return
+	}
+	_, expect := openDesk(t)
+	const header, terms = "ref,kind,from_member,from_account,to_member,to_account,currency,amount\n", ",FUND,,,1,0,USD,1\n"
+	clitest.WriteText(t, ".", "day.csv", header+"20270109000000001"+terms)
+	expect("submit day.csv --key 2.key", "", "")
+	clitest.WriteText(t, ".", "day.csv", header+"20270109000000000"+terms)
+	expect("submit day.csv --key 2.key", "", "line 2 has the ref")
 }
 
 func TestADeskWithAnObserverTakesNoReceiptFromARelay(t *testing.T) {

@@ -12,7 +12,7 @@ A movement's id is only a number. At first nodes told desks their `forks_resolve
 - For plain ids, each export leaves its last cursor in the desk's cache, before it prints. An id is refused if any bookmark is not on the chain. At first those before it were left out, which a test with two machines got past. If no node answers for such an earlier one in 5 s, the export warns and goes on.
 - An export that follows stops at a page that doesn't continue the last.
 
-A plain id on a machine with no bookmark is the same input on both chains, so only the node's word can stop it. That check stays. We considered putting the hash in the id itself. But old and new programs would then give one movement two ids, and a database would book it twice after an ordinary upgrade.
+A plain id on a machine with no bookmark is the same input on both chains, so only the node's word can stop it. That check stays, and `TestAPlainIDOfAnotherForkIsRefusedWithoutABookmark` is expected to fail. We considered putting the hash in the id itself. But old and new programs would then give one movement two ids, and a database would book it twice after an ordinary upgrade.
 
 A gateway that stopped in the middle of a page at first had no root to compare. It now saves the root at the page's end, with that place, and asks for it again before it goes on: `TestAGatewayThatWasStoppedWithinAPageGoesOnOnlyWithTheSameHistory`.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Up to about 10 MB of reading, and 5 s, for such a file. At first there was no such bound, and an independent model-run test showed that a slow line or a paused archive kept the file from being sent. Then one read from a paused archive used up the 5 s, so each read now gets half of what is left.
 
-**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`. The bound has been shown only by that test's scripts.
+**Test.** `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`. `TestARefThatLostItsLastDigitsIsNotPaidAgain` is expected to fail. The bound of 5 s has no test.

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // eachMovement is a Sink that calls itself.
@@ -51,6 +52,16 @@ func TestAnExportDoesNotGoOnFromAMovementOfAnotherFork(t *testing.T) {
 		export.After = &got[0].ID
 	}
 	t.Error("it goes on from a movement that was given up")
+}
+
+func TestAPlainIDOfAnotherForkIsRefusedWithoutABookmark(t *testing.T) {
+	if openbug.Fails(t, 442, "it omits the movement") {
+		return
+	}
+	stale := must.Get(forkWith(t, "given-up").export(Export{}))[0].ID.String()
+	if got, err := forkWith(t, "kept").export(Export{After: parsed(t, stale)}); err == nil && len(got) == 0 {
+		t.Error("it omits the movement of the chain that was kept")
+	}
 }
 
 func parsed(t *testing.T, text string) *ID {
