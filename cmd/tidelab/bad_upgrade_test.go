@@ -271,7 +271,10 @@ func (r *rehearsal) checkThatItSettlesAndEveryReceiptStands(at []int) {
 			var again *receipt.Ending
 			r.await(node.Name+" gives an old receipt", func() bool {
 				again, _ = own.Await(r.ctx, r.signer(0), kept.Instruction.Ref)
-				return again != nil
+				if again != nil && (again.Height != kept.Height || again.Outcome != kept.Outcome) {
+					r.Fatalf("%s was %v at height %d. At %s it is %v at height %d", kept.Instruction.Ref, kept.Outcome, kept.Height, node.Name, again.Outcome, again.Height)
+				}
+				return again != nil && !again.IsByHistory() // That has no block's hash, and comes if the node was still fetching the block.
 			})
 			delivered := slices.Contains(held.Positions, client.Position{Account: kept.Instruction.To.ID, Asset: rehearsalBond, Quantity: 1})
 			if again.BlockHash != kept.BlockHash || again.Outcome != kept.Outcome || delivered != (kept.Outcome == instruction.Settled) {
