@@ -631,7 +631,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [564](bugs/bug-564-carried-trade-could-settle-twice.md) | after `--refs-since`, an open trade's ref was in no history | mended |
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
-| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
+| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | mended |
 | [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | **open** |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |
@@ -687,7 +687,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [633](bugs/bug-633-a-pruned-ref-failed-its-batch.md) | one old ref failed the others of its batch | mended |
 | [634](bugs/bug-634-voided-amendment-seemed-undecided.md) | an amendment under a voided ref seemed undecided | mended |
 | [636](bugs/bug-636-empty-own-node.md) | an empty `--own-node` meant the relays | mended |
-| [647](bugs/bug-647-respelt-ref-pays-again.md) | a ref that a spreadsheet has respelt pays again | **open** |
+| [647](bugs/bug-647-respelt-ref-pays-again.md) | a ref that a spreadsheet has respelt pays again | mended |
 | [648](bugs/bug-648-relays-beside-an-observer.md) | a desk with an observer takes relays' receipts | mended |
 | [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |

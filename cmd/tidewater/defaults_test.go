@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAFileWhoseRefsWereRespeltIsNotPaidAgain(t *testing.T) {
@@ -31,15 +30,36 @@ func TestAFileWhoseRefsWereRespeltIsNotPaidAgain(t *testing.T) {
 }
 
 func TestARefThatLostItsLastDigitsIsNotPaidAgain(t *testing.T) {
-	if openbug.Fails(t, 647, "got <nil>, want") {
-		return
-	}
 	_, expect := openDesk(t)
 	const header, terms = "ref,kind,from_member,from_account,to_member,to_account,currency,amount\n", ",FUND,,,1,0,USD,1\n"
 	clitest.WriteText(t, ".", "day.csv", header+"20270109000000001"+terms)
 	expect("submit day.csv --key 2.key", "", "")
 	clitest.WriteText(t, ".", "day.csv", header+"20270109000000000"+terms)
 	expect("submit day.csv --key 2.key", "", "line 2 has the ref")
+}
+
+const fundingHeader = "ref,kind,to_member,to_account,currency,amount\n"
+
+func TestARefThatBecameADateIsNotPaidAgainThoughItsAccountWasRespeltToo(t *testing.T) {
+	_, expect := openDesk(t)
+	for _, account := range []string{"007", "7"} {
+		expect("open --key 2.key --ref O-"+account+" --account 2/"+account, "outcome settled", "")
+	}
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"3-1,FUND,2,007,USD,1\n")
+	expect("submit day.csv --key 2.key", "1 settled", "")
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"1-Mar,FUND,2,7,USD,1\n")
+	expect("submit day.csv --key 2.key", "", "you have sent the same as 3-1")
+	expect("submit day.csv --key 2.key --exact-refs", "1 settled", "")
+}
+
+func TestARefWhoseFirstSpellingIsOutOfReachIsNotPaidAgain(t *testing.T) {
+	expect := openPruningDesk(t, "fund --key 2.key --ref 0042 --to 2/0 --currency USD --amount 1")
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"42,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key", "", "can't be ruled out")
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"43,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key --exact-refs", "1 settled", "")
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"T-44,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key", "1 settled", "")
 }
 
 func TestADeskWithAnObserverTakesNoReceiptFromARelay(t *testing.T) {

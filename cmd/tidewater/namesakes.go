@@ -48,7 +48,7 @@ func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client
 	} else if first > 0 {
 		command.PrintErrf("note: not all of your first %d outcomes could be searched for a cosigned trade of that ref which has settled.\n", first)
 	}
-	command.PrintErrf("note: this is only about member %d's own ref. A draft that it has cosigned under another member's can still settle, until that member voids it.\n", signer.Member)
+	command.PrintErrf("note: this is only about member %d's own ref. What it has cosigned under another member's may have settled, or still can until that member voids it.\n", signer.Member)
 	for _, r := range slices.Backward(recent) {
 		add(r.Instruction.Ref, namesake{sender: r.Instruction.Sender(), newest: r})
 	}

@@ -18,17 +18,15 @@ const searchedOutcomes = 1 << 16
 const searchTime = 5 * time.Second
 
 // recentOutcomes returns the wanted ones among a member's last outcomes, as far back as nodes give those in time, and the number
-// from which it has seen them all.
+// from which it has seen all that the key may read.
 func recentOutcomes(ctx context.Context, c *client.Client, signer instruction.Signer, isWanted func(*instruction.Instruction) bool) (found []*receipt.Receipt, first uint64, _ error) {
-	var end, afterWithheld uint64
+	var end uint64
 	errEnough := errors.New("enough")
 	readBefore := func(ctx context.Context, from receipt.Cursor, before uint64) error {
 		var earlier []*receipt.Receipt
 		err := c.Feed(ctx, signer, client.FeedRequest{From: from, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 			for _, o := range page.Outcomes {
-				if o.Receipt == nil {
-					afterWithheld = max(afterWithheld, o.Number+1)
-				} else if o.Number < before && isWanted(&o.Instruction) {
+				if o.Receipt != nil && o.Number < before && isWanted(&o.Instruction) {
 					earlier = append(earlier, o.Receipt)
 				}
 			}
@@ -67,5 +65,5 @@ func recentOutcomes(ctx context.Context, c *client.Client, signer instruction.Si
 			first = from
 		}
 	}
-	return found, max(first, afterWithheld), nil
+	return found, first, nil
 }

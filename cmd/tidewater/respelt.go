@@ -3,76 +3,73 @@ package main
 import (
 	"context"
 	"fmt"
-	"regexp"
-	"strconv"
-	"strings"
-
-	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 )
 
-// A spreadsheet saves the ref 0042 as 42, and 7.10 as 7.1. Those are new refs, so the file would settle again.
+// A spreadsheet saves the ref 0042 as 42, and 3-1 as 1-Mar. Those are new refs, so the file would settle again. The file
+// can't show that, but the member's history can: it has the same terms under a ref that the file lacks.
 
-var numeral = regexp.MustCompile(`^[+-]?\d*[.,]?\d+([eE][+-]?\d+)?$`)
-
-// A likeness is what stays of an instruction whose ref is a number, however that is spelt and on whichever day it is sent.
+// A likeness is what stays of an instruction, however its names are spelt and on whichever day it is sent.
 type likeness struct {
-	number                   float64
 	kind                     instruction.Kind
 	from, to                 instruction.Account
 	isin, currency, target   string
 	sender, quantity, amount uint64
 }
 
-func likenessOf(in *instruction.Instruction) (_ likeness, isNumber bool) {
-	if !numeral.MatchString(in.Ref) || in.Kind == instruction.Void {
-		return likeness{}, false
+func likenessOf(in *instruction.Instruction) likeness {
+	like := likeness{in.Kind, in.From, in.To, in.ISIN, in.Currency, in.Target, in.Sender(), in.Quantity, in.Amount}
+	for _, name := range []*string{&like.from.ID, &like.to.ID, &like.target} {
+		*name = csvfile.Unspelt(*name)
 	}
-	number, err := strconv.ParseFloat(strings.Replace(in.Ref, ",", ".", 1), 64)
-	const exactDigits = 15 // Neighbours among longer refs would pass for each other.
-	return likeness{number, in.Kind, in.From, in.To, in.ISIN, in.Currency, in.Target, in.Sender(), in.Quantity, in.Amount},
-		err == nil && len(strings.Trim(in.Ref, "0")) <= exactDigits
+	return like
 }
 
-// checkSpellings fails if a line that has not been sent repeats a recent instruction under another spelling of its ref.
-func checkSpellings(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer, lines []bulk.Line) error {
-	alike, inFile := map[likeness][]*bulk.Line{}, map[instruction.RefKey]bool{}
+const adviceOnSpellings = "Import the column into spreadsheets as text. If the refs are as you wrote them, give --exact-refs"
+
+// checkSpellings fails unless each line is shown not to repeat an instruction under another spelling of its ref.
+func checkSpellings(ctx context.Context, c *client.Client, signer instruction.Signer, lines []bulk.Line) error {
+	var doubtful []*bulk.Line
 	for i := range lines {
-		if like, isNumber := likenessOf(&lines[i].Instruction); isNumber {
-			alike[like], inFile[lines[i].Instruction.RefKey()] = append(alike[like], &lines[i]), true
+		if in := &lines[i].Instruction; in.Kind != instruction.Void && csvfile.MayBeRespelt(in.Ref) {
+			doubtful = append(doubtful, &lines[i])
 		}
 	}
-	if len(alike) == 0 {
+	if len(doubtful) == 0 {
 		return nil
 	}
-	earlier, first, err := recentOutcomes(ctx, c, signer, func(in *instruction.Instruction) bool {
-		like, isNumber := likenessOf(in)
-		return isNumber && alike[like] != nil
-	})
-	if err != nil { // A key that has been replaced can't read the history, and must still get its receipts.
-		command.PrintErrf("warning: these refs are numbers, and it is not known whether a spreadsheet has respelt them (%v)\n", printable(err.Error()))
-		return ctx.Err()
-	} else if first > 0 {
-		command.PrintErrf("note: these refs are numbers, and not all of your first %d outcomes could be searched for other spellings of them.\n", first)
+	earlier, first, unsearched := recentOutcomes(ctx, c, signer, func(in *instruction.Instruction) bool { return csvfile.IsValue(in.Ref) })
+	if first > 0 {
+		unsearched = fmt.Errorf("not all of your first %d outcomes could be searched", first)
 	}
-	sent := map[instruction.RefKey]bool{}
-	for _, r := range earlier {
-		sent[r.Instruction.RefKey()] = true
+	inFile, sent, originals := map[instruction.RefKey]bool{}, map[instruction.RefKey]bool{}, csvfile.Originals[likeness]{}
+	for i := range lines {
+		inFile[lines[i].Instruction.RefKey()] = true
 	}
 	for _, r := range earlier {
-		if inFile[r.Instruction.RefKey()] || r.Outcome.Refused() {
+		key := r.Instruction.RefKey()
+		if sent[key] = true; !inFile[key] && !r.Outcome.Refused() {
+			originals.Add(likenessOf(&r.Instruction), r.Instruction.Ref)
+		}
+	}
+	var doubt error
+	for _, line := range doubtful {
+		in := &line.Instruction
+		if sent[in.RefKey()] {
 			continue
 		}
-		like, _ := likenessOf(&r.Instruction)
-		for _, line := range alike[like] {
-			if !sent[line.Instruction.RefKey()] {
-				return fmt.Errorf("line %d has the ref %s, and you have sent the same as %s. A spreadsheet may have respelt it: import the column as text. "+
-					"If the line is new, give it another ref", line.Number, line.Instruction.Ref, r.Instruction.Ref)
-			}
+		if original := originals.Find(likenessOf(in), in.Ref); original != "" {
+			return fmt.Errorf("line %d has the ref %s, and you have sent the same as %s. A spreadsheet may have respelt it. %s",
+				line.Number, printable(in.Ref), printable(original), adviceOnSpellings)
+		}
+		if unsearched != nil && doubt == nil {
+			doubt = fmt.Errorf("line %d has the ref %s, which a spreadsheet may have made of one that you have sent, as it makes 42 of 0042. That can't be ruled out (%s). %s",
+				line.Number, printable(in.Ref), printable(unsearched.Error()), adviceOnSpellings)
 		}
 	}
-	return nil
+	return doubt
 }

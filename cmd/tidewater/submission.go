@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -121,8 +123,16 @@ func (s *submission) signedSince() int64 {
 	return 0
 }
 
-// freshRequest is for how long what --sign-only prints may be sent without saying when. That allows for a pipe to curl.
-const freshRequest = 10 * time.Second
+// freshUntil returns the time until which what --sign-only prints may be sent without saying when. That allows for a pipe to
+// curl. What goes to a file or a terminal is kept, so it is stale from the start, however slow a node's clock is.
+func freshUntil(output io.Writer) (unixMilli int64) {
+	if file, is := output.(*os.File); is {
+		if info, err := file.Stat(); err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
+			return 1
+		}
+	}
+	return time.Now().Add(10 * time.Second).UnixMilli()
+}
 
 // write saves the instruction as a draft, or with --sign-only prints it, and doesn't send it.
 func (s *submission) write(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) error {
@@ -136,7 +146,7 @@ func (s *submission) write(command *cobra.Command, in instruction.Instruction, s
 	if s.signOnly {
 		request := map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()}
 		if draft.Epoch.Version > genesis.OldestVersion { // Until then a node may have a build that refuses the field.
-			request["freshUntilMs"] = time.Now().Add(freshRequest).UnixMilli()
+			request["freshUntilMs"] = freshUntil(command.OutOrStdout())
 		}
 		return cli.PrintJSON(command.OutOrStdout(), request)
 	}

@@ -43,7 +43,8 @@ that is refused, and stops at one that is undecided.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status
-is 0 only if every line settled or is open. A VOID counts as settled if the command void would succeed.`,
+is 0 only if every line settled or is open. A VOID counts as settled if the command void would succeed,
+so give it your member's number in the column sender.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -51,6 +52,7 @@ is 0 only if every line settled or is open. A VOID counts as settled if the comm
 	flags := command.Flags()
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and print its totals, but send nothing")
+	flags.BoolVar(&f.exactRefs, "exact-refs", false, "vouch that no spreadsheet has respelt the refs that look like numbers or dates")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", client.DefaultLife, "lines that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
@@ -62,10 +64,11 @@ is 0 only if every line settled or is open. A VOID counts as settled if the comm
 
 type fileSubmission struct {
 	desk
-	keys     []string
-	receipts string
-	dryRun   bool
-	options  bulk.Options
+	keys      []string
+	receipts  string
+	dryRun    bool
+	exactRefs bool
+	options   bulk.Options
 
 	// signer has the first key.
 	signer instruction.Signer
@@ -141,8 +144,10 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if err := meetEarlierSides(ctx, c, f.signer, lines); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		if err := checkSpellings(ctx, command, c, f.signer, lines); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
+		if !f.exactRefs {
+			if err := checkSpellings(ctx, c, f.signer, lines); err != nil {
+				return fmt.Errorf("nothing was sent: %w", err)
+			}
 		}
 		var cosigned []drafts.Cosignature
 		for i := range lines {
@@ -157,7 +162,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 			}
 			return f.note(answer)
 		})
-		err = cmp.Or(f.noteVoids(command, c, voids), err)
+		err = cmp.Or(f.noteVoids(command, c, lines, voids), err)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
@@ -230,7 +235,7 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 }
 
 // noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add namesakes.
-func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, answers []bulk.Answer) (err error) {
+func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, lines []bulk.Line, answers []bulk.Answer) (err error) {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	j, t := newJudge(ctx, command, c, f.signer), &f.tally
@@ -241,7 +246,7 @@ func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, ans
 		}
 		line, r := &t.Lines[answer.Index], answer.Receipt
 		line.Outcome, line.Height, t.Unknown = r.Outcome.String(), r.Height, t.Unknown-1
-		if verdict := j.void(ctx, r); verdict != nil {
+		if verdict := j.void(ctx, r, lines[answer.Index].NamesSender); verdict != nil {
 			line.Outcome, line.FirstOutcome, line.Error = errNotVoided.Error(), line.Outcome, strings.TrimPrefix(verdict.Error(), errNotVoided.Error()+": ")
 			t.Refused, t.unvoided = t.Refused+1, t.unvoided+1
 		} else {

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
@@ -57,7 +56,7 @@ func TestAVoidLineDoesWhatTheCommandDoes(t *testing.T) {
 	expect("transfer --key anna.key --ref A --from 1/0 --to 2/0 --no-wait"+bonds+"1", "awaiting approval", "")
 	expect("transfer --key 1.key --ref H --from 1/0 --to 2/0 --hold --no-wait"+bonds+"1", "on hold", "")
 	expect("transfer --key 1.key --ref S --from 1/0 --to 2/0"+bonds+"1", "outcome settled", "")
-	clitest.WriteText(t, ".", "void.csv", "ref,kind\nA,VOID\nH,VOID\nS,VOID\nU,VOID\n")
+	clitest.WriteText(t, ".", "void.csv", "ref,kind,sender\nA,VOID,\nH,VOID,1\nS,VOID,1\nU,VOID,1\n")
 	for range 2 {
 		expect("submit void.csv --key 1.key", `line 2 (A): cancelled line 3 (H): not voided: a FOP has used the ref, and is "on hold" `+
 			`line 4 (S): not voided: a FOP has used the ref, and is "settled" line 5 (U): cancelled 2 settled, 0 open, 2 refused`, "2 of 4 lines may have stopped nothing")
@@ -93,22 +92,28 @@ func TestVoidKnowsOfASettledTradeThatWasCosignedOnAnotherMachine(t *testing.T) {
 }
 
 func TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine(t *testing.T) {
-	if openbug.Fails(t, 556, `want "cosigned"`) {
-		return
-	}
 	_, expect := openDesk(t)
 	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	t.Setenv("HOME", t.TempDir())
 	expect("void --key 2.key --ref T-1", "", "cosigned")
+	expect("void --key 2.key --ref T-1 --sender 1", "", "only member 1 can void")
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nT-1,VOID\n")
+	expect("submit void.csv --key 2.key", "cosigned", "may have stopped nothing")
+	expect("void --key 1.key --ref T-1 --sender 1", "outcome cancelled", "")
+	expect("cosign sale --submit", "", "has been used")
 }
 
 // openPruningDesk has no archive. Member 2 has bought under member 1's ref T-1, elsewhere, and that block is pruned.
-func openPruningDesk(t *testing.T) func(line, printed, failure string) string {
+// So are those of any further commands.
+func openPruningDesk(t *testing.T, commands ...string) func(line, printed, failure string) string {
 	chain := apitest.StartPruning(t, 2, 0, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
 	expect := openDeskOn(t, chain)
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
+	for _, line := range commands {
+		expect(line, "outcome settled", "")
+	}
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	for _, node := range chain.Nodes {
 		awaitPruning(t, node)
@@ -117,12 +122,9 @@ func openPruningDesk(t *testing.T) func(line, printed, failure string) string {
 }
 
 func TestVoidNeedsNoArchive(t *testing.T) {
-	openPruningDesk(t)("void --key 2.key --ref T-2", "outcome cancelled", "")
+	openPruningDesk(t)("void --key 2.key --sender 2 --ref T-2", "outcome cancelled", "")
 }
 
 func TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned(t *testing.T) {
-	if openbug.Fails(t, 556, `want "cosigned"`) {
-		return
-	}
 	openPruningDesk(t)("void --key 2.key --ref T-1", "", "cosigned")
 }

@@ -6,7 +6,9 @@
 
 **With `--sign-only` and curl,** that something is the header `Tidewater-Sent-At`. The node takes nothing until a final block is later than it, and reads no clock of its own for that. The manual's command has it, and what `--sign-only` prints is refused without it after 10 s. That refusal goes by the node's clock, so it can't stop the case above, but it stops a script that keeps requests on its first ordinary day. To sign with `--send-later` by default would have left curl unable to send at all, and to demand the header always would have broken the safe scripts, which pipe. The header costs up to a second and a block, and a faulty relay can ignore it. `TestAKeptRequestDoesNotSettleAfterItsExpiryThoughAllOtherClocksAreSlow`.
 
-An independent model-run test found two faults in that. The last release's nodes refused the new field, so it is now printed only from protocol version 3, and version 2 has no such default. And a call could take its whole wait twice. `TestSignOnlyPrintsNothingThatANodeOfVersion2Refuses`, `TestACallThatGivesItsTimeWaitsNoLongerThanItAsks`.
+A request that is printed to a file or a terminal is now stale from the start, so no clock decides about it: it needs the header, and with that it is safe. That costs the header in scripts that write a file and send it at once. What is left of this way is a request that is kept through a pipe, as in a shell's variable, and sent without the manual's header. The command can't tell that from a pipe to curl. `TestARequestThatIsWrittenToAFileIsStaleByAnyClock`.
+
+An independent model-run test found two faults in the header's first form. The last release's nodes refused the new field, so it is now printed only from protocol version 3, and version 2 has no such default. And a call could take its whole wait twice. `TestSignOnlyPrintsNothingThatANodeOfVersion2Refuses`, `TestACallThatGivesItsTimeWaitsNoLongerThanItAsks`.
 
 **Otherwise mended** by [the signing time, the dispatch and the client's withholding](../signing-time.md). What follows still holds of blocks' dates, but no longer of what a client sends.
 

@@ -58,6 +58,8 @@ We wrote no random test of proofs' shapes, since the timing rules them out.
 
 [Bug 498](bug-498-client-gave-up-on-sound-relays.md) had this symptom, but hardly this cause, since a client with 16 relays replaces those that seem stuck. Sixty desks that were cut off for a minute in a peak all recovered.
 
+The case of bug 498 was run again on real processes, once with each build and its own client. At `13152dee`, after 147 trades and one killed relay of four, a transfer got no receipt in a minute while blocks went on. The client warned "3 replicate nothing", and a new one was answered in 1.2 s. That is this bug's symptom. At `a91b0975`, after as many trades, the transfer got its receipt. So one way to the symptom is closed. Nothing shows that the two runs took that way.
+
 ## Starting afresh
 
 A new client was answered at once, so an old one now does what a restart would. If blocks bring no receipt for 30 s, the Go client closes every link, forgets its bans and suspicions, and sends again. The next time, after 60 s, it gives up its tails too. If it sees no block at all, it replaces one link each 30 s, since only a new link can tell a stall from deaf ones. `TestAClientThatGetsNothingWhileBlocksGoOnStartsAfresh` spoils a client in four ways, of which three were for good before. The cost is one more sending of what waits, when an overloaded network gives a desk nothing for that long.

@@ -19,7 +19,7 @@ import (
 // can demand this for itself once it is old, so that a caller who keeps requests learns of it while the clocks are right.
 
 var errKept = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
-	`this copy was not taken: the request was made ready a while ago, so it must say when it is sent. Give curl -H "%s: $(date +%%s)"`, access.SentAtHeader))
+	`this copy was not taken: the request has been kept, so it must say when it is sent. Give curl -H "%s: $(date +%%s)"`, access.SentAtHeader))
 
 // awaitSendingTime returns an error unless a request's instructions may be taken now. It takes its own wait off the request's.
 func (s *Server) awaitSendingTime(ctx context.Context, request *v1.SubmitRequest) error {
