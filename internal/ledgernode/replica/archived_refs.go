@@ -18,7 +18,7 @@ import (
 // archivingLag is how many blocks wait to be indexed together.
 const archivingLag = 4
 
-// On a machine that is so many times slower for being crowded, old blocks are read for the index only once in so many heights.
+// On a machine that is so many times slower for being crowded, the index pauses for so many heights after a full step of old blocks.
 const crowded, crowdedPause = 1.5, 16
 
 // One step of indexing reads this many blocks, or stops once it has this many entries.
@@ -36,8 +36,9 @@ type archiveProgress struct {
 	// isPartial says that the index has skipped the heights from before a migration.
 	isPartial atomic.Bool
 	queue     refsQueue
-	// readAt is what the final height was when old blocks were last read.
+	// readAt is what the final height was when a full step of old blocks had last been read. readSince is for noteRead.
 	readAt    atomic.Uint64
+	readSince int
 	isCrowded atomic.Bool
 	// These are for skipped_refs.go. lost is nil until repairs have said, and isRemade means that the index has gone back.
 	lost     atomic.Pointer[losses]
@@ -197,16 +198,24 @@ func (r *Replica) refsAt(height uint64) ([]ledger.Ref, error) {
 	if height > r.network.Origin.Height && r.store.MayReplace(height) { // Asked first, since a false block may be replaced just after it is read.
 		return nil, store.ErrMissing
 	}
-	r.archived.readAt.Store(r.Final().Height)
 	if height <= r.network.Origin.Height {
 		block, err := r.shelves.inherited.Outcomes.Block(height)
-		return inheritedRefs(block), err
+		return r.noteRead(inheritedRefs(block)), err
 	}
 	outcomes, err := r.readOutcomes(height)
 	if err != nil {
 		return nil, err
 	}
-	return refsIn(outcomes), nil
+	return r.noteRead(refsIn(outcomes)), nil
+}
+
+// noteRead counts an old block by its refs. Empty heights cost next to nothing, and a migration skips a thousand or more.
+func (r *Replica) noteRead(refs []ledger.Ref) []ledger.Ref {
+	if r.archived.readSince += 1 + len(refs); r.archived.readSince >= entriesPerStep {
+		r.archived.readSince = 0
+		r.archived.readAt.Store(r.Final().Height)
+	}
+	return refs
 }
 
 // appendEntries appends the refs that come after a place.

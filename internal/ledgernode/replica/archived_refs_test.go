@@ -66,6 +66,26 @@ func TestACrowdedArchiveReadsOldBlocksForItsIndexOnlyNowAndThen(t *testing.T) {
 	}
 }
 
+func TestACrowdedArchivePausesByTheRefsThatItReadsAndNotByTheHeights(t *testing.T) {
+	v := newWorld(t).validatorWith(store.Options{Archive: true})
+	for range 2 * blocksPerStep {
+		v.settle()
+	}
+	for _, readBefore := range []int{0, entriesPerStep - 1} {
+		v.stop()
+		for _, name := range must.Get(v.disk.List("data/archived-refs")) {
+			must.Do(v.disk.Remove("data/archived-refs/" + name))
+		}
+		v.start()
+		v.SlowDown(crowded)
+		v.archived.readSince = readBefore
+		must.Do(v.upkeep())
+		if pauses := v.archivedHeight() < v.Final().Height; pauses != (readBefore > 0) {
+			t.Errorf("after %d refs, it gets through %d of %d empty heights", readBefore, v.archivedHeight(), v.Final().Height)
+		}
+	}
+}
+
 // indexes reports whether the index has the first ref of one of the leader's blocks.
 func (v *validator) indexes(leader *validator, height uint64) bool {
 	ref := refsIn(must.Get(leader.readOutcomes(height)))[0]
