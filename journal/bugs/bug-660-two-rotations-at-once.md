@@ -6,8 +6,10 @@
 
 **The fix.** It checks again just before it saves the new key and seals the settings. The slower one fails, and says to rotate again in the other home, which mends `key.age`.
 
-**What remains.** Not every store has conditional writes. So one that holds back the last write for all of the other rotation can still leave the slower key in force. The other's secret is then only in that home's `bucket.key`, which `bucket recover` refuses to replace.
+**What remains.** Not every store has conditional writes. So one could still hold back the last write for all of the other rotation, and both then succeeded. A rotation now reads `key.age` once more after that write. If it is a rival's, it fails and removes its own settings, so that no archive writes under its secret, and `bucket recover` mends them: `TestARotationThatIsOvertakenAtItsLastWriteTakesThatBack`. Putting the old settings back would have let archives with the old key write again.
 
-**The cost.** One more request.
+One that is killed or loses its store just then can take nothing back, and its key stays in force: `TestAnOvertakenRotationThatLosesItsStoreLeavesTheOthersKeyInForce` is expected to fail. Only the store could refuse that write. The other's secret is still in that home's `bucket.key`, which `bucket recover` refuses to replace.
+
+**The cost.** Three more requests.
 
 `TestOfTwoRotationsAtOnceTheSlowerLeavesTheOthersKeyInForce`.

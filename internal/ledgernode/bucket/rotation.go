@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -19,11 +20,12 @@ import (
 // Rotate is cut short, no object is under a secret that could be lost, and it can be called again.
 func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old vault.Key, save func(vault.Key) error, recipients ...age.Recipient) error {
 	before := Open(ctx, in, network, old)
-	limits, err := before.Limits()
+	earlier, err := before.readSettings(false)
 	if err != nil {
 		return err
 	}
-	return install(ctx, in, network, old.Rotated(), limits, func(key vault.Key) error {
+	key := old.Rotated()
+	err = install(ctx, in, network, key, earlier.Limits, func(key vault.Key) error {
 		// A store has no lock. So this is asked as late as can be: objects may be under another rotation's secret by now.
 		if _, err := before.Limits(); areSettingsLost(err) {
 			return errors.New("the key has been rotated in another home meanwhile: run `tidewater bucket rotate` there again, and only there")
@@ -32,6 +34,28 @@ func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old v
 		}
 		return save(key)
 	}, recipients)
+	if err != nil {
+		return err
+	}
+	return Open(ctx, in, network, key).yieldIfOvertaken(earlier)
+}
+
+var errOvertaken = errors.New("another home has rotated the key at the same time, so don't use this home's new key: move it aside, and run `tidewater bucket recover` in both homes, with whichever of the two recovery keys it takes")
+
+// yieldIfOvertaken lets the one of two rotations win that wrote key.age last. The loser's settings may have replaced the winner's,
+// so it removes them. Then no archive writes under its secret, and the winner's key mends them.
+func (b *Bucket) yieldIfOvertaken(earlier settings) error {
+	own, err := b.readSettings(true)
+	if areSettingsLost(err) {
+		return errOvertaken
+	} else if err != nil {
+		return err
+	}
+	// An archive puts the earlier copy back if a rotation is slow. That is no rival.
+	if stored, err := b.vault.Escrow(); err != nil || bytes.Equal(stored, own.Escrow) || bytes.Equal(stored, earlier.Escrow) {
+		return err
+	}
+	return errors.Join(errOvertaken, b.vault.Delete(settingsName))
 }
 
 // install makes a key the bucket's.

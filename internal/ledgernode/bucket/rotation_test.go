@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func (w *world) rotate(in objects.Store, recovery *age.HybridIdentity) error {
@@ -207,4 +208,53 @@ func TestOfTwoRotationsAtOnceTheSlowerLeavesTheOthersKeyInForce(t *testing.T) {
 		a.settle()
 		a.expectSoundBucket()
 	}
+}
+
+// overtakenAtItsLastWrite returns a store that holds the settings back for all of another home's rotation.
+func (w *world) overtakenAtItsLastWrite(recovery *age.HybridIdentity, afterwards error) objects.Store {
+	slow, isOvertaken := &link{Store: w.bucket}, false
+	slow.intercept(func(_ context.Context, method, name string) error {
+		if isOvertaken {
+			return afterwards
+		} else if isOvertaken = strings.EqualFold(method, "PUT") && strings.HasSuffix(name, settingsName); isOvertaken {
+			must.Do(w.rotate(w.bucket, recovery))
+			w.reencrypt()
+		}
+		return nil
+	})
+	return slow
+}
+
+func (w *world) expectRotationToLose(in objects.Store, recovery *age.HybridIdentity) {
+	var slower vault.Key
+	if Rotate(w.Context(), in, w.Network.Network, w.key, func(key vault.Key) error { slower = key; return nil }, recovery.Recipient()) == nil {
+		w.Error("both rotations succeed")
+	}
+	if _, err := Open(w.Context(), w.bucket, w.Network.Network, slower).Limits(); err == nil {
+		w.Fatal("the slower key is in force")
+	}
+}
+
+func TestARotationThatIsOvertakenAtItsLastWriteTakesThatBack(t *testing.T) {
+	t.Parallel()
+	a, recovery := filled(t, new(objects.Memory), 24), must.Get(age.GenerateHybridIdentity())
+	a.settle()
+	limits := must.Get(a.keeper.Limits())
+	a.expectRotationToLose(a.overtakenAtItsLastWrite(recovery, nil), recovery)
+	if must.Get(Recover(t.Context(), a.bucket, a.Network.Network, recovery)) != a.key {
+		t.Fatal("the key can't be recovered")
+	}
+	must.Do(Open(t.Context(), a.bucket, a.Network.Network, a.key).MendSettings(limits)) // As the error says.
+	a.losePower()
+	a.settle()
+	a.expectAllAnswers()
+	a.expectSoundBucket()
+}
+
+func TestAnOvertakenRotationThatLosesItsStoreLeavesTheOthersKeyInForce(t *testing.T) {
+	if openbug.Fails(t, 660, "the slower key is in force") {
+		return
+	}
+	a, recovery := filled(t, new(objects.Memory), 24), must.Get(age.GenerateHybridIdentity())
+	a.expectRotationToLose(a.overtakenAtItsLastWrite(recovery, errDown), recovery)
 }
