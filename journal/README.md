@@ -697,7 +697,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [678](bugs/bug-678-a-file-never-passed-a-narrow-uplink.md) | a file never got through a narrow uplink | mended |
 | [679](bugs/bug-679-a-limited-user-could-not-read-one-archive.md) | a limited user could not read pruned history from one archive | mended |
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
-| [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
+| [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | **open** |
+| [692](bugs/bug-692-an-index-paused-for-empty-heights.md) | a migrated archive was `repairing` for 64 heights | mended |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
 | [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |

@@ -35,7 +35,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | An unreadable manifest in a bucket is taken for damaged | Harmless: that only adds a checkpoint | Read |
 | | A second bucket reuses the first's key and id | True. The two then count as one copy | Read |
 | | An archive is still `repairing` after 60 s | Not traced | Seen on crowded machines, which repair at 128 KB/s |
-| | With blocks of 4 s, a migrated archive answers 503 for about 135 s while it indexes | True, not traced | Four runs of four |
+| | With blocks of 4 s, a migrated archive answers 503 for about 135 s while it indexes | 692 | Its test, and real processes |
 | | The alerts under Prometheus itself | Not tried | |
 | Gateway | `camt.053` lacks cash that a migration gave up | 596 | A unit test only |
 | | `sese.024` gives the buyer's own amount | 493 | Its test |

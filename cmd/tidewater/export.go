@@ -21,7 +21,8 @@ Each has an id that never changes. To go on from an earlier export, give --since
 have stored. --since also takes a date, "today" or "yesterday". Without it the export starts at your first movement.
 
 After a fork, an id may name another movement. The export then stops, if this machine has exported from the chain that
-was given up, or if the node knows of the fork. A cursor needs neither: give --cursors, and go on from the last of those.`
+was given up, or if a node knows of the fork. Otherwise it can't tell, so it warns of every id. A cursor needs neither:
+give --cursors, and go on from the last of those.`
 
 func newExportCommand() *cobra.Command {
 	var r exportRequest

@@ -84,7 +84,7 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 			return fmt.Errorf("no ending yet, and it may still settle (%w)", ctx.Err())
 		}
 	} else {
-		status, err = c.Status(ctx, signer, ref)
+		status, err = presentStatus(ctx, c, signer, ref)
 	}
 	if err != nil {
 		return err

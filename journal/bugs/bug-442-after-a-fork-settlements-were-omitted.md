@@ -14,8 +14,12 @@ A movement's id is only a number. At first nodes told desks their `forks_resolve
 
 A plain id on a machine with no bookmark is the same input on both chains, so only the node's word can stop it. That check stays, and `TestAPlainIDOfAnotherForkIsRefusedWithoutABookmark` is expected to fail. We considered putting the hash in the id itself. But old and new programs would then give one movement two ids, and a database would book it twice after an ordinary upgrade.
 
+Since then it asks every connected node, and credible ones if it can, and one that knows of a fork stops it: `TestOneNodeThatKnowsOfAForkStopsAPlainID`. Where it goes on from a plain id, it warns: `TestAnExportSaysSoUnlessItKnowsTheChainOfItsStart`.
+
+No more can be known. Take two desks with the same key, cache and nodes. One has its last id from the kept chain, and the other the same id from the other chain. No block of the kept chain records the other, so the two exports read the same bytes, and whatever serves the first misleads the second. That leaves refusing both. Refusing only without a bookmark would stop every desk that has just upgraded, or exports from fresh containers, as the outside checker's forgetful member does, on networks that never forked. And it would still pass an id that was brought to a machine with a bookmark of the kept chain. So we didn't.
+
 A gateway that stopped in the middle of a page at first had no root to compare. It now saves the root at the page's end, with that place, and asks for it again before it goes on: `TestAGatewayThatWasStoppedWithinAPageGoesOnOnlyWithTheSameHistory`.
 
-**The cost.** One more page is read after such a stop. An export from an id before its bookmark reads one more too. After a fork, exports need cursors for good.
+**The cost.** One more page is read after such a stop. An export from an id before its bookmark reads one more too. After a fork, exports need cursors for good. Before one, a plain id costs a call to each connected node, and a line of warning.
 
 `TestAGatewayDoesNotGoOnWithTheHistoryOfAnotherFork`, `TestAnArchiveOnTheBucketOfAnotherForkIsNeverWhole`, `TestAnExportDoesNotGoOnFromAMovementOfAnotherFork`, `TestEachWayOfNoticingAForkIsEnough`, `TestAnExportThatFollowsStopsIfItsNodeComesBackOnAnotherFork`, `TestANewObserverTellsItsDesksOfAForkThatRelaysHaveResolved`.

@@ -16,9 +16,11 @@ import (
 
 // Both chains of a fork number a member's outcomes alike, so an export that went on from a number of the chain that was
 // given up would omit movements of the other. A cursor therefore has a hash too. A plain id has none, and must never
-// change. It is checked by the hashes in this machine's bookmarks, and refused if the node knows of any fork.
+// change. It is checked by the hashes in this machine's bookmarks, and refused if any node knows of a fork. Neither is proof.
 
 var errFork = errors.New("the network has given up a chain after a fork: export again from the day of that fork with --cursors, and from then on give --since a cursor")
+
+var errPlainID = errors.New("a plain id doesn't name its chain, so after a fork that the nodes were not told of, movements could be missing: export with --cursors, and give --since a cursor")
 
 // lagTime is how long a node has to reach a bookmark, which an export through a quicker node may just have left.
 const lagTime = 5 * time.Second
@@ -71,9 +73,9 @@ func (e Export) checkPlainID(ctx context.Context, c *client.Client, signer instr
 	if e.After == nil || !e.After.isPlain() {
 		return nil
 	}
-	if network, err := c.Network(ctx); err != nil {
+	if hasHadFork, err := c.HearsOfFork(ctx); err != nil {
 		return err
-	} else if network.ForksResolvedTo > 0 {
+	} else if hasHadFork {
 		return fmt.Errorf("%v may name another movement than yours, since %w", e.After, errFork)
 	}
 	for _, bookmark := range t.earlier {
@@ -86,6 +88,9 @@ func (e Export) checkPlainID(ctx context.Context, c *client.Client, signer instr
 		if err != nil {
 			return err
 		}
+	}
+	if t.Warn != nil {
+		t.Warn(errPlainID)
 	}
 	return nil
 }

@@ -196,3 +196,35 @@ func TestAnEarlierBookmarkThatNoNodeAnswersForInTimeIsKeptAndStopsNothing(t *tes
 		t.Errorf("it gives %v, warns of %v, and would remove %v", err, warning, desk.own)
 	}
 }
+
+func TestOneNodeThatKnowsOfAForkStopsAPlainID(t *testing.T) {
+	p := &past{t: t, began: time.Now(), Chain: apitest.Start(t, 2)}
+	p.Offer(p.Transfer("kept", 7).Encode())
+	p.stepAt(0, 4)
+	var nodes []client.Node
+	for number, node := range p.Nodes {
+		nodes = append(nodes, client.Node{Address: node.Address, Name: p.Genesis.Validators[number].Name, Own: true})
+	}
+	p.client = must.Get(client.New(client.Options{Genesis: p.Genesis, Nodes: nodes}))
+	defer p.client.Close()
+	id := parsed(t, must.Get(p.export(Export{}))[0].ID.String())
+	for number, knowing := range p.Nodes {
+		knowing.ResolvedTo.Store(14)
+		if _, err := p.export(Export{After: id}); !errors.Is(err, errFork) {
+			t.Errorf("it passes over node %d: %v", number, err)
+		}
+		knowing.ResolvedTo.Store(0)
+	}
+}
+
+func TestAnExportSaysSoUnlessItKnowsTheChainOfItsStart(t *testing.T) {
+	p := forkWith(t, "a")
+	id := must.Get(p.export(Export{}))[0].ID
+	for start, want := range map[string]error{id.String(): errPlainID, id.Cursor(): nil} {
+		var warning error
+		must.Get(p.export(Export{After: parsed(t, start), Bookmarks: Bookmarks{Warn: func(err error) { warning = err }}}))
+		if warning != want {
+			t.Errorf("after %s it warns of %v", start, warning)
+		}
+	}
+}
