@@ -4,6 +4,10 @@ func init() { mutants = append(mutants, authorityMutants...) }
 
 // authorityMutants each let something take effect, or be read, without the authority for it.
 var authorityMutants = []mutant{
+	{"authority: a statement's period may mix dates and heights", "internal/desk/statement/statement.go",
+		`case p.FirstHeight != 0 && `, `case false && `, []string{"internal/desk/statement"}},
+	{"authority: a block proves a later date", receipt + "/receipt.go",
+		`b.Height < height || b.Time < time`, `b.Height < height`, []string{receipt}},
 	{"authority: an operator's key is restored before the table has it", "internal/ledger/recovery.go",
 		`>= int(table.Threshold)`, `>= 99`, []string{"internal/ledger"}},
 	{"authority: a list with a key that was objected to stays", ledger + "/recovery.go",

@@ -6,6 +6,20 @@ const keycache = "client/internal/keycache"
 
 // deskMutants each weaken one of the rules by which a desk uses a ref once, and gets its first answer.
 var deskMutants = []mutant{
+	{"desk: a file's line may settle without one that names it", "internal/desk/bulk/links.go",
+		`if reached != line {`, `if false {`, []string{"internal/desk/bulk"}},
+	{"desk: a file's false is dropped", "internal/desk/bulk/read.go",
+		`return column == "wait" || `, `return `, []string{"internal/desk/bulk"}},
+	{"desk: a whole number is cut at its comma", "internal/csvfile/row.go",
+		`err != nil || r.mayGoOnInNextField(column)`, `err != nil`, []string{"internal/csvfile"}},
+	{"desk: days are counted by the founding calendar", "internal/desk/drafts/schedule.go",
+		`current, err := calendar.Current()`, `current, err := calendar.Calendar, error(nil)`, []string{"internal/desk/bulk", "cmd/tidewater"}},
+	{"desk: a withheld outcome has a receipt", client + "/feed.go",
+		`} else if outcome.Receipt == nil {`, `} else if false {`, []string{client}},
+	{"desk: a line that partly settled counts as refused", "cmd/tidewater/submit.go",
+		`case line.part != "":`, `case false:`, []string{"cmd/tidewater"}},
+	{"desk: a taker's hold is blamed on the owner", "internal/desk/statement/leg.go",
+		`if areHolders {`, `if areHolders && false {`, []string{"internal/desk/statement"}},
 	{"desk: a member's own ref passes for one that it has cosigned", "cmd/tidewater/verdict.go",
 		`range all[ref] {`, `range all[""] {`, []string{"cmd/tidewater"}},
 	{"desk: void passes over a cosigned trade that has settled", "cmd/tidewater/namesakes.go",

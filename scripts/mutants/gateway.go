@@ -4,6 +4,18 @@ func init() { mutants = append(mutants, gatewayMutants...) }
 
 // gatewayMutants each have a gateway say what isn't so, or leave out what is.
 var gatewayMutants = []mutant{
+	{"gateway: a release overtakes what is linked to its trade", gateway + "/precedence.go",
+		`return p.meetsEarlier(s, p.frees) || `, `return `, []string{gateway}},
+	{"gateway: a second side overtakes a request about the first", gateway + "/precedence.go",
+		`case p.restricting.mayMatch(pair.side) || `, `case `, []string{gateway}},
+	{"gateway: a hold waits for other trades", gateway + "/precedence.go",
+		`case s.kind == instruction.Hold:`, `case false:`, []string{gateway}},
+	{"gateway: a trade whose steps are pruned has not arrived", gateway + "/messages.go",
+		`status.Receipt != nil || status.Stage != v1.Stage_STAGE_OPEN`, `true || status.Stage != v1.Stage_STAGE_OPEN`, []string{gateway}},
+	{"gateway: a number in any scheme names a taker", iso20022 + "/pledge.go",
+		`id.textAt("Issr", "SchmeNm/Cd", "SchmeNm/Prtry"), memberScheme`, `"", memberScheme`, []string{iso20022, gateway}},
+	{"gateway: identifiers are trimmed", iso20022 + "/element.go",
+		`!slices.Contains(identifiers, e.name) ||`, `true || !slices.Contains(identifiers, e.name) ||`, []string{iso20022, gateway}},
 	{"gateway: a replay doesn't know older trades", gateway + "/beginning.go",
 		`case g.isOwn(in):`, `case g.isOwn(in) && isNew:`, []string{gateway}},
 	{"gateway: a replay leaves out the weekend", gateway + "/beginning.go",

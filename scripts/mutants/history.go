@@ -4,6 +4,8 @@ func init() { mutants = append(mutants, historyMutants...) }
 
 // historyMutants each let a migration, a restart or a bucket lose some of the history, or hide that it is lost.
 var historyMutants = []mutant{
+	{"history: a silent validator's ledger node speaks of the present", ledgerNode + "/status.go",
+		`if s.Relay && !s.standsBy && s.Condition != condition.Halted {`, `if false {`, []string{ledgerNode, node}},
 	{"history: a home looks for outcomes only above the new origin", "internal/migration/check.go",
 		`later.Event > 0`, `later.Event > old.Height`, []string{"internal/migration"}},
 	{"history: a backup gets a fresh signing record", "internal/migration/convert.go",

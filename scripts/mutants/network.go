@@ -4,6 +4,14 @@ func init() { mutants = append(mutants, networkMutants...) }
 
 // networkMutants each let a validator vote on a false record, or some members shut out the rest.
 var networkMutants = []mutant{
+	{"network: an envelope that no lane can carry is taken", api + "/admission.go",
+		`; load > most {`, `; load > most && false {`, []string{api}},
+	{"network: a stuck ledger node keeps its turn", engine + "/takeover.go",
+		`has[stuck] = isOpen && `, `has[stuck] = false && `, []string{engine}},
+	{"network: a ledger node that is cut off keeps its turn", engine + "/takeover.go",
+		`has[cutOff] = isOpen && state.isolated`, `has[cutOff] = false`, []string{engine}},
+	{"network: a version starts without the remote ledger nodes", engine + "/twins.go",
+		`< version && t.seats.isRelay()`, `< version && false`, []string{engine}},
 	{"network: a node takes another chain's data", "internal/node/genesiscache/genesiscache.go",
 		`before.ChainID() != history.First().ID`, `false`, []string{"internal/node/genesiscache"}},
 	{"network: a few members fill a relay's memory", mempool + "/submissions.go",
