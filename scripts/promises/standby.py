@@ -17,8 +17,9 @@ RELAYS, READY_SECONDS = [0, 1, 2, 3], 5
 FIRST, SECOND = HOSTS = "127.0.0.1", "127.0.0.2"
 # A validator listens on the API's port too.
 VALIDATORS = "127.0.0.3"
-# When machines fail, and how. Each failure lasts for longer than a transfer may wait. The first are active whenever they are well.
-FAILING = (30, FIRST, "killed"), (58, FIRST, "frozen"), (86, FIRST, "wiped"), (120, SECOND, "killed")
+# When the active machines fail, and how. Each failure lasts for longer than a transfer may wait.
+# The first machines take over again as soon as they can, so the second fail just as those return.
+FAILING = (24, FIRST, "killed"), (38, SECOND, "killed"), (64, FIRST, "frozen"), (90, FIRST, "wiped"), (118, FIRST, "frozen"), (132, SECOND, "frozen")
 AWAY_SECONDS, START_SECONDS = 14, 5
 
 
@@ -57,8 +58,8 @@ class Standbys:
     def is_ready(self, relay: int) -> bool:
         return bool(re.search(rb"\ntidewater_standby_ready\S* 1", page(admin_address(self.data, relay), "/metrics")))
 
-    def is_on_first(self, relay: int) -> bool:
-        health = page(re.findall(r'admin = "(.*)"', (self.home / f"{relay}-{FIRST}/config.toml").read_text())[-1], "/health")
+    def is_active(self, relay: int, host: str) -> bool:
+        health = page(re.findall(r'admin = "(.*)"', (self.home / f"{relay}-{host}/config.toml").read_text())[-1], "/health")
         return bool(health) and b"stands by" not in health
 
     def serve(self, start_ms: int) -> None:
@@ -77,8 +78,9 @@ class Standbys:
     def fail(self, sleep_until: Callable[[float], None]) -> None:
         for seconds, host, how in FAILING:
             sleep_until(seconds)
-            expect("standbys", f"the relays with a standby that is ready at {seconds} s", RELAYS, list(filter(self.is_ready, RELAYS)))
-            expect("standbys", f"the relays that are on their first machines at {seconds} s", RELAYS, list(filter(self.is_on_first, RELAYS)))
+            if host == FIRST:
+                expect("standbys", f"the relays with a standby that is ready at {seconds} s", RELAYS, list(filter(self.is_ready, RELAYS)))
+            expect("standbys", f"the relays that are on {host} at {seconds} s", RELAYS, [relay for relay in RELAYS if self.is_active(relay, host)])
             self.strike(RELAYS, host, how == "frozen", AWAY_SECONDS)
             sleep_until(seconds + AWAY_SECONDS)
             for relay in RELAYS:
