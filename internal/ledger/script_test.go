@@ -55,6 +55,11 @@ func (s *script) run(t *testing.T, command *datadriven.TestData) string {
 		for _, words := range linesOf(command.Input) {
 			block.Bodies = append(block.Bodies, s.parseInstruction(words, block.Time))
 		}
+		if command.HasArg("undone") {
+			s.play.Apply(block)
+			s.play.Undo()
+			return ""
+		}
 		s.blocks = append(s.blocks, block)
 		return s.play.describe(s.play.apply(block))
 	case "upgrade":

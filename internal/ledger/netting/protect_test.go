@@ -1,6 +1,9 @@
 package netting
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // The seller's bonds come only by a rival of the second claim. So without its rivals that claim has
 // nothing, though it has shrunk to nothing by what the first one keeps.
@@ -26,5 +29,20 @@ func TestAPartsClaimKeepsOnlyThePriceOfTheBondsThatAreThere(t *testing.T) {
 	s.flip(0)
 	if s.enlarge(0, Size{}); s.candidates[0].Securities.Quantity != 4 || s.candidates[0].Cash.Quantity != 8 {
 		t.Errorf("it keeps %+v", s.candidates[0].Trade)
+	}
+}
+
+func TestAnEarlierClaimOnTheSameBondsLeavesAPartItsBuyersCash(t *testing.T) {
+	const seller, first, second, payee = 0, 1, 2, 3
+	candidates := []Candidate{
+		{Trade: Trade{Leg{From: seller, Quantity: 1}, Leg{From: first, Quantity: 1}}, Standing: Claim, Whole: Size{140, 140}},
+		{Trade: Trade{Leg{From: seller, Quantity: 1}, Leg{From: second, Quantity: 1}}, Standing: Claim, Whole: Size{40, 40}},
+		{Trade: Trade{Cash: Leg{second, payee, 40}}},
+		{Trade: Trade{Cash: Leg{first, payee, 140}}},
+	}
+	for earlierClaim, count := range map[string]int{"has no rival": 3, "keeps all the bonds": 4} {
+		if Choose(slices.Clone(candidates[:count]), []int64{140, 140, 40, 0}, EffortFor(count, true)).Taken[2] {
+			t.Errorf("if the earlier claim %s, a normal payment spends the cash of a part with priority", earlierClaim)
+		}
 	}
 }
