@@ -10,4 +10,4 @@
 
 **Cost.** A JavaScript program that gives `wait: 1` is refused.
 
-**Test.** "a promise, a function or a Map is refused in place of any part of a draft", which tries each at every depth of eleven instructions, "a promise is not taken for the start of a feed, or for no options", "a field in the wrong place is not dropped in silence", and `TestAnEmptyOwnNodeIsNotTakenForTheRelays`.
+**Test.** "a promise, a function or a Map is refused in place of any part of a draft, and so is an unknown field", which tries each at every depth of eleven instructions, "a promise is not taken for the start of a feed, or for no options", "a field in the wrong place is not dropped in silence", and `TestAnEmptyOwnNodeIsNotTakenForTheRelays`.

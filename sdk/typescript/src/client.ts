@@ -133,6 +133,7 @@ export class Client {
     if (!options.signal) checkRecord(options, "options");
     checkNames(options, "options", ["from", "detail", "follow", "signal"]);
     checkRecord(options.from ?? {}, "from");
+    checkNames(options.from ?? {}, "a cursor", ["number", "height", "timeMs"]);
     checkKept(this.verifier.genesis, options.from ?? {});
     if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
     yield* new FeedReader(this.nodes, signer, options).pages();

@@ -197,7 +197,10 @@ const member: Codec<bigint> = { write: varint, read: (reader) => reader.varint()
 const account: Codec<Account> = {
   write: (value) => join([varint(value.member), sized(value.account)]),
   read: (reader) => ({ member: reader.varint(), account: reader.text() }),
-  check: (value) => checkAccount(value.account),
+  check(value) {
+    checkNames(value, "an account", ["member", "account"]);
+    checkAccount(value.account);
+  },
 };
 const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   by: member,
@@ -207,6 +210,7 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     write: (value) => join([sized(value.isin), varint(value.quantity)]),
     read: (reader) => ({ isin: reader.text(), quantity: reader.varint() }),
     check(value) {
+      checkNames(value, "securities", ["isin", "quantity"]);
       checkISIN(value.isin);
       checkQuantity(value.quantity, "quantity");
     },
@@ -215,6 +219,7 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     write: (value) => join([sized(value.currency), varint(value.amount)]),
     read: (reader) => ({ currency: reader.text(), amount: reader.varint() }),
     check(value) {
+      checkNames(value, "cash", ["currency", "amount"]);
       check(/^[A-Z]{3}$/.test(value.currency), "currency must be three capital letters");
       checkQuantity(value.amount, "amount");
     },
@@ -234,7 +239,10 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     },
     check(target) {
       checkRef(typeof target === "string" ? target : target.ref, "target");
-      if (typeof target !== "string") checkFlags({ closingLeg: target.closingLeg });
+      if (typeof target === "string") return;
+      checkNames(target, "a target", ["sender", "ref", "closingLeg"]);
+      checkFlags({ closingLeg: target.closingLeg });
+      check(target.sender !== undefined || target.closingLeg === true, "a target needs its sender; give one's own ref as text");
     },
   },
   subject: member,

@@ -2,7 +2,7 @@
 
 import { checkAccount, checkAsset, checkRef } from "./names.js";
 import { describeTime, maxTime } from "./schedule.js";
-import { type Reader, check, checkFlags, join, list, sized, u8, varint } from "./wire.js";
+import { type Reader, check, checkFlags, checkNames, join, list, sized, u8, varint } from "./wire.js";
 
 const roles = ["read", "instruct", "approve", "root"] as const;
 const maxListed = 16;
@@ -37,13 +37,15 @@ export const rightsCodec = {
     name: reader.text(), role: roles[reader.u8() - 1], until: reader.varint(), prefix: reader.text(), accounts: reader.list(maxListed, () => reader.text()),
     unlimited: reader.flag(), limits: reader.list(maxListed, () => ({ asset: reader.text(), each: reader.varint(), daily: reader.varint() })),
   }),
-  check({ name, role, until, prefix, accounts, unlimited, limits }: Rights): void {
+  check({ name, role, until, prefix, accounts, unlimited, limits, ...others }: Rights): void {
+    checkNames(others, "a user", []);
     check(roles.includes(role), "role must be read, instruct, approve or root");
     checkFlags({ unlimited });
     check(until <= maxTime, "until must be a time from 1970 to 9999, in milliseconds");
     check(accounts.length <= maxListed && limits.length <= maxListed, `a user has at most ${maxListed} accounts, and as many limits`);
     check(!accounts.some((each) => /,|\*./.test(each)), "an account has a comma, or a * that is not at its end");
     for (const each of [name, ...accounts]) checkAccount(each);
+    for (const limit of limits) checkNames(limit, "a limit", ["asset", "each", "daily"]);
     for (const { asset } of limits) if (asset !== "bonds") checkAsset(asset);
     if (prefix) checkRef(prefix, "prefix");
     const hasLimits = unlimited || limits.length > 0;
@@ -59,7 +61,8 @@ export const rightsCodec = {
 export const policyCodec = {
   write: ({ roots, approveFreeDeliveries }: Policy): Uint8Array => join([u8(roots), u8(approveFreeDeliveries ? 1 : 0)]),
   read: (reader: Reader): Policy => ({ roots: reader.u8(), approveFreeDeliveries: reader.flag() }),
-  check({ roots, approveFreeDeliveries }: Policy): void {
+  check({ roots, approveFreeDeliveries, ...others }: Policy): void {
+    checkNames(others, "a policy", []);
     check(roots >= 1 && roots <= maxListed, `roots must be 1 to ${maxListed}`);
     check(typeof approveFreeDeliveries === "boolean", "approveFreeDeliveries must be true or false");
   },

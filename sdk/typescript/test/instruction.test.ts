@@ -124,7 +124,7 @@ test("terms are signed alike, whatever kind of objects hold them", async () => {
   assert.deepEqual(half.terms.schedule, dated.schedule);
 });
 
-test("a promise, a function or a Map is refused in place of any part of a draft", async () => {
+test("a promise, a function or a Map is refused in place of any part of a draft, and so is an unknown field", async () => {
   const [by, key, { from, to, securities, cash }] = [5n, ed25519.getPublicKey(new Uint8Array(32)), terms];
   const schedule = { tradeDate: "2027-01-04", due: 1n, giveUp: expiry, wait: true, hold: true, partial: false, priority: "top", noClaims: true } as const;
   const rights: Rights = { name: "anna", role: "instruct", until: 0n, prefix: "A-", accounts: ["1"], unlimited: false, limits: [] };
@@ -148,10 +148,17 @@ test("a promise, a function or a Map is refused in place of any part of a draft"
       for (const [deeper, part] of spoilt(value[name], odd, `${path}.${name}`)) yield [deeper, withPart(part)];
     }
   }
+  function* widened(value: any, path: string): Generator<[string, any]> {
+    if (value.constructor === Object) yield [`${path}.unknown`, { ...value, unknown: true }];
+    for (const name of Array.isArray(value) || value.constructor === Object ? Object.keys(value) : []) {
+      for (const [deeper, part] of widened(value[name], `${path}.${name}`)) yield [deeper, Object.assign(structuredClone(value), { [name]: part })];
+    }
+  }
   const taken = new Set<string>();
   for (const each of all) {
     const draft = { terms: { ...each, stamp: 5n }, checked: 1n, expiry, signatures: [] };
     await sign(chainId, draft, signer(5n));
+    for (const [path, wrong] of widened(draft, each.kind)) await sign(chainId, wrong, signer(5n)).then(() => taken.add(path), () => {});
     for (const odd of [Promise.resolve({ hold: true }), () => ({ hold: true }), new Map([["hold", true]]), new Date(5)]) {
       for (const [path, wrong] of spoilt(draft, odd, each.kind)) await sign(chainId, wrong, signer(5n)).then(() => taken.add(path), () => {});
     }
@@ -168,6 +175,8 @@ test("a field in the wrong place is not dropped in silence", async () => {
   await assert.rejects(client.transfer(draft, keys, { signal }), /has no schedule/);
   await assert.rejects(client.transfer(terms, keys, { signal, expiry } as any), /has no expiry/);
   await assert.rejects(client.feed(keys[0], { signal, number: 5n } as any).next(), /has no number/);
+  await assert.rejects(client.feed(keys[0], { signal, from: { time: 5n } as any }).next(), /has no time/);
+  await assert.rejects(sign(chainId, { terms: { kind: "RELEASE", ref: "R", by: 5n, target: { sender: undefined, ref: "T" } as any } }, keys[0]), /needs its sender/);
 });
 
 test("a promise is not taken for the start of a feed, or for no options", async () => {
