@@ -28,3 +28,10 @@ func (o *Observer) Restore(final chain.FinalBlock) bool {
 
 // Repair makes one try at a gap.
 func (o *Observer) Repair(ctx context.Context, gap store.Gap) { o.repair(ctx, gap) }
+
+// FindNonceAt acts as if that block held the observer's nonce.
+func (o *Observer) FindNonceAt(height uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.freshAt = height
+}

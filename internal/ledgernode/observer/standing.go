@@ -40,9 +40,9 @@ type state struct {
 	// freshAt is the height of a block that holds the nonce, or 0 if there is none yet.
 	nonce   chain.Nonce
 	freshAt uint64
-	// target is the final height, and present the stake that is present, according to the relay that spoke last. heard
-	// is set once any relay has spoken.
-	heard           bool
+	// target is the final height, and present the stake that is present, according to the relay that spoke last. heardAt
+	// is when that was, and is zero until any relay has spoken.
+	heardAt         time.Time
 	target, present uint64
 	// resolvedTo is that relay's word too. It is only for desks, and silences no alarm.
 	resolvedTo uint64
@@ -57,7 +57,7 @@ type state struct {
 func (o *Observer) noteRelayStatus(message *v1.FollowResponse, final chain.FinalBlock) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.heard, o.target, o.resolvedTo = true, message.FinalHeight, message.ForksResolvedTo
+	o.heardAt, o.target, o.resolvedTo = time.Now(), message.FinalHeight, message.ForksResolvedTo
 	o.present = min(message.StakePresent, o.history.Current().Table.Total())
 	// In a stall no block comes, so it is enough that the relay has the same height.
 	o.caughtUp = o.caughtUp || len(message.Block) == 0 && message.FinalHeight == final.Height
@@ -148,11 +148,17 @@ func signersOf(final chain.FinalBlock) (rollCall link.RollCall) {
 func (o *Observer) standing() link.Standing {
 	final, parameters := o.proven, o.parameters()
 	s := link.Standing{Condition: condition.CatchingUp, Final: max(final.Height, o.target), NonceAt: o.freshAt, Electorate: o.history.Current().Electorate, Present: o.present}
-	switch stalled := time.Since(o.movedAt) > 2*parameters.BlockInterval.Duration()+stallMargin; {
+	stallTime := 2*parameters.BlockInterval.Duration() + stallMargin
+	// In a stall, relays say so as each stream opens, at intervals that double. Without that word the chain may be going on,
+	// so the observer says nothing of the present, as before it had its nonce.
+	if time.Since(o.heardAt) > stallTime+2*min(max(o.heardAt.Sub(o.movedAt), 0), maxPatienceFactor*o.patience()/2) {
+		s.NonceAt = 0
+	}
+	switch stalled := time.Since(o.movedAt) > stallTime; {
 	// The chain may be going on without us, and may have suspended a member or replaced a key.
 	case stalled && o.relays.refusePermit():
 		s.Reason = fmt.Sprintf("relays refuse this observer's permit, so its ledger stays at height %d, and it answers no desk%s", final.Height, o.trouble)
-	case !o.heard:
+	case o.heardAt.IsZero():
 		s.Reason = "no relay has answered yet" + o.trouble
 	case !o.caughtUp:
 		s.Reason = fmt.Sprintf("checking the chain: at height %d of %d%s", final.Height, o.target, o.trouble)
