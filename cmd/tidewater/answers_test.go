@@ -95,7 +95,7 @@ func TestAProfilesKeyDoesNotHideTheNetworksStatus(t *testing.T) {
 
 func TestAVoidLineThatWorksCountsAsSettled(t *testing.T) {
 	_, expect := openDesk(t)
-	clitest.WriteText(t, ".", "void.csv", "ref,kind,sender\nV,VOID,1\n")
+	clitest.WriteText(t, ".", "void.csv", "ref,kind\nV,VOID\n")
 	expect("submit void.csv --key 1.key", "1 settled", "")
 }
 

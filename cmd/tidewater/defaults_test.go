@@ -62,6 +62,14 @@ func TestARefWhoseFirstSpellingIsOutOfReachIsNotPaidAgain(t *testing.T) {
 	expect("submit day.csv --key 2.key", "1 settled", "")
 }
 
+func TestARespeltRefOfASecondKeyIsNotPaidAgain(t *testing.T) {
+	_, expect := openDesk(t)
+	clitest.WriteText(t, ".", "day.csv", "sender,"+fundingHeader+"2,0042,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 1.key --key 2.key", "1 settled", "")
+	clitest.WriteText(t, ".", "day.csv", "sender,"+fundingHeader+"2,42,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 1.key --key 2.key", "", "you have sent the same as 0042")
+}
+
 func TestADeskWithAnObserverTakesNoReceiptFromARelay(t *testing.T) {
 	chain, expect := openDesk(t)
 	absent := strings.Repeat("ab", 32) + "@" + chain.Nodes[1].Address

@@ -93,3 +93,11 @@ func TestAnEmptyOwnNodeIsNotTakenForTheRelays(t *testing.T) {
 	expect("positions --key 1.key --own-node=", "", "the value is empty")
 	expect("positions --key 1.key --node=", "", "the value is empty")
 }
+
+func TestASecondLinkOrTargetIsNotTakenForTheOnlyOne(t *testing.T) {
+	_, expect := openDesk(t)
+	for _, line := range []string{"transfer --ref C --no-wait --after A --after B " + fiveOfTheBond,
+		"transfer --ref D --no-wait --with A --with B " + fiveOfTheBond, "hold --key 1.key --target A --target B"} {
+		expect(line, "", "only once")
+	}
+}

@@ -241,7 +241,7 @@ func (s *sequence) reuse() {
 }
 
 func (s *sequence) void() {
-	_, ok := s.run("void --sender 1 --ref " + s.ref + s.asSender())
+	_, ok := s.run("void --ref " + s.ref + s.asSender())
 	s.voided = s.voided || ok
 }
 

@@ -59,7 +59,7 @@ func TestVoidStopsADraftAndUndoesNothing(t *testing.T) {
 	_, expect := openForgetfulDesk(t)
 	expect("transfer --ref A --draft A.draft "+fiveOfTheBond, "yet_to_sign nobody", "")
 	for range 2 {
-		expect("void --sender 1 --ref A --key 1.key", "outcome cancelled kind VOID", "")
+		expect("void --ref A --key 1.key", "outcome cancelled kind VOID", "")
 	}
 	expect("cosign A.draft --submit", "", "undecided")
 	expect("cosign A.draft --submit --key 1.key", "outcome ref already used", "voided")

@@ -122,7 +122,7 @@ func TestALaterDateIsNoRepeatAfterAHoliday(t *testing.T) {
 
 func TestOnlyATradesEndingAnswersARepeatedRequest(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("void --sender 1 --ref V --key 1.key", "kind VOID", "")
+	expect("void --ref V --key 1.key", "kind VOID", "")
 	expect("cancel --key 1.key --target V", "", "nothing to cancel")
 	expect("deliver --key 1.key --ref S --no-wait"+trade, "unmatched", "")
 	expect("hold --key 1.key --ref H --target S", "on hold", "")

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -32,16 +34,24 @@ func likenessOf(in *instruction.Instruction) likeness {
 const adviceOnSpellings = "Import the column into spreadsheets as text. If the refs are as you wrote them, give --exact-refs"
 
 // checkSpellings fails unless each line is shown not to repeat an instruction under another spelling of its ref.
-func checkSpellings(ctx context.Context, c *client.Client, signer instruction.Signer, lines []bulk.Line) error {
-	var doubtful []*bulk.Line
+func checkSpellings(ctx context.Context, c *client.Client, lines []bulk.Line) error {
+	doubtful := map[uint64][]*bulk.Line{}
 	for i := range lines {
 		if in := &lines[i].Instruction; in.Kind != instruction.Void && csvfile.MayBeRespelt(in.Ref) {
-			doubtful = append(doubtful, &lines[i])
+			doubtful[in.Sender()] = append(doubtful[in.Sender()], &lines[i])
 		}
 	}
-	if len(doubtful) == 0 {
-		return nil
+	for _, sender := range slices.Sorted(maps.Keys(doubtful)) {
+		if err := checkSendersSpellings(ctx, c, doubtful[sender], lines); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// checkSendersSpellings takes the doubtful lines of one sender, and all of the file's.
+func checkSendersSpellings(ctx context.Context, c *client.Client, doubtful []*bulk.Line, lines []bulk.Line) error {
+	signer := doubtful[0].Signers()[0]
 	earlier, first, unsearched := recentOutcomes(ctx, c, signer, func(in *instruction.Instruction) bool { return csvfile.IsValue(in.Ref) })
 	if first > 0 {
 		unsearched = fmt.Errorf("not all of your first %d outcomes could be searched", first)

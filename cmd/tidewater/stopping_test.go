@@ -37,7 +37,7 @@ func TestVoidTurnsDownWhatAwaitsApprovalOrSaysThatItHasNot(t *testing.T) {
 	expect("transfer --key 1.key --key anna.key --no-wait "+smallSale, "awaiting approval", "")
 	expect("void --key 2.key --ref T-1", "", "--target-sender 1")
 	expect("cancel --key 2.key --ref C-1 --target T-1 --target-sender 1", "T-1 is cancelled", "")
-	expect("void --key 2.key --sender 2 --ref T-1", "outcome cancelled", "")
+	expect("void --key 2.key --ref T-1", "outcome cancelled", "")
 }
 
 const smallSale = "--ref T-1 --from 1/0 --to 2/0 --quantity 1 --currency USD --amount 990.00 --isin " + apitest.Bond
@@ -90,7 +90,7 @@ func TestOperatorsWhoseKeysAreRestoredCanStillAmend(t *testing.T) {
 	startFirstChange(t, chain)
 	restoring := " --key 0.key --key 1.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
 	expect("announce-key --ref N"+restoring, "outcome settled", "")
-	expect("void --key 0.key --sender 0 --ref LATER", "", "") // A whole block comes after the notice.
+	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
 	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
 }
@@ -139,7 +139,7 @@ func TestRestoringAgainBringsNoReplacedKeyBack(t *testing.T) {
 	startFirstChange(t, chain)
 	restoring := " --key 0.key --key 1.key --member 3 --version 1 --public-key " + expect("keygen member --plain --member 3 --version 1 --out new.key", "", "")
 	expect("announce-key --ref N"+restoring, "outcome settled", "")
-	expect("void --key 0.key --sender 0 --ref LATER", "", "") // A whole block comes after the notice.
+	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
 	newest := expect("keygen member --plain --member 3 --version 2 --out newest.key", "", "")
 	expect("replace-key --key new.key --new-key newest.key --ref R --draft replace", "", "")
@@ -183,7 +183,7 @@ func TestTheDraftOfAnOperatorsRestorationWaitsForTheTable(t *testing.T) {
 
 func TestARestorationThatIsRefusedTakesNoSeat(t *testing.T) {
 	expect, restoring := announceOperatorsKey(t)
-	expect("void --key 0.key --sender 0 --ref K", "", "")
+	expect("void --key 0.key --ref K", "", "")
 	expect("restore-key --ref K"+restoring+" --key 1.key", "", "it was voided")
 	expect("restore-key --ref K --draft K"+restoring, "", "")
 	expect("cosign K --key 1.key --submit", "", "ref")
@@ -199,7 +199,7 @@ func TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft(t *testing.T) {
 	expect("restore-key --ref K --draft K"+restoring, "", "")
 	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
 	expect("cosign K.operators --key 0.key --submit", "outcome settled", "")
-	expect("void --key 0.key --sender 0 --ref K", "", "")
+	expect("void --key 0.key --ref K", "", "")
 	expect("cosign K --key 0.key --submit", "", "set-operators must give it back its own")
 }
 

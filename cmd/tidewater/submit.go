@@ -43,8 +43,7 @@ that is refused, and stops at one that is undecided.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status
-is 0 only if every line settled or is open. A VOID counts as settled if the command void would succeed,
-so give it your member's number in the column sender.`,
+is 0 only if every line settled or is open. A VOID counts as settled if the command void would succeed.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -145,7 +144,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		if !f.exactRefs {
-			if err := checkSpellings(ctx, c, f.signer, lines); err != nil {
+			if err := checkSpellings(ctx, c, lines); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
 		}
@@ -162,7 +161,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 			}
 			return f.note(answer)
 		})
-		err = cmp.Or(f.noteVoids(command, c, lines, voids), err)
+		err = cmp.Or(f.noteVoids(command, c, voids), err)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
@@ -235,7 +234,7 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 }
 
 // noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add namesakes.
-func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, lines []bulk.Line, answers []bulk.Answer) (err error) {
+func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, answers []bulk.Answer) (err error) {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	j, t := newJudge(ctx, command, c, f.signer), &f.tally
@@ -246,7 +245,7 @@ func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, lin
 		}
 		line, r := &t.Lines[answer.Index], answer.Receipt
 		line.Outcome, line.Height, t.Unknown = r.Outcome.String(), r.Height, t.Unknown-1
-		if verdict := j.void(ctx, r, lines[answer.Index].NamesSender); verdict != nil {
+		if verdict := j.void(ctx, r); verdict != nil {
 			line.Outcome, line.FirstOutcome, line.Error = errNotVoided.Error(), line.Outcome, strings.TrimPrefix(verdict.Error(), errNotVoided.Error()+": ")
 			t.Refused, t.unvoided = t.Refused+1, t.unvoided+1
 		} else {

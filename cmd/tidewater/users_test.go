@@ -154,9 +154,9 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 	f.run("statement --from today --to today --key third.key", "ADD_USER", "awaiting approval")
 	f.run("positions --key anna.key", fails, "is unknown")
 	f.run("approve U-2 --step add.json --draft ok.draft --key "+second+offline, "name anna", "USD=5.00/5.00")
-	rush := "ref,kind,sender\n" // The ledger forgets the refs of the approval's time.
+	rush := "ref,kind\n" // The ledger forgets the refs of the approval's time.
 	for i := range 200 {
-		rush += fmt.Sprintf("V-%d,VOID,2\n", i)
+		rush += fmt.Sprintf("V-%d,VOID\n", i)
 	}
 	clitest.WriteText(t, f.dir, "rush.csv", rush)
 	f.run("submit rush.csv --key third.key", "200 settled")

@@ -32,14 +32,10 @@ func newJudge(ctx context.Context, command *cobra.Command, c *client.Client, sig
 	return judge{c, signer, sync.OnceValues(func() (map[string][]namesake, error) { return findNamesakes(ctx, command, c, signer) })}
 }
 
-var (
-	errNotVoided = errors.New("not voided")
-	errWhoseRef  = errors.New("your own ref is void, but that stops nothing which you have cosigned under another member's")
-)
+var errNotVoided = errors.New("not voided")
 
-// void takes the receipt of whatever has used a ref, and fails unless nothing has moved under it, and nothing will. A draft
-// that was cosigned elsewhere leaves no trace. So only the user can say that a ref which nothing has used is the one meant.
-func (j judge) void(ctx context.Context, r *receipt.Receipt, isSenderNamed bool) error {
+// void takes the receipt of whatever has used a ref, and fails unless nothing has moved under it, and nothing will.
+func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 	in := &r.Instruction
 	switch serial, isDraft := epoch.SerialOfDraft(in.Ref); {
 	case isDraft:
@@ -48,13 +44,9 @@ func (j judge) void(ctx context.Context, r *receipt.Receipt, isSenderNamed bool)
 		return fmt.Errorf("%w: a repo has opened under the ref, and its closing leg is %q", errNotVoided, r.Outcome.String())
 	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || mayHaveMoved(r)):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
-	case isSenderNamed:
-		return nil
 	}
 	if err := j.checkNoNamesake(ctx, in.Ref, instruction.Cancel); err != nil {
 		return fmt.Errorf("only your own ref is void: %w", err)
-	} else if in.Kind == instruction.Void {
-		return fmt.Errorf("%w. If you mean your own, say so with --sender %d, or in a file's column sender", errWhoseRef, in.Sender())
 	}
 	return nil
 }

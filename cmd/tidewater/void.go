@@ -20,7 +20,7 @@ type voiding struct {
 func newVoidCommand() *cobra.Command {
 	var v voiding
 	command := &cobra.Command{
-		Use:   "void --key FILE --sender MEMBER --ref REF",
+		Use:   "void --key FILE --ref REF",
 		Short: "Force an answer for a ref that is undecided",
 		Long: `Use up one of your refs, so that nothing can ever settle under it: no copy that a node is holding,
 and no draft that is on its way round. After that it is safe to instruct anew under another ref.
@@ -32,16 +32,16 @@ To stop a trade that is open, use cancel. For the draft of an amendment, it with
 of that draft, and of any earlier one.
 
 A trade that you have only cosigned has its sender's ref, and not yours. Only the sender can void
-that. So say whose ref you mean, with --sender. Without it your own ref is voided all the same, but
-the exit status is 0 only if an instruction of yours was cancelled under it, and no cosigned trade of
-that ref is found.`,
-		Example: "  tidewater void --key desk.key --sender 7 --ref T-1001 --receipt T-1001.json",
+that. So this fails if such a trade is open, has settled among your recent outcomes, or was
+cosigned on this machine and may settle. It can't know of a draft that was cosigned elsewhere, so
+have a script say whose ref it means, with --sender.`,
+		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return v.void(command) },
 	}
 	command.Flags().StringVar(&v.key, "key", "", "your key `FILE`")
 	command.Flags().StringVar(&v.ref, "ref", "", "the `REF` to void")
-	command.Flags().Uint64Var(&v.sender, "sender", 0, "the `MEMBER` whose ref you mean, which must be your own")
+	command.Flags().Uint64Var(&v.sender, "sender", 0, "the `MEMBER` whose ref you mean; it fails unless that is you")
 	v.addFlags(command)
 	cli.Require(command, "key", "ref")
 	return command
@@ -52,8 +52,7 @@ func (v *voiding) void(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	isSenderNamed := command.Flags().Changed("sender")
-	if isSenderNamed && v.sender != signer.Member {
+	if command.Flags().Changed("sender") && v.sender != signer.Member {
 		return fmt.Errorf("nothing was sent: only member %d can void its refs, and this key is member %d's. To stop its open trade, use cancel --target-sender %[1]d", v.sender, signer.Member)
 	}
 	return v.run(command, func(ctx context.Context, c *client.Client) error {
@@ -63,8 +62,8 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
-		verdict := newJudge(ctx, command, c, signer).void(ctx, r, isSenderNamed)
-		if verdict != nil && !errors.Is(verdict, errNotVoided) && !errors.Is(verdict, errWhoseRef) { // Its "cancelled" would mislead.
+		verdict := newJudge(ctx, command, c, signer).void(ctx, r)
+		if verdict != nil && !errors.Is(verdict, errNotVoided) { // Its "cancelled" would mislead.
 			return verdict
 		}
 		return errors.Join(v.show(command, c, r), verdict)

@@ -16,6 +16,7 @@ import (
 //     would send the instruction.
 //   - Without quotes such a variable leaves no word, and pflag takes the next flag for the value. So --ref --sign-only
 //     would send it too.
+//   - Of a flag that is given twice, only the last counts. So --after A --after B would not wait for A.
 func ReadExactly(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		switch flag.Value.Type() {
@@ -28,10 +29,25 @@ func ReadExactly(command *cobra.Command) {
 			flag.Value = filled{flag.Value, command, false}
 			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // Or the help would give an empty list as the default.
 		}
+		if flag.Name == "with" || flag.Name == "after" || flag.Name == "target" {
+			flag.Value = single{flag.Value, flag}
+		}
 	})
 	for _, below := range command.Commands() {
 		ReadExactly(below)
 	}
+}
+
+type single struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (s single) Set(text string) error {
+	if s.flag.Changed && text != s.String() {
+		return errors.New("it can be given only once")
+	}
+	return s.Value.Set(text)
 }
 
 type decimal struct{ pflag.Value }

@@ -27,8 +27,6 @@ type Line struct {
 	Number      int
 	Instruction instruction.Instruction
 	Leeway      drafts.Leeway
-	// NamesSender is whether the column sender is filled in.
-	NamesSender bool
 	signers     []instruction.Signer
 }
 
@@ -148,7 +146,7 @@ func (r *reading) add(number int, fields map[string]string) error {
 	}
 	r.refs[name{in.Sender(), in.Ref}] = number
 	signers, err := r.signersOf(&in)
-	r.lines = append(r.lines, Line{Number: number, Instruction: in, Leeway: leeway, NamesSender: fields["sender"] != "", signers: signers})
+	r.lines = append(r.lines, Line{Number: number, Instruction: in, Leeway: leeway, signers: signers})
 	return err
 }
 
