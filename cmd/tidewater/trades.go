@@ -107,6 +107,8 @@ func printTrades(output io.Writer, calendar genesis.Calendar, member uint64, ope
 		}
 		if in.Kind.IsPayout() {
 			quantity, amount = "", amount+" per "+quantity
+		} else if in.Kind == instruction.Sweep {
+			amount = "all but " + instruction.FormatAmount(in.Currency, in.Amount)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(calendar, member, t), printable(in.Ref),
 			accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, lapses)
@@ -167,7 +169,7 @@ func awaited(calendar genesis.Calendar, member uint64, t client.OpenTrade) (text
 	case t.Step == instruction.AwaitingLink:
 		text = "a linked trade"
 	case t.Step == instruction.Standing:
-		text = "each cut-off, to sweep all but the amount"
+		text = "each cut-off, to sweep"
 	case t.Step == instruction.Failing:
 		text = "the next business day, or an obstacle to pass (failing)"
 	case t.Step.IsFailing():

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readdirSync } from "node:fs";
+import { existsSync, mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -68,19 +68,52 @@ function checkMovements(rows: Row[], leg: Leg, me: number): void {
 }
 
 /** startGateway gives a function that reads all its replies. */
-function startGateway(t: TestContext, devnet: Devnet, member: number): () => string[] {
+function startGateway(t: TestContext, devnet: Devnet, member: number, key = `members/${member}.key`): () => string[] {
   const today = devnet.genesis().calendar.dateAt(BigInt(Date.now()));
-  const child = spawn(program, ["iso20022", "gateway", `g${member}`, "--key", `members/${member}.key`, "--replay-from", today], { cwd: devnet.directory, stdio: "ignore" });
+  const child = spawn(program, ["iso20022", "gateway", `g${member}`, "--key", key, "--replay-from", today], { cwd: devnet.directory, stdio: "ignore" });
   const [closed, outbox] = [once(child, "close"), join(devnet.directory, `g${member}/outbox`)];
   t.after(() => (child.kill(), closed));
   return () => (existsSync(outbox) ? readdirSync(outbox).sort() : []).map((name) => devnet.read(`g${member}/outbox/${name}`).replace(/>\s+</g, "><"));
 }
 
+/** cashNotices gives the account, amount and direction of each camt.054 of a kind. */
+function cashNotices(replies: string[], kind: string): string[] {
+  const notice = new RegExp(`camt\\.054.*?<Acct><Id><Othr><Id>([^<]+)<.*?<Amt Ccy="USD">([^<]+)</Amt><CdtDbtInd>(\\w+)<.*<Prtry><Cd>${kind}<`);
+  return replies.flatMap((reply) => notice.exec(reply)?.slice(1).join(" ") ?? []).sort();
+}
+
+/** cashMovements gives the same from a statement. */
+function cashMovements(rows: Row[], kind: string): string[] {
+  return rows.filter((row) => row.entry === "movement" && row.kind === kind && row.asset === "USD")
+    .map(({ account, quantity }) => `${account} ${quantity.replace("-", "")} ${quantity.startsWith("-") ? "DBIT" : "CRDT"}`).sort();
+}
+
+interface Controls { as: (member: number, line: string) => string; until: (isDone: () => boolean) => Promise<void> }
+
+function controlsOf(t: TestContext, devnet: Devnet): Controls {
+  return {
+    as: (member, line) => devnet.run(...line.replace(/ --|$/, ` --key members/${member}.key$&`).split(" ")),
+    until: async (isDone) => { while (!isDone()) await setTimeout(100, undefined, { signal: t.signal }); },
+  };
+}
+
+/** openDesks gives a function that opens a member's page of the console, and gives one that waits for a row there. */
+async function openDesks(t: TestContext, devnet: Devnet, errors: string[]): Promise<(member: number) => Promise<(row: RegExp) => Promise<void>>> {
+  const browser = await openBrowser(t, errors);
+  return async (member) => {
+    const page = await browser.newPage();
+    await visitOnceListening(t, page, /console +(\S+)/.exec(devnet.greeting)![1]);
+    await page.click("header >> text=Desk");
+    await page.fill("#token", controlsOf(t, devnet).as(member, `token --node ${devnet.nodes()[0]}`).trim());
+    await page.press("#token", "Enter");
+    return (row) => shows(page, ".listing tr", row);
+  };
+}
+
 test("one view of a trade", { timeout: 600_000 }, async (t) => {
   const devnet = await Devnet.start(t, ..."--validators 1 --block-interval 250ms --round-trips 0s --parameter checkpoint_interval=8 --tolerance USD=2,100000,25".split(" "));
-  const as = (member: number, line: string): string => devnet.run(line.split(" ")[0], "--key", `members/${member}.key`, ...line.split(" ").slice(1));
-  const until = async (isDone: () => boolean): Promise<void> => { while (!isDone()) await setTimeout(100, undefined, { signal: t.signal }); };
-  const replies: Record<number, () => string[]> = { 2: startGateway(t, devnet, 2), 3: startGateway(t, devnet, 3) };
+  const { as, until } = controlsOf(t, devnet);
+  const replies: Record<number, () => string[]> = { 1: startGateway(t, devnet, 1), 2: startGateway(t, devnet, 2), 3: startGateway(t, devnet, 3) };
   const [free, cash] = [`--from 2/1 --to 3/1 --isin ${bond} --quantity 7`, "--currency USD --amount"];
   for (const [member, account] of [[1, "POOR"], [2, "POOR"], [2, "EMPTY"]] as const) as(member, `open --ref O-${account} --account ${member}/${account}`);
   as(2, `pledge --ref P --from 2/1 --taker 3 --isin ${bond} --quantity 50`);
@@ -123,15 +156,7 @@ test("one view of a trade", { timeout: 600_000 }, async (t) => {
   legs.push({ ref: "SHORT", from: 2, to: 3, bonds: 7, cents: 70, why: "awaiting securities", awaited: 2 });
 
   const [errors, archive] = [[] as string[], { node: devnet.nodes()[0], validator: 0 }];
-  const browser = await openBrowser(t, errors);
-  async function deskOf(member: number): Promise<(row: RegExp) => Promise<void>> {
-    const page = await browser.newPage();
-    await visitOnceListening(t, page, /console +(\S+)/.exec(devnet.greeting)![1]);
-    await page.click("header >> text=Desk");
-    await page.fill("#token", as(member, `token --node ${archive.node}`).trim());
-    await page.press("#token", "Enter");
-    return (row) => shows(page, ".listing tr", row);
-  }
+  const deskOf = await openDesks(t, devnet, errors);
 
   for (const me of [2, 3]) {
     await until(() => replies[me]().some((reply) => /<Cd>(LACK|CLAC)</.test(reply)));
@@ -178,5 +203,65 @@ test("one view of a trade", { timeout: 600_000 }, async (t) => {
     assert.ok(proceeds(2, "INTEREST").includes("1.50"), "the coupon on the 50 that were pledged");
     assert.deepEqual(proceeds(1, "PRINCIPAL"), ["0.60"]);
   });
+
+  await t.test("gateways report the payouts as statements do, to the issuer and to holders", async () => {
+    const reported = new Set<string>();
+    for (const me of [1, 2, 3]) {
+      as(1, `fund --ref LAST-${me} --to ${me}/1 ${cash} 0.01`);
+      await until(() => cashNotices(replies[me](), "FUND").includes("1 0.01 CRDT"));
+      const rows = rowsOf(as(me, "statement"));
+      for (const kind of ["COUPON", "INTEREST", "REPAY", "PRINCIPAL", "CLAIM"]) {
+        const notices = cashNotices(replies[me](), kind);
+        assert.deepEqual(notices, cashMovements(rows, kind), `${kind}, for member ${me}`);
+        if (notices.length > 0) reported.add(kind);
+      }
+    }
+    assert.equal(reported.size, 5);
+  });
+  assert.deepEqual(errors, []);
+});
+
+test("one view of a sweep and a withdrawal", { timeout: 600_000 }, async (t) => {
+  const devnet = await Devnet.start(t, ..."--validators 1 --block-interval 250ms --round-trips 0s --parameter checkpoint_interval=8 --day 10s --dvp-cutoff 16:00".split(" "));
+  const [{ as, until }, agent, owner] = [controlsOf(t, devnet), 1, 2];
+  const publicKey = devnet.run(..."keygen user --plain --member 2 --out anna.key".split(" ")).trim();
+  as(owner, `user add --name anna --role instruct --public-key ${publicKey}`); // It has no limit, so its withdrawal needs approval.
+  mkdirSync(join(devnet.directory, "g2/inbox"), { recursive: true });
+  const message = readFileSync(new URL("../../../../docs/examples/withdraw.camt.050.xml", import.meta.url), "utf8");
+  writeFileSync(join(devnet.directory, "g2/inbox/out.xml"), message.replace("M002", "M001"));
+  const replies: Record<number, () => string[]> = { [agent]: startGateway(t, devnet, agent), [owner]: startGateway(t, devnet, owner, "anna.key") };
+  const statuses = (): string[] => replies[owner]().flatMap((reply) => /camt\.025.*>OUT-1<.*?<Sts><Prtry>(\w+)</.exec(reply)?.[1] ?? []);
+  as(owner, "open --ref O --account 2/SWEPT");
+  as(owner, "sweep --ref SWEEP --from 2/SWEPT --currency USD --keep 0.30 --no-wait");
+  as(owner, "hold --target SWEEP");
+  as(agent, "fund --ref F --to 2/SWEPT --currency USD --amount 1.00");
+  await until(() => statuses().length > 0);
+  assert.deepEqual(statuses(), ["PENDING"]);
+
+  const errors: string[] = [];
+  const deskOf = await openDesks(t, devnet, errors);
+  for (const me of [agent, owner]) {
+    const [listed, rows, onDesk] = [as(me, "trades"), rowsOf(as(me, "statement")), await deskOf(me)];
+    const trades = await devnet.client().openTrades({ node: devnet.nodes()[0], validator: 0 }, devnet.signer(me));
+    const sweep: Leg = { ref: "SWEEP", from: owner, to: agent, cents: 30, why: "on hold", awaited: owner };
+    assert.match(listed, new RegExp(`^${me === owner ? "you" : "member 2"} to release +SWEEP +2/SWEPT +1/WITHDRAWALS +USD +all but 0.30 `, "m"));
+    checkClient(trades, sweep);
+    await onDesk(new RegExp(`^SWEEP.*from .*SWEPTto .*WITHDRAWALS.*all but 0.30 USD.*held by ${me === owner ? "you" : "\\S+ \\(2\\)"}$`));
+    // What a sweep will move is not known yet, and the agent learns of no withdrawal that awaits approval.
+    assert.deepEqual(rows.filter(({ entry }) => entry === "waiting").map((row) => [row.ref, row.direction, row.amount, row.reason, row.at_fault].join()).sort(),
+      me === owner ? ["OUT-1,deliver,250.00,awaiting approval,", "SWEEP,deliver,0.00,on hold,us"] : ["SWEEP,receive,0.00,on hold,counterparty"]);
+    assert.deepEqual(trades.filter(({ step }) => step === "awaiting approval").map(({ instruction: { terms } }) => "cash" in terms && terms.cash?.amount), me === owner ? [25000n] : []);
+    assert.equal(/^approval .* OUT-1 +2\/1 +1\/WITHDRAWALS +USD +250.00 /m.test(listed), me === owner);
+    if (me === owner) await onDesk(/^OUT-1.*from your account 1to .*WITHDRAWALS.*250.00 USD.*approval/);
+  }
+
+  as(owner, "approve OUT-1");
+  as(owner, "release --target SWEEP");
+  for (const [me, kind, moved] of [[owner, "ASK_WITHDRAWAL", "1 250.00 DBIT"], [agent, "ASK_WITHDRAWAL", "WITHDRAWALS 250.00 CRDT"],
+    [owner, "SWEEP", "SWEPT 0.70 DBIT"], [agent, "SWEEP", "WITHDRAWALS 0.70 CRDT"]] as const) {
+    await until(() => cashNotices(replies[me](), kind).length > 0);
+    assert.deepEqual([cashNotices(replies[me](), kind), cashMovements(rowsOf(as(me, "statement")), kind)], [[moved], [moved]]);
+  }
+  assert.deepEqual(statuses(), ["PENDING", "SETTLED"]);
   assert.deepEqual(errors, []);
 });
