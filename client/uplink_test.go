@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -96,18 +97,32 @@ func TestAFileGetsThroughANarrowUplink(t *testing.T) {
 }
 
 func TestConnectionsThatOnlyBringNewsAreMadeAfreshThoughOneRelayHeedsTheClient(t *testing.T) {
+	loseWhatIsSentToAllButOne(t, 1)
+}
+
+func TestConnectionsThatOnlyBringNewsTwiceInAMinuteAreMadeAfreshAsSoon(t *testing.T) {
+	if openbug.Fails(t, 677, "credible nodes answer") {
+		return
+	}
+	loseWhatIsSentToAllButOne(t, 2)
+}
+
+// loseWhatIsSentToAllButOne breaks the connections that exist, so many times over.
+func loseWhatIsSentToAllButOne(t *testing.T, times int) {
 	bubble.Run(t, func(t *testing.T) {
 		chain := startChain(t, 4)
 		chain.Run(time.Second)
-		var broken atomic.Bool
+		var breaks atomic.Int32
 		c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain), Dial: shaped(func(address string) func(int) bool {
-			isSpared := broken.Load() || address == chain.Nodes[0].Address
-			return func(int) bool { return isSpared || !broken.Load() }
+			before := breaks.Load()
+			return func(int) bool { return address == chain.Nodes[0].Address || breaks.Load() == before }
 		})})
-		eventually(t, "all four work", func() bool { return len(c.workingRelays()) == 4 })
-		broken.Store(true)
-		ctx, cancel := context.WithTimeout(t.Context(), greetingTimeout/2)
-		defer cancel()
-		eventually(t, "credible nodes answer", func() bool { _, err := c.Status(ctx, payer, "T-1"); return err == nil })
+		for range times {
+			eventually(t, "all four work", func() bool { return len(c.workingRelays()) == 4 })
+			breaks.Add(1)
+			ctx, cancel := context.WithTimeout(t.Context(), greetingTimeout/2)
+			eventually(t, "credible nodes answer", func() bool { _, err := c.Status(ctx, payer, "T-1"); return err == nil })
+			cancel()
+		}
 	})
 }

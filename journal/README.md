@@ -631,7 +631,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [564](bugs/bug-564-carried-trade-could-settle-twice.md) | after `--refs-since`, an open trade's ref was in no history | mended |
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
-| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | mended |
+| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
 | [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | **open** |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |
@@ -693,7 +693,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
 | [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | mended |
 | [676](bugs/bug-676-a-promise-was-signed-as-no-schedule.md) | TypeScript signed a promise as no schedule, and an empty `--node` meant every relay | mended |
-| [677](bugs/bug-677-one-relay-kept-half-silent-connections-alive.md) | one relay that answered kept half-silent connections alive | mended |
+| [677](bugs/bug-677-one-relay-kept-half-silent-connections-alive.md) | one relay that answered kept half-silent connections alive | **open** |
 | [678](bugs/bug-678-a-file-never-passed-a-narrow-uplink.md) | a file never got through a narrow uplink | mended |
 | [679](bugs/bug-679-a-limited-user-could-not-read-one-archive.md) | a limited user could not read pruned history from one archive | mended |
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
@@ -702,6 +702,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
 | [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |
+| [693](bugs/bug-693-a-held-status-repeats-after-migrate.md) | a held trade's status can come twice after `migrate` | **open** |
+| [695](bugs/bug-695-typescript-dropped-nested-fields.md) | TypeScript dropped unknown fields one level down | mended |
+| [696](bugs/bug-696-respelt-ref-of-a-second-key.md) | a respelt ref of a second key paid again | mended |
+| [697](bugs/bug-697-a-held-sweeps-amount.md) | `trades` showed what a held sweep keeps as its amount | mended |
+| [698](bugs/bug-698-a-cut-off-observer-spoke-of-the-present.md) | an observer that was cut off called a confirmed transfer unknown | mended |
+| [702](bugs/bug-702-a-repeated-link-was-dropped.md) | of two `--after`, the first was dropped in silence | mended |
 | [644](bugs/bug-644-two-instructions-for-a-holiday.md) | two equal instructions for a holiday are both accepted | mended |
 | [645](bugs/bug-645-part-before-acceptance.md) | a part is confirmed before its acceptance | mended |
 | [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |

@@ -8,6 +8,10 @@
 
 **Fix.** Each is made afresh after 5 s. Only if that relay's last one was given up within a minute, and others serve, does it get 30 s, since a relay under siege would otherwise never get to it. The instruction now waits 8 s.
 
-**Cost.** A connection to a relay under siege loses its turn once. One that breaks this way twice in a minute still takes 30 s.
+**Cost.** A connection to a relay under siege loses its turn once.
+
+**Open.** One that breaks this way twice in a minute still takes 30 s. `TestConnectionsThatOnlyBringNewsTwiceInAMinuteAreMadeAfreshAsSoon` is expected to fail.
+
+**Tried.** To give every such connection up after 5 s passes that test, and breaks none of the client's or of the API's tests of floods. We didn't keep it. To the client, such a connection looks just like one that waits for its turn at a besieged relay, and none of those tests has a turn take over 5 s beside a relay that serves. There the client would lose its turn each time, so a rare wait of 30 s would become one without end. That is by reading, and was not run.
 
 **Test.** `TestConnectionsThatOnlyBringNewsAreMadeAfreshThoughOneRelayHeedsTheClient`.

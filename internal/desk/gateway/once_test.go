@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -54,6 +55,53 @@ func TestABlockThatFormat1HadBegunToReportIsReportedOnce(t *testing.T) {
 			whole = o.summary()
 		}
 		o.expect(whole)
+	}
+}
+
+// afterASplitHold has the buyer hold a sale, and migrates a gateway that has or hasn't reported that yet. It returns the replies since.
+func afterASplitHold(t *testing.T, wasHeld, isReported bool) string {
+	o := inMemory(t)
+	purchase := o.purchase("P", 5000)
+	purchase.Schedule.Partial = false
+	o.offerAndSettle(purchase)
+	if o.sendAndSettle("a", o.sale("S", "500.00", "5000")); wasHeld {
+		o.sendAndSettle("b", o.request(hold, "S"))
+	}
+	before, written := len(o.histories[1]), len(o.received)
+	o.offer(instruction.Instruction{Kind: instruction.Hold, Ref: "H", By: 2, Target: "P"})
+	o.step()
+	g, outcomes := o.gateway, o.histories[1][before:]
+	for _, outcome := range outcomes {
+		if isReported {
+			g.note(outcome)
+		}
+	}
+	g.Entries.rows["S"].Held = 0 // Format 1 kept only the step.
+	g.Entries.set("S", g.Entries.rows["S"])
+	g.Progress.Cursor = receipt.Cursor{Height: outcomes[0].Height}
+	g.noteSplitBlock(nil)
+	must.Do(g.commit())
+	o.migrate()
+	o.restart()
+	o.settle()
+	o.received = o.received[written:]
+	return o.summary()
+}
+
+func TestAHoldThatFormat1HadYetToReportIsReported(t *testing.T) {
+	for _, wasHeld := range []bool{false, true} {
+		if replies := afterASplitHold(t, wasHeld, false); strings.Count(replies, "sese.024") != 1 {
+			t.Errorf("held before: %t. The replies are %q", wasHeld, replies)
+		}
+	}
+}
+
+func TestAHoldThatFormat1HadReportedIsNotReportedAgain(t *testing.T) {
+	if openbug.Fails(t, 693, "comes 2 times") {
+		return
+	}
+	if count := strings.Count(afterASplitHold(t, false, true), "sese.024"); count != 1 {
+		t.Errorf("the status comes %d times", count)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -375,6 +376,26 @@ func TestOnlyHoldsThatWaitForNothingAreClaimedOutOfTurn(t *testing.T) {
 	o.send("k", o.request(hold, "UNKNOWN"))
 	if order := o.claimedAfterTheFirstTurn(); order != "icdefghjk" {
 		t.Errorf("it has claimed %s", order)
+	}
+}
+
+func TestAHoldThatComesAfterALongListingDoesNotWaitUntilAllOfThatIsClaimed(t *testing.T) {
+	if openbug.Fails(t, 694, "the hold is unclaimed") {
+		return
+	}
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	defer func() { o.gateway.Close() }()
+	o.sendAndSettle("a", o.sale("S"))
+	for i := range 2*claimSize + 1 {
+		must.Do(os.WriteFile(fmt.Sprintf("%s/inbox/b%d.xml", o.root, i), nil, 0o600))
+	}
+	must.Do(o.gateway.claim())
+	o.send("z", o.request(hold, "S"))
+	for len(o.gateway.listed) > 0 {
+		must.Do(o.gateway.claim())
+	}
+	if _, err := os.Stat(o.root + "/inbox/z.xml"); err == nil {
+		t.Error("the hold is unclaimed, though all files before it are")
 	}
 }
 
