@@ -596,7 +596,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [620](bugs/bug-620-init-took-a-rotated-key.md) | `init` took a key that had voted, after a rotation or a migration | mended |
 | [641](bugs/bug-641-the-audit-did-not-know-turns.md) | the audit called a transfer that awaited its turn a broken promise | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
-| [674](bugs/bug-674-new-relays-that-cannot-link.md) | a change started though its new relays could not reach each other | **open** |
+| [674](bugs/bug-674-new-relays-that-cannot-link.md) | a change started though its new relays could not reach each other | mended |
 | [681](bugs/bug-681-slow-new-relays.md) | a change waits only 26 s for its new relays | **open** |
 | [682](bugs/bug-682-a-hung-remote-ledger-node.md) | a hung ledger node on another machine is not replaced | **open** |
 | [683](bugs/bug-683-large-envelopes-need-a-dispatch.md) | a large envelope with no dispatch is rejected | **open** |

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -105,9 +104,6 @@ func TestAChangeThatIsNotReadyHoldsUpNoUpgrade(t *testing.T) {
 
 // Four leaves are to take over nearly all stake. Each reaches the old relays, and none of the other three.
 func TestAChangeWaitsUntilItsNewRelaysReachEachOther(t *testing.T) {
-	if openbug.Fails(t, 674, "not within 10s: a transfer is confirmed") {
-		return
-	}
 	w := amendable(t, withRelays(4))
 	var stakes []epoch.Stake
 	for _, m := range w.machines[6:] {

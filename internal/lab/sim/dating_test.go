@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -107,6 +108,33 @@ func TestTransfersAreOnTimeAfterALongStallThoughEveryQuorumNeedsASlowClock(t *te
 	w, _ := lagging(t)
 	w.run(promisedWait)
 	expectTransfer(t, w, promisedWait)
+}
+
+func TestTransfersAreOnTimeAfterAStallThatTheSlowClocksHaveRunThrough(t *testing.T) {
+	for _, stall := range []time.Duration{20 * time.Second, 21 * time.Second, 3 * time.Minute} {
+		for _, before := range []time.Duration{0, 700 * time.Millisecond, 1400 * time.Millisecond} {
+			t.Run(fmt.Sprint(stall, " after ", before), func(t *testing.T) {
+				w := twenty(t)
+				w.run(before)
+				needSlowClocks(w)
+				endStall := w.drop(stake.SetOf(8, 9, 10, 11, 12, 13, 14), true)
+				w.run(stall)
+				endStall()
+				w.run(promisedWait)
+				expectTransfer(t, w, promisedWait)
+			})
+		}
+	}
+}
+
+// Fast clocks with 35% of stake go on proposing. To the others that looks as if their own were slow, but there is no stall.
+func TestAChainsTimeThatRanAheadLosesItsLeadThoughSomeClocksStayFast(t *testing.T) {
+	w := twenty(t)
+	resetClocks(w, w.machines[:14], time.Minute)
+	expect(t, w, time.Minute, "the chain's time runs ahead", func() bool { return chainLag(w) < -50*time.Second })
+	resetClocks(w, w.machines[:7], 0)
+	w.run(2 * time.Minute)
+	expectLagBetween(t, w, -2*w.network.Parameters.ClockTolerance.Duration(), promisedWait)
 }
 
 func TestWhatALaggingChainSkippedSettlesOnceItHasCaughtUp(t *testing.T) {

@@ -26,6 +26,7 @@ import (
 type dating struct {
 	*view
 	height *height
+	count  stallCount
 
 	// waryBelow is the height from which tickets may jump again: see yieldsToSlowClocks.
 	waryBelow uint64
@@ -52,8 +53,14 @@ func (d *dating) isMisdated(offer *offer) bool {
 	return untimely || offer.Time < d.forest.TipBlock().Time
 }
 
+// runsAhead reports whether a block's time is too far ahead to wait for. A count begins some time after its block was
+// dated, so a validator whose clock is behind its count waits for up to an interval more: see isEarly.
 func (d *dating) runsAhead(block *chain.Block) bool {
-	return block.Time > max(d.nextOnGrid(), d.latestTolerated())
+	latest := d.latestTolerated()
+	if counted := d.count.reached(); counted > latest {
+		latest = counted + uint64(d.network.Parameters.BlockInterval)
+	}
+	return block.Time > max(d.nextOnGrid(), latest)
 }
 
 func (d *dating) latestTolerated() uint64 {
@@ -65,14 +72,15 @@ func (d *dating) latestTolerated() uint64 {
 // A block's time may always be one block interval after its parent's, so that validators with slow clocks accept it.
 // But validators with fast clocks open every height at once, so they could add an interval several times a second. So
 // a block that is dated ahead of this validator's clock gets its vote no sooner than an interval after the last block
-// of transfers was ratified. The chain's time then runs no faster than the true time.
+// of transfers was ratified. The chain's time then runs no faster than the true time. A block that adds more than an
+// interval gets its vote only once the validator has counted up to its time.
 func (d *dating) isEarly(block *chain.Block) bool {
-	tolerated := d.latestTolerated()
+	tolerated := max(d.latestTolerated(), d.count.reached())
 	if chain.IsClosing(block.Height) || block.Time <= max(d.forest.TipBlock().Time, tolerated) {
 		return false
 	}
 	d.clock.After(time.Duration(block.Time-tolerated) * time.Millisecond)
-	return !d.clock.Due(d.height.transfersRatifiedAt.Add(d.waits.Interval()))
+	return block.Time > d.nextOnGrid() || !d.clock.Due(d.height.transfersRatifiedAt.Add(d.waits.Interval()))
 }
 
 // isBackdated reports whether a block is dated in a day that had ended before the block arrived. Such a block may

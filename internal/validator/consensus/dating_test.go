@@ -51,3 +51,28 @@ func TestABlocksTimeIsBetweenItsParentsAndTheClockAndOfTheDayWhenItCame(t *testi
 		}
 	}
 }
+
+// Its clock is two minutes behind the tip, which it saw ratified 20 s ago.
+func TestASlowClockRatifiesAJumpOnlyOnceItHasCountedAsFar(t *testing.T) {
+	for name, test := range map[string]struct {
+		jump, heightsSince uint64
+		refused, early     bool
+	}{
+		"as far as it has counted": {jump: 19_990},
+		"a little further":         {jump: 20_010, early: true},
+		"over an interval further": {jump: 22_010, refused: true, early: true},
+		"long after the stall":     {jump: 19_990, heightsSince: waryHeights + 1, refused: true, early: true},
+	} {
+		c := newTestCore(t, aRelay)
+		dated, block, count := c.clock.Now, c.block(0), &c.dating.count
+		c.wait(-2 * time.Minute)
+		count.ofTip, c.height.transfersRatifiedAt = tipCount{c.clocks.CountFrom(dated), 2, c.clock.Now}, c.clock.Now
+		c.wait(20 * time.Second)
+		count.followTip()
+		count.ofTip.height += test.heightsSince
+		block.Time += test.jump
+		if refused, early := c.dating.runsAhead(block), c.dating.isEarly(block); refused != test.refused || early != test.early {
+			t.Errorf("%s: it refuses: %t, and withholds its vote: %t", name, refused, early)
+		}
+	}
+}

@@ -1,8 +1,11 @@
 package overlay
 
-import "github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+import (
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
 
-// hints implements consensus.Hints. A leaf's core calls only Preselected.
+// hints implements consensus.Hints. A leaf's core calls only Preselected and HasLinkTo.
 type hints struct{ *Router }
 
 func (h hints) Preselected() bool { return h.relay == nil }
@@ -17,4 +20,8 @@ func (h hints) Nonces() []chain.Hash {
 
 func (h hints) OmitsNonces(candidate *chain.Block) bool {
 	return h.network().IsRelay(h.self) && h.relay.nonces.IsOmittedBy(candidate)
+}
+
+func (h hints) HasLinkTo(peer stake.Index) bool {
+	return h.state(peer).Reachable() && !h.health.HeardAt(peer).IsZero()
 }
