@@ -301,9 +301,6 @@ func TestTheShorterChainOfAForkCanBeKept(t *testing.T) {
 }
 
 func TestAForkHaltsEveryNodeThoughItsLongerChainHasHandedOver(t *testing.T) {
-	if openbug.Fails(t, 687, "has not halted") {
-		return
-	}
 	w, _ := forkWithAHandover(t, time.Minute, 20*time.Second)
 	expectAllToHalt(t, w)
 }

@@ -51,10 +51,13 @@ func (h *handovers) sendHandovers(to stake.Index, after uint32) {
 	h.allowances.sendBulk(message, to)
 }
 
-// receiveHandovers queues a peer's handovers for checking. It takes them only while this validator may be behind: it
-// has just started, or its height is overdue. A validator that keeps up makes its own handovers, from the joint seal.
+// receiveHandovers queues a peer's handovers for checking. It takes anyone's while this validator may be behind: it
+// has just started, or its height is overdue. A validator that keeps up makes its own handovers, from the joint seal. It
+// still takes a relay's, which may be of a fork's other chain: without them it could check none of that chain's seals.
 func (h *handovers) receiveHandovers(from stake.Index, list []*epoch.Handover) (news bool) {
-	if _, returning := h.core.Admission().Nonce(); !returning && h.resends.count == 0 || h.liars.Has(from) || h.checking != nil && h.checking.from == from {
+	_, returning := h.core.Admission().Nonce()
+	mayBeNews := returning || h.resends.count > 0 || h.core.IsRelay(from)
+	if !mayBeNews || h.liars.Has(from) || h.checking != nil && h.checking.from == from {
 		return false
 	}
 	latest := h.history.Latest().ID
