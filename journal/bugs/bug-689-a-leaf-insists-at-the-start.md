@@ -4,8 +4,10 @@
 
 **How it shows.** With no fault, a relay with 32 places serves 33 leaves. No transfer is late.
 
-**Cause.** One leaf insisted on that relay 1.1 s after the start. A leaf does so if no other uplink is responsive, or if it is called back. We did not find out which.
+**Cause.** One leaf insisted on that relay 1.1 s after the start. A leaf does so if no other uplink is responsive, or if it is called back. A trace showed the first: one uplink's answer was overdue, others had turned it away, and the only one left had just been called.
 
-**Open.** No fix has been tried. Both rules keep votes flowing in an outage.
+**Fix.** A leaf that has an uplink whose answer is not yet due puts off insisting until its next review, but never twice running. We first put it off only if no uplink had failed, which changed nothing.
 
-**Test.** `TestNoRelayIsOverfullWhileAllOthersAnswer` is expected to fail.
+**Cost.** In an outage such a leaf can insist 0.9 s later.
+
+**Test.** `TestALeafWaitsOnceForAnUplinkThatItHasJustCalledBeforeItInsists`. `TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse` had been weakened to take the fewest leaves over 2 s, and is again as it was.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const largeRelays, smallRelays, leavesOnOneCore = 3, 20, 64
@@ -44,15 +43,7 @@ func countLeaves(t *testing.T, w *world) map[stake.Index]int {
 func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.T) {
 	w, small := steepWorld(t, 1)
 	w.warmUp()
-	// At most moments a few more leaves are waiting to be turned away, so a relay's own are the fewest that it ever has.
 	leaves := countLeaves(t, w)
-	for range 200 {
-		w.run(10 * time.Millisecond)
-		now := countLeaves(t, w)
-		for relay := range leaves {
-			leaves[relay] = min(leaves[relay], now[relay])
-		}
-	}
 	for relay := range stake.Index(largeRelays) {
 		if count := leaves[relay]; count > leavesOnOneCore/2 || count < leavesOnOneCore/2*3/4 { // Some have just given it up as their oldest.
 			t.Errorf("relay %d has %d leaves", relay, leaves[relay])
@@ -60,19 +51,6 @@ func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.
 	}
 	w.drop(small, false)
 	expectTransfer(t, w, promisedWait)
-}
-
-func TestNoRelayIsOverfullWhileAllOthersAnswer(t *testing.T) {
-	if openbug.Fails(t, 689, "has 3[34] leaves") {
-		return
-	}
-	w, _ := steepWorld(t, 1)
-	leaves := countLeaves(t, w.warmUp())
-	for relay := range stake.Index(largeRelays) {
-		if leaves[relay] > leavesOnOneCore/2 {
-			t.Errorf("relay %d has %d leaves", relay, leaves[relay])
-		}
-	}
 }
 
 func TestLeavesGoBackToFullRelaysWhenTheOthersDropTheirVotes(t *testing.T) {

@@ -118,11 +118,20 @@ func (s *Set) Recalled(by stake.Index) bool {
 	return true
 }
 
-// insistIfAlone goes back to one relay that was full, if no uplink is responsive.
+// insistIfAlone goes back to one relay that was full, if no uplink is responsive. If one has only just been called, it
+// puts that off until the next review, but never twice running.
 func (s *Set) insistIfAlone() {
-	if len(s.full) > 0 && !slices.ContainsFunc(s.list, func(uplink stake.Index) bool { return s.state(uplink) == health.Responsive }) {
+	isAlone := len(s.full) > 0 && !s.hasOneThatIs(health.Responsive)
+	s.putOffInsisting = isAlone && !s.putOffInsisting && s.hasOneThatIs(health.Unknown)
+	if s.putOffInsisting {
+		s.Expect(s.Waits.FirstAnswer(), s.list...)
+	} else if isAlone {
 		s.insist(s.full[0])
 	}
+}
+
+func (s *Set) hasOneThatIs(state health.State) bool {
+	return slices.ContainsFunc(s.list, func(uplink stake.Index) bool { return s.state(uplink) == state })
 }
 
 // insist takes a relay that was full as an uplink.

@@ -70,6 +70,8 @@ type Set struct {
 	full, mayRecall []stake.Index
 	// reviewAt is when to replace the uplinks that have failed to answer, or zero if no answer is expected.
 	reviewAt time.Time
+	// putOffInsisting is set if the last review did that: see insistIfAlone.
+	putOffInsisting bool
 	// pair is half the sealed height, and height the open one, as Tend last saw them.
 	pair, height uint64
 	isNearTurn   bool

@@ -110,3 +110,21 @@ func TestALeafThatNobodyAnswersInsistsAtOneFullRelay(t *testing.T) {
 		t.Errorf("it insisted at %v, and has %v", l.insisted, l.List())
 	}
 }
+
+func TestALeafWaitsOnceForAnUplinkThatItHasJustCalledBeforeItInsists(t *testing.T) {
+	l := newTestLeaf(t, smallLeaf)
+	l.TurnedAway(l.List()[0])
+	l.pass()
+	l.Expect(l.Waits.FirstAnswer(), l.List()...)
+	for review := range 2 {
+		l.Clock.Now = l.Clock.Now.Add(l.Waits.FirstAnswer())
+		l.AddSpare()
+		l.AddSpare()
+		if !l.hasOneThatIs(health.Unknown) {
+			t.Fatal("it has drawn no new relay")
+		}
+		if l.Tend(1, 0, true); len(l.insisted) != review {
+			t.Fatalf("after review %d it has insisted at %v", review, l.insisted)
+		}
+	}
+}
