@@ -149,8 +149,13 @@ func (s *supervisor) reviewTwins(ctx context.Context) {
 	defer s.hasStandby.Store(false)
 	ledgers := LedgerNetwork(s.network.ID)
 	defer s.transport.PassOn(ledgers, "", false)
+	reviewedAt := s.clock.Now()
 	for sleep(ctx, twinsReviewInterval) {
 		s.loop.urgently(func(now time.Time) {
+			if pause := now.Sub(reviewedAt) - twinsReviewInterval; pause > shortestPause {
+				s.twins.Woke(now, pause)
+			}
+			reviewedAt = now
 			s.twins.Review(now, s.engine.Status().Final)
 			s.hasStandby.Store(s.twins.HasWholeStandby())
 			address, isOpen := s.twins.Passage(now)

@@ -10,4 +10,6 @@
 
 **Tried, and undone.** Such a machine was kept away for ten minutes while stake was low. Four runs of eight then had no late transfer. But after brief cuts, all relays stayed on standbys that no desk knew, which was worse. Left to try is a probe that moves a block's worth of data.
 
-**Tests.** `TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn`. `TestAFirstTwinWithAHiddenFaultIsNotTriedAgain` is expected to fail.
+**Shorter tries.** Each failed try doubled the time for which the first machine might be stuck, from 3 s to 6 and 12 s, which would explain the 17 s. A hand-back now resets that, unless the standby was slow too. This is tested on the rule alone, and not on a real narrow line. The tries themselves remain.
+
+**Tests.** `TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn`, `TestAFirstTwinThatIsStuckAtEveryTryNeverGetsALongerTurn`, `TestAFirstTwinGetsALongerTurnIfItsStandbyWasSlowToo`. `TestAFirstTwinWithAHiddenFaultIsNotTriedWhileStakeIsLow` is expected to fail. `TestAFirstTwinThatHadAHiddenFaultDoesNotStayAway` has the four cases in which any mend must bring the machine back. They pass today only because it never stays away.

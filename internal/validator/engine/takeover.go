@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 )
 
 // One rule chooses between twins: the active one gives way once it has had a handicap for a turn, while the other has had
@@ -67,9 +68,30 @@ func (t *Twins) Review(now time.Time, final uint64) {
 		t.troubles[reason].prolong(turns[reason])
 		if t.active.HandedBack = reason == secondBest; t.active.HandedBack && !ours[cutOff] {
 			t.troubles[cutOff].extra = 0 // The last change did help.
+			if wasSlowToo := t.troubles[stuck].lastedAt.After(t.active.dialsFrom); !wasSlowToo {
+				t.troubles[stuck].extra = 0
+			}
 		}
 		t.Leave(now, t.active)
 	}
+}
+
+// Woke says that the validator has just been paused for so long. Call it before the next Review. The ledger node was told
+// nothing meanwhile, and its answers went unread, so that time doesn't count against it.
+func (t *Twins) Woke(now time.Time, pause time.Duration) {
+	if t.active == nil {
+		return
+	}
+	t.active.heardAt = timer.Earlier(now, t.active.heardAt.Add(pause))
+	for h := range t.troubles {
+		t.troubles[h].fineAt = timer.Earlier(now, t.troubles[h].fineAt.Add(pause))
+	}
+	t.excuseLag(now)
+}
+
+// excuseLag is for a validator that may be about to leap ahead. Its ledger node then has to catch up, as after a start.
+func (t *Twins) excuseLag(now time.Time) {
+	t.active.wasCurrent, t.unsureUntil = false, now.Add(firstTurn)
 }
 
 func (t *Twins) judgeActive(now time.Time, final uint64) (has [handicaps]bool) {
@@ -81,7 +103,10 @@ func (t *Twins) judgeActive(now time.Time, final uint64) (has [handicaps]bool) {
 		active.heardAt = now
 	}
 	silence, lags := now.Sub(active.heardAt), isOpen && active.final+mostLag < final
-	active.wasCurrent = active.wasCurrent || isOpen && !lags
+	if state.stalled {
+		t.excuseLag(now)
+	}
+	active.wasCurrent = active.wasCurrent || isOpen && !lags && !now.Before(t.unsureUntil)
 	has[silent] = silence >= 2*longestSilence || silence >= longestSilence && t.HasStandby()
 	has[cutOff] = isOpen && state.isolated
 	// One that has yet to catch up is left to do so, or the two would keep interrupting each other.

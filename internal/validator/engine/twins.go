@@ -62,10 +62,12 @@ type ledgerState struct {
 	executed, ratified uint64
 	// isolated and owesVerdict are as in ledgerNode.
 	isolated, owesVerdict bool
+	// stalled is set while the validator sees no new blocks, which may be because it is cut off itself.
+	stalled bool
 }
 
 func (e *Engine) ledgerState() ledgerState {
-	state := ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified}
+	state := ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified, stalled: e.core.Stalled}
 	if e.ledger != nil {
 		state.isolated, state.owesVerdict = e.ledger.isolated, e.ledger.owesVerdict
 	}
@@ -83,6 +85,8 @@ type Twins struct {
 	// executed is as of the last Review.
 	executed uint64
 	troubles [handicaps]trouble
+	// unsureUntil is how long the validator may itself be behind, after a pause or a stall.
+	unsureUntil time.Time
 	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
 	// warnedOf is the last version that the log has said they hold up.

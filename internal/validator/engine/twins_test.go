@@ -27,6 +27,8 @@ type testTwins struct {
 	heard                            []link.Report
 	unanswered, standbyHangs, isLeaf bool
 	state                            ledgerState
+	// lowOnStake is what Twins would have to ask, to mend bug 688.
+	lowOnStake bool
 }
 
 func (t *testTwins) ledgerState() ledgerState                                { return t.state }
@@ -264,15 +266,110 @@ func TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn(t *testing.T) {
 	}
 }
 
-func TestAFirstTwinWithAHiddenFaultIsNotTriedAgain(t *testing.T) {
+func TestAFirstTwinThatIsStuckAtEveryTryNeverGetsALongerTurn(t *testing.T) {
+	pair := twinsAt(10, 10)
+	pair.second.Unpublished = true
+	for try := range 4 {
+		if pair.state.owesVerdict = true; pair.play(firstTurn) != 1 {
+			t.Fatalf("try %d lasts longer", try)
+		}
+		pair.state.owesVerdict = false
+		pair.play(returnTurn << try)
+	}
+}
+
+func TestAFirstTwinGetsALongerTurnIfItsStandbyWasSlowToo(t *testing.T) {
+	pair := twinsAt(10, 10)
+	pair.second.Unpublished, pair.state.owesVerdict = true, true
+	pair.play(2*firstTurn + time.Second)
+	pair.state.owesVerdict = false
+	pair.play(returnTurn)
+	if pair.state.owesVerdict = true; pair.attached != "first" || pair.play(firstTurn+time.Second) > 0 {
+		t.Error("it is interrupted again")
+	}
+}
+
+// endsOfSuspicion are what should bring back a first twin that has had a hidden fault.
+var endsOfSuspicion = map[string]func(*testTwins){
+	"stake is back":   func(pair *testTwins) { pair.lowOnStake = false },
+	"it was long ago": func(pair *testTwins) { pair.now = pair.now.Add(10 * time.Minute) },
+	"it has restarted": func(pair *testTwins) {
+		pair.twins.Leave(pair.now, pair.first)
+		pair.twins.Join(pair.now, pair.first)
+	},
+	"its probes have seen a cut end": func(pair *testTwins) {
+		pair.first.isolated = true
+		pair.play(time.Second)
+		pair.first.isolated = false
+	},
+}
+
+// afterAHiddenFault also returns how often the twins changed places in the minute after the first one's probes passed again.
+func afterAHiddenFault() (pair *testTwins, changes int) {
+	pair = twinsAt(10, 10)
+	pair.second.Unpublished, pair.state.owesVerdict, pair.lowOnStake = true, true, true
+	pair.play(firstTurn)
+	pair.state.owesVerdict, pair.first.isolated = false, true // Its narrow line has yet to drain.
+	pair.play(2 * firstTurn)
+	pair.first.isolated = false
+	return pair, pair.play(time.Minute)
+}
+
+func TestAFirstTwinWithAHiddenFaultIsNotTriedWhileStakeIsLow(t *testing.T) {
 	if openbug.Fails(t, 688, "it is tried again") {
 		return
 	}
-	pair := twinsAt(10, 10)
-	pair.second.Unpublished, pair.state.owesVerdict = true, true
-	pair.play(firstTurn)
-	if pair.state.owesVerdict = false; pair.play(time.Minute) > 0 {
+	if pair, changes := afterAHiddenFault(); changes > 0 || pair.attached != "second" {
 		t.Error("it is tried again")
+	}
+}
+
+func TestAFirstTwinThatHadAHiddenFaultDoesNotStayAway(t *testing.T) {
+	for name, end := range endsOfSuspicion {
+		pair, _ := afterAHiddenFault()
+		end(pair)
+		if pair.play(firstTurn); pair.attached != "first" {
+			t.Errorf("it stays away, though %s", name)
+		}
+	}
+}
+
+func TestAValidatorThatWasAwayBlamesItsLedgerNodeOnlyForWhatLasts(t *testing.T) {
+	const pause = 10 * time.Second
+	for name, seem := range map[string]func(*testTwins){
+		"silent": func(pair *testTwins) { pair.unanswered = true },
+		"stuck":  func(pair *testTwins) { pair.state.owesVerdict = true },
+	} {
+		pair := twinsAt(10, 10)
+		pair.play(time.Second)
+		seem(pair)
+		pair.now = pair.now.Add(pause)
+		if pair.twins.Woke(pair.now, pause); pair.play(firstTurn-time.Second) > 0 || pair.play(time.Second) != 1 {
+			t.Errorf("one that seems %s doesn't get exactly one turn", name)
+		}
+	}
+	for name, beAway := range map[string]func(*testTwins){
+		"paused":  func(pair *testTwins) { pair.twins.Woke(pair.now, pause) },
+		"cut off": func(pair *testTwins) { pair.state.stalled = true },
+	} {
+		pair := twinsAt(10, 10)
+		pair.play(pause)
+		beAway(pair)
+		pair.play(time.Second)
+		pair.state.stalled = false
+		reviewAt := func(final uint64) string {
+			pair.twins.Hear(pair.now, pair.second, link.Pong{})
+			pair.twins.Review(pair.now, final)
+			return pair.attached
+		}
+		if reviewAt(30) != "first" {
+			t.Errorf("%s: it is replaced for lacking what its validator has only just learnt", name)
+			continue
+		}
+		pair.now, pair.first.final, pair.second.final = pair.now.Add(firstTurn), 30, 30
+		if reviewAt(30) != "first" || reviewAt(31+mostLag) != "second" {
+			t.Errorf("%s: a later lag is excused too", name)
+		}
 	}
 }
 
