@@ -455,7 +455,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [657](bugs/bug-657-audit-called-a-true-refusal-wrong.md) | the audit called a true refusal wrong | mended |
 | [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
 | [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | **open** |
-| [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | **open** |
+| [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
 | [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
 | [658](bugs/bug-658-many-repos-had-coupons-refused.md) | a holder's repos had an issuer's coupons refused | mended |
@@ -663,8 +663,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [616](bugs/bug-616-takeover-after-a-silent-cut.md) | a takeover after a silent cut took 18 s | mended |
 | [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | mended |
 | [685](bugs/bug-685-leaf-waited-for-a-dead-standby.md) | a former relay waited for its dead standby before a new version | mended |
-| [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | **open** |
+| [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | mended |
 | [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | **open** |
+| [690](bugs/bug-690-a-woken-validator-dropped-its-ledger-node.md) | a validator that woke from a pause dropped its sound ledger node | mended |
+| [691](bugs/bug-691-traffic-grew-in-a-stall.md) | the traffic between relays tripled in a stall | mended |
 | [635](bugs/bug-635-half-silent-connections-of-a-client.md) | a client waited 30 s on connections that lost only what it sent | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |

@@ -11,13 +11,15 @@ import (
 
 // A push can be lost, and a forwarder can lie. So relays list the slots that they hold, and whoever lacks one pulls it.
 //
-//   - Each push from a batcher lists all that should have spread by then. That costs no packet, and mends nearly every gap,
+//   - Each push from a batcher lists what should lately have spread. That costs no packet, and mends nearly every gap,
 //     but a liar can list what it won't send.
 //   - A batcher whose batch has missed its block announces its own slots to every relay. Nobody can come between the two,
 //     so every honest relay has the batch in time to insist on it for the next block.
 const (
 	// settleTime is ample for a batch to reach every relay, even by way of a second forwarder.
 	settleTime = 450 * time.Millisecond
+	// listingTime is for how long pushes list a slot. In a stall each would otherwise list more than the last.
+	listingTime = 20 * time.Second
 	// maxPulled bounds the slots that one listing gets asked for, so that a relay that lacks many asks several peers.
 	maxPulled = 64
 	// maxHints is how many relays besides its batcher are asked for a slot.
@@ -42,8 +44,11 @@ func (p *Pool) waitingSince(since time.Time) (batches []*heldBatch) {
 	return batches
 }
 
-// settled returns the slots that every relay should have by now.
-func (p *Pool) settled() []Slot { return slotsOf(p.waitingSince(p.now.Add(-settleTime - p.lag()))) }
+// settled returns the slots that every relay should have by now, but for those that have been listed for long enough.
+func (p *Pool) settled() []Slot {
+	since := p.now.Add(-settleTime - p.lag())
+	return slotsOf(slices.DeleteFunc(p.waitingSince(since), func(h *heldBatch) bool { return since.Sub(h.checkedAt) > listingTime }))
+}
 
 // receiveListing acknowledges batches by digest, since a relay that has restarted may have made two for one slot.
 func (p *Pool) receiveListing(from stake.Index, m message) {

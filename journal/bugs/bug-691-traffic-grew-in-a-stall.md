@@ -1,0 +1,13 @@
+# Bug 691: the traffic between relays tripled in a stall
+
+**Found by** the outside checker's `long-stall`, whose check `flat-stall` failed.
+
+**How it showed.** At 20 rows a second, the batches' traffic of 12 relays rose from 60 to 190 KB/s in 150 s.
+
+**Cause.** We had guessed that clients took their backlog to each relay in turn. But counted by kind in the simulator, pushes grew no more frequent. Each grew from 380 to 1,800 bytes, since it listed every slot that was waiting for a block.
+
+**Fix.** A push lists a slot for only 20 s. In four seeds the stall's last third had 12 to 22% more traffic than its second, and now has from 5% less to 1% more. The longest waits are the same to within 3 ms.
+
+**Cost.** A relay that lacks an older batch learns of it only from its batcher's announcements, a canvass or a candidate. Those announcements still grow until the lanes are full, and were a twentieth of the pushes.
+
+**Test.** `TestTrafficStaysFlatWhileDesksGoOnSendingInAStall`
