@@ -126,8 +126,11 @@ func (n *network) loseNewcomersDisk() *validator {
 	return newcomer
 }
 
+// fourRelays makes a fifth validator a leaf, which nobody calls.
+func fourRelays(p *genesis.Parameters) { p.MinimumRelays, p.PreferredRelays = 4, 4 }
+
 func TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFoundersAddresses(t *testing.T) {
-	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {})
+	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, fourRelays)
 	newcomer := n.loseNewcomersDisk()
 	newcomer.home.Paths.Data = filepath.Join(t.TempDir(), "data") // All that lay beside the directory is lost too.
 	newcomer.start()
@@ -379,12 +382,19 @@ func TestAVersionWaitsForAStandbyThatHasNotBeenHeardAndNoOtherChangeDoes(t *test
 	v.awaitEpoch(2)
 }
 
+func TestARelayThatLosesItsWholeHomeComesBackByThoseWhoCallIt(t *testing.T) {
+	newcomer := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {}).loseNewcomersDisk()
+	newcomer.home.Paths.Data = filepath.Join(t.TempDir(), "data")
+	newcomer.start()
+	newcomer.awaitVoting(1)
+}
+
 // The others have its address from the chain, and could call it.
 func TestANewcomerThatLosesItsWholeHomeComesBackThoughItKnowsNoLiveAddress(t *testing.T) {
 	if openbug.MayFail(t, 228, "it doesn't vote") {
 		return
 	}
-	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {})
+	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, fourRelays)
 	newcomer := n.loseNewcomersDisk()
 	newcomer.home.Paths.Data = filepath.Join(t.TempDir(), "data")
 	newcomer.start()

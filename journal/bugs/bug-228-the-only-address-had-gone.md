@@ -8,8 +8,10 @@
 
 **Fix.** A validator keeps a second copy of the list beside `data/`, where its key and settings usually lie. And the guide's newcomer now has the founders' own `addresses.csv`. Our first advice, to join by all of them, was [bug 234](bug-234-joining-by-every-founder.md). The status says that it may have reached nobody.
 
-**Open.** With its whole home lost, a validator knows only the addresses that its operator gives it. A relay could take a caller's list of addresses for the time being, though nothing proves that list. But nobody calls a leaf, so relays would also have to call on every validator that is absent. That has not been built, but nothing forbids it, so this is no limit of every design.
+**A relay whose whole home is lost** knows only the addresses that its operator gives it, but the other relays keep calling it. It now asks a caller whose address it lacks for an introduction, as it did one whose key it lacked. The handovers in that prove themselves, so it finds its place, and votes over the links that the others make. It takes no list of addresses from a caller, since nothing proves one. So it can dial no founder until it is given `addresses.csv`.
+
+**Open.** Nobody calls a leaf, so with that fix a leaf still stays out. Relays would have to call on every validator that is absent, and the leaf would have to believe a caller's list to reach its uplinks. One false list then keeps it out, as in bug 234. That has not been built.
 
 **Cost.** A false list now outlasts the loss of `data/`, until the operator removes the copy too.
 
-**Test.** `TestANewcomerThatLosesItsWholeHomeComesBackThoughItKnowsNoLiveAddress` is expected to fail. `TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFoundersAddresses`. `TestANewcomerThatLosesItsDiskComesBackThoughTheValidatorThatItJoinedByHasGone`.
+**Test.** `TestANewcomerThatLosesItsWholeHomeComesBackThoughItKnowsNoLiveAddress` has a leaf, and is expected to fail. `TestARelayThatLosesItsWholeHomeComesBackByThoseWhoCallIt`. `TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFoundersAddresses`. `TestANewcomerThatLosesItsDiskComesBackThoughTheValidatorThatItJoinedByHasGone`.

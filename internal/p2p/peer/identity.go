@@ -116,7 +116,7 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		err := verify(state)
-		if errors.Is(err, errStranger) {
+		if errors.Is(err, errStranger) || err == nil && len(known.peer(caller).Addresses) == 0 {
 			t.noteCaller(socket.RemoteAddr(), state.PeerCertificates[0])
 		}
 		return err

@@ -72,9 +72,9 @@ func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte)
 	return readSized(secured, maxAnswer)
 }
 
-// Caller returns the address of the last caller whose key we didn't know, and forgets it. It is empty if there has been
-// no such caller. If all the other validators have moved and replaced their keys, their calls are the only way to find
-// them. The host is where the call came from, and the port is what the caller's certificate says.
+// Caller returns the address of the last caller whose key or address we didn't know, and forgets it. It is empty if there has been
+// no such caller. If all the other validators have moved and replaced their keys, or we have lost their addresses, their
+// calls are the only way to find them. The host is where the call came from, and the port is what the caller's certificate says.
 func (t *Transport) Caller() string {
 	address, _ := t.caller.Swap("").(string)
 	return address
