@@ -22,6 +22,7 @@ import (
 
 // A refill is a data directory that has yet to be converted, and what goes into it.
 type refill struct {
+	home      string
 	directory dataDirectory
 	write     func(into string) error
 }
@@ -44,7 +45,7 @@ func (s *site) convert(ctx context.Context, b *bundle, isOwn bool) (*Report, err
 	}
 	return report, inOrder(ctx,
 		func() error {
-			return sideBySide(refills, func(r refill) error { return inOrder(ctx, r.directory.fence) })
+			return sideBySide(refills, func(r refill) error { return cmp.Or(r.directory.fence(r.home), ctx.Err()) })
 		},
 		func() error { return s.markDevnet(b) },
 		func() error {
@@ -81,15 +82,15 @@ func refillsOf(h *home, b *bundle, isOwn bool) (refills []refill) {
 	if h.IsObserver() {
 		ledger = h.data
 	} else if h.data.isOld() {
-		refills = append(refills, refill{h.data, func(into string) error {
+		refills = append(refills, refill{h.dir, h.data, func(into string) error {
 			return cmp.Or(h.beginSigningRecord(into, isOwn), b.bind(into), h.carryAddresses(into), h.keepOwnHandovers())
 		}})
 	}
 	switch {
 	case isArchive && (ledger.isOld() || ledger.isUnused()): // This is also how an archive that has lost its disk gets the old history back.
-		refills = append(refills, refill{ledger, func(into string) error { return copyTree(b.path(archiveDirectory), into) }})
+		refills = append(refills, refill{h.dir, ledger, func(into string) error { return copyTree(b.path(archiveDirectory), into) }})
 	case ledger.isOld():
-		refills = append(refills, refill{ledger, func(string) error { return nil }})
+		refills = append(refills, refill{h.dir, ledger, func(string) error { return nil }})
 	}
 	return refills
 }

@@ -51,15 +51,18 @@ func (d dataDirectory) lock() (io.Closer, error) {
 	}
 }
 
-func (d dataDirectory) fence() error {
-	if err := durable.MakeDirectory(string(d)); err != nil {
-		return err
+// fence gives a directory that it has to make to the owner of the home.
+func (d dataDirectory) fence(home string) error {
+	if !exists(string(d)) {
+		if err := cmp.Or(durable.MakeDirectory(string(d)), giveToOwnerOf(home, string(d))); err != nil {
+			return err
+		}
 	}
 	for _, name := range []string{oldFormatFile, datadir.FormatFile} {
 		if d.has(name) {
 			continue
 		}
-		if err := disk.Touch(disk.OS{}, d.path(name)); err != nil {
+		if err := cmp.Or(disk.Touch(disk.OS{}, d.path(name)), giveToOwnerOf(string(d), d.path(name))); err != nil {
 			return err
 		}
 	}
@@ -74,6 +77,7 @@ func (d dataDirectory) keepOldFiles(ctx context.Context) error {
 	return inOrder(ctx,
 		func() error { return durable.MakeDirectory(string(kept)) },
 		func() error { return durable.WriteFile(kept.path(oldFormatFile), nil) },
+		func() error { return giveToOwnerOf(string(d), string(kept)) },
 		func() error { return d.moveContents(ctx, kept) },
 		func() error { return move(string(kept), d.path(KeptDirectory)) })
 }
