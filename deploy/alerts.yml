@@ -33,6 +33,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} finalizes nothing, though it reports no stall."}
 
+      # A node shows no final height while it may be out of date, so the rule above can't see it.
+      - alert: TidewaterNotCurrent
+        expr: sum without (condition) (tidewater_condition) unless tidewater_final_height
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} can't tell how far the chain is, and answers no question about the present. Its /health says why."}
+
       - alert: TidewaterEvidence
         expr: delta(tidewater_evidence[1h]) > 0
         labels: {severity: page}

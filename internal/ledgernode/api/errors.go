@@ -100,7 +100,7 @@ func (s *Server) checkReached(known uint64) error {
 // checkSure fails unless the node is sure that it knows all that it has ever reported.
 func (s *Server) checkSure() error {
 	if status := s.status(); status.Unsure && !status.Halted && status.Condition != CatchingUp {
-		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started or was paused", catchUpPause)
+		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started, or was paused or cut off", catchUpPause)
 	}
 	return s.checkServing()
 }

@@ -1,0 +1,16 @@
+# Cases for `promtool test rules`.
+rule_files: [../../../deploy/alerts.yml]
+tests:
+  - name: Of two observers that have restarted, one never gets a block.
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_condition{job="tidewater",instance="stuck",condition="catching_up"}', values: 1x60}
+      - {series: 'tidewater_condition{job="tidewater",instance="stuck",condition="healthy"}', values: 0x60}
+      - {series: 'tidewater_condition{job="tidewater",instance="back",condition="catching_up"}', values: 1x3 0x56}
+      - {series: 'tidewater_condition{job="tidewater",instance="back",condition="healthy"}', values: 0x3 1x56}
+      - {series: 'tidewater_final_height{job="tidewater",instance="back"}', values: _x4 100+15x56}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNotCurrent",instance="stuck"}', value: 1}
