@@ -701,6 +701,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
 | [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | **open** |
 | [692](bugs/bug-692-an-index-paused-for-empty-heights.md) | a migrated archive was `repairing` for 64 heights | mended |
+| [699](bugs/bug-699-a-restart-cleared-an-observers-alert.md) | an observer that restarted and got no block raised no alert | mended |
+| [700](bugs/bug-700-root-locked-a-migrated-node-out.md) | `migrate` as root left directories that the node couldn't open | mended |
+| [703](bugs/bug-703-a-restored-network-stalled.md) | a network that was restored from its backups stalled for good | **open** |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
 | [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |

@@ -6,6 +6,8 @@
 
 **Cause.** [Two promises can't both hold](../limit-slow-new-relays.md). But only the 10 s are the brief's. That a change takes effect with 70% connected is our own, so this is a choice.
 
-**Fix.** None. Waiting for ever would mend it, but then one faulty new relay could block a conviction, or the retiring of a leaked key, until the operators acted. Left to try: wait for ever only in changes that the operators ask for.
+**Fix.** None. Waiting for ever would mend it, but then one faulty new relay could block a conviction, or the retiring of a leaked key, until the operators acted.
+
+**Tried.** We had relays and proposers wait for ever, but only for new relays with over 3.3% of stake. The test below then passed. But the stories `change-not-ready` and `sleeper` failed: their changes never started. Waiting so only in the operators' changes would still break the promise that a change takes effect with 70% connected, and we kept that.
 
 **Test.** `TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger` is expected to fail.
