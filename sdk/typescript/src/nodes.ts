@@ -6,7 +6,7 @@ import { MissingHandover, epochOf } from "./history.js";
 import type { Signer } from "./instruction.js";
 import type { Verifier } from "./receipt.js";
 import { observerNumber, validatorsByKey } from "./table.js";
-import { type Post, StreamEnded, boundedStream, fetchStream, messagesOf, postBy, unlessAborted } from "./transport.js";
+import { PassedOver, type Post, StreamEnded, boundedStream, fetchStream, messagesOf, postBy, unlessAborted } from "./transport.js";
 import { Trust } from "./trust.js";
 import { check, fromBase64, join, toBase64URL, u32, u64 } from "./wire.js";
 
@@ -85,6 +85,7 @@ export class Nodes {
   private readonly listed = new Map<number, string>();
   private readonly numbers = new Map<string, number>();
   private readonly nameless = new Set<string>();
+  private hasSifted = false;
   private searchedAt = -Infinity;
   /** The latest time that a block has proved, with the last epoch that was known then, how often one was asked for, and when last. */
   private provenTime = { timeMs: 0n, epoch: 0 };
@@ -126,11 +127,27 @@ export class Nodes {
   }
 
   async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void): Promise<any> {
-    return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token), identified));
+    return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token), identified).catch((error) => this.fail(node, error)));
   }
 
-  stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {
-    return messagesOf(this.post.stream!, urlOf(node, method), request, signal, headersWith(token), identified);
+  async *stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {
+    try {
+      return yield* messagesOf(this.post.stream!, urlOf(node, method), request, signal, headersWith(token), identified);
+    } catch (error) {
+      this.fail(node, error);
+    }
+  }
+
+  /** fail takes a node out of the line if the transport passes it over. Only a call shows that, so at the first it calls all the others. */
+  private fail(node: string, error: unknown): never {
+    if (error instanceof PassedOver && this.line.includes(node) && this.line.length > 1) {
+      this.line.splice(this.line.indexOf(node), 1);
+      this.followers.lineUp(this.line);
+      const others = this.hasSifted ? [] : [...this.line];
+      this.hasSifted = true;
+      for (const other of others) this.call(other, "GetNetwork", {}, AbortSignal.timeout(waitMs)).catch(() => {});
+    }
+    throw error;
   }
 
   async token(signer: Signer, validator: number): Promise<string> {

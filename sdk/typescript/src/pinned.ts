@@ -6,9 +6,10 @@ import { type TLSSocket, connect, createSecureContext } from "node:tls";
 import type { Genesis } from "./genesis.js";
 import { Verifier } from "./receipt.js";
 import { observerNumber, validatorsByKey } from "./table.js";
-import { type Post, postBy, readText } from "./transport.js";
+import { PassedOver, type Post, postBy, readText } from "./transport.js";
 
 const serverName = "validator.tidewater.invalid";
+const noObserver = "it is no observer of yours, and alsoRelays is not set";
 /** It has no authorities, since they take 0.1 s to load and none is asked. */
 const secureContext = createSecureContext({ ca: [] });
 
@@ -31,7 +32,7 @@ export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = []
     const isObserver = observers.includes(key);
     const number = isObserver ? observerNumber(key) : validatorsByKey(history.latest).get(key);
     if (number === undefined) return "it is not a validator of this network, nor one of your observers";
-    if (!isObserver && observers.length > 0 && !alsoRelays) return "it is no observer of yours, and alsoRelays is not set";
+    if (!isObserver && observers.length > 0 && !alsoRelays) return noObserver;
     if (authorization && addresseeOf(authorization) !== number) return `the token is for node ${addresseeOf(authorization)}, and node ${number} answers`;
     if (url.endsWith("/Submit") && !isObserver && !history.latest.relays.includes(number)) return "it is a leaf, and only relays serve desks";
   };
@@ -43,7 +44,7 @@ export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = []
     // The client's own fetch from this node may be what is waiting for us, so this one is from another source.
     await history.fetch(`unknown at ${listing}`, (request) => toAnyone(listing, request, signal), signal).catch(() => {}); // Then the objection stands.
     const standing = objection(key, url, authorization);
-    if (standing) throw new Error(standing);
+    if (standing) throw standing === noObserver ? new PassedOver(standing) : new Error(standing);
   });
 }
 

@@ -67,6 +67,9 @@ export const fetchStream: Stream = async function* (url, body, signal, headers) 
   yield* chunksOf(response);
 };
 
+/** PassedOver means that the transport will never talk to this node. */
+export class PassedOver extends Error {}
+
 /** A StreamEnded has the API's code for why, such as not_found, unless the stream was complete. */
 export class StreamEnded extends Error {
   constructor(readonly code?: string, message = "the stream has ended") {

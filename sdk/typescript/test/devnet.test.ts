@@ -80,6 +80,8 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
       assert.ok(turn < 10 || (await ask()));
       await own.submit(await devnet.sign(trade(`O-wait-${turn}`, 1n), 1, 2));
     }
+    const beside = new Client({ genesis: devnet.genesis(), nodes: [...devnet.nodes(), node], post: pinnedPost(devnet.genesis(), [key]) });
+    await assert.rejects(beside.feed({ ...devnet.signer(1), keyVersion: 7n }, { signal: AbortSignal.timeout(60_000) }).next(), /no node in reach gives the history/);
   });
 
   await t.test("the README's example gets the same answer twice", () => {
