@@ -714,6 +714,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [698](bugs/bug-698-a-cut-off-observer-spoke-of-the-present.md) | an observer that was cut off called a confirmed transfer unknown | mended |
 | [702](bugs/bug-702-a-repeated-link-was-dropped.md) | of two `--after`, the first was dropped in silence | mended |
 | [705](bugs/bug-705-passed-over-relays-stayed-in-line.md) | TypeScript kept asking the relays that it passes over | mended |
+| [707](bugs/bug-707-replace-key-beside-an-observer.md) | an operator's `replace-key` failed at a desk with an observer | mended |
 | [644](bugs/bug-644-two-instructions-for-a-holiday.md) | two equal instructions for a holiday are both accepted | mended |
 | [645](bugs/bug-645-part-before-acceptance.md) | a part is confirmed before its acceptance | mended |
 | [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |

@@ -79,7 +79,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A petition is too large among very many relays | 675 | Its test |
 | | A dispatch key that is no longer good has a file dropped in silence | Refuted since 509 | `TestALargeFileIsAnsweredThoughItsDispatchKeyHasBeenRevoked` |
 | | New relays that can't reach each other stall the chain | 674 | Its test |
-| | An observer whose permit has just ended refuses a desk that reconnects for that receipt | True, and meant. Relays still give it | Read |
+| | An observer whose permit has just ended refuses a desk that reconnects for that receipt | True, and meant. Relays still give it, with `--also-relays` | Read |
 | | A validator that goes back to an old build just before a new version still counts as ready | True, unchanged | Read |
 | | A validator that wakes from a pause of 8 s drops a sound first machine | 690 | Twice in the 201 faults of `twin-roulette`, whose check `no-crash` failed for it |
 | | A validator's own port shows a lower final height than its ledger node | True, unchanged. They are two processes | Read |

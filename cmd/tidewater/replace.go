@@ -81,6 +81,7 @@ func (r *replacement) replace(command *cobra.Command) error {
 			return err
 		}
 	}
+	r.alsoRelays = true // An observer's permit has ended with the old key.
 	return r.desk.run(command, func(ctx context.Context, c *client.Client) error {
 		if r.operatorOnly { // Only the member's present key can read.
 			if _, err := c.Users(ctx, next); err != nil {
