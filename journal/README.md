@@ -456,6 +456,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
 | [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | **open** |
 | [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | mended |
+| [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
 | [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
 | [658](bugs/bug-658-many-repos-had-coupons-refused.md) | a holder's repos had an issuer's coupons refused | mended |

@@ -10,6 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // A shape says how hard a day is.
@@ -28,6 +30,8 @@ const (
 	hurried shape = "hurried"
 	// mixed: as chains, but a third have each priority, two in five don't wait, and some allow parts.
 	mixed shape = "mixed"
+	// aged: as chains, but a quarter have failed the day before, and some allow parts.
+	aged shape = "aged"
 )
 
 // A day is chains and circles of two to six DVPs among members of uneven size, which all fall due at midnight. It has an
@@ -114,6 +118,10 @@ func (d *day) drawSale(seller, buyer int, bond string, quantity uint64) {
 	switch priority, wait, partial := instruction.Priority(d.IntN(3)), d.IntN(5) < 3, d.IntN(10) < 3; d.shape {
 	case hurried:
 		in.Schedule.GiveUp = midnight + 3000
+	case aged:
+		if in.Schedule.Partial = partial; d.IntN(4) == 0 {
+			in.Schedule.Due, in.Schedule.Hold = 0, true
+		}
 	case mixed:
 		in.Schedule.Priority, in.Schedule.Wait, in.Schedule.Partial = priority, wait, wait && partial
 	}
@@ -131,7 +139,7 @@ var issuer = instruction.Account{ID: "issuer"}
 func (d *day) holdings() (holdings []ledger.Holding) {
 	for _, p := range d.positions {
 		quantity := d.needs[p]
-		if p.asset == "USD" && (d.shape == chains || d.shape == hurried || d.shape == mixed) {
+		if p.asset == "USD" && (d.shape == chains || d.shape == hurried || d.shape == mixed || d.shape == aged) {
 			quantity = int64(float64(quantity) * (0.9 + 0.2*d.Float64()))
 		}
 		if quantity > 0 {
@@ -156,7 +164,7 @@ func BenchmarkDay(b *testing.B) {
 		{100_000, funded, 100}, {100_000, exact, 100}, {100_000, chains, 91.3}, {100_000, hurried, 91.3}, {100_000, mixed, 85},
 		{500_000, funded, 100}, {500_000, chains, 86}, {500_000, mixed, 41.0},
 		{1_000_000, funded, 100}, {1_000_000, exact, 100}, {1_000_000, payments, 100}, {1_000_000, chains, 87.0}, {1_000_000, mixed, 46.8},
-		{2_000_000, chains, 86.2},
+		{2_000_000, chains, 86.2}, {100_000, aged, 91.3},
 	} {
 		b.Run(fmt.Sprint(test.trades, "-", test.shape), func(b *testing.B) {
 			for b.Loop() {
@@ -168,13 +176,32 @@ func BenchmarkDay(b *testing.B) {
 	}
 }
 
+// enter returns a market with the day's trades, just before midnight.
+func (d *day) enter(enterTrades func(*market)) *market {
+	settlement := defaultQuotas
+	if d.shape == aged {
+		must.Do(settlement.DvPCutOff.UnmarshalText([]byte("23:30")))
+	}
+	m := openMarket(d.holdings(), d.accounts, settlement)
+	enterTrades(m)
+	var releases []instruction.Instruction
+	for i, in := range d.trades {
+		if in.Schedule.Hold {
+			releases = append(releases, instruction.Instruction{Kind: instruction.Release, Ref: fmt.Sprint("release-", i), By: in.Sender(), Target: in.Ref})
+		}
+	}
+	m.now = midnight - hour/4
+	m.enter(releases)
+	m.now = midnight - interval
+	return m
+}
+
 func playDay(b *testing.B, d *day) (percentSettled float64) {
-	m, count := openMarket(d.holdings(), d.accounts, defaultQuotas), len(d.trades)
+	m, count := d.enter(func(m *market) { m.enterForMidnight(b, d.trades, len(d.trades)) }), len(d.trades)
 	var value, moved uint64
 	for _, in := range d.trades {
 		value += in.Amount
 	}
-	m.enterForMidnight(b, d.trades, count)
 	answered, unanswered := make([]bool, count), count
 	follow := func(leaf ledger.Leaf) (done bool) {
 		if number, numbered := numberOf(leaf); numbered && !answered[number] {
@@ -191,4 +218,25 @@ func playDay(b *testing.B, d *day) (percentSettled float64) {
 	b.ReportMetric(percentSettled, "%-of-value")
 	m.reportLongest(b)
 	return percentSettled
+}
+
+// requireSettled fails unless the first cycle of a day settles some share of its value.
+func requireSettled(t *testing.T, d *day, window int, percent uint64) {
+	m := d.enter(func(m *market) { m.enter(d.trades) })
+	m.Limits.Budget, m.Limits.Window = math.MaxInt, window
+	var value, moved uint64
+	for _, in := range d.trades {
+		value += in.Amount
+	}
+	for _, leaf := range m.pair() {
+		moved += leaf.Said().Moved.Amount
+	}
+	if 100*moved < percent*value {
+		t.Errorf("only %d%% of the value has settled", 100*moved/value)
+	}
+}
+
+func TestYesterdaysFailuresDoNotHalveANight(t *testing.T) {
+	testkit.Slow(t)
+	requireSettled(t, drawDay(100_000, aged), 1<<15, 90)
 }

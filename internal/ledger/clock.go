@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
@@ -69,6 +70,9 @@ func (x *execution) beginBlock() {
 func (x *execution) endBlock() {
 	x.vetting.EndExpired()
 	x.trading.PassOnRevocations()
+	if x.OldRules && x.IsUpgraded() {
+		x.Note(state.Event{Kind: state.Upgraded})
+	}
 	if len(x.block.Bodies) > 0 {
 		x.runClockTo(state.Tick)
 	} else {
@@ -123,6 +127,8 @@ func (x *execution) reach(e state.Event) {
 	case state.TradeFrozen:
 		x.SetClock(e.Value)
 		x.trading.ReviewOne(e.Subject)
+	case state.Upgraded:
+		x.register.BeginReview(nil)
 	case state.TimeReached:
 		x.SetClock(e.Value)
 	case state.RefFailed:
@@ -193,6 +199,9 @@ func (x *execution) beginCall(time, stalled int64, cycle trades.CycleKind) {
 	x.trading.MakeUpCycle(x.interval())
 	x.payHolders()
 }
+
+// IsUpgraded implements trades.Rest.
+func (r *registry) IsUpgraded() bool { return r.amendments.Epoch.Version != genesis.OldestVersion }
 
 // CouponsOf implements trades.Rest.
 func (r *registry) CouponsOf(bond uint32) iter.Seq[*instruction.Instruction] {

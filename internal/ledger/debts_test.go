@@ -43,6 +43,15 @@ func TestATradeWaitsForALinkThatIsSentAfterIt(t *testing.T) {
 	}
 }
 
+func TestAnOlderTradesPartGoesBeforeAYoungerTrade(t *testing.T) {
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "out FOP 0>2 bond=100\nold FOP 0>3 bond=150 wait partial\nyoung FOP 0>3 bond=100 wait due=Mon0:00\n"+
+		"cover FOP 1>0 bond=100 due=Mon0:00\nlater FOP 1>2 bond=1 due=Wed0:00")
+	if s.block("Mon0:00", ""); s.play.fates["young"] == s.play.fates["cover"] {
+		t.Fatal("the younger trade has taken the cover")
+	}
+}
+
 func newScript(t *testing.T, budget int) *script {
 	s := &script{T: t, play: newPlay(foundDepository(t, nil, nil, func(*genesis.File) {})), sent: map[string]sent{}}
 	s.play.Limits.Budget = budget

@@ -24,14 +24,17 @@ func TestAHeldRepoKeepsOnlySoManyClaimsOpen(t *testing.T) {
 	}
 }
 
-func TestAnOlderTradesPartGoesBeforeAYoungerTrade(t *testing.T) {
+func TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge(t *testing.T) {
 	if openbug.Fails(t, 665, "the younger trade has taken the cover") {
 		return
 	}
 	s := newScript(t, math.MaxInt)
-	s.block("1s", "out FOP 0>2 bond=100\nold FOP 0>3 bond=150 wait partial\nyoung FOP 0>3 bond=100 wait due=Mon0:00\n"+
-		"cover FOP 1>0 bond=100 due=Mon0:00\nlater FOP 1>2 bond=1 due=Wed0:00")
-	if s.block("Mon0:00", ""); s.play.fates["young"] == s.play.fates["cover"] {
+	s.play.Limits.Window = 128
+	s.block("1s", "set SET_CUTOFFS by=0 date=Fri dvp=16:00 fop=18:00\nout PAY 0>2 EUR=1000_00")
+	s.block("Fri9:00", "64x large# DVP 3>0 bond=2 EUR=500 wait\nold DVP 3>0 bond=1 EUR=80 wait\n"+
+		"young PAY 0>1 EUR=100 wait due=Mon0:00\n400x crowd# PAY 2>77 EUR=9000_00 wait due=Mon0:00")
+	s.block("Fri17:00", "cover FUND by=2 >0 EUR=100")
+	if s.block("Mon0:00", ""); s.play.fates["young"] != "" {
 		t.Fatal("the younger trade has taken the cover")
 	}
 }

@@ -10,6 +10,8 @@
 
 At first a follower that doesn't wait was refused in its first retry, before another had brought its cash. Another such test showed that. It is now refused only after the drain.
 
-**Cost.** Protocol version 3. A group that was queued in version 2 keeps its carrier's priority until it is next considered. Each step of a chain of links also goes through a queue.
+A group that was queued in version 2 at first kept its carrier's priority. The clock now reviews the open trades once, within its budget, as that version ends.
 
-**Test.** The ledger's script `links`.
+**Cost.** Protocol version 3. Each step of a chain of links also goes through a queue.
+
+**Test.** The ledger's scripts `links` and `upgrade`.

@@ -10,8 +10,21 @@
 
 **Fix, in part.** In version 3, netting protects a trade of an earlier day as it does one with priority, behind all of those.
 
-**Cost.** Netting also searches for those trades, within the same 8 million steps.
+Netting takes neither parts nor groups, and sees one window at a time. For such a trade, a *senior*, it now makes a claim.
 
-**Open.** Netting takes neither parts nor linked trades. For those with priority it keeps cover back by claims, but it makes none for age. Nor does it on a night of several windows, if the two are in different ones. We have not tried that.
+| Option | Against it |
+|---|---|
+| The claims that priority has (argued) | They keep all that a position gets, until a drain. Normal trades are drained only after the last window, so a younger circle that doesn't wait would be refused beside ample cover |
+| A strict pass by age (argued) | One hopeless old trade would keep its account out of that pass, on every night |
+| **Claims for exactly what the senior can use** | Kept |
 
-**Test.** Two parts of the script `cut-offs`. `TestAnOlderTradesPartGoesBeforeAYoungerTrade` is expected to fail.
+**Cost.** Protocol version 3. In single runs of `BenchmarkDay/100000-aged`, the longest block took 1.2 s and the night 10 s, against 1.0 s and 8 s with no regard for age. 91.7% of the value settles, against 91.8%.
+
+**Open.** A window can't be paused, so its work must be bounded.
+
+- It looks at 64 seniors of a position, and 32,768 in all. That bound is our choice, and no proof says that it must stay: a search that could pause between blocks would lift it.
+- The search for an older trade can run out, as [that for priority can](../limit-priority-in-a-large-circle.md), and sooner if its member has thousands. We tried holding its rivals back then, which was [bug 704](bug-704-old-trades-halved-a-night.md).
+
+A trade that comes `after` another makes no claim until that has settled, whatever its priority or age.
+
+**Test.** The scripts `cut-offs` and `seniors`, and `TestAnOlderTradesPartGoesBeforeAYoungerTrade`. `TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge` is expected to fail.

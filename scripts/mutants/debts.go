@@ -58,4 +58,8 @@ var debtMutants = []mutant{
 		`target.due <= x.Now && !x.OldRules`, `false`, []string{ledger}},
 	{"debts: an issuer alone sets a minimum late", ledger + "/state/terms.go",
 		`given.Minimum <= 1 || u.OldRules`, `true`, []string{ledger}},
+	{"debts: netting gives an older trade's cover away", ledger + "/trades/seniors.go",
+		`return s.found`, `return nil`, []string{ledger}},
+	{"debts: a group keeps its carrier's priority over the upgrade", ledger + "/clock.go",
+		`x.OldRules && x.IsUpgraded()`, `false`, []string{ledger}},
 }

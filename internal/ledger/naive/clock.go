@@ -187,13 +187,14 @@ func (n *Ledger) moment(at occasion) {
 	n.dateFrom(before)
 }
 
+func (t *trade) isUntried() bool {
+	return t.queued && (t.step == instruction.AwaitingLink || t.step == instruction.Failing)
+}
+
 func (n *Ledger) drainAll() {
-	isUntried := func(t *trade) bool {
-		return t.queued && (t.step == instruction.AwaitingLink || t.step == instruction.Failing)
-	}
 	for {
 		n.drain(instruction.Normal)
-		switch t := cmp.Or(n.where(isUntried)...); {
+		switch t := cmp.Or(n.where((*trade).isUntried)...); {
 		case t == nil:
 			return
 		case t.step == instruction.Failing || t.hasLinks():

@@ -53,8 +53,12 @@ func (n *Ledger) isFunded(t *trade) bool {
 		paysOut := func(p *payout) bool {
 			return p.step != instruction.Paying && p.due <= n.now && at == position{p.From, p.Currency}
 		}
-		return n.owedBy(at) >= uint64(n.limits.Owed) || n.owedBy(at) > n.positions[at] || slices.ContainsFunc(n.payouts, paysOut)
+		return !n.holdsAllItOwes(at) || slices.ContainsFunc(n.payouts, paysOut)
 	})
+}
+
+func (n *Ledger) holdsAllItOwes(at position) bool {
+	return n.owedBy(at) < uint64(n.limits.Owed) && n.owedBy(at) <= n.positions[at]
 }
 
 func (n *Ledger) owedBy(at position) (sum uint64) {

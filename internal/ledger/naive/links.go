@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -269,15 +270,26 @@ func (n *Ledger) parkAllBut(c *carrier, trades []*trade) {
 		before := t.step
 		if t.park(); c != nil && t == c.trade {
 			t.step, t.lacking, t.need, t.queued = c.step, c.lacking, c.need, true
-			for _, other := range trades {
-				if !n.oldRules {
-					t.groupsPriority = max(t.groupsPriority, other.ownPriority())
-				}
-			}
+			n.giveHighestPriority(t, trades)
 		}
 		if t.step != before {
 			n.step(t, t.step)
 		}
+	}
+}
+
+func (n *Ledger) giveHighestPriority(t *trade, group []*trade) {
+	for _, other := range group {
+		if n.Amendments.Epoch.Version != genesis.OldestVersion {
+			t.groupsPriority = max(t.groupsPriority, other.ownPriority())
+		}
+	}
+}
+
+// raiseCarriers changes something only in the block that ends protocol version 2.
+func (n *Ledger) raiseCarriers() {
+	for _, t := range n.where(func(t *trade) bool { return n.oldRules && t.queued && t.hasLinks() }) {
+		n.giveHighestPriority(t, n.groupOf(t))
 	}
 }
 

@@ -122,6 +122,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	}
 	n.expireWaiters()
 	n.passOnRevocations()
+	n.raiseCarriers()
 	n.endBlock(len(bodies) == 0)
 	n.Amendments.propose(n.now)
 	return n

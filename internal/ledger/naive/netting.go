@@ -16,14 +16,23 @@ func (n *Ledger) net(candidates []*trade, thorough bool) (putOff bool) {
 	for _, t := range candidates {
 		n.reprice(t)
 	}
-	candidates, trades, positions := n.nettingProblem(candidates)
+	window := candidates
+	candidates, trades, positions := n.nettingProblem(window)
+	seniors := n.seniors(window, candidates, thorough)
 	var offered []netting.Candidate
 	var about []*trade // A claim is about no one trade.
 	for _, priority := range []instruction.Priority{instruction.Top, instruction.High, instruction.Normal} {
 		for i, t := range candidates {
-			if t.priority() == priority {
-				offered, about = append(offered, n.asCandidate(t, trades[i])), append(about, t)
+			if t.priority() != priority {
+				continue
 			}
+			for ; len(seniors) > 0 && byUrgency(seniors[0], t) < 0; seniors = seniors[1:] {
+				for _, claim := range n.claimsFor(seniors[0], &positions) {
+					claim.PartOf = int32(slices.Index(about, seniors[0]) + 1)
+					offered, about = append(offered, claim), append(about, nil)
+				}
+			}
+			offered, about = append(offered, n.asCandidate(t, trades[i])), append(about, t)
 		}
 		if !slices.ContainsFunc(candidates, func(t *trade) bool { return t.priority() < priority }) {
 			break
@@ -62,8 +71,10 @@ func (n *Ledger) reprice(t *trade) {
 
 func (n *Ledger) asCandidate(t *trade, legs netting.Trade) netting.Candidate {
 	offered := netting.Candidate{Trade: legs, Member: uint32(slices.Index(n.admitted, t.lacks().account.Member))}
-	if t.priority() != instruction.Normal || t.day < n.file.Calendar().DateAt(n.now) && !n.oldRules {
+	if t.priority() != instruction.Normal {
 		offered.Standing = netting.Urgent
+	} else if t.day < n.file.Calendar().DateAt(n.now) && !n.oldRules {
+		offered.Standing = netting.Older
 	}
 	return offered
 }
@@ -71,18 +82,23 @@ func (n *Ledger) asCandidate(t *trade, legs netting.Trade) netting.Candidate {
 // claimsForParts returns the claims of one priority that are on two positions at once.
 func (n *Ledger) claimsForParts(candidates []*trade, trades []netting.Trade, priority instruction.Priority) (claims []netting.Candidate) {
 	for i, t := range candidates {
-		if t.priority() != priority || !t.allowsParts() || len(t.debits()) < 2 {
-			continue
+		if t.priority() == priority && t.allowsParts() && len(t.debits()) == 2 {
+			claims = append(claims, n.claimForPart(t, trades[i]))
 		}
-		claim := n.asCandidate(t, trades[i])
-		claim.Whole = netting.Size{Securities: int64(t.legs()[0].quantity), Cash: int64(t.legs()[1].quantity)}
-		claim.Standing, claim.Securities.Quantity, claim.Cash.Quantity = netting.Claim, int64(t.least(true)), int64(t.need)
-		if t.lacking == instruction.AwaitingSecurities {
-			claim.Cash.Quantity = int64(max(t.price(t.least(true)), 1))
-		}
-		claims = append(claims, claim)
 	}
 	return claims
+}
+
+func (n *Ledger) claimForPart(t *trade, legs netting.Trade) netting.Candidate {
+	claim := n.asCandidate(t, legs)
+	claim.Whole = netting.Size{Securities: int64(t.legs()[0].quantity), Cash: int64(t.legs()[1].quantity)}
+	claim.Standing, claim.Securities.Quantity = netting.Claim, int64(t.least(true))
+	if t.lacking == instruction.AwaitingCash {
+		claim.Cash.Quantity = int64(t.need)
+	} else if claim.Whole.Cash > 0 {
+		claim.Cash.Quantity = int64(max(t.price(t.least(true)), 1))
+	}
+	return claim
 }
 
 // claims returns the claims of one priority on the positions that the candidates debit.
@@ -133,12 +149,6 @@ func (n *Ledger) settleTogether(taken []*trade) {
 
 func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades []netting.Trade, positions []position) {
 	var started []position
-	number := func(at position) int32 {
-		if !slices.Contains(positions, at) {
-			positions = append(positions, at)
-		}
-		return int32(slices.Index(positions, at))
-	}
 	for _, t := range candidates {
 		var legs [2]netting.Leg
 		fits := n.mayNet(t)
@@ -148,7 +158,7 @@ func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades 
 		}
 		for i, leg := range t.legs() {
 			if fits && leg.quantity > 0 {
-				legs[i] = netting.Leg{From: number(leg.from), To: number(leg.to), Quantity: int64(leg.quantity)}
+				legs[i] = netting.Leg{From: numberIn(&positions, leg.from), To: numberIn(&positions, leg.to), Quantity: int64(leg.quantity)}
 				fits = n.refuseDust(*t.terms()) == 0 && (n.positions[leg.to] > 0 || n.reserve(&started, leg.to, isUnsolicited(*t.terms())))
 				if !fits && n.refuseDust(*t.terms()) != instruction.NotAccepted {
 					n.noteLeftOut(t, obstacle{refusal: instruction.LimitReached, member: leg.to.account.Member})
@@ -160,6 +170,13 @@ func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades 
 		}
 	}
 	return admitted, trades, positions
+}
+
+func numberIn(positions *[]position, at position) int32 {
+	if !slices.Contains(*positions, at) {
+		*positions = append(*positions, at)
+	}
+	return int32(slices.Index(*positions, at))
 }
 
 func (n *Ledger) mayNet(t *trade) bool {

@@ -147,13 +147,18 @@ func (w *window) search(queued []*trade) {
 		}
 	}
 	for at := range w.credited {
-		queue := w.sorted(byPlaceInQueue, func(t *trade) bool { return t.queued && t.lacks() == at })
-		others := w.where(func(t *trade) bool { return t.queued && t.lacks() != at && t.wouldDebit(at) })
-		slices.SortStableFunc(others, byUrgency)
-		for _, t := range append(queue, others...) {
+		for _, t := range w.debiting(at) {
 			offerFor(at, t)
 		}
 	}
+}
+
+// debiting returns a position's queue, and then the other queued trades that would debit it.
+func (n *Ledger) debiting(at position) []*trade {
+	queue := n.sorted(byPlaceInQueue, func(t *trade) bool { return t.queued && t.lacks() == at })
+	others := n.where(func(t *trade) bool { return t.queued && t.lacks() != at && t.wouldDebit(at) })
+	slices.SortStableFunc(others, byUrgency)
+	return append(queue, others...)
 }
 
 // credited yields each position of an existing asset that a candidate credits, even one that is added meanwhile.

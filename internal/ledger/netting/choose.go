@@ -21,6 +21,10 @@ type Candidate struct {
 	Member uint32
 	// Whole is set only in a claim for one trade's part. It is what that trade has left to settle.
 	Whole Size
+	// Exact says that a claim stands for one trade or group, and keeps no more than that can use.
+	Exact bool
+	// PartOf is set in an exact claim whose trade is a candidate too, to that one's index plus one. The set needs only one of them.
+	PartOf int32
 }
 
 // A Size is the quantities of a trade's legs.
@@ -44,6 +48,8 @@ const (
 	// A Claim stands for the trades with priority that wait for a position, and that can't be netted or can settle in
 	// parts. It debits the least that one of them needs, as a Cash leg. A claim for one trade's part has both legs. To is ignored.
 	Claim
+	// Older candidates have normal priority, and were due on an earlier day. They are searched for like urgent ones.
+	Older
 )
 
 // mostSteps is the most that one search gets.

@@ -18,6 +18,9 @@ func (s *solver) protect() (undecided []int32, changed bool) {
 		}
 	}
 	s.inShares(urgent, s.effort.Priority, func(number int32) {
+		if s.isNeedless(number) {
+			return
+		}
 		if s.taken[number] || !s.mayHaveRival(number) {
 			s.protected[number] = true
 			return
@@ -30,11 +33,23 @@ func (s *solver) protect() (undecided []int32, changed bool) {
 			s.resize(&s.candidates[number].Securities, asked.Securities.Quantity)
 			s.resize(&s.candidates[number].Cash, asked.Cash.Quantity)
 		}
-		if s.exhausted() {
+		// Among thousands of older trades most searches run out, and to hold all their rivals back would halve the set.
+		if candidate := &s.candidates[number]; s.exhausted() && candidate.Standing != Older && !candidate.Exact {
 			undecided = append(undecided, number)
 		}
 	})
 	return undecided, changed
+}
+
+// isNeedless reports whether a candidate is an exact claim whose trade is in the set, or that no set could cover.
+func (s *solver) isNeedless(number int32) bool {
+	claim := &s.candidates[number]
+	for leg := range claim.moving {
+		if claim.Exact && s.best[leg.From] < leg.Quantity {
+			return true
+		}
+	}
+	return claim.PartOf != 0 && s.taken[claim.PartOf-1]
 }
 
 // isListed reports whether a candidate is within reach.
@@ -110,7 +125,7 @@ func (r *ration) spend(member uint32, take bool) bool {
 // A claim is only the most that its trades might use. Say that one keeps all of a seller's 140 bonds and uses 100. If a
 // second found no room for that reason, nothing would keep its buyer's cash for the other 40.
 func (s *solver) share(number int32) (shared Size) {
-	if claim := &s.candidates[number]; claim.Whole != (Size{}) {
+	if claim := &s.candidates[number]; !claim.Exact && claim.Whole != (Size{}) {
 		shared = Size{s.claimed[claim.Securities.From], s.claimed[claim.Cash.From]}
 		s.resize(&claim.Securities, max(claim.Securities.Quantity-shared.Securities, 0))
 		s.resize(&claim.Cash, max(claim.Cash.Quantity-shared.Cash, 0))
@@ -125,12 +140,17 @@ func (s *solver) resize(leg *Leg, quantity int64) { s.best[leg.To], leg.Quantity
 // trade's part takes no more than that part could use, or it would put off payments that the buyer can well afford.
 func (s *solver) enlarge(number int32, shared Size) {
 	switch claim := &s.candidates[number]; {
-	case claim.Standing != Claim:
+	case claim.Standing != Claim, claim.Exact && claim.Whole == Size{}:
 	case claim.Whole == Size{}:
 		s.enlargeLeg(number, &claim.Cash, math.MaxInt64)
 	default:
 		s.enlargeLeg(number, &claim.Securities, claim.Whole.Securities)
 		s.enlargeLeg(number, &claim.Cash, claim.Whole.priceOf(claim.Securities.Quantity+shared.Securities))
+		// A part is all that the seller holds, so a buyer that can't pay for that gets none. Its price may be rounded down.
+		if claim.Exact && claim.Cash.Quantity < claim.Whole.priceOf(claim.Securities.Quantity)-1 {
+			s.flip(number)
+			s.protected[number] = false
+		}
 	}
 }
 

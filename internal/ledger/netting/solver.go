@@ -151,10 +151,13 @@ func (s *solver) mayFlip(number int32) bool {
 	return !s.fixed[number] && !s.exhausted() && !(s.sparing && s.taken[number] && s.protected[number])
 }
 
-// takeProtected takes the protected trades that debit a position before a rival. A claim is not taken in this way, since
-// only its own search finds how much it should have. A claim for a part passes nothing over: what it keeps stays in the
-// position, and the retries hand that out in order.
+// takeProtected takes the protected trades that debit a position before a rival. Of the claims it takes only exact ones,
+// since another's own search must find how much it should have. A claim that is exact, or for a part, passes nothing over:
+// what it keeps stays in the position, and the retries hand that out in order.
 func (s *solver) takeProtected(position, rival int32) bool {
+	if s.candidates[rival].Exact {
+		return true
+	}
 	if s.candidates[rival].Whole != (Size{}) {
 		return true
 	}
@@ -164,7 +167,7 @@ func (s *solver) takeProtected(position, rival int32) bool {
 			break
 		}
 		s.steps--
-		if s.exhausted() || s.protected[ahead] && !s.taken[ahead] && (standing == Claim || !s.force(ahead, true)) {
+		if s.exhausted() || s.protected[ahead] && !s.taken[ahead] && (standing == Claim && !s.candidates[ahead].Exact || !s.force(ahead, true)) {
 			return false
 		}
 	}

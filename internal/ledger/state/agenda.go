@@ -31,6 +31,8 @@ const (
 	// settling as a trade, and has the two halves of its ref's key.
 	TimeReached
 	RefFailed
+	// Upgraded follows the instructions of the block that ends protocol version 2.
+	Upgraded
 	eventKinds
 )
 

@@ -64,15 +64,31 @@ type Debit struct {
 	Exchange int
 	IsCash   bool
 	Quantity uint64
+	// IsShort says that the position holds too little for that.
+	IsShort bool
 }
 
-// FirstDebit returns the first position that the plan lowers, or the first that holds too little for that.
-func (p *Plan) FirstDebit(onlyShort bool) (_ Debit, found bool) {
+// Debits yields one for each position that the plan lowers.
+func (p *Plan) Debits(yield func(Debit) bool) {
+	seen := make([]*plannedPosition, 0, 2*instruction.MaxGroup)
 	for i, legs := range p.legs {
 		for side, l := range legs {
-			if l.quantity > 0 && l.from.net < 0 && (!onlyShort || p.u.Usable(l.from.Place, l.from.held) < uint64(-l.from.net)) {
-				return Debit{i, side == 1, uint64(-l.from.net)}, true
+			if l.quantity == 0 || l.from.net >= 0 || slices.Contains(seen, l.from) {
+				continue
 			}
+			seen = append(seen, l.from)
+			if taken := uint64(-l.from.net); !yield(Debit{i, side == 1, taken, p.u.Usable(l.from.Place, l.from.held) < taken}) {
+				return
+			}
+		}
+	}
+}
+
+// FirstDebit returns the first of the debits, or the first that is short.
+func (p *Plan) FirstDebit(onlyShort bool) (_ Debit, found bool) {
+	for debit := range p.Debits {
+		if debit.IsShort || !onlyShort {
+			return debit, true
 		}
 	}
 	return Debit{}, false

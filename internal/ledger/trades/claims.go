@@ -43,7 +43,7 @@ func (x *Run) claimsOn(set *netSet) (claims [instruction.Top + 1][]netting.Candi
 		case !t.partial:
 			seenTo[t.number] = true
 		case legs.Securities.Quantity > 0 && legs.Cash.Quantity > 0:
-			claims[t.priority] = append(claims[t.priority], t.claimOnBoth(legs))
+			claims[t.priority] = append(claims[t.priority], t.claimForPart(legs))
 		}
 	}
 	for i, t := range x.warmed(&set.trades, x.prefetchLacked) {
@@ -68,15 +68,15 @@ func (x *Run) claimsOn(set *netSet) (claims [instruction.Top + 1][]netting.Candi
 	return claims
 }
 
-// claimOnBoth returns a DVP's claim for a part. Its queue gives it a claim only on the leg that it lacks, so
+// claimForPart returns a claim on each of a trade's legs. A DVP's queue gives it a claim only on the leg that it lacks, so
 // netting could bring it that one and spend the other. A separate claim on the other leg would not do: a DVP whose
 // bonds never come would keep its buyer's cash out of netting for good.
-func (t *trade) claimOnBoth(legs netting.Trade) netting.Candidate {
+func (t *trade) claimForPart(legs netting.Trade) netting.Candidate {
 	price := t.need
 	if t.lacking != instruction.AwaitingCash {
 		price = max(t.part(t.leastPart()).Amount, 1)
 	}
 	whole := netting.Size{Securities: legs.Securities.Quantity, Cash: legs.Cash.Quantity}
-	legs.Securities.Quantity, legs.Cash.Quantity = int64(t.leastPart()), int64(price)
+	legs.Securities.Quantity, legs.Cash.Quantity = int64(t.leastPart()), min(int64(price), whole.Cash)
 	return netting.Candidate{Trade: legs, Standing: netting.Claim, Member: t.lacks().Member, Whole: whole}
 }

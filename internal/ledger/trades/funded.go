@@ -60,13 +60,17 @@ func (x *Run) judgeNext() bool {
 
 func (x *Run) isFunded(t *trade) bool {
 	for leg := range t.moving {
-		at := x.PlaceOf(leg.from)
-		owed := x.inOneWord(x.OwedAsOfNow(at, x.queues.debts.owed.Get(x.queues.debts.wordOf(leg.from))))
-		if owed >= uint64(x.Limits.Owed) || int(owed) > x.AsOfNow(at.Figure(), int(x.Read(&at))) || x.rest.IsPayoutDue(leg.from, x.Now, x.OnClock) {
+		if !x.holdsAllItOwes(leg.from) || x.rest.IsPayoutDue(leg.from, x.Now, x.OnClock) {
 			return false
 		}
 	}
 	return true
+}
+
+func (x *Run) holdsAllItOwes(key state.PositionKey) bool {
+	at := x.PlaceOf(key)
+	owed := x.inOneWord(x.OwedAsOfNow(at, x.queues.debts.owed.Get(x.queues.debts.wordOf(key))))
+	return owed < uint64(x.Limits.Owed) && int(owed) <= x.AsOfNow(at.Figure(), int(x.Read(&at)))
 }
 
 // inRounds sorts funded trades by the round in which their member's turn comes to them.

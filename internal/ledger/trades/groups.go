@@ -85,23 +85,35 @@ func (x *Run) isReady(t *trade) bool {
 		!slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after }) && x.isLive(t)
 }
 
+func (x *Run) readyGroupOf(t *trade) (group []*trade, isReady bool) {
+	group, whole := x.groupOf(t)
+	if !whole || slices.ContainsFunc(group, func(t *trade) bool { return !x.isReady(t) }) {
+		return nil, false
+	}
+	return group, true
+}
+
+func (x *Run) planOf(group []*trade) *state.Plan {
+	exchanges := make([]state.Exchange, len(group))
+	for i, t := range group {
+		exchanges[i] = t.exchange(t.remaining())
+	}
+	x.Charge(len(group) * state.TryWork)
+	return x.PlanTogether(exchanges)
+}
+
 // consider is the clock's way to try a live trade that has links, or is parked.
 func (x *Run) consider(t *trade, isRetry bool) {
 	if !t.hasLinks() {
 		x.enqueueFollower(t)
 		return
 	}
-	group, whole := x.groupOf(t)
-	if !whole || slices.ContainsFunc(group, func(t *trade) bool { return !x.isReady(t) }) {
+	group, isReady := x.readyGroupOf(t)
+	if !isReady {
 		x.park(t)
 		return
 	}
-	exchanges := make([]state.Exchange, len(group))
-	for i, t := range group {
-		exchanges[i] = t.exchange(t.remaining())
-	}
-	x.Charge(len(group) * state.TryWork)
-	plan := x.PlanTogether(exchanges)
+	plan := x.planOf(group)
 	if debit, found := plan.FirstDebit(true); found {
 		x.carry(group, debit, true, isRetry)
 	} else if debit, found := plan.FirstDebit(false); found && !isRetry {
@@ -144,10 +156,8 @@ func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
 		} else {
 			t.lack(instruction.AwaitingSecurities, debit.Quantity)
 		}
-		for _, other := range group {
-			if !x.OldRules {
-				t.groupsPriority = max(t.groupsPriority, other.priority)
-			}
+		if x.rest.IsUpgraded() {
+			t.groupsPriority = priorityAmong(group)
 		}
 		if !isShort {
 			t.step = instruction.AwaitingLink
@@ -157,6 +167,26 @@ func (x *Run) carry(group []*trade, debit state.Debit, isShort, isMiss bool) {
 		}
 		x.reportIfNew(old, &t, t.step, t.progress())
 	}
+}
+
+func priorityAmong(group []*trade) (highest instruction.Priority) {
+	for _, t := range group {
+		highest = max(highest, t.priority)
+	}
+	return highest
+}
+
+// raiseCarrier gives its group's priority to a carrier that protocol version 2 has queued, and reports whether it is one.
+func (x *Run) raiseCarrier(old *trade) bool {
+	if !old.isGrouped() || old.lacking == 0 || old.step == instruction.AwaitingDate {
+		return false
+	}
+	group, _ := x.groupOf(old)
+	t := new(*old)
+	t.groupsPriority = priorityAmong(group)
+	x.replace(old, t)
+	x.register.stir(t.lacks(), t.urgency())
+	return true
 }
 
 // isUntried reports whether a trade carries a group that was covered when it joined its queue, or has just been woken or lost its last link.

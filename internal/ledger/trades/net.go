@@ -57,7 +57,7 @@ func (x *Run) net(candidates []*trade) (putOff bool) {
 		candidates[i] = x.reprice(t)
 	}
 	set := x.newNetSet(candidates)
-	offered, places := x.offer(set)
+	offered, places := x.offer(set, x.seniorsOf(set, candidates))
 	choice := netting.Choose(offered, set.balances, netting.EffortFor(len(set.legs), x.register.cycle == RegularCycle))
 	x.Charge(len(candidates)*state.CandidateWork + choice.Steps*state.NettingWork)
 	taken := make([]bool, len(places))
@@ -68,17 +68,30 @@ func (x *Run) net(candidates []*trade) (putOff bool) {
 	return putOff
 }
 
-// offer lists a set's trades and the claims on it by priority, the trades first. It also returns each trade's place in that list.
-func (x *Run) offer(set *netSet) (offered []netting.Candidate, places []int) {
+// offer lists a set's trades and the claims on it by priority, the trades first. A senior's claims follow the trades of its
+// day. It also returns each trade's place in that list.
+func (x *Run) offer(set *netSet, seniors []*trade) (offered []netting.Candidate, places []int) {
 	claims, priority, today := x.claimsOn(set), instruction.Top, int32(x.Calendar.DateAt(x.Now))
 	offered, places = make([]netting.Candidate, 0, len(set.trades)), make([]int, 0, len(set.trades))
+	wholes := map[uint64]int{}
 	for i, t := range x.warmed(&set.trades) {
 		for ; priority > t.priority; priority-- {
 			offered = append(offered, claims[priority]...)
 		}
+		for ; len(seniors) > 0 && seniors[0].class() < t.class(); seniors = seniors[1:] {
+			for _, claim := range x.claimsFor(seniors[0], set) {
+				claim.PartOf = int32(wholes[seniors[0].number])
+				offered = append(offered, claim)
+			}
+		}
+		if t.partial && len(seniors) > 0 {
+			wholes[t.number] = len(offered) + 1
+		}
 		candidate := netting.Candidate{Trade: set.legs[i], Member: t.lacks().Member}
-		if t.priority > instruction.Normal || t.day < today && !x.OldRules {
+		if t.priority > instruction.Normal {
 			candidate.Standing = netting.Urgent
+		} else if t.day < today && !x.OldRules {
+			candidate.Standing = netting.Older
 		}
 		offered, places = append(offered, candidate), append(places, len(offered))
 	}

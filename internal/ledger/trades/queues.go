@@ -33,6 +33,8 @@ type Queues struct {
 	lacked bloomFilter
 	// urgent counts the queued trades with priority.
 	urgent int
+	// days counts the other queued trades, by the day on which they were first due.
+	days btree.Tree[[1]uint64, int]
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
 	unagreed hashtable.Map[int]
 	debts    debts
@@ -235,9 +237,19 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 	}
 	if queued != (shortKey{}) && t.urgency() > instruction.Normal {
 		q.urgent += change
+	} else if queued != (shortKey{}) {
+		q.countDay([1]uint64{uint64(t.day)}, change)
 	}
 	if t != nil && t.isUnagreed() && !t.isAside() {
 		q.unagreed.Set(t.pair(), q.unagreed.Get(t.pair())+change)
+	}
+}
+
+func (q *Queues) countDay(day [1]uint64, change int) {
+	if count := q.days.Get(day) + change; count == 0 {
+		q.days.Remove(day)
+	} else {
+		q.days.Put(day, count)
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 // reviewedAtOnce is how many trades one step of a review may pass.
 const reviewedAtOnce = 256
 
-// BeginReview has the moment in hand start with a review, for the repayments with these bodies.
+// BeginReview has the moment in hand start with a review, for the repayments with these bodies. Without any,
+// it is for the end of protocol version 2.
 func (r *Register) BeginReview(repayments [][]byte) { r.reviewing, r.repayments = 1, repayments }
 
 // BeginRecord has the clock do nothing but raise the market claims of the record time at which it stands, and apply any
@@ -39,6 +40,9 @@ func (x *Run) reviewNext() {
 func (x *Run) review(old *trade) bool {
 	if x.register.rolling {
 		return x.followNewHours(old)
+	}
+	if !x.register.recording && len(x.register.repayments) == 0 {
+		return x.raiseCarrier(old)
 	}
 	if !x.register.recording {
 		if !x.isRepaid(old) {

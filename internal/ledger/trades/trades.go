@@ -13,6 +13,8 @@ import (
 type Rest interface {
 	// IsTaken reports whether a ref is known to be used, by anything but an instruction that awaits approval.
 	IsTaken(sender uint64, ref string) bool
+	// IsUpgraded reports whether protocol version 2 has ended. The block that ends it still has the old rules.
+	IsUpgraded() bool
 	// HasLimits reports whether a key is that of a user with limits.
 	HasLimits(member, version uint64) bool
 	// CouponsOf yields a bond's open coupons, oldest first.
