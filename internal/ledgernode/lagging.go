@@ -32,7 +32,7 @@ func (n *Node) lags() bool {
 // patienceEnds is when to stop waiting for the follower to get the missing final blocks by itself. It is zero if none
 // is missing.
 func (n *Node) patienceEnds() time.Time {
-	if !n.lags() {
+	if !n.relay || !n.lags() { // Only a relay acts on it: see settle.
 		return time.Time{}
 	}
 	return n.movedAt.Add(n.electorate().Parameters.BlockInterval.Duration())

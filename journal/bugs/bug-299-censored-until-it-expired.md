@@ -11,4 +11,15 @@ At `dae06831`, with 18 validators, 43 such waits were late, and the worst took 1
 
 In the marked test the cores are full without censors too, and rows wait 7.9 to 10.2 s in six seeds. Censors then cost about one block, which is the least that a faulty proposer can cost. With [fewer messages from clients](bug-77-collapse-on-crowded-machines.md#a-stalls-backlog) its worst wait fell from 13.6 to 11.8 s.
 
+**Tried, and not kept.** We played the marked test with four seeds and three builds. None brought any seed under 10 s, and the two that helped made rows late with no fault, probably by their extra copies.
+
+| Worst waits, s | With censors | With no fault |
+|---|---|---|
+| As it is | 12.1, 12.0, 11.2, 12.0 | 7.4, 8.6, 8.2, 8.5 |
+| A client takes a block for having passed it over, whatever the backlog | 10.8, 10.8, 10.7, 11.9 | 7.7, 10.3, 14.8, 8.0 |
+| It gives a relay at most 1 s to replicate, in place of 2 s | 11.4, 10.8, 10.3, 11.1 | 8.5, 8.6, 10.4, 9.2 |
+| A quarter of the crowded wait, which a faulty proposer can waste | 12.7, 12.1, 11.1, 14.5 | 8.3, 8.5, 8.0, 8.6 |
+
+The first two builds also had a trial for [bug 94](bug-94-false-ready-and-flat-tables.md), which changed how links are made.
+
 **Test.** In the simulator censors cost 5.3 s on idle cores, and 13.6 s on busy ones: `TestRowsAreOnTimeOnBusyCoresUnderCensorship` is expected to fail. Its cause may not be this one. `scripts/promises/play.py siege-3000 DIR --seed 41608` plays it.

@@ -24,6 +24,17 @@ What is left for newcomers at a stranger's address is [bug 111](bug-111-newcomer
 With all 12 validators as relays, four of them attacking, the four cores have no time to spare, and the siege is not surely borne. At 500 a second the worst waits were 9.4, 9.6 and 16.4 s, and a fourth run had not ended after 85 s.
 We suspect streams that have proved no member when a backlog reaches them. So the Go client now shows each relay one instruction that the ledger has had, and three runs then gave 8.6 to 9.2 s. That is too few to be sure.
 
+**Tried, and not kept: a smaller budget.** We played the marked test with four seeds, and gave the strangers less of each relay. Its 14 relays share four cores.
+
+| Of a core, for each relay | Worst waits, s |
+|---|---|
+| 1/4, as now | 10.6, 9.2, 7.4, 10.2 |
+| 1/16 | 10.4, 8.3, 9.6, 13.9 |
+| 1/32 | 6.4, 6.2, 5.5, 4.7 |
+| Next to none | 3.3, 3.9, 4.0, 4.0 |
+
+So it takes an eighth of today's budget. But desks' handshakes and queries are paid from it too, and would be held to about 40 and 225 a second, just when an outage sends every desk to new relays. Left to try is a budget that shrinks on full cores, and only for addresses that have never proved a member.
+
 **Cost.** A node serves at most about 1,800 calls a second that bring no new instruction, and 30 MB of their answers. It makes at most 330 handshakes a second, whatever they bring, which bounds the calls of all TypeScript clients with `pinnedPost` together. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
 
 **Test.** For what is open, `TestRowsAreOnTimeOnBusyCoresWhileStrangersFloodEveryRelay`. For the rest, `TestEveryRelayOfThePoolIsShownAMembersSignature`, `TestShowingManyMembersGetsAnAddressNoMoreTurns`, `TestShowingManyMembersGetsAnAddressNoMoreMemory`, `TestReflectionIsRationedThoughItsQuestionsHaveAllArrived`, `TestAnObserversPermitProvesItsMember`, `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`
