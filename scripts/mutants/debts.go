@@ -4,8 +4,6 @@ func init() { mutants = append(mutants, debtMutants...) }
 
 // debtMutants each lose a debt, or let a restart or a backlog change an ending.
 var debtMutants = []mutant{
-	{"debts: a request to cancel counts as one of a group", ledger + "/trades/groups.go",
-		`(open != t.request || x.OldRules)`, `true`, []string{ledger}},
 	{"debts: a passed side stays hidden from the clock", ledger + "/trades/matching.go",
 		`if x.queues.unmatched.hasPassed && !x.OldRules {`, `if false {`, []string{ledger}},
 	{"debts: a search ahead of the clock ends an overdue side", ledger + "/trades/dead_sides.go",

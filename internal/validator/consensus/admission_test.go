@@ -57,3 +57,14 @@ func TestAVoteInARetiredTableWithAKeyThatIsStillItsOwnShowsARecordToBeOld(t *tes
 		t.Errorf("its standing is %v: %v", c.admission.standing(c.height.number), err)
 	}
 }
+
+// It sits out until its nonce's height anyway. But after another restart in a stall, only the record's floor would stop it.
+func TestARecordThatIsShownToBeOldAfterTheNonceIsNotReliedOnAgain(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{FirstRecord()}}, &timer.Clock{Now: c.clock.Now})
+	c.admission.nonceAt, c.admission.from = 5, 7
+	forgotten := c.chain.Vote(c.chain.Child(c.chain.Origin.Block, chain.Results{}).Statement(chain.Ratify), aRelay)
+	if _, err := c.admission.AddOwnVote(forgotten); err != nil || c.admission.floor != 7 {
+		t.Errorf("its record counts as whole from height %d: %v", c.admission.floor, err)
+	}
+}
