@@ -456,6 +456,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
 | [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | **open** |
 | [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | mended |
+| [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | **open** |
+| [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | **open** |
+| [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | **open** |
+| [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
+| [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | **open** |
 | [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
 | [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
@@ -695,7 +700,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [648](bugs/bug-648-relays-beside-an-observer.md) | a desk with an observer takes relays' receipts | mended |
 | [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
-| [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | mended |
+| [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | **open** |
 | [676](bugs/bug-676-a-promise-was-signed-as-no-schedule.md) | TypeScript signed a promise as no schedule, and an empty `--node` meant every relay | mended |
 | [677](bugs/bug-677-one-relay-kept-half-silent-connections-alive.md) | one relay that answered kept half-silent connections alive | **open** |
 | [678](bugs/bug-678-a-file-never-passed-a-narrow-uplink.md) | a file never got through a narrow uplink | mended |

@@ -15,6 +15,9 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | The agenda has no bound of its own | True, unchanged. A bound would refuse transfers, so only a shorter backlog helps: 287 | Read. At 96 bytes for a plain `DVP`, 20,000 a second add 0.6 GB in that bug's 308 s |
 | | A dated trade that enters late is refused, though its block later covers it | 657: the audit was wrong | Its test |
 | | A zone's change of clocks moves a cut-off, a closing or a record time | Refuted | `TestCutOffsAndDueDatesKeepToLocalTimeWhenTheClocksChange` |
+| | A rest that ends during a stall, an added holiday's last moment | 709, 710 | Their tests |
+| | Many old trades make netting dear | 704 | Its test |
+| | In `BenchmarkDay` with 500,000 aged trades, some have no outcome within an hour | Not traced. Its held trades may exceed a member's quota | One run, with no regard for age |
 | | Migrated trades miss claims, cut-offs or the end of a suspension | Refuted | `TestImportedTradesEndAsThoseThatEnteredDo` |
 | | A group waits though one of its trades may not, a rollover that comes early binds to the opening leg, and a claim outlives a repaid sale | True, and in the specification | Read |
 | History | Two failed reads delete a sound manifest | 589 | Its test |

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A shape says how hard a day is.
@@ -239,4 +240,12 @@ func requireSettled(t *testing.T, d *day, window int, percent uint64) {
 func TestYesterdaysFailuresDoNotHalveANight(t *testing.T) {
 	testkit.Slow(t)
 	requireSettled(t, drawDay(100_000, aged), 1<<15, 90)
+}
+
+func TestPrioritiesDoNotHalveALargeNight(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 713, "of the value has settled") {
+		return
+	}
+	requireSettled(t, drawDay(200_000, mixed), 1<<15, 80)
 }

@@ -177,12 +177,21 @@ func TestFoundersAreWarnedOfWhatTheyAreUnlikelyToWant(t *testing.T) {
 	if output := warnings("--out usual"); strings.Contains(output, "warning") {
 		t.Error(output)
 	}
-	key := clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out shared.key")
-	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+key+",\n8,Bob,"+key+",\n")
-	output := warnings("--out odd --parameter checkpoint_interval=1048576")
-	for _, want := range []string{"no member is an operator", "members 7 and 8 have one key", "checkpoints are"} {
-		if !strings.Contains(output, "warning: "+want) {
-			t.Errorf("it doesn't say that %s: %s", want, output)
-		}
+	if output := warnings("--out odd --parameter checkpoint_interval=1048576"); !strings.Contains(output, "warning: checkpoints are") {
+		t.Error(output)
 	}
+}
+
+func TestNoNetworkIsFoundedWithoutAnOperatorOrWithASharedKey(t *testing.T) {
+	t.Parallel()
+	dir := foundWithStakes(t, "", 1)
+	const found = "genesis --name test --validators validators.csv --members members.csv --out odd"
+	key := clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out shared.key")
+	alice := "member,name,public_key,roles\n7,Alice," + key
+	clitest.WriteText(t, dir, "members.csv", alice+",\n")
+	clitest.Self.Fail(t, dir, found, "no member is an operator")
+	clitest.WriteText(t, dir, "members.csv", alice+",operator\n8,Bob,"+key+",\n")
+	clitest.Self.Fail(t, dir, found, "members 7 and 8 have one key")
+	clitest.WriteText(t, dir, "members.csv", alice+",operator\n")
+	clitest.Self.Succeed(t, dir, found)
 }

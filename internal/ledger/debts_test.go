@@ -43,6 +43,17 @@ func TestATradeWaitsForALinkThatIsSentAfterIt(t *testing.T) {
 	}
 }
 
+func TestATradeWaitsForALinkInALaterBlock(t *testing.T) {
+	if openbug.Fails(t, 413, "has settled alone") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "first PAY 0>1 EUR=1")
+	if s.block("12s", "second PAY 0>2 EUR=9000_00 wait with=first"); strings.HasPrefix(s.play.fates["first"], "settled") {
+		t.Fatal("the first has settled alone")
+	}
+}
+
 func TestAnOlderTradesPartGoesBeforeAYoungerTrade(t *testing.T) {
 	s := newScript(t, math.MaxInt)
 	s.block("1s", "out FOP 0>2 bond=100\nold FOP 0>3 bond=150 wait partial\nyoung FOP 0>3 bond=100 wait due=Mon0:00\n"+

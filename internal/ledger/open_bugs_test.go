@@ -3,8 +3,14 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -36,5 +42,109 @@ func TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge(t *testing.T) {
 	s.block("Fri17:00", "cover FUND by=2 >0 EUR=100")
 	if s.block("Mon0:00", ""); s.play.fates["young"] != "" {
 		t.Fatal("the younger trade has taken the cover")
+	}
+}
+
+func TestARestEndsDuringAStall(t *testing.T) {
+	if openbug.Fails(t, 709, "the later trade has taken the cover") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.play.Limits.Misses = 0
+	s.block("1s", "out FOP 0>3 bond=100\nresting FOP 0>2 bond=100 partial\nlater FOP 0>3 bond=96 wait due=10m top")
+	for i := range 4 {
+		s.block("2s", fmt.Sprint("drop", i, " FOP 3>0 bond=1"))
+	}
+	s.block("3s", "cover FOP 1>0 bond=96")
+	if s.block("20m", ""); s.play.fates["later"] != "" {
+		t.Fatal("the later trade has taken the cover")
+	}
+}
+
+func TestATradeThatAHolidayHasSparedGetsItsLastCallInAStall(t *testing.T) {
+	if openbug.Fails(t, 710, "lapsed") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "short FOP 0>2 bond=110 wait\nholiday ADD_HOLIDAY by=0 date=Mon\ncover FOP 1>0 bond=10 due=2040h9.9s")
+	s.block("2016h5s", "")
+	if s.block("2200h", ""); !strings.HasPrefix(s.play.fates["short"], "settled") {
+		t.Fatalf("a trade that was covered in time has had %q", s.play.fates["short"])
+	}
+}
+
+// Each case has a block at 1 s, and one at 13 s. Its instruction "it" should end the same if the clock is behind in between.
+func TestABacklogChangesNoEnding(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit         func(*Limits)
+		first, second string
+	}{
+		"dismissal": {func(*Limits) {}, "it COUPON 1> bond=10 EUR=1 due=2s", "out DISMISS by=0 subject=1 office=issuer"},
+		"no-room": {func(l *Limits) { l.Aside, l.Open = 1, 60 }, "cover FOP 1>0 bond=100 due=2s\nowed FOP 1>2 bond=1 due=1h",
+			"61x short# FOP 0>2 bond=500\nit FOP 0>2 bond=200"},
+		"ninth-payout": {func(*Limits) {}, "4x early# COUPON 1> bond=10 EUR=1 due=2s",
+			"4x late# COUPON 1> bond=10 EUR=9000_00\nit COUPON 1> bond=10 EUR=1"},
+		"immediate-side": {func(l *Limits) { l.SpareOpen, l.Open = 1, 1 }, "spare DELIVER_FREE 1>2 bond=1 due=10s give-up=11s",
+			"side DELIVER_FREE 0>2 bond=1\nit FOP 0>2 bond=1 due=20s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if openbug.Fails(t, 415, `in a backlog, and ".*settled`) {
+				return
+			}
+			var fates [2]string
+			for i, budget := range [...]int{1, math.MaxInt} {
+				s := newScript(t, budget)
+				c.limit(&s.play.Limits)
+				s.block("1s", c.first+"\n50x busy# FOP 3>2 bond=500 due=1.5s give-up=1.6s")
+				s.block("2s", "")
+				s.block("12s", "")
+				s.block("13s", c.second)
+				s.block("21s", "")
+				s.play.catchUp()
+				fates[i] = s.play.fates["it"]
+			}
+			if fates[0] != fates[1] {
+				t.Fatalf("it has had %q in a backlog, and %q without", fates[0], fates[1])
+			}
+		})
+	}
+}
+
+func TestATransferThatContestsABacklogEndsInItsOwnBlock(t *testing.T) {
+	if openbug.Fails(t, 711, "it still waits") {
+		return
+	}
+	s := newScript(t, 1)
+	s.block("1s", "20x dated# FOP 0>2 bond=10 due=2s")
+	s.block("2s", "")
+	if s.block("3s", "urgent FOP 0>3 bond=10"); s.play.fates["urgent"] == "" {
+		t.Fatal("it still waits")
+	}
+}
+
+// New cut-offs stand in for a new zone, since no instruction asks for one. They can't move the day's start.
+func TestTheBusinessDayCanFollowClocksThatGoForward(t *testing.T) {
+	if openbug.Fails(t, 684, "the day has not begun") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "summer SET_CUTOFFS by=0 date=Sat dvp=15:00 fop=17:00")
+	if s.block("Mon23:30", "early PAY 0>2 EUR=1"); !strings.HasPrefix(s.play.fates["early"], "settled") {
+		t.Fatal("the day has not begun at half past midnight, local time")
+	}
+}
+
+func TestAnOperatorThatObjectsLateKeepsItsSeat(t *testing.T) {
+	if openbug.Fails(t, 655, "has lost its seat") {
+		return
+	}
+	s := newSeries(t, 0)
+	s.putInTable(3, genesis.Key(s.announce(3, ledgertest.Key(99, 0)).Key))
+	s.expect(instruction.Settled, instruction.Instruction{Kind: instruction.Object, By: 3})
+	back := &epoch.Amendment{Terms: &epoch.ReplaceOperatorKey{Member: 3, Key: s.keyOf(3)}, Serial: uint64(s.now)}
+	back.Approve(s.Membership().Succession().Epoch.Chain, 3, ledgertest.Signer(3, 0).Secret)
+	s.settles(s.carry(back, 3))
+	if s.finish(); !slices.Contains(s.amenders(s.Membership().Succession().Epoch), 3) {
+		t.Error("the operator has objected, and has lost its seat")
 	}
 }

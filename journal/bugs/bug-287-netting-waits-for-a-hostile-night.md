@@ -6,4 +6,6 @@
 
 **Not mended.** No quota can tell that member from an honest one with a large night. [funded-trades.md](../funded-trades.md#options) has what we weighed.
 
+We tried taking away the surcharge on trades in spare room, so that a block gets through more of them. The test's circle was then 6 s late, and not 10 s. That is still too late with a sixteenth of the room, and the surcharge is what keeps transfers on time in a night.
+
 **Test.** `TestOneHostileMemberAtMidnightDelaysAStrangersCircleByAtMostFourSeconds`, with a sixteenth of the room. `BenchmarkHostile/one-at-midnight` has all of it.

@@ -12,6 +12,8 @@
 
 **Why it must stay.** Take two runs that are the same until a covered plain payment has its final receipt, which the brief wants within 10 s. In one nothing follows, so that receipt must say `settled`. In the other a link to it is sent afterwards. The ledger can't tell the two apart, and can't take a receipt back. So the payment has settled alone, and all that is left to choose is the second trade's ending. Refusing it moves nothing more, and tells its sender. To hold every payment for a while would only move the line.
 
+To refute this, give a rule that confirms a plain payment within 10 s, never takes that back, and has not settled it if a partner without cover is sent after 11 s. The proof leaves out a link that comes within those 10 s, as in the same block. A block could look ahead for those. We have not built that: a sender can't know whether two commands will share a block, so it would still have to let each name the other.
+
 **Cost.** Protocol version 3. Files with links that go one way need mending.
 
-**Test.** The ledger's script `bug-413`, and `TestALinkToALineThatCouldSettleAloneIsRefused`. `TestATradeWaitsForALinkThatIsSentAfterIt` is expected to fail.
+**Test.** The ledger's script `bug-413`, and `TestALinkToALineThatCouldSettleAloneIsRefused`. `TestATradeWaitsForALinkThatIsSentAfterIt` and `TestATradeWaitsForALinkInALaterBlock` are expected to fail.

@@ -16,6 +16,8 @@ Looking the ref up first was weighed. A cosigner can't, and that would have miss
 
 **What stays.** The list and the restoration are two steps, since leaves take only the operators' own approvals. An objection or a void after the list has started leaves the announced key in the table. The list reaches its threshold without that seat, and the command says that `set-operators` must give it back.
 
+We tried having the objector take its seat back alone, with an amendment for its own key. That is refused, since it needs the signature of the key in the table. Validators and clients check that without a ledger, so they can't be shown an objection. Refusing the late objection would give the member's assets away. Meanwhile the ledger counts no approval by the announced key.
+
 **Cost.** One more round trip to the relays. In version 3 a list can keep a suspended operator.
 
-**Test.** `TestAnyKeysThatAreLostAfterAnySeriesAreRestored`, which finds the second fault at seed 0, `TestOnlyARestorationThatLacksNothingElseAwaitsTheTable`, `TestAnObjectionRetractsAWaitingListWithTheAnnouncedKey`, `TestARestorationThatIsRefusedTakesNoSeat`, `TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft` and `TestTheDraftOfAnOperatorsRestorationWaitsForTheTable`. The seeded series no longer reinstate anybody before a restoration, or leave anybody out of its list.
+**Test.** `TestAnyKeysThatAreLostAfterAnySeriesAreRestored`, which finds the second fault at seed 0, `TestOnlyARestorationThatLacksNothingElseAwaitsTheTable`, `TestAnObjectionRetractsAWaitingListWithTheAnnouncedKey`, `TestARestorationThatIsRefusedTakesNoSeat`, `TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft` and `TestTheDraftOfAnOperatorsRestorationWaitsForTheTable`. The seeded series no longer reinstate anybody before a restoration, or leave anybody out of its list. `TestAnOperatorThatObjectsLateKeepsItsSeat` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Each claim is a debt with a ref of its own, and none may be dropped.
 
-**Not mended.** We built none of these:
+**Not mended.** We tried holding a day's first coupon to the limits that later ones have. The script `debts` then had an honest issuer's only coupon refused for its holders' repos, which is bug 658 again. Coupons with a record date would still have had no bound. We built none of these:
 
 | Option | Against it |
 |---|---|

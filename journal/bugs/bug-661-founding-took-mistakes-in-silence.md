@@ -4,8 +4,8 @@
 
 **The cause.** Nothing checked them.
 
-**The fix.** `init` opens the positions as a node would, before it writes anything. `genesis` warns of the others. It doesn't refuse them, since each makes a network that works, and the last release took them.
+**The fix.** `init` opens the positions as a node would, before it writes anything. `genesis` refuses a network with no operator or with a shared key, before it writes its files. At first it only warned, but nobody can add the first operator later. It still only warns of distant checkpoints, which operators can change. Existing genesis files stay valid.
 
 **The cost.** `init` takes as long as a first start.
 
-`TestInitRefusesOtherOpeningPositionsAndCanBeRunAgain`, `TestFoundersAreWarnedOfWhatTheyAreUnlikelyToWant`.
+`TestInitRefusesOtherOpeningPositionsAndCanBeRunAgain`, `TestNoNetworkIsFoundedWithoutAnOperatorOrWithASharedKey`, `TestFoundersAreWarnedOfWhatTheyAreUnlikelyToWant`.

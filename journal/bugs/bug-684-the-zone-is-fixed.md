@@ -6,6 +6,6 @@
 
 **Cause.** [We left the zone fixed](../business-day.md). Nothing forces that.
 
-**Fix.** None. It takes a new amendment, of future offsets.
+**Tried.** New cut-offs, an hour earlier, move the day's close. They can't move its start, so the network opens an hour late. A fix takes a new amendment, of future offsets, which validators and every verifier of a receipt's date would have to follow. We have not built that.
 
-**Test.** None, since no instruction could ask for it.
+**Test.** `TestTheBusinessDayCanFollowClocksThatGoForward` is that attempt, and is expected to fail.

@@ -143,6 +143,9 @@ func (c Charter) Found(genesisPath, openingPath string, progress io.Writer) (*ge
 	if err != nil {
 		return nil, Held{}, err
 	}
+	if err := checkMembers(file); err != nil {
+		return nil, Held{}, err
+	}
 	if len(opening.Accounts)+len(opening.Holdings) >= progressEvery {
 		fmt.Fprintf(progress, "Sorting %d holdings, and writing %s\n", len(opening.Holdings), openingPath)
 	}
