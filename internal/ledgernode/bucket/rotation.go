@@ -82,7 +82,7 @@ func (b *Bucket) Reencrypt(tell func(name string, damage error)) error {
 	var telling sync.Mutex
 	working, ctx := errgroup.WithContext(b.ctx)
 	working.SetLimit(atOnce)
-	for name, err := range b.vault.All() {
+	for name, err := range b.allNames {
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, working.Wait(), b.ctx.Err())
 		}
@@ -100,4 +100,33 @@ func (b *Bucket) Reencrypt(tell func(name string, damage error)) error {
 		})
 	}
 	return working.Wait()
+}
+
+// allNames yields what the store lists, and then any other piece that a checkpoint names. Pieces are deleted all the time, and a
+// store that keeps versions may end a listing early among deleted objects. An error ends the names.
+func (b *Bucket) allNames(yield func(string, error) bool) {
+	pieces := map[string]bool{}
+	heights, err := b.manifests()
+	for _, height := range heights {
+		if manifest, _, unread := b.readManifest(height); unread == nil {
+			for _, hash := range manifest.Pieces {
+				pieces[pieceFolder+"/"+b.pieceName(hash)] = true
+			}
+		} else if !errors.Is(unread, vault.ErrDamaged) && !errors.Is(unread, chain.ErrUnknownElectorate) {
+			err = unread
+		}
+	}
+	for name, unlisted := range b.vault.All() {
+		if delete(pieces, name); !yield(name, unlisted) || unlisted != nil {
+			return
+		}
+	}
+	for name := range pieces {
+		if !yield(name, nil) {
+			return
+		}
+	}
+	if err != nil {
+		yield("", err)
+	}
 }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -257,4 +258,23 @@ func TestAnOvertakenRotationThatLosesItsStoreLeavesTheOthersKeyInForce(t *testin
 	}
 	a, recovery := filled(t, new(objects.Memory), 24), must.Get(age.GenerateHybridIdentity())
 	a.expectRotationToLose(a.overtakenAtItsLastWrite(recovery, errDown), recovery)
+}
+
+type hidesPieces struct{ objects.Store }
+
+func (h hidesPieces) List(ctx context.Context, prefix, after string, limit int) ([]string, error) {
+	names, err := h.Store.List(ctx, prefix, after, limit)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, pieceFolder) }), err
+}
+
+func TestPiecesThatTheStoreDoesNotListAreEncryptedAgainToo(t *testing.T) {
+	t.Parallel()
+	a := filled(t, new(objects.Memory), 8)
+	a.settle()
+	old := a.key
+	must.Do(a.rotate(a.bucket, must.Get(age.GenerateHybridIdentity())))
+	must.Do(Open(t.Context(), hidesPieces{a.bucket}, a.Network.Network, a.key).Reencrypt(func(string, error) {}))
+	if left := a.opened(old); left > 0 {
+		t.Errorf("the old key still opens %d objects", left)
+	}
 }
