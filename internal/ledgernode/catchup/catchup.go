@@ -99,6 +99,8 @@ type Service struct {
 	inventory  inventory
 	// stored is the height up to which the store may have blocks that the replica has yet to replay, after damage.
 	stored uint64
+	// opened is the replica's height at the start.
+	opened uint64
 	// interval is the number of heights between checkpoints.
 	interval uint64
 	// session is nil while this relay is caught up.
@@ -134,6 +136,7 @@ type syncSession struct {
 // New returns a service that is caught up, as far as it knows.
 func New(config Config) *Service {
 	s := &Service{Config: config, interval: uint64(config.Network.Parameters.CheckpointInterval), stored: config.Store.Height()}
+	s.opened = s.height()
 	s.fetcher = newFetcher(&s.Config, rand.New(rand.NewChaCha8(config.Seed)))
 	s.fetcher.changed = s.Tick
 	s.fetcher.inquiry = s.inquiry
@@ -170,6 +173,9 @@ func (s *Service) Reach(now time.Time, height uint64) {
 	if s.session == nil && height > s.height() {
 		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
+		if s.mayBeAbandoned() {
+			s.Logger.Warn("this ledger is from before a fork was resolved, so it waits for its next block: if no peer has that, move its directory aside")
+		}
 		s.server.behind.Store(true)
 		s.fetcher.replies = replyCount{}
 		s.fetcher.inquireIfDue(now, holdsBlock(s.height()+1))

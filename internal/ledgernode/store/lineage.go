@@ -11,9 +11,13 @@ import (
 // from the losing side of a fork. Only its child shows that, by naming it and its results. But gaps are filled upwards, since
 // peers prune in that order, so the child usually comes later.
 //
-// So whenever two neighbours meet, and the lower is a repaired block that the higher doesn't name, the lower becomes a gap
+// So whenever two neighbours meet, and the higher doesn't name the lower, the lower becomes a gap
 // again. Say that 4 to 23 were forged. When the true 24 comes, 23 is a gap. Once no gap is left above that, 24 is certain, so
 // 23 is replaced by the block that 24 names, and then 22 is a gap. A history without gaps is therefore one chain.
+//
+// The log can't be rewritten. If a certain child disowns one of its blocks, the directory is of another chain, and the store fails.
+
+var errAbandonedLog = errors.New("its older blocks are of a chain that was given up after a fork: move the directory aside, and restore no backup of that chain")
 
 // ErrDisowned is the kind of ErrCorrupt that Check gives for a repaired block which the next block doesn't name.
 var ErrDisowned = fmt.Errorf("%w: the next block has another parent", ErrCorrupt)
@@ -42,9 +46,12 @@ func (s *Store) MayReplace(height uint64) bool {
 func (s *Store) closeGap(block storedBlock) error {
 	own := Gap{block.Height, block.Height}
 	if s.gaps.overlaps(own) {
+		if err := s.checkLoggedParent(block.Height); err != nil {
+			return err
+		}
 		if parent, found, err := s.neighbour(block.Height - 1); err != nil {
 			return err
-		} else if found && parent.repaired && !IsParent(parent.FinalBlock, block.FinalBlock) {
+		} else if found && !IsParent(parent.FinalBlock, block.FinalBlock) {
 			s.gaps.add(Gap{parent.Height, parent.Height})
 		}
 	}
@@ -57,6 +64,32 @@ func (s *Store) closeGap(block storedBlock) error {
 		}
 	}
 	s.gaps.remove(own)
+	return nil
+}
+
+// checkLoggedParent compares the log's block at a height, if it has one, with its child.
+func (s *Store) checkLoggedParent(height uint64) error {
+	reader := s.newReader()
+	logged, _, err := reader.uncheckedBlock(height)
+	if reader.close(); err != nil {
+		return nil
+	}
+	isCertain := !s.MayReplace(height + 1) // Asked first, since a false block may be replaced just after it is read.
+	if child, found, err := s.neighbour(height + 1); !found || child.Parent == logged.Hash() {
+		return err
+	} else if !isCertain {
+		return fmt.Errorf("height %d: %w", height, ErrDisowned)
+	}
+	return s.fail(fmt.Errorf("height %d: %w", height, errAbandonedLog))
+}
+
+// refuseAbandonedLog keeps a store that has failed for that from serving its blocks after a restart.
+func (s *Store) refuseAbandonedLog() error {
+	for _, gap := range s.Gaps() {
+		if err := s.checkLoggedParent(gap.Last); errors.Is(err, errAbandonedLog) {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -165,12 +165,14 @@ func (s *Store) open() (err error) {
 	s.gaps.remove(Gap{s.Height() + 1, EndOfTime}) // Heights beyond the log's end will be appended, not repaired.
 	s.unsigned.remove(Gap{s.Height() + 1, EndOfTime})
 	if !s.options.Archive {
-		return s.pruneRepaired()
-	}
-	if err = s.openBundles(); err == nil {
+		err = s.pruneRepaired()
+	} else if err = s.openBundles(); err == nil {
 		err = s.openArchivedRefs()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.refuseAbandonedLog()
 }
 
 func (s *Store) openIndex(name string) (*refindex.Index, error) {
