@@ -711,6 +711,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [699](bugs/bug-699-a-restart-cleared-an-observers-alert.md) | an observer that restarted and got no block raised no alert | mended |
 | [700](bugs/bug-700-root-locked-a-migrated-node-out.md) | `migrate` as root left directories that the node couldn't open | mended |
 | [703](bugs/bug-703-a-restored-network-stalled.md) | a network that was restored from its backups stalled for good | **open** |
+| [706](bugs/bug-706-unlisted-pieces-kept-the-old-key.md) | `bucket reencrypt` left pieces under the old key | mended |
+| [708](bugs/bug-708-a-backup-of-an-abandoned-chain.md) | an archive that was restored from an abandoned chain confirmed its transfers | **open** |
+| [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | **open** |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
 | [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |
@@ -730,7 +733,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [667](bugs/bug-667-archives-standby.md) | an archive's standby was ready without the history | mended |
 | [670](bugs/bug-670-observer-left-its-only-source.md) | in an outage, an observer left its only source | mended |
 | [672](bugs/bug-672-reencrypt-never-ended.md) | `bucket reencrypt` never ended on a bucket with versions | mended |
-| [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | mended |
+| [673](bugs/bug-673-lost-disk-revived-an-archive.md) | a lost disk revived a founder's archive that had ended | **open** |
 | [680](bugs/bug-680-permit-overwrote-a-key.md) | `permit --out` overwrote a key | mended |
 | [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
 

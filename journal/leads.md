@@ -37,7 +37,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A gap that can't be filled keeps the repaired blocks below it out of feeds | True. They may be another chain's, and the node says `repairing` | Read |
 | | An unreadable manifest in a bucket is taken for damaged | Harmless: that only adds a checkpoint | Read |
 | | A second bucket reuses the first's key and id | True. The two then count as one copy | Read |
-| | An archive is still `repairing` after 60 s | Not traced | Seen on crowded machines, which repair at 128 KB/s |
+| | An archive is still `repairing` after 60 s | 692, 714 | Their tests. The runs were not repeated |
 | | With blocks of 4 s, a migrated archive answers 503 for about 135 s while it indexes | 692 | Its test, and real processes |
 | | The alerts under Prometheus itself | Not tried | |
 | Gateway | `camt.053` lacks cash that a migration gave up | 596 | A unit test only |

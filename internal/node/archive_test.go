@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -48,8 +49,8 @@ func TestALeafThatBecomesTheLargestFetchesTheLedgerAndThenTheWholeHistory(t *tes
 	}
 }
 
-func TestALostDiskDoesNotReviveAFoundersArchiveThatHasEnded(t *testing.T) {
-	testkit.Slow(t)
+// loseFormerArchivesDisk returns once its ledger node has started, while no peer can give it the handover.
+func loseFormerArchivesDisk(t *testing.T) (*network, *validator) {
 	n := startNetworkOf(t, []uint64{100, 60}, func(p *genesis.Parameters) { p.MinimumRelays = 1 })
 	v := n.validators[0]
 	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 1}}})
@@ -60,6 +61,25 @@ func TestALostDiskDoesNotReviveAFoundersArchiveThatHasEnded(t *testing.T) {
 	n.validators[1].stop()
 	v.start()
 	v.await("a founding archive", func(*v1.GetNetworkResponse) bool { return custody.IsMarked(disk.OS{}, v.home.Ledger.Data) })
+	return n, v
+}
+
+func TestAFormerArchiveStaysEndedThoughItsLedgerNodeStartsBeforeTheHandovers(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 673, "it is an archive again") {
+		return
+	}
+	n, v := loseFormerArchivesDisk(t)
+	n.validators[1].start()
+	v.await("a leaf", func(status *v1.GetNetworkResponse) bool { return !status.Relay })
+	if custody.IsMarked(disk.OS{}, v.home.Ledger.Data) {
+		t.Error("it is an archive again")
+	}
+}
+
+func TestALostDiskDoesNotReviveAFoundersArchiveThatHasEnded(t *testing.T) {
+	testkit.Slow(t)
+	n, v := loseFormerArchivesDisk(t)
 	n.check(os.Remove(filepath.Join(v.home.Ledger.Data, custody.MarkFile))) // As if the handover had come before that start.
 	n.validators[1].start()
 	v.await("a healthy leaf", func(status *v1.GetNetworkResponse) bool {

@@ -6,6 +6,8 @@
 
 **Cause.** [The watchdog](../hung-ledger-nodes.md) must be the process's parent. Only a disk that never answers is beyond any design.
 
-**Fix.** None has been built. `tidewater ledger-node` could start a child under that same watchdog. To close the link instead would not free a deadlocked process, and would interrupt one that is only slow.
+**Fix.** None has been built. `tidewater ledger-node` could start a child under that same watchdog.
+
+**Tried.** We had the validator end the link after 30 s without an answer, and the test below passed. We did not keep that, since it replaces nothing: by its code, that machine starts the next ledger node only once the last has ended. And it would interrupt one that is only slow.
 
 **Test.** `TestAHungRemoteLedgerNodeIsGivenUpThoughItHasNoStandby` is expected to fail.
