@@ -13,7 +13,7 @@ var authorityMutants = []mutant{
 	{"authority: a list with a key that was objected to stays", ledger + "/recovery.go",
 		`x.amending.RetractOutdatedLists()`, ``, []string{ledger}},
 	{"authority: a voided restoration takes the seat", "internal/ledgernode/replica/admission.go",
-		` && r.IsDoneWith(in)`, ` && false`, []string{"cmd/tidewater"}},
+		` && r.IsDoneWith(in)`, ` && false`, []string{"internal/ledgernode/replica"}},
 	{"authority: a voided draft's approval counts", ledger + "/amendments/withdrawals.go",
 		`if lapse <= c.amendments.withdrawn[approval.Member] {`, `if false {`, []string{ledger}},
 	{"authority: an expired draft's approval counts", ledger + "/amendments/withdrawals.go",
