@@ -28,19 +28,22 @@ func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old v
 	err = install(ctx, in, network, key, earlier.Limits, func(key vault.Key) error {
 		// A store has no lock. So this is asked as late as can be: objects may be under another rotation's secret by now.
 		if _, err := before.Limits(); areSettingsLost(err) {
-			return errors.New("the key has been rotated in another home meanwhile: run `tidewater bucket rotate` there again, and only there")
+			return errOvertaken
 		} else if err != nil {
 			return err
 		}
 		return save(key)
 	}, recipients)
-	if err != nil {
+	if errors.Is(err, vault.ErrDamaged) { // The other's write has come before ours was read back.
+		return errors.Join(errOvertaken, err)
+	} else if err != nil {
 		return err
 	}
 	return Open(ctx, in, network, key).yieldIfOvertaken(earlier)
 }
 
-var errOvertaken = errors.New("another home has rotated the key at the same time, so don't use this home's new key: move it aside, and run `tidewater bucket recover` in both homes, with whichever of the two recovery keys it takes")
+var errOvertaken = errors.New("another home seems to have rotated the key at the same time. Choose one home, the one that succeeded if any did, and rotate again only there. " +
+	"If that is refused, first run `tidewater bucket recover` there, with whichever recovery key it takes. Then copy its key to the others")
 
 // yieldIfOvertaken lets the one of two rotations win that wrote key.age last. The loser's settings may have replaced the winner's,
 // so it removes them. Then no archive writes under its secret, and the winner's key mends them.

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -276,5 +277,20 @@ func TestPiecesThatTheStoreDoesNotListAreEncryptedAgainToo(t *testing.T) {
 	must.Do(Open(t.Context(), hidesPieces{a.bucket}, a.Network.Network, a.key).Reencrypt(func(string, error) {}))
 	if left := a.opened(old); left > 0 {
 		t.Errorf("the old key still opens %d objects", left)
+	}
+}
+
+func TestARotationWhoseWriteIsReplacedAtOnceSaysHowToGoOn(t *testing.T) {
+	t.Parallel()
+	w, recovery := newWorld(t, new(objects.Memory), 4), must.Get(age.GenerateHybridIdentity())
+	slow, overtake := &link{Store: w.bucket}, sync.OnceFunc(func() { must.Do(w.rotate(w.bucket, recovery)) })
+	slow.intercept(func(_ context.Context, method, name string) error {
+		if strings.EqualFold(method, "GET") && strings.HasSuffix(name, vault.EscrowName) {
+			overtake()
+		}
+		return nil
+	})
+	if err := w.rotate(slow, recovery); !errors.Is(err, errOvertaken) {
+		t.Errorf("it says only: %v", err)
 	}
 }
