@@ -19,7 +19,7 @@ var historyMutants = []mutant{
 	{"history: an archive with holes in its histories is healthy", "internal/ledgernode/histories/upkeep.go",
 		`return len(l.holes) > 0`, `return false`, []string{"internal/ledgernode/catchup"}},
 	{"history: an archive waits for the scrub to find a lost bundle", "internal/ledgernode/store/bundle_list.go",
-		`; !found {`, `; !found && false {`, []string{"internal/ledgernode/catchup"}},
+		`; !found {`, `; !found && false {`, []string{"internal/ledgernode/store"}},
 	{"history: a retired archive on another machine is not started", "internal/node/supervisor.go",
 		` || s.hasBeenRelay(status.Self)`, ``, []string{"internal/node"}},
 	{"history: what ended in the kept history leaves its ref free", "internal/migration/lost_blocks.go",
@@ -112,4 +112,6 @@ var historyMutants = []mutant{
 		` && v.Home.Ledger.IsRemote() ||`, ` ||`, []string{"internal/node"}},
 	{"history: a permit replaces any file", "cmd/tidewater/permit.go",
 		`checkReplaceable(r.out, "permit")`, `error(nil)`, []string{"cmd/tidewater"}},
+	{"history: another fork's bucket counts as whole", "internal/ledgernode/bucket/survey.go",
+		`|| isUnjoined ||`, `|| isUnjoined && false ||`, []string{"internal/ledgernode/bucket"}},
 }

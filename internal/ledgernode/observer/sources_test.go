@@ -1,16 +1,19 @@
 package observer
 
-import "testing"
+import (
+	"log/slog"
+	"testing"
+)
 
 func TestAChangeOfRelaysCostsOneSilenceAtMost(t *testing.T) {
 	small := &relay{stake: 1}
 	r := &relays{all: []*relay{small}}
+	o := &Observer{log: slog.New(slog.DiscardHandler), relays: r}
 	for range 50 {
 		r.all = append(r.all, &relay{stake: 1 << 50})
 	}
 	endAndTake := func(used *relay, why error) *relay {
-		r.noteEnding(used, why)
-		r.release(used, why == errRotation, false)
+		o.streamEnded(used, why == errRotation, why)
 		next, _ := r.take()
 		return next
 	}
