@@ -6,7 +6,7 @@
 
 **The fix.** A ledger that opens at or below `forks_resolved_to` skips nothing until one block has followed it. And the block below a gap is now always compared with its child. If that child is certain and disowns it, the store fails, and doesn't open again. A child that may be forged only keeps it a gap.
 
-**The cost.** Such a ledger waits for as long as no peer has its next block, even if it is of the kept chain. Its log says to move it aside.
+**The cost.** Such a ledger waits for as long as no peer has its next block, even if it is of the kept chain. See [bug 725](bug-725-an-archive-waits-beside-its-bucket.md).
 
 **What remains.** A node without that setting serves the other chain's blocks until its gap is filled, while an archive says `repairing`. To withhold all blocks below any gap would hide what may be the only copies, for good if the gap can't be filled. `TestALogOfAnotherChainIsNotServedWhileTheGapAboveItLasts` is expected to fail. Nor is a gap looked at again that an earlier build has closed.
 

@@ -93,7 +93,7 @@ var historyMutants = []mutant{
 	{"history: the log's block below a gap is taken on trust", "internal/ledgernode/store/lineage.go",
 		`found && !IsParent(parent`, `found && parent.repaired && !IsParent(parent`, []string{"internal/ledgernode/store"}},
 	{"history: a backup of an abandoned chain skips to a checkpoint", "internal/ledgernode/catchup/snapshot_sync.go",
-		` && !s.mayBeAbandoned()`, ``, []string{"internal/ledgernode/catchup"}},
+		` && !s.MayBeAbandoned()`, ``, []string{"internal/ledgernode/catchup"}},
 	{"history: a gateway goes on with another fork", "internal/desk/gateway/feed.go",
 		`root != genesis.Hash{} && root != page.Before`, `false`, []string{"internal/desk/gateway"}},
 	{"history: callers may take all of a node's files", "internal/ledgernode/api/files_unix.go",

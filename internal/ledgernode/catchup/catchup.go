@@ -173,9 +173,6 @@ func (s *Service) Reach(now time.Time, height uint64) {
 	if s.session == nil && height > s.height() {
 		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
-		if s.mayBeAbandoned() {
-			s.Logger.Warn("this ledger is from before a fork was resolved, so it waits for its next block: if no peer has that, move its directory aside")
-		}
 		s.server.behind.Store(true)
 		s.fetcher.replies = replyCount{}
 		s.fetcher.inquireIfDue(now, holdsBlock(s.height()+1))
