@@ -39,7 +39,13 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A second bucket reuses the first's key and id | True. The two then count as one copy | Read |
 | | An archive is still `repairing` after 60 s | 692, 714 | Their tests. The runs were not repeated |
 | | With blocks of 4 s, a migrated archive answers 503 for about 135 s while it indexes | 692 | Its test, and real processes |
-| | The alerts under Prometheus itself | Not tried | |
+| | The alerts under Prometheus itself | 699 | Prometheus 2.42 evaluated every rule on four real validators and an observer. None fired in health. `Down`, `StakeLow`, `Stalled`, `NotCurrent` and `Emergencies` did as nodes were stopped. The others were not provoked |
+| | One key for two members, a huge `checkpoint_interval`, and `init` with other opening positions | 661 | Its tests |
+| | `init` takes a home that still has `data.signing-note` | No longer true | Read |
+| | An observer has no peer for lost books or pieces | One that is an archive fetches books from relays. Pieces were not tried | Read |
+| | The gateway's unit can't save `handovers.json` | True. The unit says where to put that file | Read |
+| | TypeScript follows redirections, and `501.250` is rejected | 477, 468 | Read |
+| | A changed PIN file, the three ways back from a bad upgrade, the age of a bucket's checkpoint, and migrating a remote ledger node | Not tried | |
 | Gateway | `camt.053` lacks cash that a migration gave up | 596 | A unit test only |
 | | `sese.024` gives the buyer's own amount | 493 | Its test |
 | | A request that is renewed twice is called a repeat | 630 | A unit test only |
@@ -49,7 +55,8 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A gateway that stopped within a block repeats it after `migrate` | 643 | Its test, and release 0.1 |
 | | Two equal instructions for a holiday are both accepted | 644 | Its test |
 | | A gateway fails on an observer alone | Refuted | An instruction and its hold, on a devnet |
-| | Power cuts, another user's inbox, over 16 relays | Power cuts only on a simulated disk. The rest was not tried | `crash_test.go` |
+| | Power cuts, another user's inbox | Power cuts only on a simulated disk. The inbox was not tried | `crash_test.go` |
+| | Over 16 relays | Not shown | `TestADayBetweenTwoCustodiansInISO20022Alone` passed once on 20 relays |
 | | A claim's hold gets `NRGN`, one message holds up others, old allegements, `ModCxlAllwd`, `Issr`, added holidays, "as you asked", many queries | 453, 450, 462, 459, 456, 466, 463, 451 | Their cases |
 | Desks | A pruned ref fails its whole batch | 633 | Its test |
 | | `upgrade` fails after a `void` | 634 | Its test |
@@ -70,7 +77,7 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A stream outlasts its permit, an expired token ends a feed, `cosign` checks no signature, `A~pledge`, `replace-key`, doubled receipts, `2,600` | 476, 502, 480, 478, 473, 496, 486 | Their cases |
 | | Five gaps in the specification of proofs | Four are filled. The fifth is about test data | Read |
 | | TypeScript fills its thread in a stall | True, unchanged | At 20 transfers a second through a stall of 35 s, on full cores, timers were up to 2.6 s late. All 600 settled |
-| | Slow recovery after a cut | Not tried | |
+| | Slow recovery after a cut | Not shown with one desk and four relays. Sixty desks were not tried | A file of 60,000 lines takes 2.9 s. After two silent cuts of 60 s, it ended within 9.1 and 2.9 s |
 | | With one parallel iteration alone, `upgrade` fails | Not shown | It worked in one run, and eight payments took up to 6 s |
 | Network | Several members fill a relay's memory | 594 | Its test |
 | | A signing record is used with another chain's genesis | 593 | Its test |
