@@ -461,6 +461,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | **open** |
 | [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
 | [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | **open** |
+| [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
+| [717](bugs/bug-717-netting-passes-over-a-top-group.md) | netting gives a top group's cash to a normal payment | **open** |
+| [718](bugs/bug-718-a-senior-still-loses-its-cover.md) | an older group that is short keeps only two debits | **open** |
 | [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
 | [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |

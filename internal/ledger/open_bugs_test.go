@@ -148,3 +148,27 @@ func TestAnOperatorThatObjectsLateKeepsItsSeat(t *testing.T) {
 		t.Error("the operator has objected, and has lost its seat")
 	}
 }
+
+func TestNettingLeavesAGroupWithPriorityAllItsCover(t *testing.T) {
+	if openbug.Fails(t, 717, "the normal payment has taken the cash") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "bonds FOP 0>3 bond=150 wait top with=cash\ncash PAY 0>3 EUR=80 wait top with=bonds\n"+
+		"rival PAY 0>2 EUR=1000_00 wait due=5s\ncover FOP 1>0 bond=100 due=5s\nlater FOP 1>2 bond=1 due=1h")
+	if s.block("5s", ""); s.play.fates["rival"] != "" {
+		t.Fatal("the normal payment has taken the cash")
+	}
+}
+
+func TestAnOlderGroupThatIsShortKeepsItsThirdDebit(t *testing.T) {
+	if openbug.Fails(t, 718, "the younger payment has taken the cash") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "one DVP 0>3 bond=75 EUR=80 wait with=two\ntwo DVP 0>2 bond=75 EUR=80 wait with=one\n"+
+		"rival PAY 2>77 EUR=1000_00 wait due=Mon0:00\ncover FOP 1>0 bond=100 due=Mon0:00\nlater FOP 1>2 bond=1 due=Wed0:00")
+	if s.block("Mon0:00", ""); s.play.fates["rival"] != "" {
+		t.Fatal("the younger payment has taken the cash")
+	}
+}

@@ -25,6 +25,6 @@ Netting takes neither parts nor groups, and sees one window at a time. For such 
 - It looks at 64 seniors of a position, and 32,768 in all. That bound is our choice, and no proof says that it must stay: a search that could pause between blocks would lift it.
 - The search for an older trade can run out, as [that for priority can](../limit-priority-in-a-large-circle.md), and sooner if its member has thousands. We tried holding its rivals back then, which was [bug 704](bug-704-old-trades-halved-a-night.md).
 
-A trade that comes `after` another makes no claim until that has settled, whatever its priority or age.
+These claims caused [bug 716](bug-716-a-vain-claim-refused-a-circle.md), and left [bug 718](bug-718-a-senior-still-loses-its-cover.md). A trade that comes `after` another makes no claim until that has settled, whatever its priority or age.
 
 **Test.** The scripts `cut-offs` and `seniors`, and `TestAnOlderTradesPartGoesBeforeAYoungerTrade`. `TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge` is expected to fail.

@@ -58,6 +58,8 @@ var debtMutants = []mutant{
 		`given.Minimum <= 1 || u.OldRules`, `true`, []string{ledger}},
 	{"debts: netting gives an older trade's cover away", ledger + "/trades/seniors.go",
 		`return s.found`, `return nil`, []string{ledger}},
+	{"debts: a vain claim has a circle refused", ledger + "/trades/moment.go",
+		` && !x.netAfterSeniors()`, ``, []string{ledger}},
 	{"debts: a group keeps its carrier's priority over the upgrade", ledger + "/clock.go",
 		`x.OldRules && x.IsUpgraded()`, `false`, []string{ledger}},
 }

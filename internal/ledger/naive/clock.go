@@ -18,6 +18,8 @@ type cycles struct {
 	isStirred bool
 	// owesCycle says that any has, beside a queued trade, since a cycle that was made up began.
 	owesCycle bool
+	// These two are false between moments.
+	keptForSeniors, seniorsTried bool
 	// judged is the last due time whose funded trades have settled.
 	judged int64
 	// missed and placed count each member's misses and sure places since the last regular cycle began.
@@ -179,7 +181,12 @@ func (n *Ledger) moment(at occasion) {
 		n.admit()
 		n.netInPasses(at.isRegular)
 	}
-	n.drainAll()
+	if n.drainAll(); n.keptForSeniors {
+		n.seniorsTried = true
+		n.netInPasses(at.isRegular)
+		n.drainAll()
+		n.keptForSeniors, n.seniorsTried = false, false
+	}
 	for at.isCycle && n.answerFirst() {
 		n.drainAll()
 	}

@@ -19,6 +19,7 @@ func (n *Ledger) net(candidates []*trade, thorough bool) (putOff bool) {
 	window := candidates
 	candidates, trades, positions := n.nettingProblem(window)
 	seniors := n.seniors(window, candidates, thorough)
+	hasSeniors := len(seniors) > 0
 	var offered []netting.Candidate
 	var about []*trade // A claim is about no one trade.
 	for _, priority := range []instruction.Priority{instruction.Top, instruction.High, instruction.Normal} {
@@ -53,7 +54,9 @@ func (n *Ledger) net(candidates []*trade, thorough bool) (putOff bool) {
 		}
 	}
 	n.settleTogether(taken)
-	return slices.Contains(choice.PutOff, true)
+	putOff = slices.Contains(choice.PutOff, true)
+	n.keptForSeniors = n.keptForSeniors || putOff && hasSeniors
+	return putOff
 }
 
 // reprice has a trade that waits for the price of a part wait for less, if a try would now cost less. If the seller

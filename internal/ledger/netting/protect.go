@@ -146,11 +146,6 @@ func (s *solver) enlarge(number int32, shared Size) {
 	default:
 		s.enlargeLeg(number, &claim.Securities, claim.Whole.Securities)
 		s.enlargeLeg(number, &claim.Cash, claim.Whole.priceOf(claim.Securities.Quantity+shared.Securities))
-		// A part is all that the seller holds, so a buyer that can't pay for that gets none. Its price may be rounded down.
-		if claim.Exact && claim.Cash.Quantity < claim.Whole.priceOf(claim.Securities.Quantity)-1 {
-			s.flip(number)
-			s.protected[number] = false
-		}
 	}
 }
 

@@ -43,6 +43,8 @@ type moment struct {
 	phase phase
 	cycle CycleKind
 	pass  pass
+	// keptForSeniors says that a window with seniors has put a trade off, and seniorsTried that a whole drain has followed.
+	keptForSeniors, seniorsTried bool
 	// funded has the senders and numbers of the trades that have yet to be settled as funded. Successive versions share an
 	// array, in which a block only ever writes beyond its parent's.
 	funded []uint64
@@ -181,7 +183,7 @@ func (x *Run) Step() bool {
 		// settling the easy ones would spend what a larger set could make better use of.
 		return x.retryNext(instruction.High) || x.stepNetting()
 	case draining:
-		if !x.retryNext(instruction.Normal) && !x.tellNextCarrier() && (r.cycle == NoCycle || !x.answerNext()) {
+		if !x.retryNext(instruction.Normal) && !x.tellNextCarrier() && !x.netAfterSeniors() && (r.cycle == NoCycle || !x.answerNext()) {
 			x.endMoment()
 		}
 	}

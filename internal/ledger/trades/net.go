@@ -57,13 +57,15 @@ func (x *Run) net(candidates []*trade) (putOff bool) {
 		candidates[i] = x.reprice(t)
 	}
 	set := x.newNetSet(candidates)
-	offered, places := x.offer(set, x.seniorsOf(set, candidates))
+	seniors := x.seniorsOf(set, candidates)
+	offered, places := x.offer(set, seniors)
 	choice := netting.Choose(offered, set.balances, netting.EffortFor(len(set.legs), x.register.cycle == RegularCycle))
 	x.Charge(len(candidates)*state.CandidateWork + choice.Steps*state.NettingWork)
 	taken := make([]bool, len(places))
 	for i, place := range places {
 		taken[i], putOff = choice.Taken[place], putOff || choice.PutOff[place]
 	}
+	x.register.keptForSeniors = x.register.keptForSeniors || putOff && len(seniors) > 0
 	x.settleTogether(set, taken)
 	return putOff
 }

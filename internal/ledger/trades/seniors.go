@@ -15,7 +15,7 @@ import (
 // since it might take what a trade with priority needs there. So a claim keeps its cover from the younger trades.
 //
 // That claim is exact. One for priority keeps all that it can, which does no harm since a drain follows each window. A
-// senior stays queued until the cycle's last drain, and would so keep its account out of netting altogether.
+// senior stays queued until netting has ended, and would so keep its account out of netting altogether.
 
 // mostSeniors is how many a window looks at for one position.
 const mostSeniors = 64
@@ -33,7 +33,7 @@ type seniorSearch struct {
 
 // seniorsOf returns the seniors of the set that was made of some candidates, by precedence.
 func (x *Run) seniorsOf(set *netSet, candidates []*trade) []*trade {
-	if x.OldRules || len(set.trades) == 0 || set.trades[len(set.trades)-1].priority > instruction.Normal {
+	if x.OldRules || x.register.seniorsTried || len(set.trades) == 0 || set.trades[len(set.trades)-1].priority > instruction.Normal {
 		return nil
 	}
 	s := seniorSearch{x: x, before: set.trades[len(set.trades)-1].day, room: x.Limits.Window}
@@ -54,6 +54,17 @@ func (x *Run) seniorsOf(set *netSet, candidates []*trade) []*trade {
 	s.addRivalled(set)
 	sortByPrecedence(s.found)
 	return s.found
+}
+
+// netAfterSeniors follows a drain, and reports whether it has begun netting again. A claim can't foresee all that keeps its
+// senior from settling. So the trades that it has put off get what is left, before any is refused.
+func (x *Run) netAfterSeniors() bool {
+	r := x.register
+	if !r.keptForSeniors || r.seniorsTried {
+		return false
+	}
+	r.phase, r.pass, r.seniorsTried = nettingWindows, x.firstPass(), true
+	return true
 }
 
 func (s *seniorSearch) isOlder(t *trade) bool {
