@@ -464,6 +464,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
 | [717](bugs/bug-717-netting-passes-over-a-top-group.md) | netting gives a top group's cash to a normal payment | **open** |
 | [718](bugs/bug-718-a-senior-still-loses-its-cover.md) | an older group that is short keeps only two debits | **open** |
+| [726](bugs/bug-726-hopeless-seniors-refused-a-top-trade.md) | two hopeless older trades had a top trade refused | mended |
 | [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
 | [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
