@@ -676,8 +676,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | mended |
 | [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | **open** |
 | [690](bugs/bug-690-a-woken-validator-dropped-its-ledger-node.md) | a validator that woke from a pause dropped its sound ledger node | mended |
-| [691](bugs/bug-691-traffic-grew-in-a-stall.md) | the traffic between relays tripled in a stall | mended |
+| [691](bugs/bug-691-traffic-grew-in-a-stall.md) | the traffic between relays tripled in a stall | **open** |
 | [701](bugs/bug-701-a-former-relays-standby-spun.md) | the standby of a former relay took a whole core | mended |
+| [727](bugs/bug-727-unready-for-links-in-silence.md) | a relay that was not ready for want of links did not say so | mended |
 | [635](bugs/bug-635-half-silent-connections-of-a-client.md) | a client waited 30 s on connections that lost only what it sent | mended |
 | [582](bugs/bug-582-repeat-takes-any-receipt.md) | a repeated request took any receipt for its target's | mended |
 | [584](bugs/bug-584-hold-waits-for-a-fixed-trade.md) | a hold waits for an unrelated instruction | mended |

@@ -4,4 +4,8 @@
 
 **How it shows.** Once, with a deep book and 36 ledger nodes on 32 cores, the chain paused for 11 s with no fault. The first checkpoint is a suspect.
 
-No fix has been tried, and no test shows it. In the simulator, 18 relays on four cores with the checkpoints' cost for 20 million positions kept no row waiting for over 3.6 s.
+No fix has been tried. In the simulator, 18 relays on four cores with the checkpoints' cost for 20 million positions kept no row waiting for over 3.6 s.
+
+**A like pause** came in [the run that reproduced bug 300](bug-300-late-in-the-deep-books-audit.md), with 20 million positions and four ledger nodes on four cores. Its longest gap between final heights was 13.6 s. But its slow heights were 129 to 157, on full cores, and it passed height 11 with no such pause. So it doesn't bear out the first checkpoint, and may have another cause.
+
+**Test.** `TestTheChainDoesNotPauseAsADeepBookFills` is expected to fail. It runs only with `DEEP_BOOK_SCALE` set, and has not itself been run at full scale.

@@ -10,4 +10,6 @@
 
 **Cost.** A relay that lacks an older batch learns of it only from its batcher's announcements, a canvass or a candidate. Those announcements still grow until the lanes are full, and were a twentieth of the pushes.
 
-**Test.** `TestTrafficStaysFlatWhileDesksGoOnSendingInAStall`
+**Open.** On real processes, with seed 813090, the batches' traffic of all relays was then 86 KB/s in the second third and 76 in the last. But `flat-stall` judges each relay alone, and still failed for five of 12: one rose from 2 to 14 KB/s, as another fell from 18 to 4. Probably the six clients move from relay to relay, since in a stall all look bad. We have not tried keeping them still, which could leave one with relays that are cut off.
+
+**Test.** `TestTrafficStaysFlatWhileDesksGoOnSendingInAStall`. `TestEachRelaysTrafficStaysFlatInAStall` is expected to fail.

@@ -21,7 +21,7 @@ var networkMutants = []mutant{
 	{"network: a relay stays where no desk can call it", engine + "/takeover.go",
 		`has[secondBest] = active.Unpublished`, `has[secondBest] = false`, []string{engine}},
 	{"network: a change starts though its relays have no links", consensus + "/change.go",
-		` || !c.reachesRelays()`, ``, []string{sim}},
+		`p.lacksLinks || `, ``, []string{sim}},
 	{"network: a jump is ratified before it has been counted", consensus + "/dating.go",
 		`block.Time > d.nextOnGrid() || `, ``, []string{consensus}},
 }

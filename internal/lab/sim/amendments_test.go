@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,7 +115,14 @@ func TestAChangeWaitsUntilItsNewRelaysReachEachOther(t *testing.T) {
 	w.run(time.Minute)
 	expectTransfer(t, w, promisedWait)
 	for _, m := range w.machines[6:] {
-		m.unseen = nil
+		if m.unseen = nil; !saysItLacksLinks(m) {
+			t.Errorf("%v says only %q", m, m.reason())
+		}
 	}
 	expect(t, w, time.Minute, "the change is in force", func() bool { return w.judge.handovers > 0 })
+	expect(t, w, promisedWait, "nobody says that it lacks links", func() bool { return !slices.ContainsFunc(w.machines, saysItLacksLinks) })
+}
+
+func saysItLacksLinks(m *machine) bool {
+	return strings.Contains(m.reason(), "links to too few relays")
 }
