@@ -176,6 +176,19 @@ func TestRepliesFitTheSchemasWhateverAMessageHolds(t *testing.T) {
 	messagetest.Validate(t, replies...)
 }
 
+func TestRepliesFitTheSchemasWhicheverElementAMessageRepeats(t *testing.T) {
+	var replies [][]byte
+	opening := regexp.MustCompile(`<(\w+)[^<>/]*>`)
+	for _, message := range [][]byte{informative(), messagetest.Example(t, "query.semt.021.xml"), messagetest.Example(t, "cancel.sese.020.xml"), messagetest.Example(t, "hold.sese.030.xml")} {
+		for _, at := range opening.FindAllSubmatchIndex(message, -1) {
+			closing := "</" + string(message[at[2]:at[3]]) + ">"
+			end := at[0] + strings.Index(string(message[at[0]:]), closing) + len(closing)
+			replies = append(replies, everyReplyTo(slices.Concat(message[:end], message[at[0]:]))...)
+		}
+	}
+	messagetest.Validate(t, replies...)
+}
+
 // The request's own ending is "cancelled", which a reader could take for the trade's.
 func TestAWithdrawnRequestToCancelIsDenied(t *testing.T) {
 	m, _ := Parse(messagetest.Example(t, "cancel.sese.020.xml"))
