@@ -726,6 +726,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
 | [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |
 | [693](bugs/bug-693-a-held-status-repeats-after-migrate.md) | a held trade's status can come twice after `migrate` | **open** |
+| [694](bugs/bug-694-a-hold-behind-a-long-listing.md) | a hold waits behind a long listing of the inbox | **open** |
 | [695](bugs/bug-695-typescript-dropped-nested-fields.md) | TypeScript dropped unknown fields one level down | mended |
 | [696](bugs/bug-696-respelt-ref-of-a-second-key.md) | a respelt ref of a second key paid again | mended |
 | [697](bugs/bug-697-a-held-sweeps-amount.md) | `trades` showed what a held sweep keeps as its amount | mended |
@@ -733,6 +734,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [702](bugs/bug-702-a-repeated-link-was-dropped.md) | of two `--after`, the first was dropped in silence | mended |
 | [705](bugs/bug-705-passed-over-relays-stayed-in-line.md) | TypeScript kept asking the relays that it passes over | mended |
 | [707](bugs/bug-707-replace-key-beside-an-observer.md) | an operator's `replace-key` failed at a desk with an observer | mended |
+| [715](bugs/bug-715-respelt-while-undecided.md) | a respelt ref pays again while its first spelling is undecided | **open** |
+| [719](bugs/bug-719-an-observer-cut-off-with-a-relay.md) | an observer that is cut off together with a relay gives old positions | **open** |
+| [720](bugs/bug-720-void-of-two-refs.md) | `void` of two refs voided only the second | mended |
+| [723](bugs/bug-723-spellings-in-an-old-history.md) | a respelt ref paid again through a node that was cut off | mended |
 | [644](bugs/bug-644-two-instructions-for-a-holiday.md) | two equal instructions for a holiday are both accepted | mended |
 | [645](bugs/bug-645-part-before-acceptance.md) | a part is confirmed before its acceptance | mended |
 | [646](bugs/bug-646-claim-announced-again.md) | a replay announces a claim again | mended |

@@ -55,8 +55,10 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A gateway that stopped within a block repeats it after `migrate` | 643 | Its test, and release 0.1 |
 | | Two equal instructions for a holiday are both accepted | 644 | Its test |
 | | A gateway fails on an observer alone | Refuted | An instruction and its hold, on a devnet |
-| | Power cuts, another user's inbox | Power cuts only on a simulated disk. The inbox was not tried | `crash_test.go` |
 | | Over 16 relays | Not shown | `TestADayBetweenTwoCustodiansInISO20022Alone` passed once on 20 relays |
+| | Power cuts | Only on a simulated disk | `crash_test.go` |
+| | Another user's inbox | Refuted. A message that the gateway may not read is rejected as such, and a sticky inbox ends it with the rename's error | Two users, on a devnet of 20 relays |
+| | A reply breaks its schema if the message repeats an element | Mended | `TestRepliesFitTheSchemasWhicheverElementAMessageRepeats` |
 | | A claim's hold gets `NRGN`, one message holds up others, old allegements, `ModCxlAllwd`, `Issr`, added holidays, "as you asked", many queries | 453, 450, 462, 459, 456, 466, 463, 451 | Their cases |
 | Desks | A pruned ref fails its whole batch | 633 | Its test |
 | | `upgrade` fails after a `void` | 634 | Its test |
@@ -78,6 +80,16 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | Five gaps in the specification of proofs | Four are filled. The fifth is about test data | Read |
 | | TypeScript fills its thread in a stall | True, unchanged | At 20 transfers a second through a stall of 35 s, on full cores, timers were up to 2.6 s late. All 600 settled |
 | | Slow recovery after a cut | Not shown with one desk and four relays. Sixty desks were not tried | A file of 60,000 lines takes 2.9 s. After two silent cuts of 60 s, it ended within 9.1 and 2.9 s |
+| | A quantity or stake that is saved as `2,500.00` is refused | True, unchanged. The message names the line and the field | Read, and run with `1.0` |
+| | The founders' files misread `2,600` too | 486, whose fix is in their common reader | Read |
+| | `--receipts` has one receipt too many after a failed write, or loses some in a power cut | Not tried. The first may be 496 | |
+| | A `--receipt` that can't be written fails only after the sending | True, unchanged. A repeat under that ref saves it | Read |
+| | TypeScript's `transfer` ignores a `stamp` | True, unchanged. Only `sign` takes it, and `transfer` signs as it sends | Read |
+| | TypeScript waits 28 s among many old retries, where Go waits 12 s | Not tried | |
+| | A retired table's keys can falsify a referral | Not tried | |
+| | The console with receipts of format 1, a change of the table, 2,000 validators, or a holder's coupon or claim | Refuted | Its tests in a browser |
+| | The console with convicted validators, wrong clocks, or a change that is only proposed | Not tried | |
+| | An outside verifier on a migrated network | Not tried | |
 | | With one parallel iteration alone, `upgrade` fails | Not shown | It worked in one run, and eight payments took up to 6 s |
 | Network | Several members fill a relay's memory | 594 | Its test |
 | | A signing record is used with another chain's genesis | 593 | Its test |

@@ -3,8 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestAFileWhoseRefsWereRespeltIsNotPaidAgain(t *testing.T) {
@@ -68,6 +72,34 @@ func TestARespeltRefOfASecondKeyIsNotPaidAgain(t *testing.T) {
 	expect("submit day.csv --key 1.key --key 2.key", "1 settled", "")
 	clitest.WriteText(t, ".", "day.csv", "sender,"+fundingHeader+"2,42,FUND,2,0,USD,1\n")
 	expect("submit day.csv --key 1.key --key 2.key", "", "you have sent the same as 0042")
+}
+
+func TestARespeltRefIsNotSentWhileItsFirstSpellingIsUndecided(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("user add --key 2.key --name rita --role read --public-key "+expect("keygen user --plain --member 2 --out rita.key", "", ""), "settled", "")
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"0042,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key rita.key", "1 unknown", "are undecided") // Relays turn it away, which proves nothing.
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"42,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key", "", "you have sent the same as 0042")
+}
+
+func TestAnOldHistoryRulesOutNoRespelling(t *testing.T) {
+	chain := apitest.Start(t, 2, func(file *genesis.File) { file.Time = uint64(time.Now().Add(-2 * time.Hour).UnixMilli()) })
+	chain.SetLag(time.Hour)
+	expect := openDeskOn(t, chain)
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"42,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key", "", "the nodes can't rule out")
+}
+
+func TestARefThatWasRespeltInARareWayIsNotPaidAgain(t *testing.T) {
+	if openbug.Fails(t, 715, "got <nil>, want") {
+		return
+	}
+	_, expect := openDesk(t)
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"001-002,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key", "1 settled", "")
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"2-Jan,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key", "", "you have sent the same")
 }
 
 func TestADeskWithAnObserverTakesNoReceiptFromARelay(t *testing.T) {

@@ -97,7 +97,7 @@ func TestAnEmptyOwnNodeIsNotTakenForTheRelays(t *testing.T) {
 func TestASecondLinkOrTargetIsNotTakenForTheOnlyOne(t *testing.T) {
 	_, expect := openDesk(t)
 	for _, line := range []string{"transfer --ref C --no-wait --after A --after B " + fiveOfTheBond,
-		"transfer --ref D --no-wait --with A --with B " + fiveOfTheBond, "hold --key 1.key --target A --target B"} {
+		"transfer --ref D --no-wait --with A --with B " + fiveOfTheBond, "hold --key 1.key --target A --target B", "void --key 1.key --ref A --ref B"} {
 		expect(line, "", "only once")
 	}
 }

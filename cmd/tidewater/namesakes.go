@@ -55,7 +55,7 @@ func findNamesakes(ctx context.Context, command *cobra.Command, c *client.Client
 	if cacheDirectory() == "" {
 		return found, nil
 	}
-	signed, err := drafts.ReadCosignatures(cosignaturesPath(c.ChainID()))
+	signed, err := drafts.ReadNotes[drafts.Cosignature](cosignaturesPath(c.ChainID()))
 	if err != nil { // A desk must be able to work without its cache.
 		command.PrintErrf("warning: this leaves out the drafts that you have cosigned (%v)\n", err)
 		return found, nil
@@ -92,7 +92,7 @@ func (d *desk) noteCosignatures(command *cobra.Command, signed []drafts.Cosignat
 	}
 	history, err := d.loadHistory()
 	if err == nil {
-		err = drafts.NoteCosignatures(cosignaturesPath(history.Latest().Chain), signed)
+		err = drafts.Note(cosignaturesPath(history.Latest().Chain), signed)
 	}
 	if err != nil {
 		command.PrintErrf("warning: void won't know that you have cosigned this (%v)\n", err)

@@ -147,6 +147,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 			if err := checkSpellings(ctx, c, lines); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
+			noteSpellings(command, c, lines)
 		}
 		var cosigned []drafts.Cosignature
 		for i := range lines {

@@ -29,7 +29,7 @@ func ReadExactly(command *cobra.Command) {
 			flag.Value = filled{flag.Value, command, false}
 			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // Or the help would give an empty list as the default.
 		}
-		if flag.Name == "with" || flag.Name == "after" || flag.Name == "target" {
+		if flag.Name == "with" || flag.Name == "after" || flag.Name == "target" || flag.Name == "ref" && command.Name() == "void" {
 			flag.Value = single{flag.Value, flag}
 		}
 	})

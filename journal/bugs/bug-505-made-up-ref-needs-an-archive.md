@@ -8,6 +8,8 @@
 
 **Fix.** In part: the Go client falls back on its cache of used refs. Without that or an archive, nothing in reach tells this ref from one that has settled, so it stays undecided. The ledger would have to keep made-up refs for ever.
 
+The case that showed this bug passes on real processes. What is left takes a desk that lacks the cache too.
+
 **Why the rest must stay.** Make up *n* refs at one height, and send any subset of them as instructions that move nothing. To answer rightly for each, a relay must tell all 2^*n* subsets apart, which takes *n* bits for ever. So no node with bounded storage can. A floor of heights, like that of rising refs, doesn't help, since the kept ref is below it. The answer is `undecided`, so nothing settles twice, and any archive ends the wait.
 
 **Cost.** None.

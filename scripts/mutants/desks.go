@@ -84,6 +84,8 @@ var deskMutants = []mutant{
 		`unsearched != nil && doubt == nil`, `unsearched != nil && false`, []string{"cmd/tidewater"}},
 	{"desk: a request in a file is fresh by a slow clock", "cmd/tidewater/submission.go",
 		`info.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0`, `info == nil`, []string{"cmd/tidewater"}},
+	{"desk: an undecided line's spelling is forgotten", "cmd/tidewater/submit.go",
+		`noteSpellings(command, c, lines)`, ``, []string{"cmd/tidewater"}},
 	{"desk: void takes a cancelled sweep to have moved nothing", "cmd/tidewater/verdict.go",
 		` || mayHaveSwept(r)`, ``, []string{"cmd/tidewater"}},
 	{"desk: a feed passes over what a migration gave up", "client/feed.go",

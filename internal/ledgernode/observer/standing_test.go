@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -29,4 +30,23 @@ func TestAnObserverSpeaksOfThePresentInAStallButNotWhileItIsCutOff(t *testing.T)
 			return status.Condition == condition.Stalled && status.Unsure == cut
 		})
 	}
+}
+
+func TestAnObserverThatIsCutOffTogetherWithOneRelaySaysNothingOfThePresent(t *testing.T) {
+	testkit.Slow(t)
+	if openbug.Fails(t, 719, "it speaks of the present") {
+		return
+	}
+	w := newWorld(t, 4)
+	o := w.start(sending(append(w.makeChain(forgery{}), &v1.FollowResponse{FinalHeight: length, StakePresent: 1})...), sending(), sending(), sending())
+	o.observer.FindNonceAt(length)
+	silences := 0
+	w.await(o, func(status ledgernode.Status) bool {
+		if status.Condition == condition.Stalled {
+			if silences++; !status.Unsure {
+				t.Fatal("it speaks of the present, on the word of a quarter of stake")
+			}
+		}
+		return silences > 2000
+	})
 }

@@ -18,8 +18,8 @@ type Cosignature struct {
 	Ref    string `json:"ref"`
 }
 
-// NoteCosignatures adds to a file of them, which several processes may share.
-func NoteCosignatures(path string, signed []Cosignature) error {
+// Note adds to a file of what this machine has signed, which several processes may share.
+func Note[Signed any](path string, signed []Signed) error {
 	text := bytes.NewBufferString("\n") // A crash may have left half a line.
 	for _, one := range signed {
 		if err := json.NewEncoder(text).Encode(one); err != nil {
@@ -37,15 +37,15 @@ func NoteCosignatures(path string, signed []Cosignature) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// ReadCosignatures yields what NoteCosignatures has written.
-func ReadCosignatures(path string) (iter.Seq[Cosignature], error) {
+// ReadNotes yields what Note has written.
+func ReadNotes[Signed any](path string) (iter.Seq[Signed], error) {
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return func(yield func(Cosignature) bool) {
+	return func(yield func(Signed) bool) {
 		for line := range bytes.Lines(text) {
-			var one Cosignature
+			var one Signed
 			if json.Unmarshal(line, &one) == nil && !yield(one) {
 				return
 			}
