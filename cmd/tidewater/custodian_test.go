@@ -62,7 +62,7 @@ func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
 	expect("positions --key 3.key --pledged", apitest.Bond+" 40", "")
 	expect("ask-withdrawal --key 3.key --ref W-1 --from 3/0 --currency EUR --amount 100", "to_account WITHDRAWALS", "")
 	expect("sweep --key 3.key --ref W-2 --from 3/0 --currency EUR --keep 150", "standing", "")
-	expect("trades --key 3.key", "EUR 150.00 never", "")
+	expect("trades --key 3.key", "EUR all but 150.00 never", "")
 	if waiting := rowsOf(expect("statement --key 3.key", "", ""), "waiting", "ref", "quantity"); !slices.Contains(waiting, "W-2 0.00") {
 		t.Errorf("what a sweep keeps is not owed, but these wait: %q", waiting)
 	}
