@@ -456,8 +456,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
 | [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | **open** |
 | [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | mended |
-| [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | **open** |
-| [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | **open** |
+| [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | mended |
+| [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | mended |
 | [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | **open** |
 | [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
 | [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | **open** |

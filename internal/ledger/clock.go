@@ -180,10 +180,14 @@ func (x *execution) nextMissedCycle(stalled, before int64) int64 {
 	if next := from(x.Clock); next >= before || x.trading.AwaitsCycle() || x.paying.AwaitsCycle() {
 		return next
 	}
+	next := int64(math.MaxInt64)
 	if due, found := x.payouts.NextDue(); found {
-		return from(due)
+		next = from(due)
 	}
-	return math.MaxInt64
+	if wakes, found := x.trading.NextWaking(); found {
+		next = min(next, from(wakes))
+	}
+	return next
 }
 
 // beginCall begins a last call, unless the chain has stalled by then. A last call does only what its own trades pay for, and

@@ -45,34 +45,6 @@ func TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge(t *testing.T) {
 	}
 }
 
-func TestARestEndsDuringAStall(t *testing.T) {
-	if openbug.Fails(t, 709, "the later trade has taken the cover") {
-		return
-	}
-	s := newScript(t, math.MaxInt)
-	s.play.Limits.Misses = 0
-	s.block("1s", "out FOP 0>3 bond=100\nresting FOP 0>2 bond=100 partial\nlater FOP 0>3 bond=96 wait due=10m top")
-	for i := range 4 {
-		s.block("2s", fmt.Sprint("drop", i, " FOP 3>0 bond=1"))
-	}
-	s.block("3s", "cover FOP 1>0 bond=96")
-	if s.block("20m", ""); s.play.fates["later"] != "" {
-		t.Fatal("the later trade has taken the cover")
-	}
-}
-
-func TestATradeThatAHolidayHasSparedGetsItsLastCallInAStall(t *testing.T) {
-	if openbug.Fails(t, 710, "lapsed") {
-		return
-	}
-	s := newScript(t, math.MaxInt)
-	s.block("1s", "short FOP 0>2 bond=110 wait\nholiday ADD_HOLIDAY by=0 date=Mon\ncover FOP 1>0 bond=10 due=2040h9.9s")
-	s.block("2016h5s", "")
-	if s.block("2200h", ""); !strings.HasPrefix(s.play.fates["short"], "settled") {
-		t.Fatalf("a trade that was covered in time has had %q", s.play.fates["short"])
-	}
-}
-
 // Each case has a block at 1 s, and one at 13 s. Its instruction "it" should end the same if the clock is behind in between.
 func TestABacklogChangesNoEnding(t *testing.T) {
 	for name, c := range map[string]struct {

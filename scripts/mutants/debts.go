@@ -60,6 +60,8 @@ var debtMutants = []mutant{
 		`return s.found`, `return nil`, []string{ledger}},
 	{"debts: a vain claim has a circle refused", ledger + "/trades/moment.go",
 		` && !x.netAfterSeniors()`, ``, []string{ledger}},
+	{"debts: a rest outlasts a stall", ledger + "/clock.go",
+		`x.trading.NextWaking(); found`, `x.trading.NextWaking(); found && false`, []string{ledger}},
 	{"debts: a group keeps its carrier's priority over the upgrade", ledger + "/clock.go",
 		`x.OldRules && x.IsUpgraded()`, `false`, []string{ledger}},
 }

@@ -78,9 +78,12 @@ func (n *Ledger) isLastCall() bool {
 		slices.ContainsFunc(n.payouts, func(p *payout) bool { return n.callsFor(p, n.now) && p.lapse == n.now })
 }
 
+func (t *trade) isDueAndWaits() bool {
+	return t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash || t.step == instruction.AwaitingLink || t.step == instruction.Failing
+}
+
 func (n *Ledger) getsLastCall(t *trade, reached int64) bool {
-	waits := t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash || t.step == instruction.AwaitingLink || t.step == instruction.Failing
-	return t.step == instruction.AwaitingDate || waits && n.lapse(t) > n.lastCall && n.lapse(t) >= reached && !n.oldRules
+	return t.step == instruction.AwaitingDate || t.isDueAndWaits() && n.lapse(t) > n.lastCall && n.lapse(t) >= reached && !n.oldRules
 }
 
 // lastCallsBefore moves the time on to an end. On the way it sees to the due times up to lastDue.
@@ -136,6 +139,15 @@ func (n *Ledger) nextMissedCycle(reached int64) int64 {
 	if n.isStirred || n.owesCycle || len(n.tidings)+len(n.lifted) > 0 ||
 		slices.ContainsFunc(n.trades, func(t *trade) bool { return t.fresh || t.step == instruction.AwaitingDate && t.due <= reached }) {
 		first = reached
+	}
+	for _, t := range n.trades {
+		if t.wakes != 0 {
+			first = min(first, max(t.wakes, reached))
+		}
+		hasBegun := func(holiday instruction.Date) bool { return n.file.Calendar().Start(holiday) <= n.lapse(t) }
+		if t.isDueAndWaits() && slices.ContainsFunc(n.holidays, hasBegun) {
+			first = min(first, max(n.lapse(t)+1, reached))
+		}
 	}
 	for _, p := range n.payouts {
 		if p.step != instruction.AwaitingCash || n.positions[position{p.From, p.Currency}] >= p.priceOf(p.supply()).Uint64() {

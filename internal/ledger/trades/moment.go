@@ -117,6 +117,19 @@ func (x *Run) AwaitsCycle() bool {
 	return isDated && due.time() <= x.Now || x.hasNews() || x.register.owesCycle || x.queues.fresh.Len()+x.register.stirred.Len()+x.register.lifted.Len() > 0
 }
 
+// NextWaking returns the first alarm that may give a trade another chance: the end of a rest, or that of a last day which
+// an added holiday may have put off.
+func (x *Run) NextWaking() (time int64, found bool) {
+	time = instruction.MaxTime
+	if rest, _, found := x.queues.rests.First(); found {
+		time = rest.time()
+	}
+	if last, _, found := x.queues.lastMoments.First(); found && len(x.Holidays) > 0 && x.Calendar.Start(x.Holidays[0]) <= last.time() {
+		time = min(time, last.time()+1)
+	}
+	return time, time < instruction.MaxTime
+}
+
 // MakeUpCycle is BeginMoment for a regular cycle that a stall has left out.
 func (x *Run) MakeUpCycle(interval int64) {
 	gap := max(interval, minCycleGap)

@@ -64,6 +64,14 @@ func (t *trade) lastMomentKey() alarmKey {
 	return alarmKey{uint64(t.lapse), t.number}
 }
 
+// restKey is zero unless a trade rests. The trade may be nil.
+func (t *trade) restKey() alarmKey {
+	if t == nil || t.wakes == 0 {
+		return alarmKey{}
+	}
+	return alarmKey{uint64(t.wakes), t.number}
+}
+
 // A freshKey is a trade's bond and seniority.
 type freshKey [2]uint64
 

@@ -48,6 +48,8 @@ type Queues struct {
 	owing btree.Set[owingKey]
 	// lastMoments has the trades that wait for cover or for a link, by their last moments.
 	lastMoments btree.Set[alarmKey]
+	// rests has the resting trades, by when they wake.
+	rests btree.Set[alarmKey]
 	// heirs has the claims that have inherited a hold.
 	heirs btree.Set[heirKey]
 	// obstructed has the trades that have met an obstacle.
@@ -187,6 +189,7 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)
 	rekey(&q.owing, old.owingKey(), next.owingKey())
 	rekey(&q.lastMoments, old.lastMomentKey(), next.lastMomentKey())
+	rekey(&q.rests, old.restKey(), next.restKey())
 	rekey(&q.heirs, old.heirKey(), next.heirKey())
 	for key := range old.obstructedKeys {
 		q.obstructed.Remove(key)
