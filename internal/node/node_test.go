@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -36,6 +37,7 @@ func TestNothingElseMayUseARunningValidatorsData(t *testing.T) {
 		t.Error("a validator that has run got a fresh signing record")
 	}
 	n.check(os.RemoveAll(v.home.Paths.Data))
+	n.check(os.Remove(engine.NotePath(v.home.Paths.Data)))
 	if err := node.Found(v.home); err == nil || !strings.Contains(err.Error(), "has run before") {
 		t.Errorf("with only its ledger node's chain left: %v", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
 )
 
@@ -131,7 +132,7 @@ func stallsAndResumes(r *result) {
 // upgradesLast demands the new version, but not before the last quarter of the stake has begun to install it.
 func upgradesLast(r *result) {
 	last := r.Faults[len(r.Faults)-1]
-	took := len(r.Changes) == 1 && r.Changes[0].Version == 3 && r.Changes[0].Done != report.Forever
+	took := len(r.Changes) == 1 && r.Changes[0].Version == devnet.NextVersion && r.Changes[0].Done != report.Forever
 	r.require(took && r.Changes[0].Started > last.At, "the changes were %+v", r.Changes)
 }
 
