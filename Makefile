@@ -37,6 +37,7 @@ check:
 # These run dozens of whole networks in one process, under the race detector and on the real clock. Beside the other
 # stages they don't get the cores to start in time.
 test-nodes:
+	@command -v promtool >/dev/null || echo "SKIPPED: the test of the alerts needs Prometheus's promtool on the PATH."
 	$(GO_TEST) -race -parallel $$(expr $(JOBS) + 1) ./internal/node
 
 test: test-nodes

@@ -99,7 +99,7 @@ CASES = {
     # The load ends before the first cut-off, since the audit knows none that operators set.
     "set-cutoffs": Case(mishaps.power_cuts, 7, 500, 12, workload="--stake equal", network="--day 16s --block-interval 600ms", probe="--no-issuer", told_once=[day_stories.new_cut_offs]),
     "drafts": Case(mishaps.thirds, 18, 200, network="--day 1h", stories=[trade_stories.drafts]),
-    "standbys": Case(mishaps.with_standbys, 7, 1000, workload="--stake equal --lifecycle 0.3", network=DAYS + " --round-trips 0s", told_once=MARKET, standbys=Standbys),
+    "standbys": Case(mishaps.with_standbys, 7, 1000, 190, workload="--stake equal --lifecycle 0.3", network=DAYS + " --round-trips 0s", told_once=MARKET, standbys=Standbys),
     "twin-roulette": Case(roulette.of_validators, 4, 1000, roulette.SECONDS, stakes=roulette.STAKES, network="--round-trips 0s", standbys=roulette.Roulette),
     "observers": Case(mishaps.outages, 18, network="--observers 2", probe="--observer"),
     "forge-36": replace(FORGERY, faults=mishaps.forgery("forge", 36)),

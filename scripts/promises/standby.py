@@ -20,6 +20,8 @@ VALIDATORS = "127.0.0.3"
 # When the active machines fail, and how. Each failure lasts for longer than a transfer may wait.
 # The first machines take over again as soon as they can, so the second fail just as those return.
 FAILING = (24, FIRST, "killed"), (38, SECOND, "killed"), (64, FIRST, "frozen"), (90, FIRST, "wiped"), (118, FIRST, "frozen"), (132, SECOND, "frozen")
+# When the second machines are killed while they stand by.
+IDLE_KILLED_SECONDS = 160
 AWAY_SECONDS, START_SECONDS = 14, 5
 
 
@@ -76,11 +78,12 @@ class Standbys:
         self.fail(sleep_until)
 
     def fail(self, sleep_until: Callable[[float], None]) -> None:
-        for seconds, host, how in FAILING:
+        for seconds, host, how in *FAILING, (IDLE_KILLED_SECONDS, SECOND, "killed"):
             sleep_until(seconds)
-            if host == FIRST:
+            active = FIRST if seconds == IDLE_KILLED_SECONDS else host
+            if active == FIRST:
                 expect("standbys", f"the relays with a standby that is ready at {seconds} s", RELAYS, list(filter(self.is_ready, RELAYS)))
-            expect("standbys", f"the relays that are on {host} at {seconds} s", RELAYS, [relay for relay in RELAYS if self.is_active(relay, host)])
+            expect("standbys", f"the relays that are on {active} at {seconds} s", RELAYS, [relay for relay in RELAYS if self.is_active(relay, active)])
             self.strike(RELAYS, host, how == "frozen", AWAY_SECONDS)
             sleep_until(seconds + AWAY_SECONDS)
             for relay in RELAYS:
