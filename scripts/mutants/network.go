@@ -4,6 +4,8 @@ func init() { mutants = append(mutants, networkMutants...) }
 
 // networkMutants each let a validator vote on a false record, or some members shut out the rest.
 var networkMutants = []mutant{
+	{"network: relays that become leaves make a change ready", consensus + "/change.go",
+		`joint.WillBeRelay(relay) {`, `true {`, []string{sim}},
 	{"network: an envelope that no lane can carry is taken", api + "/admission.go",
 		`; load > most {`, `; load > most && false {`, []string{api}},
 	{"network: a stuck ledger node keeps its turn", engine + "/takeover.go",

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -104,12 +105,17 @@ func TestAChangeThatIsNotReadyHoldsUpNoUpgrade(t *testing.T) {
 	expect(t, w, 2*time.Minute, "the upgrade is in force", func() bool { return w.operators.epoch().Parameters.MinimumRelays == 6 })
 }
 
-// Four leaves are to take over nearly all stake. Each reaches the old relays, and none of the other three.
-func TestAChangeWaitsUntilItsNewRelaysReachEachOther(t *testing.T) {
+func TestAChangeWaitsUntilItsNewRelaysReachEachOther(t *testing.T) { promoteUnlinkedLeaves(t, 10_000) }
+
+// With the old relays' stake, one newcomer would have the new table's ledger share. But those become leaves.
+func TestLinksToRelaysThatBecomeLeavesMakeNoChangeReady(t *testing.T) { promoteUnlinkedLeaves(t, 500) }
+
+// promoteUnlinkedLeaves has four leaves replace the relays. Each reaches the old relays, and none of the other three.
+func promoteUnlinkedLeaves(t *testing.T, each uint64) {
 	w := amendable(t, withRelays(4))
 	var stakes []epoch.Stake
 	for _, m := range w.machines[6:] {
-		stakes, m.unseen = append(stakes, epoch.Stake{Validator: m.index, Amount: 10_000}), stake.SetOf(6, 7, 8, 9)
+		stakes, m.unseen = append(stakes, epoch.Stake{Validator: m.index, Amount: each}), stake.SetOf(6, 7, 8, 9)
 	}
 	w.operators.amend(w.operators.approve(&epoch.SetStakes{Stakes: stakes}))
 	w.run(time.Minute)
@@ -121,6 +127,20 @@ func TestAChangeWaitsUntilItsNewRelaysReachEachOther(t *testing.T) {
 	}
 	expect(t, w, time.Minute, "the change is in force", func() bool { return w.judge.handovers > 0 })
 	expect(t, w, promisedWait, "nobody says that it lacks links", func() bool { return !slices.ContainsFunc(w.machines, saysItLacksLinks) })
+}
+
+func TestAChangeWaitsUntilItsNewLedgerNodesReachEachOther(t *testing.T) {
+	if openbug.Fails(t, 724, "not within 10s: a transfer is confirmed") {
+		return
+	}
+	w := amendable(t, withRelays(4))
+	var stakes []epoch.Stake
+	for _, m := range w.machines[6:] {
+		stakes, m.unseenByLedger = append(stakes, epoch.Stake{Validator: m.index, Amount: 10_000}), stake.SetOf(6, 7, 8, 9)
+	}
+	w.operators.amend(w.operators.approve(&epoch.SetStakes{Stakes: stakes}))
+	w.run(time.Minute)
+	expectTransfer(t, w, promisedWait)
 }
 
 func saysItLacksLinks(m *machine) bool {

@@ -159,9 +159,12 @@ func (n *Network) Jointly(next *Network) (*Network, error) {
 	}
 	joint := n.seat(Jointly(next.next.Number), old, next.next, stake.Joint(n.Table, next.Table), keys)
 	joint.addRelays(next.relays)
-	joint.ledgerShare.New = next.ledgerShare.New
+	joint.ledgerShare.New, joint.nextRelays = next.ledgerShare.New, next.relaySet
 	return joint, nil
 }
+
+// WillBeRelay reports whether a validator is a relay of the newer of a joint network's two tables.
+func (n *Network) WillBeRelay(validator stake.Index) bool { return n.nextRelays.Has(validator) }
 
 func (n *Network) seat(electorate Electorate, old, next *Membership, table *stake.Table, keys Keys) *Network {
 	seated := &Network{
