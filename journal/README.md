@@ -722,6 +722,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [721](bugs/bug-721-old-backups-undid-receipts.md) | the manual's way on from backups undid later receipts | mended |
 | [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
 | [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | **open** |
+| [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
+| [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | **open** |
+| [729](bugs/bug-729-rotation-advice-in-a-circle.md) | the advice after two rotations went in a circle | mended |
+| [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | **open** |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | **open** |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |

@@ -91,6 +91,18 @@ func TestAnOldHistoryRulesOutNoRespelling(t *testing.T) {
 	expect("submit day.csv --key 2.key", "", "the nodes can't rule out")
 }
 
+func TestASettledFileWithNumericRefsGetsItsReceiptsInAStall(t *testing.T) {
+	if openbug.Fails(t, 728, "the nodes can't rule out") {
+		return
+	}
+	chain := apitest.Start(t, 2, func(file *genesis.File) { file.Time = uint64(time.Now().Add(-2 * time.Hour).UnixMilli()) })
+	chain.SetLag(time.Hour)
+	expect := openDeskOn(t, chain)
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"42,FUND,2,0,USD,1\n")
+	expect("submit day.csv --key 2.key --exact-refs", "1 settled", "")
+	expect("submit day.csv --key 2.key", "1 settled", "")
+}
+
 func TestARefThatWasRespeltInARareWayIsNotPaidAgain(t *testing.T) {
 	if openbug.Fails(t, 715, "got <nil>, want") {
 		return

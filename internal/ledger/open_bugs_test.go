@@ -144,3 +144,15 @@ func TestAnOlderGroupThatIsShortKeepsItsThirdDebit(t *testing.T) {
 		t.Fatal("the younger payment has taken the cash")
 	}
 }
+
+func TestAnOlderSaleInPartsGoesBeforeAYoungerTrade(t *testing.T) {
+	if openbug.Fails(t, 665, "the younger trade has taken the cover") {
+		return
+	}
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "out FOP 0>2 bond=100\nold DVP 0>3 bond=150 EUR=150 wait partial\nyoung FOP 0>3 bond=100 wait due=Mon0:00\n"+
+		"cover FOP 1>0 bond=100 due=Mon0:00\nlater FOP 1>2 bond=1 due=Wed0:00")
+	if s.block("Mon0:00", ""); s.play.fates["young"] == s.play.fates["cover"] {
+		t.Fatal("the younger trade has taken the cover")
+	}
+}

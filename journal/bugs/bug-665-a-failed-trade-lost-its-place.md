@@ -20,11 +20,13 @@ Netting takes neither parts nor groups, and sees one window at a time. For such 
 
 **Cost.** Protocol version 3. In single runs of `BenchmarkDay/100000-aged`, the longest block took 1.2 s and the night 10 s, against 1.0 s and 8 s with no regard for age. 91.7% of the value settles, against 91.8%.
 
-**Open.** A window can't be paused, so its work must be bounded.
+**Open.** A trade against payment that can settle only in part makes no claim, since that caused [bug 730](bug-730-a-poor-buyers-claim-refused-trades.md).
+
+Also, a window can't be paused, so its work must be bounded.
 
 - It looks at 64 seniors of a position, and 32,768 in all. That bound is our choice, and no proof says that it must stay: a search that could pause between blocks would lift it.
 - The search for an older trade can run out, as [that for priority can](../limit-priority-in-a-large-circle.md), and sooner if its member has thousands. We tried holding its rivals back then, which was [bug 704](bug-704-old-trades-halved-a-night.md).
 
 These claims caused [bug 716](bug-716-a-vain-claim-refused-a-circle.md), and left [bug 718](bug-718-a-senior-still-loses-its-cover.md). A trade that comes `after` another makes no claim until that has settled, whatever its priority or age.
 
-**Test.** The scripts `cut-offs` and `seniors`, and `TestAnOlderTradesPartGoesBeforeAYoungerTrade`. `TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge` is expected to fail.
+**Test.** The scripts `cut-offs` and `seniors`, and `TestAnOlderTradesPartGoesBeforeAYoungerTrade`. `TestAnOlderSaleInPartsGoesBeforeAYoungerTrade` and `TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge` are expected to fail.

@@ -6,6 +6,10 @@
 
 **Cause.** A group with priority claims only the position for which its carrier queues.
 
-**Not tried,** for lack of time. It could make a senior's claims, in its priority's place.
+**Tried.** Each carrier with priority among a window's candidates made a senior's joined claims. We put them before its priority's other claims, and then after them, less what those keep. Both mended this case, and 12,900 random nights showed no harm.
+
+But with either, a hopeless top group had a covered high trade refused, and a normal trade took its bonds. The group's claim had no rival, so it was protected without a search, and barred its cash position to later searches. We kept neither.
+
+**Left to try.** Always search for such a claim, as for [bug 718](bug-718-a-senior-still-loses-its-cover.md). Two doubts remain, both only argued. If it goes first, it can crowd out the claim of an earlier trade of its priority. If it goes last, it counts on cover that others may use.
 
 **Test.** `TestNettingLeavesAGroupWithPriorityAllItsCover` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** A part's claim was dropped unless the buyer could pay for all that the seller held. A short group claims only two of its debits.
 
-**Fix, in part.** The first rule went with [bug 716](bug-716-a-vain-claim-refused-a-circle.md). The second is not tried. Separate claims on all its debits would let a hopeless group put trades off in every cycle, so it needs a claim with more than two legs.
+**Tried.** Without the first rule, the claim caused [bug 730](bug-730-a-poor-buyers-claim-refused-trades.md), so such a sale now makes none.
 
-**Test.** The script `seniors`. `TestAnOlderGroupThatIsShortKeepsItsThirdDebit` is expected to fail.
+For the second, a group claimed all its debits, and the search took all or none. That mended the case. Of 13,473 random nights five changed, and each settled an older trade. We did not keep it: it widens the claims that caused bugs 716, 726 and 730, and random nights had missed some of that harm.
+
+**Test.** `TestAnOlderGroupThatIsShortKeepsItsThirdDebit` is expected to fail.

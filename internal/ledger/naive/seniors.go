@@ -63,7 +63,9 @@ func (n *Ledger) claimsFor(t *trade, positions *[]position) (claims []netting.Ca
 }
 
 func (n *Ledger) claimedBy(t *trade) (debits []leg) {
-	if legs := t.legs(); !t.hasLinks() {
+	if legs := t.legs(); t.allowsParts() && legs[0].quantity > 0 && legs[1].quantity > 0 {
+		return nil
+	} else if !t.hasLinks() {
 		return slices.DeleteFunc(legs[:], func(l leg) bool { return l.quantity == 0 })
 	}
 	group, short := n.groupOf(t), 0

@@ -178,9 +178,13 @@ func (x *Run) claimsFor(t *trade, set *netSet) (claims []netting.Candidate) {
 
 // debitsOf returns what a senior claims. A claim has two legs, so a group that is short claims only two of its debits,
 // those that it lacks first. Otherwise one that can never settle would keep the rest out of netting for good.
+//
+// A purchase in parts claims nothing, since netting can't tell whether its buyer will afford the part.
 func (x *Run) debitsOf(t *trade) []movement {
-	if !t.hasLinks() {
-		return slices.Collect(t.moving)
+	if legs := slices.Collect(t.moving); t.partial && len(legs) == 2 {
+		return nil
+	} else if !t.hasLinks() {
+		return legs
 	}
 	group, isReady := x.readyGroupOf(t)
 	if !isReady {

@@ -43,7 +43,7 @@ func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old v
 }
 
 var errOvertaken = errors.New("another home seems to have rotated the key at the same time. Choose one home, the one that succeeded if any did, and rotate again only there. " +
-	"If that is refused, first run `tidewater bucket recover` there, with whichever recovery key it takes. Then copy its key to the others")
+	"If that is refused, first move its key aside and run `tidewater bucket recover` there, with whichever recovery key it takes. Then copy its key to the others")
 
 // yieldIfOvertaken lets the one of two rotations win that wrote key.age last. The loser's settings may have replaced the winner's,
 // so it removes them. Then no archive writes under its secret, and the winner's key mends them.
