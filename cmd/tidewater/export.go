@@ -67,6 +67,7 @@ func (r *exportRequest) export(ctx context.Context, command *cobra.Command, c *c
 	} else if command.Flags().Changed("since") {
 		return fmt.Errorf("--since: %q is neither the id of a movement, such as 2-1507-1, nor a date, such as 2027-01-05", r.since)
 	}
+	r.warnUnlessPresent(ctx, command, c)
 	if r.json {
 		return export.Run(ctx, c, signer, &movementLines{output: bufio.NewWriter(command.OutOrStdout()), cursors: r.cursors})
 	} else if r.cursors {

@@ -30,6 +30,7 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+				d.warnUnlessPresent(ctx, command, c)
 				if pledged {
 					return d.listPledged(ctx, command.OutOrStdout(), c, signer)
 				}

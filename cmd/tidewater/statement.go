@@ -73,6 +73,9 @@ func (d *memberDesk) runUntimed(command *cobra.Command, act func(context.Context
 }
 
 func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
+	if r.to == "" && r.toHeight == 0 {
+		r.warnUnlessPresent(ctx, command, c)
+	}
 	drawn, err := r.draw(ctx, c, signer)
 	if err != nil {
 		return err

@@ -38,6 +38,7 @@ Check the terms against your own record before you match them.`,
 				only = nil
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+				d.warnUnlessPresent(ctx, command, c)
 				open, err := c.OpenTrades(ctx, signer, only)
 				if err != nil {
 					return err

@@ -26,6 +26,7 @@ func newUserListCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+				d.warnUnlessPresent(ctx, command, c)
 				all, err := c.Users(ctx, signer)
 				if err != nil {
 					return err

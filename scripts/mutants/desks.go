@@ -96,4 +96,6 @@ var deskMutants = []mutant{
 		`if signer.Member != draft.Sender() || `, `if true || `, []string{"cmd/tidewater"}},
 	{"desk: lines in order go on after one that is undecided", "internal/desk/bulk/send.go",
 		`if !o.InOrder || `, `if true || `, []string{"cmd/tidewater"}},
+	{"desk: an old answer passes in silence", "cmd/tidewater/old_answers.go",
+		`c.Ready(ctx) != nil`, `c.Ready(ctx) == nil`, []string{"cmd/tidewater"}},
 }
