@@ -88,3 +88,9 @@ apart from what is new had no test, and now has `TestWhatIsBatchedAgainSharesNoB
 
 Taking another block's Check certificate survived as well. The test's block had a wrong committee certificate too, so it was refused whatever its Check.
 `TestACommitteeCountsOnlyWithTheLedgerNodesCertificate` now also shows that the same block is ratified with the right one.
+
+## After the fixes of bugs 401 to 689
+
+We tried all 608 mutants of `a91b0975` on their own packages' tests, on busy cores. 596 were killed, one of them only by a timeout. Three no longer compiled, and nine survived.
+One survivor named the wrong package. The other eight got tests, and each of the twelve was then seen killed. We also added 20 for fixes of wrong outcomes and stops that had none.
+Two more, for bug 412, survived a new case too, and were dropped. That bug has another.

@@ -95,11 +95,12 @@ func TestASettledFileWithNumericRefsGetsItsReceiptsInAStall(t *testing.T) {
 	if openbug.Fails(t, 728, "the nodes can't rule out") {
 		return
 	}
-	chain := apitest.Start(t, 2, func(file *genesis.File) { file.Time = uint64(time.Now().Add(-2 * time.Hour).UnixMilli()) })
-	chain.SetLag(time.Hour)
-	expect := openDeskOn(t, chain)
+	chain := apitest.Start(t, 2)
+	stall, expect := chain.Run(50*time.Millisecond), deskFor(t, chain)
 	clitest.WriteText(t, ".", "day.csv", fundingHeader+"42,FUND,2,0,USD,1\n")
 	expect("submit day.csv --key 2.key --exact-refs", "1 settled", "")
+	stall()
+	time.Sleep(2 * chain.Genesis.Parameters.BlockInterval.Duration())
 	expect("submit day.csv --key 2.key", "1 settled", "")
 }
 

@@ -32,6 +32,11 @@ func openDesk(t *testing.T, adjustments ...func(*genesis.File)) (chain *apitest.
 
 func openDeskOn(t *testing.T, chain *apitest.Chain) (expect func(line, printed, failure string) string) {
 	chain.Run(50 * time.Millisecond)
+	return deskFor(t, chain)
+}
+
+// deskFor leaves it to its caller to make blocks.
+func deskFor(t *testing.T, chain *apitest.Chain) (expect func(line, printed, failure string) string) {
 	t.Chdir(t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // The tests' networks have the same id.
 	writeDeskFiles(t, chain, ".")
