@@ -8,6 +8,6 @@
 
 **Tried.** Without the first rule, the claim caused [bug 730](bug-730-a-poor-buyers-claim-refused-trades.md), so such a sale now makes none.
 
-For the second, a group claimed all its debits, and the search took all or none. That mended the case. Of 13,473 random nights five changed, and each settled an older trade. We did not keep it: it widens the claims that caused bugs 716, 726 and 730, and random nights had missed some of that harm.
+For the second, a group claimed all its debits, and the search took all or none. That mended the case. Of 13,473 random nights five changed, and each settled an older trade. We did not keep it: it widens the claims that caused bugs 716, 726 and 730, and random nights had missed some of that harm. An independent model-run test then showed that with it, a covered group lost all its claims when one met an earlier trade's, and a top trade was refused.
 
 **Test.** `TestAnOlderGroupThatIsShortKeepsItsThirdDebit` is expected to fail.
