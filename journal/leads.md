@@ -105,4 +105,4 @@ These are suspected bugs, from independent model-run tests and from our own note
 | | A validator that goes back to an old build just before a new version still counts as ready | True, unchanged | Read |
 | | A validator that wakes from a pause of 8 s drops a sound first machine | 690 | Twice in the 201 faults of `twin-roulette`, whose check `no-crash` failed for it |
 | | A validator's own port shows a lower final height than its ledger node | True, unchanged. They are two processes | Read |
-| | In the case `night-desks` on starved cores, with 29,212 rows unanswered, the checks `steps`, `dates` and `funded` failed | Not traced | Seen once, and the record was not kept |
+| | In the case `night-desks` on starved cores, with 29,212 rows unanswered, the checks `steps`, `dates` and `funded` failed | Not traced | Seen once, and the record was not kept. On two cores, with every row answered, only the checks of time failed |

@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+)
+
+func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, 733, "has no receipt for") {
+		return
+	}
+	_, err := Options{Changes: true, Forgetful: true}.Run(796136001393)
+	must.Succeed(t, err)
+}
+
+func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, 734, "over its budget of signature checks") {
+		return
+	}
+	_, err := Options{Rivals: true}.Run(796136003911)
+	must.Succeed(t, err)
+}
