@@ -61,6 +61,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof (partly superseded) |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound (partly superseded) |
+| [last-check](last-check.md) | What was run after the fixes, what failed, and what was left out |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Speed, availability and formats, beside `13152dee` |
 | [desk-signatures](desk-signatures.md) | Our own Ed25519 batch equation: why we dropped it, and what brought it back (partly superseded) |
 | [envelopes](envelopes.md) | A member's instructions travel whole from the desk to the disk, and what a transfer costs a ledger node |
