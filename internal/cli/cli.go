@@ -31,7 +31,7 @@ func Run(root *cobra.Command) {
 			time.AfterFunc(time.Second, func() { os.Exit(1) })
 		}
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
-		os.Exit(1)
+		os.Exit(int(StatusOf(err)))
 	}
 }
 
