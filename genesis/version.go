@@ -10,7 +10,9 @@ import (
 // The protocol versions of this format. A new network starts in the newest.
 const (
 	OldestVersion = 2
-	NewestVersion = 3
+	Version3      = 3
+	Version4      = 4
+	NewestVersion = Version4
 )
 
 // A Version is the protocol version in which a chain starts. Zero stands for NewestVersion. A file on disk that names

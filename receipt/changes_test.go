@@ -265,7 +265,7 @@ func (s *changingChain) laterChanges() {
 		return s.Vote(chain.Statement{Kind: chain.Ratify, Electorate: chain.Alone(1), Height: 13, Block: chain.Hash{block}}, 11)
 	}
 	change := s.Propose(
-		s.ordered(&epoch.Upgrade{Version: 4, Parameters: parameters, Height: 17}),
+		s.ordered(&epoch.Upgrade{Version: 5, Parameters: parameters, Height: 17}),
 		must.Get(epoch.NewConvict(s.Network.Network, chain.Evidence{First: vote(1), Second: vote(2)})),
 		s.Approve(&epoch.ReplaceOperatorKey{Member: 3, Key: genesis.Key(ledgertest.Key(3, 1))}, ledgertest.Signer(3, 0)),
 		s.ordered(&epoch.SetOperators{Operators: s.History.Latest().Operators[:2], Threshold: 2}),

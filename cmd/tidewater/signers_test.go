@@ -15,7 +15,7 @@ func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) 
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
 	const key = " --key members/1.key"
-	const upgrade = "upgrade --version 3 --height 1000000" + key
+	const upgrade = "upgrade --version 4 --height 1000000" + key
 	retract := "retract --ref R --serial " + serialIn(succeed(upgrade)) + key
 	succeed("suspend --ref S --member 4 --draft S.draft" + key)
 	first := map[string]string{}

@@ -70,7 +70,7 @@ func (x *execution) beginBlock() {
 func (x *execution) endBlock() {
 	x.vetting.EndExpired()
 	x.trading.PassOnRevocations()
-	if x.OldRules && x.IsUpgraded() {
+	if x.Protocol < 3 && x.IsUpgraded() {
 		x.Note(state.Event{Kind: state.Upgraded})
 	}
 	if len(x.block.Bodies) > 0 {
@@ -105,7 +105,7 @@ func (x *execution) reach(e state.Event) {
 		if x.beginLastCall(e.Value) {
 			return // The event stays, since there may be another last call before it.
 		}
-		if !x.OldRules { // A due time moves the clock, even if all its trades have overtaken it.
+		if x.Protocol >= 3 { // A due time moves the clock, even if all its trades have overtaken it.
 			x.SetClock(e.Value)
 		}
 	case state.Tick:
@@ -146,13 +146,13 @@ func (x *execution) reach(e state.Event) {
 // beginLastCall begins the next moment that must come before a block of some time, and reports whether there is one.
 func (x *execution) beginLastCall(block int64) bool {
 	stalled, latest := int64(math.MaxInt64), min(block, x.payouts.NextLastCall())
-	if !x.OldRules {
+	if x.Protocol >= 3 {
 		stalled = max(x.register.MissesCycleFrom(x.interval()), x.Clock)
 		latest = min(latest, x.payouts.NextLapse(stalled))
 	}
 	call, cutOff := x.trading.NextLastCall(latest), x.Hours().NextCutOff(x.Clock)
 	due := x.trading.NextDue()
-	if !x.OldRules && x.Clock != 0 {
+	if x.Protocol >= 3 && x.Clock != 0 {
 		call = min(call, x.nextMissedCycle(stalled, min(call, due)))
 	}
 	switch record := min(x.payouts.NextRecord(x.Clock), x.NextChangeOfHours(x.Clock)); {
@@ -226,7 +226,7 @@ func (x *execution) beginMoment(time int64, cycle trades.CycleKind) {
 	x.SetClock(time)
 	x.paying.TryDue(cycle == trades.LastCall)
 	x.trading.BeginMoment(cycle)
-	if x.OldRules || cycle != trades.LastCall && cycle != trades.BeforeCutOff {
+	if x.Protocol < 3 || cycle != trades.LastCall && cycle != trades.BeforeCutOff {
 		return
 	}
 	// A stall has no closing blocks to pay holders in. But to find them is dear, so not every last call does.

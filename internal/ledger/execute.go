@@ -29,7 +29,7 @@ func (l *Ledger) begin(block Block) *execution {
 	top.Height, top.Time, top.register = parent.Height+1, block.Time, parent.register.Fork()
 	l.layers = append(l.layers, top)
 	u := l.store.Begin(&parent.Version, &top.Version, &top.undo, &l.Limits, len(block.Bodies))
-	u.OldRules = !parent.IsUpgraded()
+	u.Protocol = parent.amendments.Epoch.Version
 	top.Agenda.Pace = parent.paceAt(block.Time)
 	u.Budget = state.BudgetOf(top.Agenda.Pace.Of(l.Limits.Budget), block.Hurried || len(block.Bodies) > 0)
 	x := &execution{Update: u, layer: top, ledger: l, block: block, trading: trades.Begin(u, top.register, l.queues, &top.tradeLog, &top.registry)}

@@ -58,7 +58,7 @@ func (x *execution) revokeUser(member, version uint64) instruction.Outcome {
 // withPresentKeys leaves out the operators that an epoch lists with an earlier key. That may be lost, so they may be able
 // to approve no amendment.
 func (x *execution) withPresentKeys(e *epoch.Epoch) *epoch.Epoch {
-	isEarlier := func(o epoch.Operator) bool { return !x.OldRules && !x.Members.IsPresentKey(o.Member, o.Key) }
+	isEarlier := func(o epoch.Operator) bool { return x.Protocol >= 3 && !x.Members.IsPresentKey(o.Member, o.Key) }
 	return &epoch.Epoch{Operators: slices.DeleteFunc(slices.Clone(e.Operators), isEarlier), Threshold: e.Threshold}
 }
 

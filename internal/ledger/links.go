@@ -26,7 +26,7 @@ func (x *execution) checkLinks(p *state.Prepared, wasApproved bool) instruction.
 // leavesPartnerBehind reports whether an instruction could move its assets alone, while a trade that is to settle with it
 // still awaits approval. That trade's link binds nothing yet.
 func (x *execution) leavesPartnerBehind(p *state.Prepared) bool {
-	return !x.OldRules && (p.Kind.IsTrade() || movesAlone(p.Kind)) && p.Schedule.With == "" && !p.Schedule.Hold &&
+	return x.Protocol >= 3 && (p.Kind.IsTrade() || movesAlone(p.Kind)) && p.Schedule.With == "" && !p.Schedule.Hold &&
 		x.users.HasPartnerOf(p.OwnKey, p.SendingUser())
 }
 

@@ -61,7 +61,7 @@ func newCouncil(t *testing.T, validators validatorKey) *council {
 
 // eitherVersion has seeds take turns between the protocol versions.
 func eitherVersion(seed uint64) genesis.Version {
-	return genesis.OldestVersion + genesis.Version(seed%2)
+	return genesis.OldestVersion + genesis.Version(seed%3)
 }
 
 func newCouncilIn(t *testing.T, validators validatorKey, version genesis.Version) *council {
@@ -119,7 +119,7 @@ func (c *council) setStake(validator stake.Index, amount uint64) instruction.Ins
 }
 
 func (c *council) upgrade() instruction.Instruction {
-	return c.approved(&epoch.Upgrade{Version: 4, Parameters: genesis.DefaultParameters()}, 0, 3)
+	return c.approved(&epoch.Upgrade{Version: 5, Parameters: genesis.DefaultParameters()}, 0, 3)
 }
 
 func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instruction {
@@ -609,9 +609,9 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 func TestAnUpgradeThatWasMadeWithoutKnowingOfAnotherCannotUndoIt(t *testing.T) {
 	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
 	changed.Uplinks--
-	first, drafted := c.approved(&epoch.Upgrade{Version: 3, Parameters: changed}, 0, 3), c.upgrade()
+	first, drafted := c.approved(&epoch.Upgrade{Version: 4, Parameters: changed}, 0, 3), c.upgrade()
 	c.expect(instruction.Settled, first)
 	c.run(Block{Starts: c.Membership().Succession().Change.Number})
 	c.expect(instruction.AmendmentRefused, drafted)
-	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 4, Parameters: changed}, 0, 3))
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 5, Parameters: changed}, 0, 3))
 }

@@ -21,7 +21,7 @@ func (x *execution) announceKey(p *state.Prepared) instruction.Outcome {
 	}
 	until := x.block.Time + x.Members.Roles.KeyRecoveryDelay().Milliseconds()
 	x.OwnMembers().Find(p.Subject).Notice = &Notice{Member: p.Subject, Key: p.Key, Version: p.Version, Until: until}
-	if !x.OldRules { // A list that needs a lost key must not come into force while the notice stands.
+	if x.Protocol >= 3 { // A list that needs a lost key must not come into force while the notice stands.
 		x.amending.RetractListsUnless(func(list *epoch.Epoch) bool {
 			_, names := list.Operator(p.Subject)
 			return !names || x.canSpare(x.withPresentKeys(list), p.Subject)
@@ -35,7 +35,7 @@ func (x *execution) object(member uint64) instruction.Outcome {
 		return instruction.NotAnnounced
 	}
 	x.OwnMembers().Find(member).Notice = nil
-	if !x.OldRules { // One may have the notice's key.
+	if x.Protocol >= 3 { // One may have the notice's key.
 		x.amending.RetractOutdatedLists()
 	}
 	return instruction.Settled
@@ -53,7 +53,7 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 	outcome := x.addKey(p.Subject, p)
 	if outcome == instruction.Settled {
 		x.vetting.OwnKeyRestored(p.Subject)
-		if !x.OldRules { // Such a list has the lost key.
+		if x.Protocol >= 3 { // Such a list has the lost key.
 			x.amending.RetractListsWith(p.Subject)
 		}
 	}

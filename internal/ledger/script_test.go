@@ -89,6 +89,9 @@ func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 			if command.HasArg("old-rules") {
 				file.Version = genesis.OldestVersion
 			}
+			if command.HasArg("version-3") {
+				file.Version = genesis.Version3
+			}
 			if command.HasArg("forgetful") {
 				file.Parameters.RefsKept = 64
 			}

@@ -120,7 +120,7 @@ func (a *PendingAmendments) retractListsWith(id uint64) {
 func (n *Ledger) canTooFewAmendWithout(id uint64, e *epoch.Epoch) bool {
 	able := &epoch.Epoch{Threshold: e.Threshold}
 	for _, operator := range e.Operators {
-		if n.oldRules || n.Members[operator.Member].Key == instruction.Key(operator.Key) {
+		if n.protocol < 3 || n.Members[operator.Member].Key == instruction.Key(operator.Key) {
 			able.Operators = append(able.Operators, operator)
 		}
 	}
@@ -183,7 +183,7 @@ func (n *Ledger) reliable(list []epoch.Operator) int {
 }
 
 func (n *Ledger) awaitsTable(in instruction.Instruction) bool {
-	if in.Kind != instruction.RestoreKey || n.oldRules {
+	if in.Kind != instruction.RestoreKey || n.protocol < 3 {
 		return false
 	}
 	table, member := n.Amendments.base(), n.Members[in.Subject]

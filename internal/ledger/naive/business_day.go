@@ -87,7 +87,7 @@ func (n *Ledger) hasCutOff(in instruction.Instruction) bool {
 func (n *Ledger) isClosed(in instruction.Instruction, time int64) bool {
 	calendar := n.hours()
 	date := calendar.DateAt(time)
-	cutOffCounts := calendar.Start(date) <= n.now || n.oldRules
+	cutOffCounts := calendar.Start(date) <= n.now || n.protocol < 3
 	return n.hasCutOff(in) && (!calendar.IsBusinessDay(date) || n.isOnHoliday(time) || cutOffCounts && time >= calendar.CutOff(date, in.Amount > 0))
 }
 

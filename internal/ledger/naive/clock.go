@@ -63,10 +63,10 @@ func (n *Ledger) lastCalls(parentTime int64) {
 		for n.lastCallsBefore(cutOff-1, cutOff-1); n.hasStalledBy(n.now); n.lastCallsBefore(cutOff-1, cutOff-1) {
 			n.makeUpCycle()
 		}
-		if !n.oldRules {
+		if n.protocol >= 3 {
 			n.lastCall = n.now
 		}
-		n.moment(occasion{isCycle: true, paysHolders: !n.oldRules})
+		n.moment(occasion{isCycle: true, paysHolders: n.protocol >= 3})
 		n.now = cutOff
 		n.moment(occasion{isCutOff: true})
 	}
@@ -83,7 +83,7 @@ func (t *trade) isDueAndWaits() bool {
 }
 
 func (n *Ledger) getsLastCall(t *trade, reached int64) bool {
-	return t.step == instruction.AwaitingDate || t.isDueAndWaits() && n.lapse(t) > n.lastCall && n.lapse(t) >= reached && !n.oldRules
+	return t.step == instruction.AwaitingDate || t.isDueAndWaits() && n.lapse(t) > n.lastCall && n.lapse(t) >= reached && n.protocol >= 3
 }
 
 // lastCallsBefore moves the time on to an end. On the way it sees to the due times up to lastDue.
@@ -131,7 +131,7 @@ func (n *Ledger) cycleGap() int64 {
 }
 
 func (n *Ledger) hasStalledBy(time int64) bool {
-	return !n.oldRules && time-n.lastRegular >= n.cycleGap()+250
+	return n.protocol >= 3 && time-n.lastRegular >= n.cycleGap()+250
 }
 
 func (n *Ledger) nextMissedCycle(reached int64) int64 {
@@ -154,7 +154,7 @@ func (n *Ledger) nextMissedCycle(reached int64) int64 {
 			first = min(first, max(p.due, reached))
 		}
 	}
-	if n.oldRules {
+	if n.protocol < 3 {
 		return instruction.MaxTime
 	}
 	return max(first+(n.cycleGap()-first%n.cycleGap())%n.cycleGap(), n.lastRegular+n.cycleGap()+250)
@@ -181,7 +181,7 @@ func (n *Ledger) endBlock(isEmpty bool) {
 
 func (n *Ledger) moment(at occasion) {
 	before := len(n.Leaves)
-	if at.isLastCall && !n.oldRules {
+	if at.isLastCall && n.protocol >= 3 {
 		at.paysHolders, n.lastCall = n.lastCall/1000 != n.now/1000, n.now
 	}
 	if !at.isCutOff {
@@ -362,7 +362,7 @@ func (n *Ledger) miss(t *trade) {
 		n.missed[member]++
 	default:
 		rest := int64(2000) << (2 * min(t.rests, longestRest))
-		if !n.oldRules {
+		if n.protocol >= 3 {
 			rest = min(rest, (n.cutOffOf(t)-1-n.now)/2)
 		}
 		t.queued, t.rests, t.wakes = false, t.rests+1, n.now+max(1, min(rest, (n.lapse(t)-n.now)/2))

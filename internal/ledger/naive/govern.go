@@ -38,7 +38,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 			return instruction.NotPermitted
 		}
 		n.notices[in.Subject] = notice{in.Key, now + n.roles.KeyRecoveryDelay().Milliseconds()}
-		if !n.oldRules {
+		if n.protocol >= 3 {
 			n.retractListsThatNeed(in.Subject)
 		}
 	case instruction.Object:
@@ -46,7 +46,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 			return instruction.NotAnnounced
 		}
 		delete(n.notices, in.By)
-		if !n.oldRules {
+		if n.protocol >= 3 {
 			n.retractReplacedKeys()
 		}
 	case instruction.RestoreKey:
@@ -62,7 +62,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		outcome := n.giveKey(in.Subject, in.Key)
 		if outcome == instruction.Settled {
 			n.dropRoots(in.Subject)
-			if !n.oldRules {
+			if n.protocol >= 3 {
 				n.Amendments.retractListsWith(in.Subject)
 			}
 		}
@@ -112,7 +112,7 @@ func (n *Ledger) changeOffices(in instruction.Instruction) instruction.Outcome {
 		return instruction.NotPermitted
 	default:
 		n.owners[in.Asset] = in.Subject
-		n.changeBond(in.Asset, func(b *bond) { b.isFixed, b.isAssigned = false, !n.oldRules })
+		n.changeBond(in.Asset, func(b *bond) { b.isFixed, b.isAssigned = false, n.protocol >= 3 })
 	}
 	n.checkOffices()
 	return instruction.Settled

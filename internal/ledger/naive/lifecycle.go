@@ -192,7 +192,7 @@ func (n *Ledger) fitsSpareRoom(t *trade) bool {
 	if t.step == instruction.Unmatched && s.Due == 0 && s.GiveUp == 0 && !s.Wait && !t.hasLinks() && !t.isOpening() {
 		return len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed/32, n.limits.Borrowed/32/8)
 	}
-	isForANight := t.due > n.now && calendar.IsEndOfDay(t.due) || t.isOpening() && !s.Wait && calendar.IsEndOfDay(s.Repo.Due) && (t.due <= n.now || n.oldRules)
+	isForANight := t.due > n.now && calendar.IsEndOfDay(t.due) || t.isOpening() && !s.Wait && calendar.IsEndOfDay(s.Repo.Due) && (t.due <= n.now || n.protocol < 3)
 	return isForANight && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, n.limits.Borrowed/8)
 }
 
@@ -242,7 +242,7 @@ func (n *Ledger) matchFor(in instruction.Instruction) (best *trade) {
 		if in.Kind.Receives() && w.Amount > tolerance.Threshold || !in.Kind.Receives() && in.Amount > tolerance.Threshold {
 			allowed = tolerance.Large
 		}
-		if t.step == instruction.Unmatched && side == in.Kind && (!n.oldRules || !n.overdue(t) && t.revoked == 0) &&
+		if t.step == instruction.Unmatched && side == in.Kind && (n.protocol >= 3 || !n.overdue(t) && t.revoked == 0) &&
 			w.From == in.From && w.To == in.To && w.ISIN == in.ISIN && w.Quantity == in.Quantity && w.Currency == in.Currency &&
 			w.Schedule.Traded == in.Schedule.Traded && w.Schedule.Due == in.Schedule.Due && w.Schedule.Repo == in.Schedule.Repo && compatible(w.Schedule.Matching, in.Schedule.Matching) &&
 			(distance(t) == 0 || in.Schedule.Dated() && distance(t) <= allowed) && (best == nil || distance(t) < distance(best)) {
@@ -357,7 +357,7 @@ func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instru
 	for _, in := range t.sides {
 		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), map[bool]instruction.Outcome{false: outcome, true: instruction.RepoOpened}[opens], progress})
 		if outcome == instruction.Settled && !opens {
-			n.settled[sending{nameOf(in), userOf(in)}] = map[bool]int64{false: n.now, true: t.since}[n.oldRules]
+			n.settled[sending{nameOf(in), userOf(in)}] = map[bool]int64{false: n.now, true: t.since}[n.protocol < 3]
 		}
 		if outcome.Ended() {
 			n.giveNotice(in, outcome == instruction.Settled)

@@ -67,7 +67,7 @@ func (n *Ledger) linksOf(in instruction.Instruction) (l links, refusal instructi
 		if t != nil && slices.ContainsFunc(t.sides, func(side instruction.Instruction) bool { return nameOf(side) == link && !mayBind(in, side) }) {
 			return l, instruction.NotPermitted
 		}
-		if t != nil && link == with && len(t.with)+len(t.after) >= 16 && !n.oldRules {
+		if t != nil && link == with && len(t.with)+len(t.after) >= 16 && n.protocol >= 3 {
 			return l, instruction.LinksContradict
 		}
 	}
@@ -116,7 +116,7 @@ func (n *Ledger) refuseForLinks(in instruction.Instruction, wasApproved bool) in
 	partners := n.waiters(func(w instruction.Instruction) bool {
 		return name{w.Sender(), w.Schedule.With} == nameOf(in) && userOf(w) == userOf(in)
 	})
-	if len(partners) > 0 && (movesAssets || in.Kind.IsTrade()) && in.Schedule.With == "" && !in.Schedule.Hold && !n.oldRules {
+	if len(partners) > 0 && (movesAssets || in.Kind.IsTrade()) && in.Schedule.With == "" && !in.Schedule.Hold && n.protocol >= 3 {
 		return instruction.LinkNotOpen
 	}
 	for _, link := range []name{{in.Sender(), in.Schedule.With}, {in.Sender(), in.Schedule.After}} {
@@ -197,7 +197,7 @@ func (n *Ledger) isReady(t *trade) bool {
 }
 
 func (n *Ledger) consider(t *trade, isRetry bool) {
-	if rolled := *t; !t.hasLinks() && !n.oldRules && n.roll(&rolled) == 0 && rolled.due <= n.now {
+	if rolled := *t; !t.hasLinks() && n.protocol >= 3 && n.roll(&rolled) == 0 && rolled.due <= n.now {
 		*t = rolled
 		t.park()
 		t.joinQueue()
@@ -288,7 +288,7 @@ func (n *Ledger) giveHighestPriority(t *trade, group []*trade) {
 
 // raiseCarriers changes something only in the block that ends protocol version 2.
 func (n *Ledger) raiseCarriers() {
-	for _, t := range n.where(func(t *trade) bool { return n.oldRules && t.queued && t.hasLinks() }) {
+	for _, t := range n.where(func(t *trade) bool { return n.protocol < 3 && t.queued && t.hasLinks() }) {
 		n.giveHighestPriority(t, n.groupOf(t))
 	}
 }

@@ -19,7 +19,7 @@ func (n *Ledger) raiseClaims(recorded []*payout) {
 	before := len(n.Leaves)
 	for _, t := range slices.Clone(n.trades) {
 		for _, p := range recorded {
-			if p.Kind == instruction.Coupon && p.ISIN == t.transfer().ISIN && n.bearsClaim(t) && !n.overdue(t) && (!n.oldRules || len(n.claimsOf(t)) < 4) {
+			if p.Kind == instruction.Coupon && p.ISIN == t.transfer().ISIN && n.bearsClaim(t) && !n.overdue(t) && (n.protocol >= 3 || len(n.claimsOf(t)) < 4) {
 				n.raiseClaim(t, p)
 			}
 		}
@@ -40,7 +40,7 @@ func (n *Ledger) claimsOf(t *trade) []*trade {
 // owingAtOnce returns the trades that owe a coupon without a record time, the overdue ones included.
 func (n *Ledger) owingAtOnce(p *payout) (owing []*trade, areTooMany bool) {
 	owing = n.where(func(t *trade) bool {
-		return !n.oldRules && p.Kind == instruction.Coupon && p.Record == 0 && p.ISIN == t.transfer().ISIN && n.bearsClaim(t)
+		return n.protocol >= 3 && p.Kind == instruction.Coupon && p.Record == 0 && p.ISIN == t.transfer().ISIN && n.bearsClaim(t)
 	})
 	firstDay := func(t *trade) instruction.Date { return map[bool]instruction.Date{false: t.day}[t.progress.Closing] }
 	slices.SortStableFunc(owing, func(a, b *trade) int { return cmp.Compare(firstDay(a), firstDay(b)) })
@@ -95,11 +95,11 @@ func (n *Ledger) closeInCash(of *trade, repayment *payout) {
 
 func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links) {
 	t, _ := n.tradeOf(claim, own)
-	t.day, t.inSpareRoom, t.progress.Held = n.file.Calendar().DateAt(n.now)-1, of.inSpareRoom && n.oldRules, of.progress.Held|of.revoked
+	t.day, t.inSpareRoom, t.progress.Held = n.file.Calendar().DateAt(n.now)-1, of.inSpareRoom && n.protocol < 3, of.progress.Held|of.revoked
 	if held := t.progress.Held; claim.From != of.terms().From && held != 0 && held != instruction.BothSides {
 		t.progress.Held = instruction.BothSides &^ held
 	}
-	if !n.oldRules {
+	if n.protocol >= 3 {
 		t.inherited, t.raisedBy = t.progress.Held, of.sides
 	}
 	if len(own.after) > 0 && (of.claimedAtPar > of.terms().Quantity || of.releasedWithinLimits&of.sidesOf(claim.From.Member) != 0) {
@@ -108,7 +108,7 @@ func (n *Ledger) enterClaim(claim instruction.Instruction, of *trade, own links)
 	}
 	for _, side := range of.sides {
 		for _, k := range signersOf(side) {
-			if len(own.after) > 0 && k.member == claim.From.Member && n.hasLimits(k) && !n.oldRules {
+			if len(own.after) > 0 && k.member == claim.From.Member && n.hasLimits(k) && n.protocol >= 3 {
 				t.progress.Held |= instruction.FromSide
 				t.inherited &^= instruction.FromSide
 			}

@@ -37,8 +37,8 @@ type Ledger struct {
 	payouts    []*payout // oldest first
 	notices    map[uint64]notice
 	Amendments PendingAmendments
-	// oldRules says that the block is under protocol version 2.
-	oldRules bool
+	// protocol is the version whose rules the block follows.
+	protocol uint32
 }
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
@@ -106,8 +106,8 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.owners, n.bonds, n.made = maps.Clone(n.owners), maps.Clone(n.bonds), maps.Clone(n.made)
 	n.extraRoom, n.pastKeys, n.sharedCash = maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), copyOf(n.sharedCash)
 	n.refs, n.lifecycle, n.staff = n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone()
-	n.blockTime, n.oldRules = now, n.Amendments.Epoch.Version == genesis.OldestVersion
-	for _, t := range n.where(func(t *trade) bool { return t.revokedAtUpgrade != 0 && !n.oldRules }) {
+	n.blockTime, n.protocol = now, n.Amendments.Epoch.Version
+	for _, t := range n.where(func(t *trade) bool { return t.revokedAtUpgrade != 0 && n.protocol >= 3 }) {
 		t.revoked, t.revokedAtUpgrade = t.revoked|t.revokedAtUpgrade, 0
 	}
 	n.copyPayouts()
@@ -116,7 +116,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.checkOffices()
 	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
-		if err == nil && n.authorised(in) && !(in.ClosingLeg && n.oldRules) && (now > in.Expiry || !n.awaitsTable(in)) {
+		if err == nil && n.authorised(in) && !(in.ClosingLeg && n.protocol < 3) && (now > in.Expiry || !n.awaitsTable(in)) {
 			n.take(in, now)
 		}
 	}

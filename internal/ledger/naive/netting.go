@@ -76,7 +76,7 @@ func (n *Ledger) asCandidate(t *trade, legs netting.Trade) netting.Candidate {
 	offered := netting.Candidate{Trade: legs, Member: uint32(slices.Index(n.admitted, t.lacks().account.Member))}
 	if t.priority() != instruction.Normal {
 		offered.Standing = netting.Urgent
-	} else if t.day < n.file.Calendar().DateAt(n.now) && !n.oldRules {
+	} else if t.day < n.file.Calendar().DateAt(n.now) && n.protocol >= 3 {
 		offered.Standing = netting.Older
 	}
 	return offered

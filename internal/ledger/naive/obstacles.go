@@ -18,10 +18,10 @@ type obstacle struct {
 	bond    string
 }
 
-func (n *Ledger) isDebt(t *trade) bool { return (t.progress.Closing || t.isClaim()) && !n.oldRules }
+func (n *Ledger) isDebt(t *trade) bool { return (t.progress.Closing || t.isClaim()) && n.protocol >= 3 }
 
 func (n *Ledger) waitsForObstacles(t *trade) bool {
-	return n.isDebt(t) || t.waits() && !t.isOneMembers() && !n.oldRules
+	return n.isDebt(t) || t.waits() && !t.isOneMembers() && n.protocol >= 3
 }
 
 func (n *Ledger) obstaclesOf(t *trade, refusal instruction.Outcome) []obstacle {
@@ -40,7 +40,7 @@ func (n *Ledger) obstruct(t *trade, refusal, step instruction.Outcome) {
 }
 
 func (n *Ledger) noteLeftOut(t *trade, met ...obstacle) {
-	if t.wakes == 0 && !n.oldRules {
+	if t.wakes == 0 && n.protocol >= 3 {
 		t.obstacles = met
 	}
 }

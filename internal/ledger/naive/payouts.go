@@ -128,7 +128,7 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 	}
 	calendar, p := n.file.Calendar(), &payout{Instruction: in, due: n.onBusinessDay(max(in.Record, in.Schedule.Due))}
 	switch refusal := cmp.Or(n.refusePayout(in), n.checkAssets(in)); {
-	case refusal != 0 && (refusal != instruction.Repaid || n.oldRules):
+	case refusal != 0 && (refusal != instruction.Repaid || n.protocol < 3):
 		return refusal
 	case in.Record != 0 && in.Record <= n.now:
 		return instruction.RecordPassed
@@ -227,7 +227,7 @@ func (n *Ledger) endPayouts(ending instruction.Outcome, wanted func(*payout) boo
 
 func (n *Ledger) attendToPayouts(idle, isLastCall bool) {
 	for _, p := range n.payouts {
-		if p.step == instruction.AwaitingDate || p.step == instruction.AwaitingCash && (!isLastCall || n.oldRules) {
+		if p.step == instruction.AwaitingDate || p.step == instruction.AwaitingCash && (!isLastCall || n.protocol < 3) {
 			n.fund(p)
 		}
 	}

@@ -53,7 +53,7 @@ func (n *Ledger) register(in instruction.Instruction) instruction.Outcome {
 		return instruction.UnknownCurrency
 	case b.isRepaid:
 		return instruction.Repaid
-	case !isBond && exists, isBond && (b.isFixed || !b.isAssigned && in.BondTerms.Minimum > 1 && !n.oldRules) && n.supplyOf(in.Asset).Sign() > 0:
+	case !isBond && exists, isBond && (b.isFixed || !b.isAssigned && in.BondTerms.Minimum > 1 && n.protocol >= 3) && n.supplyOf(in.Asset).Sign() > 0:
 		return instruction.AlreadyRegistered
 	case !exists && !n.mayMakeAsset(in.By):
 		return instruction.LimitReached

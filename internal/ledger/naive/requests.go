@@ -12,10 +12,10 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	sender, ref := in.TargetName()
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
 	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
-	if i >= 0 && in.Kind == instruction.Cancel && in.ClosingLeg != n.trades[i].progress.Closing && !n.oldRules {
+	if i >= 0 && in.Kind == instruction.Cancel && in.ClosingLeg != n.trades[i].progress.Closing && n.protocol >= 3 {
 		i = -1
 	}
-	if signed := in.SignedAt(); i >= 0 && in.Kind == instruction.Hold && signed > instruction.SentLater && signed < n.trades[i].openedIn && !n.oldRules {
+	if signed := in.SignedAt(); i >= 0 && in.Kind == instruction.Hold && signed > instruction.SentLater && signed < n.trades[i].openedIn && n.protocol >= 3 {
 		i = -1 // It was meant for the opening leg.
 	}
 	switch {
@@ -51,7 +51,7 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 		held |= sides
 	}
 	released, wasClosing := t.progress.Held&^held, t.progress.Closing
-	if t.releasedWithinLimits &^= released; n.hasLimits(signersOf(in)[0]) && !n.oldRules {
+	if t.releasedWithinLimits &^= released; n.hasLimits(signersOf(in)[0]) && n.protocol >= 3 {
 		t.releasedWithinLimits |= released
 	}
 	if t.inherited &^= sides; held != t.progress.Held {
@@ -130,7 +130,7 @@ func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcom
 	t.request, t.progress.Cancelling = &in, t.sidesOf(in.By)
 	n.addLeaf(in, instruction.CancellationRequested)
 	n.step(t, instruction.CancellationRequested)
-	if !n.oldRules {
+	if n.protocol >= 3 {
 		n.giveNotice(in, false)
 	}
 	return reported
@@ -153,10 +153,10 @@ func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bo
 	n.revokers[member] = true
 	for _, t := range n.trades {
 		isOldClaim := t.isClaim() && t.raisedBy == nil
-		if isOldClaim && n.oldRules {
+		if isOldClaim && n.protocol < 3 {
 			t.revokedAtUpgrade |= t.sidesOf(member)
 		}
-		if isOldClaim && !n.oldRules || slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
+		if isOldClaim && n.protocol >= 3 || slices.ContainsFunc(slices.Concat(t.sides, t.raisedBy), isSigned) || t.request != nil && isSigned(*t.request) {
 			t.revoked |= t.sidesOf(member)
 		}
 	}
@@ -187,7 +187,7 @@ func (n *Ledger) catchUp(t *trade) bool {
 	switch {
 	case n.overdue(t):
 		n.step(t, instruction.Lapsed)
-	case t.revoked != 0 && t.isOneMembers() && !n.isDebt(t) && (len(t.sides) == 1 || n.oldRules):
+	case t.revoked != 0 && t.isOneMembers() && !n.isDebt(t) && (len(t.sides) == 1 || n.protocol < 3):
 		n.step(t, instruction.Cancelled)
 	case t.revoked != 0:
 		t.inherited &^= t.revoked

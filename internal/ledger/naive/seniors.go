@@ -9,7 +9,7 @@ import (
 
 // seniors returns the trades of earlier days for which a window makes claims. The set is what is left of its candidates.
 func (n *Ledger) seniors(candidates, set []*trade, isRegular bool) (found []*trade) {
-	if n.oldRules || n.seniorsTried || len(set) == 0 || set[len(set)-1].priority() != instruction.Normal {
+	if n.protocol < 3 || n.seniorsTried || len(set) == 0 || set[len(set)-1].priority() != instruction.Normal {
 		return nil
 	}
 	isOlder := func(t *trade) bool { return t.priority() == instruction.Normal && t.day < set[len(set)-1].day }

@@ -114,7 +114,7 @@ func (n *Ledger) stakeInRequest(k keyName, request instruction.Instruction) stak
 	if request.Kind != instruction.Release || k.hasSigned(open[i]) || own.Kind.IsPayout() {
 		return stake{accounts: s.accounts, allAccounts: s.allAccounts}
 	}
-	if own.Schedule.Repo.Due != 0 && !n.oldRules && len(s.accounts) > 0 {
+	if own.Schedule.Repo.Due != 0 && n.protocol >= 3 && len(s.accounts) > 0 {
 		s.gives[own.ISIN] = own.Quantity
 	}
 	return s

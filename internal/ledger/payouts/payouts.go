@@ -107,7 +107,7 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 	if refusal == state.Unrefused {
 		_, refusal = x.CheckAssets(in)
 	}
-	if refusal != state.Unrefused && (refusal != instruction.Repaid || x.OldRules) {
+	if refusal != state.Unrefused && (refusal != instruction.Repaid || x.Protocol < 3) {
 		return refusal
 	}
 	bond := x.Assets.Index(in.Bond)
@@ -124,11 +124,11 @@ func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
 		return refusal
 	}
 	// The backlog may end the others, so the clock decides, unless there are twice too many.
-	isLeftToClock := x.Overtaking && !x.OldRules && len(others) < 2*maxPayoutsOfBond && count < 2*x.Limits.Payouts
+	isLeftToClock := x.Overtaking && x.Protocol >= 3 && len(others) < 2*maxPayoutsOfBond && count < 2*x.Limits.Payouts
 	if refusal := x.checkRoom(in.Kind, others, count); refusal != state.Unrefused && !isLeftToClock {
 		return refusal
 	}
-	if in.Kind == instruction.Coupon && in.Record == 0 && !x.OldRules {
+	if in.Kind == instruction.Coupon && in.Record == 0 && x.Protocol >= 3 {
 		x.CreditWatcher.WeighClaims(&in.Instruction)
 	}
 	all := x.ownPayouts()
@@ -177,7 +177,7 @@ func (x *Run) countOlder(p *payout) (count int) {
 
 // tryFirst is advancePayout at a payout's own place in the chain, where a coupon without a record time begins its claims.
 func (x *Run) tryFirst(p *payout) {
-	if p.deferred || !p.isUndatedCoupon() || x.OldRules {
+	if p.deferred || !p.isUndatedCoupon() || x.Protocol < 3 {
 		x.advancePayout(p)
 		return
 	}
@@ -196,7 +196,7 @@ func (x *Run) raiseNextClaim(p *payout) {
 
 // NextClaims returns the first time as of which the clock may raise a coupon's claims, or math.MaxInt64.
 func (x *Run) NextClaims() int64 {
-	if !x.OldRules && x.payouts.look().hasUnreachedCoupon {
+	if x.Protocol >= 3 && x.payouts.look().hasUnreachedCoupon {
 		return x.Clock
 	}
 	return x.payouts.NextRecord(x.Clock)
@@ -333,7 +333,7 @@ func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress inst
 func (x *Run) TryDue(isLastCall bool) {
 	before := x.payouts.look()
 	waiting := before.unpaid
-	if isLastCall && !x.OldRules {
+	if isLastCall && x.Protocol >= 3 {
 		waiting = before.untried
 	}
 	for _, p := range x.payouts.dueBy(waiting, x.Now) {

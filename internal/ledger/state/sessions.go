@@ -24,7 +24,7 @@ func (u *Update) AddHoliday(date instruction.Date) instruction.Outcome {
 		return instruction.LimitReached
 	default:
 		u.Holidays = slices.Insert(slices.Clone(u.Holidays), at, date)
-		if !u.OldRules {
+		if u.Protocol >= 3 {
 			u.HolidayHeights = maps.Collect(maps.All(u.HolidayHeights))
 			u.HolidayHeights[date] = u.Height
 		}
@@ -77,7 +77,7 @@ type knownSession struct {
 func (u *Update) sessionFrom(first int64, withCash bool) Session {
 	calendar := u.Hours()
 	date := calendar.DateAt(first)
-	mayChange := date > calendar.DateAt(u.Now) && !u.OldRules // The operators can set a date's cut-offs until it begins.
+	mayChange := date > calendar.DateAt(u.Now) && u.Protocol >= 3 // The operators can set a date's cut-offs until it begins.
 	if cutOff := calendar.CutOff(date, withCash); (first < cutOff || mayChange) && calendar.IsBusinessDay(date) && !u.IsAddedHoliday(first) {
 		return Session{first, cutOff}
 	}

@@ -56,7 +56,7 @@ func (u *Update) SetSuspended(id uint64, suspended bool) {
 	if member.Suspended = suspended; suspended {
 		member.SuspendedAt, change = u.Height, 1
 	}
-	if !u.OldRules && !u.noteChange(suspendedFigure|Figure(index), change) && !suspended {
+	if u.Protocol >= 3 && !u.noteChange(suspendedFigure|Figure(index), change) && !suspended {
 		u.CreditWatcher.Lift(Suspension, uint64(index))
 	}
 }

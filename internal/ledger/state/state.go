@@ -119,8 +119,8 @@ type Update struct {
 	*Version
 	*Store
 	Limits *Limits
-	// OldRules says that the block is under protocol version 2, whose results must stay as they were released, faults and all.
-	OldRules bool
+	// Protocol is the version whose rules the block follows. The results of a released version must stay, faults and all.
+	Protocol uint32
 	// BondWatcher and CreditWatcher must be set before anything is changed.
 	BondWatcher   bondWatcher
 	CreditWatcher creditWatcher

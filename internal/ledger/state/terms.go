@@ -209,13 +209,13 @@ func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
 // mayChangeIssued reports whether a bond that somebody holds may get some terms. A minimum could lock its holders in, so
 // that takes the operators' consent even if the bond has had no terms.
 func (u *Update) mayChangeIssued(terms *Terms, given *instruction.BondTerms) bool {
-	return !terms.Fixed && (terms.Assigned || given.Minimum <= 1 || u.OldRules)
+	return !terms.Fixed && (terms.Assigned || given.Minimum <= 1 || u.Protocol < 3)
 }
 
 // UnfixTerms lets a bond's issuer register its terms again.
 func (u *Update) UnfixTerms(bond uint32) {
-	if terms := *u.Terms.Of(bond); terms.Fixed || !u.OldRules {
-		terms.Fixed, terms.Assigned = false, !u.OldRules
+	if terms := *u.Terms.Of(bond); terms.Fixed || u.Protocol >= 3 {
+		terms.Fixed, terms.Assigned = false, u.Protocol >= 3
 		u.Terms.Set(bond, terms)
 	}
 }

@@ -134,7 +134,7 @@ func (x *Run) outOfReach(key state.PositionKey, held uint64) (sum uint64) {
 
 // entryContests is contests for the trade of a new instruction, and the side that it matches, which may be nil.
 func (x *Run) entryContests(own, other *trade) bool {
-	if x.OldRules || own.due > x.Now || own.kind.OneSided() && (other == nil || other.held != 0) {
+	if x.Protocol < 3 || own.due > x.Now || own.kind.OneSided() && (other == nil || other.held != 0) {
 		return false
 	}
 	t := *own
@@ -147,7 +147,7 @@ func (x *Run) entryContests(own, other *trade) bool {
 
 // contestingTransfer returns the trade of a plain transfer or an AskWithdrawal that must await its turn, and otherwise nil.
 func (x *Run) contestingTransfer(p *state.Prepared, body []byte) *trade {
-	if !x.Overtaking || x.OldRules {
+	if !x.Overtaking || x.Protocol < 3 {
 		return nil
 	}
 	from, to, refusal := x.locate(p)

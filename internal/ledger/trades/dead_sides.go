@@ -27,7 +27,7 @@ func (x *Run) liveMatchFor(in *instruction.Instruction, own *trade) (best *trade
 
 // clearWayFor ends the best match of an instruction whose turn has come, if that is dead, and reports whether it did.
 func (x *Run) clearWayFor(in *instruction.Instruction, waiting *trade) bool {
-	if x.OldRules {
+	if x.Protocol < 3 {
 		return false
 	}
 	best := x.matchFor(in, waiting)
@@ -35,7 +35,7 @@ func (x *Run) clearWayFor(in *instruction.Instruction, waiting *trade) bool {
 }
 
 // isSought reports whether a search may find a side. In protocol version 2 it passes the dead ones.
-func (x *Run) isSought(t *trade) bool { return !x.OldRules || x.isLive(t) }
+func (x *Run) isSought(t *trade) bool { return x.Protocol >= 3 || x.isLive(t) }
 
 // restorePassed undoes what those searches have done to the index, which a node that has restarted knows nothing of.
 func (x *Run) restorePassed() {

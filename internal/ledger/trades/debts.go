@@ -47,7 +47,7 @@ func capped(sum state.Supply) uint64 {
 
 // inOneWord is capped, except that in protocol version 2 a sum wraps.
 func (x *Run) inOneWord(sum state.Supply) uint64 {
-	if x.OldRules {
+	if x.Protocol < 3 {
 		return sum.Low
 	}
 	return capped(sum)

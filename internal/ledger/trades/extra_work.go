@@ -10,7 +10,7 @@ func (x *Run) chargeExtra(work int) {
 	}
 }
 
-func (x *Run) hasWorkedEnough() bool { return x.extraWork > x.Limits.Budget/4 && !x.OldRules }
+func (x *Run) hasWorkedEnough() bool { return x.extraWork > x.Limits.Budget/4 && x.Protocol >= 3 }
 
 // isAhead reports whether the next instruction is ahead of the clock, as it is once the block has worked enough.
 func (x *Run) isAhead() bool {

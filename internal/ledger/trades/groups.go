@@ -46,7 +46,7 @@ func (x *Run) follow(l link) *trade {
 func (x *Run) isAmong(group []*trade, key instruction.RefKey) bool {
 	return slices.ContainsFunc(group, func(t *trade) bool {
 		open := t.named(key)
-		return open != nil && (open != t.request || x.OldRules)
+		return open != nil && (open != t.request || x.Protocol < 3)
 	})
 }
 
@@ -126,7 +126,7 @@ func (x *Run) consider(t *trade, isRetry bool) {
 // enqueueFollower has a trade whose last link has gone tried in its turn among its rivals.
 func (x *Run) enqueueFollower(old *trade) {
 	t := new(*old)
-	if t.leaveQueue(); x.roll(t) != 0 || t.due > x.Now || x.OldRules {
+	if t.leaveQueue(); x.roll(t) != 0 || t.due > x.Now || x.Protocol < 3 {
 		x.advanceAgain(old, new(*old))
 		return
 	}

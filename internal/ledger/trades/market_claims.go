@@ -56,7 +56,7 @@ func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) {
 	slices.SortStableFunc(coupons, func(a, b *instruction.Instruction) int { return cmp.Compare(a.Record, b.Record) })
 	for _, coupon := range coupons {
 		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
-		if key := claim.RefKey(); isOwed && (len(own.claims) < maxClaims || !x.OldRules) && !x.hasRaised(t, key) {
+		if key := claim.RefKey(); isOwed && (len(own.claims) < maxClaims || x.Protocol >= 3) && !x.hasRaised(t, key) {
 			own.claims = own.claims[max(len(own.claims)+1-maxClaims, 0):]
 			own.claims, own.claimed = append(own.claims, key), min(own.claimed+atPar(&claim), t.whole.Quantity+1)
 			x.raise(&claim, t, t.closing, link{key: coupon.RefKey(), after: true})
@@ -65,7 +65,7 @@ func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) {
 }
 
 func (x *Run) hasRaised(t *trade, claim instruction.RefKey) bool {
-	return slices.Contains(t.extra().claims, claim) || !x.OldRules && x.register.OpenUnder(claim) != nil
+	return slices.Contains(t.extra().claims, claim) || x.Protocol >= 3 && x.register.OpenUnder(claim) != nil
 }
 
 // openClaimsOf returns those that a trade remembers.
@@ -86,11 +86,11 @@ func (x *Run) raise(claim *instruction.Instruction, of *trade, isReversed bool, 
 	// Its place has a height already, so that its first leaf doesn't count as the use of a ref.
 	t := tradeOf(claim, claim.AppendBody(nil), state.Ref{Key: claim.RefKey(), Height: x.Height}, from, to, x.Calendar)
 	t.sellersCash, t.buyersCash = x.CashAccountOf(t.seller), x.CashAccountOf(t.buyer)
-	t.borrowed, t.held = of.borrowed && x.OldRules, reversedIf(isReversed, of.held|x.revokedSides(of))
-	if !x.OldRules {
+	t.borrowed, t.held = of.borrowed && x.Protocol < 3, reversedIf(isReversed, of.held|x.revokedSides(of))
+	if x.Protocol >= 3 {
 		t.ownExtras().signers = x.signersOf(of)
 	}
-	if t.held != 0 && !x.OldRules {
+	if t.held != 0 && x.Protocol >= 3 {
 		t.ownExtras().inherited = inheritance{of.sides[0].Newest.Key, t.held, isReversed}
 	}
 	for _, l := range links {

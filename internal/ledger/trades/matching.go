@@ -105,7 +105,7 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 		return nil
 	}
 	first := own.matchKey(side)
-	if x.queues.unmatched.hasPassed && !x.OldRules {
+	if x.queues.unmatched.hasPassed && x.Protocol >= 3 {
 		x.restorePassed()
 	}
 	like := x.queues.unmatched.like(first)

@@ -73,7 +73,7 @@ func (x *Run) BeginMoment(cycle CycleKind) {
 // NextLastCall returns the earliest last moment of any trade that may yet settle, but at most some time. If NextDue
 // is no later, it may return that instead, which spares each due time a search through the trades of the earlier ones.
 func (x *Run) NextLastCall(latest int64) int64 {
-	if next, found := x.queues.lastMoments.Seek(alarmKey{uint64(max(x.register.called+1, x.Clock))}); found && !x.OldRules {
+	if next, found := x.queues.lastMoments.Seek(alarmKey{uint64(max(x.register.called+1, x.Clock))}); found && x.Protocol >= 3 {
 		latest = min(latest, next.time())
 	}
 	if due := x.NextDue(); due <= min(latest, x.register.noCallBefore) {

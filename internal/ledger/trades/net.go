@@ -92,7 +92,7 @@ func (x *Run) offer(set *netSet, seniors []*trade) (offered []netting.Candidate,
 		candidate := netting.Candidate{Trade: set.legs[i], Member: t.lacks().Member}
 		if t.priority > instruction.Normal {
 			candidate.Standing = netting.Urgent
-		} else if t.day < today && !x.OldRules {
+		} else if t.day < today && x.Protocol >= 3 {
 			candidate.Standing = netting.Older
 		}
 		offered, places = append(offered, candidate), append(places, len(offered))

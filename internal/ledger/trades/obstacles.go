@@ -62,7 +62,7 @@ func (q *Queues) firstObstructed(from obstructedKey) (number uint64, found bool)
 func (t *trade) isDebt() bool { return t.closing || t.kind == instruction.Claim }
 
 // outlastsObstacles reports whether a trade may end only by being paid, or cancelled by all who have agreed to it.
-func (x *Run) outlastsObstacles(t *trade) bool { return t.isDebt() && !x.OldRules }
+func (x *Run) outlastsObstacles(t *trade) bool { return t.isDebt() && x.Protocol >= 3 }
 
 func (t *trade) waitsForObstacles() bool { return t.isDebt() || t.wait && t.isAgreedByTwo() }
 
@@ -85,7 +85,7 @@ func (x *Run) awaitObstacle(t *trade, refusal, step instruction.Outcome) {
 
 // noteLeftOut files a trade that netting has left out. It keeps its step, and its place in its queue.
 func (x *Run) noteLeftOut(old *trade, met obstruction) {
-	if met != 0 && met != old.obstruction && old.wakes == 0 && !x.OldRules {
+	if met != 0 && met != old.obstruction && old.wakes == 0 && x.Protocol >= 3 {
 		t := new(*old)
 		t.obstruction = met
 		x.replace(old, t)
@@ -133,7 +133,7 @@ func (x *Run) wake(old *trade, lifted state.Obstacle) {
 
 // refuse returns the outcome of a try that has met anything but a shortage.
 func (x *Run) refuse(t *trade, refusal instruction.Outcome) (instruction.Outcome, instruction.Progress) {
-	if x.OldRules || !t.waitsForObstacles() {
+	if x.Protocol < 3 || !t.waitsForObstacles() {
 		return refusal, t.progress()
 	}
 	x.awaitObstacle(t, refusal, instruction.Failing)
@@ -142,7 +142,7 @@ func (x *Run) refuse(t *trade, refusal instruction.Outcome) (instruction.Outcome
 
 // refuseInGroup is refuse for a trade whose group is covered.
 func (x *Run) refuseInGroup(refused *trade, group []*trade, refusal instruction.Outcome) {
-	if x.OldRules || !refused.waitsForObstacles() {
+	if x.Protocol < 3 || !refused.waitsForObstacles() {
 		x.end(refused, refusal)
 		return
 	}

@@ -95,8 +95,8 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 		(h.Record <= x.Now && payer.sales+payer.repos > 0 || h.Repayment <= x.Now && payer.repos > 0 || h.CutOff <= x.Now && payer.sweeps > 0) {
 		return false
 	}
-	return (t.request == nil || !x.OldRules) && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0 && len(x.couponsUnreached(t)) == 0 &&
-		(x.OldRules || !x.contestsLimits(t))
+	return (t.request == nil || x.Protocol >= 3) && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0 && len(x.couponsUnreached(t)) == 0 &&
+		(x.Protocol < 3 || !x.contestsLimits(t))
 }
 
 // fearedBeside returns what other trades may want of a leg's position beyond what it owes, before the trade is due.
@@ -107,7 +107,7 @@ func (x *Run) fearedBeside(t *trade, leg movement) uint64 {
 	if t.mayClaimBoth() {
 		parts -= leg.quantity
 	}
-	if parts > 0 && !x.OldRules { // Only the trades that are due sooner can be netted by then.
+	if parts > 0 && x.Protocol >= 3 { // Only the trades that are due sooner can be netted by then.
 		sooner, _ := x.queues.pressureOn(leg.from, t.due-1)
 		parts = min(parts, sooner)
 	}

@@ -52,7 +52,7 @@ func (x *Run) notePlain(p *state.Prepared, outcome instruction.Outcome) instruct
 }
 
 func (x *Run) noteSettlement(key instruction.RefKey, user uint64, since int64) {
-	if !x.OldRules { // Those went by the trade's entry or match, so an old trade was forgotten as it settled.
+	if x.Protocol >= 3 { // Those went by the trade's entry or match, so an old trade was forgotten as it settled.
 		since = x.Now
 	}
 	if r := &x.register.recent; x.Now-since <= recentTime {

@@ -42,7 +42,7 @@ func (t *trade) turnRound() {
 // open has a repo await its closing leg, now that its opening leg has settled.
 func (x *Run) open(t *trade) {
 	t.turnRound()
-	if t.since = x.Now; !x.OldRules {
+	if t.since = x.Now; x.Protocol >= 3 {
 		t.ownExtras().openedIn = x.Time
 	}
 	t.total, t.standing, t.cancelling, t.due = instruction.Movement{}, standing{}, 0, state.OnBusinessDay(t.extras.repo.Due, x.Calendar)
@@ -62,10 +62,10 @@ func (x *Run) open(t *trade) {
 // whichever leg is open, unless it was signed before the opening.
 func (x *Run) isForAnotherLeg(t *trade, request *instruction.Instruction) bool {
 	if request.Kind == instruction.Cancel {
-		return request.ClosingLeg != t.closing && !x.OldRules
+		return request.ClosingLeg != t.closing && x.Protocol >= 3
 	}
 	signed := request.SignedAt()
-	return t.closing && request.Kind == instruction.Hold && signed > instruction.SentLater && signed < max(t.since, t.extra().openedIn) && !x.OldRules
+	return t.closing && request.Kind == instruction.Hold && signed > instruction.SentLater && signed < max(t.since, t.extra().openedIn) && x.Protocol >= 3
 }
 
 // closeInCash follows the ending of a closing leg whose bond has been repaid. Its two claims settle together.

@@ -52,7 +52,7 @@ func (x *Run) setHeld(p *state.Prepared) instruction.Outcome {
 	}
 	released, signer := old.held&^t.held, p.Signatures[0]
 	hasLimits := x.rest.HasLimits(signer.Member, signer.KeyVersion)
-	t.noteRelease(released, hasLimits && !x.OldRules)
+	t.noteRelease(released, hasLimits && x.Protocol >= 3)
 	if wasInherited := t.disinherit(sides); t.held != old.held {
 		outcome, progress := x.advance(t)
 		x.report(old, t, outcome, progress)
@@ -89,7 +89,7 @@ func (x *Run) cancel(p *state.Prepared, body []byte) instruction.Outcome {
 	t.cancelling, t.request = sides, new(state.NewOpenInstruction(&p.Instruction, body, sender))
 	x.EmitFor(t.request, instruction.CancellationRequested, nil)
 	x.report(old, t, instruction.CancellationRequested, t.progress())
-	if !x.OldRules { // No trade will come under this ref.
+	if x.Protocol >= 3 { // No trade will come under this ref.
 		x.NoteEnding(p.OwnKey, false)
 	}
 	return state.Reported
@@ -120,7 +120,7 @@ func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
 // had come to regret. Any Cancel from the revoking side is withdrawn: the thief may have sent it, and the other side
 // could still agree to it.
 func (x *Run) disown(old *trade, revoked instruction.Sides) {
-	if !old.isAgreedByTwo() && !x.outlastsObstacles(old) && (!old.matched || x.OldRules) {
+	if !old.isAgreedByTwo() && !x.outlastsObstacles(old) && (!old.matched || x.Protocol < 3) {
 		x.end(old, instruction.Cancelled)
 		return
 	}

@@ -164,7 +164,7 @@ func (x *Run) countMiss(t *trade) {
 	share := x.register.ownShare(t.lacks().Member)
 	if share.misses++; share.misses > x.Limits.Misses {
 		last := t.lapse
-		if t.cutOff != 0 && !x.OldRules {
+		if t.cutOff != 0 && x.Protocol >= 3 {
 			last = min(last, t.cutOff-1)
 		}
 		t.wakes = x.Now + max(min(firstRest<<(2*t.rests), (last-x.Now)/2), 1)

@@ -70,7 +70,7 @@ func (x *Run) isRepaid(t *trade) bool {
 // mayBeRepaid reports whether the backlog may end a trade for its bond. No instruction about it can then go ahead.
 func (x *Run) mayBeRepaid(t *trade) bool {
 	bond := x.Assets.Index(t.bond)
-	return !x.OldRules && (x.BondWatcher.IsFrozen(bond) || x.Terms.Of(bond).Repaid)
+	return x.Protocol >= 3 && (x.BondWatcher.IsFrozen(bond) || x.Terms.Of(bond).Repaid)
 }
 
 // reviewLater is for protocol version 2, in which such a trade enters at once. The clock looks at it when it gets that far.

@@ -22,7 +22,7 @@ func (x *Run) findRoom(t *trade) bool {
 	isWelcome := func(most int) bool {
 		return !t.isUnagreed() || x.AsOfNow(state.UnagreedFigure|state.Figure(t.pair()), x.queues.unagreed.Get(t.pair()))+earlier < most
 	}
-	if !x.OldRules { // It never asked for those, and can't cancel them alone.
+	if x.Protocol >= 3 { // It never asked for those, and can't cancel them alone.
 		own.open -= own.claims
 	}
 	lent := x.mayBorrow(t)
@@ -35,7 +35,7 @@ func (x *Run) findRoom(t *trade) bool {
 // mayBorrow returns how many instructions a trade's sender may have in spare room, with that trade.
 func (x *Run) mayBorrow(t *trade) int {
 	switch {
-	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due) && (t.due <= x.Now || x.OldRules):
+	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due), t.isRepo() && !t.wait && x.Calendar.IsEndOfDay(t.extras.repo.Due) && (t.due <= x.Now || x.Protocol < 3):
 		return x.Limits.Borrowed
 	case t.isImmediateSide() && !t.hasLinks() && !t.awaitsTurn():
 		return x.Limits.Borrowed / state.ImmediateParts

@@ -33,7 +33,7 @@ type seniorSearch struct {
 
 // seniorsOf returns the seniors of the set that was made of some candidates, by precedence.
 func (x *Run) seniorsOf(set *netSet, candidates []*trade) []*trade {
-	if x.OldRules || x.register.seniorsTried || len(set.trades) == 0 || set.trades[len(set.trades)-1].priority > instruction.Normal {
+	if x.Protocol < 3 || x.register.seniorsTried || len(set.trades) == 0 || set.trades[len(set.trades)-1].priority > instruction.Normal {
 		return nil
 	}
 	s := seniorSearch{x: x, before: set.trades[len(set.trades)-1].day, room: x.Limits.Window}

@@ -7,7 +7,7 @@ import (
 
 // ChangeSupply is Issue, Fund, Redeem and Withdraw. Like a transfer, each awaits its turn if it contests a position.
 func (x *Run) ChangeSupply(p *state.Prepared, body []byte) instruction.Outcome {
-	if x.Overtaking && !x.OldRules {
+	if x.Overtaking && x.Protocol >= 3 {
 		at, refusal := x.LocateSupply(p)
 		t := tradeOfSupply(&p.Instruction, body, x.Members, at.Party())
 		isPermitted := refusal == state.Unrefused && at.Asset != state.UnknownAsset // Later instructions must find a new asset.

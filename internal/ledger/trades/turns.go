@@ -129,11 +129,11 @@ func (x *Run) requestMustWait(p *state.Prepared, target *trade) bool {
 	if target == nil {
 		key := instruction.KeyOfRef(p.TargetName())
 		return instruction.IsClaimRef(p.Target) || // The backlog may raise it.
-			mayCancelPayout(p) && !x.OldRules && x.BondWatcher.IsInPlay(key)
+			mayCancelPayout(p) && x.Protocol >= 3 && x.BondWatcher.IsInPlay(key)
 	}
 	sender, _ := x.Members.Index(p.By)
 	hasClosed := target.cutOff != 0 && target.cutOff <= x.Now || x.NextChangeOfHours(x.Clock-1) <= x.Now
-	mayHaveSettled := target.isOwed() && target.due <= x.Now && !x.OldRules
+	mayHaveSettled := target.isOwed() && target.due <= x.Now && x.Protocol >= 3
 	return slices.Contains(target.members[:], sender) && (p.Kind == instruction.Modify || mayHaveSettled || x.mayBeRepaid(target) || hasClosed || x.isEntangled(target) || x.IsNamed(p.OwnKey) ||
 		len(x.couponsUnreviewed(target)) > 0 || p.Kind == instruction.Release && x.firstHeir(target, instruction.BothSides) != nil)
 }
@@ -149,7 +149,7 @@ func (x *Run) request(p *state.Prepared, body []byte, lot state.Lot) instruction
 }
 
 func (x *Run) hasRoomAside(t *trade) bool {
-	return !x.OldRules && x.register.shareOf(t.sides[0].Sender).aside < x.Limits.Aside && x.register.aside < x.Limits.AllAside
+	return x.Protocol >= 3 && x.register.shareOf(t.sides[0].Sender).aside < x.Limits.Aside && x.register.aside < x.Limits.AllAside
 }
 
 // enterLater has a new trade await its turn. Without room it is refused, since to go ahead could cost another trade its cover.
@@ -163,7 +163,7 @@ func (x *Run) enterLater(p *state.Prepared, t *trade, lot state.Lot) instruction
 func (x *Run) awaitTurn(p *state.Prepared, t *trade, lot state.Lot) instruction.Outcome {
 	own := t.ownExtras()
 	own.lot, own.turn = lot, &turn{namesOf(&p.Instruction), x.takenLinks(p), x.matchFor(&p.Instruction, t) != nil || x.queues.awaited.hasOtherSideOf(t), x.hasRoomAside(t)}
-	if t.step, t.deferredTo = instruction.AwaitingTurn, x.Now; !x.OldRules {
+	if t.step, t.deferredTo = instruction.AwaitingTurn, x.Now; x.Protocol >= 3 {
 		x.setCashAccounts(t) // So later instructions see which positions it contests.
 	}
 	x.number(t, x.Calendar.DateAt(max(t.due, x.Now)))

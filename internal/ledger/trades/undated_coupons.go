@@ -106,7 +106,7 @@ func (x *Run) recordedNow(coupon *instruction.Instruction) *instruction.Instruct
 
 // couponsUnreached returns those without a record time that a trade owes, and that the clock has yet to reach.
 func (x *Run) couponsUnreached(t *trade) (owed []*instruction.Instruction) {
-	if key := t.owingKey(); x.OldRules || key == (owingKey{}) || key[1] >= uint64(x.Calendar.DateAt(x.Now)) {
+	if key := t.owingKey(); x.Protocol < 3 || key == (owingKey{}) || key[1] >= uint64(x.Calendar.DateAt(x.Now)) {
 		return nil
 	}
 	for coupon := range x.rest.UnreachedCouponsOf(x.Assets.Index(t.bond)) {

@@ -88,7 +88,7 @@ func (x *Run) termsAtStake(in *instruction.Instruction) *instruction.Instruction
 		}
 		if body := x.rest.OpenTerms(instruction.KeyOfRef(in.TargetName())); body != nil {
 			// Only its taker has a side in an EndPledge. Anyone else could measure it against a user's limit.
-			if target := parsed(body); target.Kind != instruction.EndPledge || target.By == in.By || x.OldRules {
+			if target := parsed(body); target.Kind != instruction.EndPledge || target.By == in.By || x.Protocol < 3 {
 				return target
 			}
 		}
@@ -115,7 +115,7 @@ func (x *Run) mayActAlone(in *instruction.Instruction, signer *instruction.Signa
 	}
 	s := stakeOf(terms, signer.Member)
 	// What a repo's buyer releases may be the closing leg. A backlog may have yet to decide that, so both legs count.
-	s.bonds = s.bonds || s.to && in.Kind == instruction.Release && terms.Schedule.Repo.Due != 0 && !x.OldRules
+	s.bonds = s.bonds || s.to && in.Kind == instruction.Release && terms.Schedule.Repo.Due != 0 && x.Protocol >= 3
 	unbounded := terms.Kind == instruction.Claim || (isUnbounded(in.Kind) || terms.Kind == instruction.Sweep) && signer.Member == terms.Sender()
 	switch {
 	case user == nil || user.Role == instruction.Root:

@@ -21,7 +21,9 @@ type Rules struct {
 type Set map[uint32]Rules
 
 // Released returns the protocol versions that this source code supports.
-func Released() Set { return Set{genesis.OldestVersion: {}, genesis.NewestVersion: {}} }
+func Released() Set {
+	return Set{genesis.OldestVersion: {}, genesis.Version3: {}, genesis.Version4: {}}
+}
 
 // Supports reports whether a version is in the set.
 func (v Set) Supports(version uint32) bool {
