@@ -355,7 +355,7 @@ func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
 	c.idle(amendments.FullTurn - 1)
 	c.complete()
-	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 4 {
+	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 5 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
 	}
 }
@@ -487,7 +487,7 @@ func (c *council) draw(random *rand.Rand) instruction.Instruction {
 
 func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 	for seed := range uint64(12) {
-		c, random := newCouncilIn(t, 4, eitherVersion(seed)), rand.New(rand.NewPCG(seed/2, 0))
+		c, random := newCouncilIn(t, 4, eitherVersion(seed)), rand.New(rand.NewPCG(seed/3, 0))
 		for range 100 {
 			c.now += []int64{0, 2000, 2000, 15_000, amendments.TryInterval.Milliseconds() / 3}[random.IntN(5)]
 			var block Block

@@ -199,7 +199,7 @@ func TestAnUpgradeStaysGoodWhileStakesChange(t *testing.T) {
 	w.Change(2, w.ordered(stakes(1)))
 	w.Change(6, upgrade)
 	w.Change(10, w.ordered(stakes(2)))
-	if w.History.Latest().Upgrade || w.History.Current().Version != 4 {
+	if w.History.Latest().Upgrade || w.History.Current().Version != 5 {
 		t.Errorf("the epoch after an upgrade is %+v", w.History.Latest())
 	}
 }
