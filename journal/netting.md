@@ -9,7 +9,7 @@ input that members choose. That rules out a solver: its time has no bound, and i
 
 ## The days
 
-`go run ./benchmarks/netting` draws 20,000 trades among 180 members and 400 bonds, in chains and circles of two to six. A tenth of the chains'
+`go run ./benchmarks/netting`, at commit `76608ced`, draws 20,000 trades among 180 members and 400 bonds, in chains and circles of two to six. A tenth of the chains'
 first sellers lack the securities. It compares each method with the linear relaxation, solved by `cbc`, which no method can beat.
 There are five shapes of day, so that no method is fitted to one:
 

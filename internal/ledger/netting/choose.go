@@ -27,9 +27,6 @@ type Candidate struct {
 	PartOf int32
 }
 
-// A Size is the quantities of a trade's legs.
-type Size struct{ Securities, Cash int64 }
-
 // priceOf returns the share of the cash that goes with some of the securities, rounded up.
 func (s Size) priceOf(securities int64) int64 {
 	high, low := bits.Mul64(uint64(s.Cash), uint64(min(securities, s.Securities)))
@@ -81,11 +78,14 @@ type Choice struct {
 	Steps int
 }
 
+// mostChosen is how many candidates Choose considers.
+const mostChosen = 1 << 17
+
 // Choose decides which candidates to settle. They come in order of precedence.
 func Choose(candidates []Candidate, balances []int64, effort Effort) Choice {
-	s := newSolver(candidates, balances)
+	s := newSolver(candidates, balances, mostChosen, nil)
 	s.effort = effort
-	s.takeByValue(balances)
+	s.takeByValue(balances, nil)
 	s.takeFurther()
 	putOff := slices.Clone(s.taken)
 	undecided, changed := s.protect()
@@ -102,8 +102,8 @@ func Choose(candidates []Candidate, balances []int64, effort Effort) Choice {
 
 // withinReach returns the admissible trades, without those that exceed all that their position could get. Otherwise Select
 // might drop a circle's payment in order to keep a larger one, which only that circle would have paid for in part.
-func withinReach(trades []Trade, balances []int64) []int32 {
-	admitted, most := admissible(trades, balances), slices.Clone(balances)
+func withinReach(trades []Trade, balances []int64, m *meter) []int32 {
+	admitted, most := admissible(trades, balances, m), slices.Clone(balances)
 	// Only the debits that exceed a position's own balance can exceed all that it could get.
 	type debit struct {
 		number   int32
@@ -111,6 +111,7 @@ func withinReach(trades []Trade, balances []int64) []int32 {
 	}
 	debits := make([][]debit, len(balances))
 	for _, number := range admitted {
+		m.spend(6)
 		for leg := range trades[number].moving {
 			if most[leg.To] += leg.Quantity; leg.Quantity > balances[leg.From] {
 				debits[leg.From] = append(debits[leg.From], debit{number, leg.Quantity})
@@ -119,12 +120,14 @@ func withinReach(trades []Trade, balances []int64) []int32 {
 	}
 	lowered, hopeless := make([]int32, len(balances)), make([]bool, len(trades))
 	for position := range debits {
-		slices.SortFunc(debits[position], func(a, b debit) int { return cmp.Compare(b.quantity, a.quantity) })
+		m.spend(2)
+		sortMetered(m, debits[position], func(a, b debit) int { return cmp.Compare(b.quantity, a.quantity) })
 		lowered[position] = int32(position)
 	}
 	for ; len(lowered) > 0; lowered = lowered[1:] {
 		for at := lowered[0]; len(debits[at]) > 0 && debits[at][0].quantity > most[at]; debits[at] = debits[at][1:] {
 			if number := debits[at][0].number; !hopeless[number] {
+				m.spend(6)
 				hopeless[number] = true
 				for leg := range trades[number].moving {
 					most[leg.To] -= leg.Quantity
@@ -136,15 +139,16 @@ func withinReach(trades []Trade, balances []int64) []int32 {
 	return slices.DeleteFunc(admitted, func(number int32) bool { return hopeless[number] })
 }
 
-func (s *solver) takeByValue(balances []int64) {
+func (s *solver) takeByValue(balances []int64, ranks []uint32) {
 	trades := make([]Trade, len(s.admitted))
 	for i, number := range s.admitted {
+		s.spend(1)
 		trades[i] = s.candidates[number].Trade
 	}
-	byValue := searchByValue(trades, balances, s.effort.Value)
+	byValue := searchByValue(trades, ranks, balances, s.effort.Value, s.meter)
 	s.spent += byValue.spent
 	for i, taken := range byValue.taken {
-		if taken {
+		if s.spend(2); taken {
 			s.flip(s.admitted[i])
 		}
 	}
@@ -154,7 +158,7 @@ func (s *solver) takeByValue(balances []int64) {
 func (s *solver) takeFurther() {
 	var leftOut []int32
 	for _, number := range s.admitted {
-		if s.taken[number] {
+		if s.spend(2); s.taken[number] {
 			s.fix(number)
 		} else {
 			leftOut = append(leftOut, number)
@@ -175,7 +179,7 @@ func (s *solver) takeFurther() {
 func (s *solver) inShares(numbers []int32, steps int, search func(number int32)) {
 	later, spent, lacked := map[uint32]int{}, map[uint32]int{}, make([]int, len(numbers))
 	for i, number := range numbers {
-		if !s.taken[number] {
+		if s.spend(1); !s.taken[number] {
 			lacked[i] = 1
 		}
 		later[s.candidates[number].Member] += lacked[i]
@@ -188,5 +192,6 @@ func (s *solver) inShares(numbers []int32, steps int, search func(number int32))
 		search(number)
 		spent[member] += allowance - s.steps
 		s.spent += allowance - s.steps
+		s.spend(4 + allowance - s.steps)
 	}
 }

@@ -13,18 +13,19 @@ func (s *search) improve(budget int) {
 	s.spent += budget
 	defer func() { s.spent -= budget }()
 	order := slices.Clone(s.admitted)
-	slices.SortFunc(order, func(a, b int32) int {
+	sortMetered(s.meter, order, func(a, b int32) int {
 		return cmp.Or(cmp.Compare(s.trades[b].value(), s.trades[a].value()), cmp.Compare(a, b))
 	})
 	for before := int64(-1); s.value > before && budget > 0; {
 		before = s.value
 		budget -= len(order)
 		for _, number := range order {
-			if !s.taken[number] && budget > 0 {
-				s.steps = min(budget, stepsPerRetry)
-				budget -= s.steps
+			if s.spend(1); !s.taken[number] && budget > 0 {
+				allowance := min(budget, stepsPerRetry)
+				s.steps = allowance
 				s.retry(number)
-				budget += s.steps
+				budget -= allowance - s.steps
+				s.spend(allowance - s.steps)
 			}
 		}
 	}
@@ -48,7 +49,7 @@ func (s *search) retry(number int32) {
 // repairAbove drops trades until nothing is overdrawn, and gives up as soon as the set is worth no more than floor.
 func (s *search) repairAbove(floor int64) bool {
 	s.takeOnwardDeliveries(s.kept)
-	var overdrawn worklist
+	var overdrawn overdrafts
 	for _, number := range s.trail {
 		s.noteOverdrafts(&overdrawn, number)
 	}

@@ -35,9 +35,6 @@ type Trade struct{ Securities, Cash Leg }
 // Budget is the most steps that the ledger gives Select. They take about 0.15 s, and twice as many gain at most 0.2% of value.
 const Budget = 10_000_000
 
-// MaxTrades is the most that Select considers. It keeps sums of values from overflowing.
-const MaxTrades = 1 << 17
-
 // maxValue is the most that one trade counts for, in minor units of any currency.
 const maxValue = 1 << 44
 
@@ -49,11 +46,12 @@ func (t *Trade) value() int64 { return min(t.Cash.Quantity, maxValue) + 1 }
 // takes about budget steps at most. Apart from the search, Select only sorts the trades and goes through them a few
 // times.
 func Select(trades []Trade, balances []int64, budget int) []bool {
-	return searchByValue(trades, balances, budget).taken
+	return searchByValue(trades, nil, balances, budget, nil).taken
 }
 
-func searchByValue(trades []Trade, balances []int64, budget int) *search {
-	s := newSearch(trades, balances)
+func searchByValue(trades []Trade, ranks []uint32, balances []int64, budget int, m *meter) *search {
+	s := newSearch(trades, balances, m)
+	s.ranks = ranks
 	s.repairAll(budget / 2)
 	s.improve(budget / 2)
 	return s
@@ -61,13 +59,13 @@ func searchByValue(trades []Trade, balances []int64, budget int) *search {
 
 // admissible returns the trades that the search may take, by priority. It leaves out any that would take a
 // position's balance plus all its debits and credits beyond an int64. So no subset can overflow, in any order.
-func admissible(trades []Trade, balances []int64) (admitted []int32) {
+func admissible(trades []Trade, balances []int64, m *meter) (admitted []int32) {
 	turnover := slices.Clone(balances)
 	fits := func(leg Leg) bool {
 		return leg.Quantity == 0 || max(turnover[leg.From], turnover[leg.To]) <= math.MaxInt64-leg.Quantity
 	}
-	for number, trade := range trades[:min(len(trades), MaxTrades)] {
-		if !fits(trade.Securities) || !fits(trade.Cash) {
+	for number, trade := range trades {
+		if m.spend(2); !fits(trade.Securities) || !fits(trade.Cash) {
 			continue
 		}
 		for _, leg := range trade.legs() {

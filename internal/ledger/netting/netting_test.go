@@ -131,7 +131,8 @@ func hub(spokes int32) (trades []Trade, balances []int64) {
 
 // Each seller has few steps. If each could still look through the hub's deliveries, the work would be their square.
 func TestAPositionDoesNotLookFurtherThanItsSteps(t *testing.T) {
-	s := newSearch(hub(2000))
+	trades, balances := hub(2000)
+	s := newSearch(trades, balances, nil)
 	s.steps = 250
 	s.cheapestDrop(2)
 	if s.steps < -10 {

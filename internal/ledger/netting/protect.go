@@ -13,7 +13,7 @@ import (
 func (s *solver) protect() (undecided []int32, changed bool) {
 	var urgent []int32
 	for number, candidate := range s.candidates {
-		if candidate.Standing != Ordinary && s.isListed(int32(number)) {
+		if s.spend(3); candidate.Standing != Ordinary && s.isListed(int32(number)) {
 			urgent = append(urgent, int32(number))
 		}
 	}

@@ -14,7 +14,7 @@ func TestAClaimThatCountsOnADroppedOneHoldsNothingBack(t *testing.T) {
 		{Trade: Trade{Leg{From: seller, Quantity: 10}, Leg{From: first, Quantity: 10}}, Standing: Claim, Whole: whole},
 		{Trade: Trade{Leg{From: seller, Quantity: 1}, Leg{From: buyer, Quantity: 1}}, Standing: Claim, Whole: whole},
 		{Trade: Trade{Leg{other, seller, 10}, Leg{buyer, payee, 5}}},
-	}, []int64{0, 10, 5, 0, 10})
+	}, []int64{0, 10, 5, 0, 10}, mostChosen, nil)
 	s.flip(2)
 	s.flip(0)
 	s.share(1)
@@ -25,7 +25,7 @@ func TestAClaimThatCountsOnADroppedOneHoldsNothingBack(t *testing.T) {
 
 func TestAPartsClaimKeepsOnlyThePriceOfTheBondsThatAreThere(t *testing.T) {
 	const seller, buyer = 0, 1
-	s := newSolver([]Candidate{{Trade: Trade{Leg{From: seller, Quantity: 1}, Leg{From: buyer, Quantity: 2}}, Standing: Claim, Whole: Size{10, 20}}}, []int64{4, 100})
+	s := newSolver([]Candidate{{Trade: Trade{Leg{From: seller, Quantity: 1}, Leg{From: buyer, Quantity: 2}}, Standing: Claim, Whole: Size{10, 20}}}, []int64{4, 100}, mostChosen, nil)
 	s.flip(0)
 	if s.enlarge(0, Size{}); s.candidates[0].Securities.Quantity != 4 || s.candidates[0].Cash.Quantity != 8 {
 		t.Errorf("it keeps %+v", s.candidates[0].Trade)

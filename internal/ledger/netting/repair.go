@@ -10,9 +10,10 @@ const candidates = 24
 // who contrive a hard case among themselves spend only their own steps. A position that has run out of steps drops its
 // least urgent trades without comparing them.
 func (s *search) repairAll(budget int) {
-	var overdrawn worklist
+	var overdrawn overdrafts
 	allowance := make([]int, len(s.net))
 	for position := range s.positions {
+		s.spend(1)
 		allowance[position] = budget / (2*len(s.admitted) + 1) * len(s.positions[position].debits)
 		s.noteIfOverdrawn(&overdrawn, int32(position))
 	}
@@ -21,6 +22,7 @@ func (s *search) repairAll(budget int) {
 		s.steps = allowance[position]
 		number := s.cheapestDrop(position)
 		s.spent += allowance[position] - s.steps
+		s.spend(4 + allowance[position] - s.steps)
 		allowance[position] = s.steps
 		for number == none || !s.taken[number] {
 			unseen[position]--
@@ -39,11 +41,11 @@ func (s *search) countDebits() []int {
 	return counts
 }
 
-// A worklist has positions that may be overdrawn. Securities go first, since a trade that
+// overdrafts has positions that may be overdrawn. Securities go first, since a trade that
 // lacks them can't settle, and choices about cash should not count on it.
-type worklist struct{ securities, cash []int32 }
+type overdrafts struct{ securities, cash []int32 }
 
-func (s *search) noteIfOverdrawn(list *worklist, position int32) {
+func (s *search) noteIfOverdrawn(list *overdrafts, position int32) {
 	switch {
 	case s.net[position] >= 0:
 	case s.positions[position].isCash:
@@ -53,7 +55,7 @@ func (s *search) noteIfOverdrawn(list *worklist, position int32) {
 	}
 }
 
-func (s *search) noteOverdrafts(list *worklist, toggled int32) {
+func (s *search) noteOverdrafts(list *overdrafts, toggled int32) {
 	for _, leg := range s.trades[toggled].legs() {
 		if leg.moves() {
 			s.noteIfOverdrawn(list, leg.From)
@@ -62,7 +64,7 @@ func (s *search) noteOverdrafts(list *worklist, toggled int32) {
 	}
 }
 
-func (s *search) nextOverdrawn(list *worklist) int32 {
+func (s *search) nextOverdrawn(list *overdrafts) int32 {
 	for _, queue := range [...]*[]int32{&list.securities, &list.cash} {
 		for len(*queue) > 0 {
 			position := (*queue)[0]
@@ -85,10 +87,11 @@ type trial struct {
 // steps run out first. It goes round the position's trades from the least urgent, and carries on next time from where it stopped.
 func (s *search) cheapestDrop(overdrawn int32) int32 {
 	best, at := trial{trade: none}, &s.positions[overdrawn]
-	for seen, tried := 0, 0; seen < len(at.debits) && tried < candidates && !s.exhausted(); seen++ {
+	debits := s.mayDrop(at.debits)
+	for seen, tried := 0, 0; seen < len(debits) && tried < candidates && !s.exhausted(); seen++ {
 		s.steps--
-		at.cursor = (at.cursor + len(at.debits) - 1) % len(at.debits)
-		number := at.debits[at.cursor]
+		at.cursor = (at.cursor + len(debits) - 1) % len(debits)
+		number := debits[at.cursor]
 		if !s.taken[number] || number == s.kept {
 			continue
 		}
@@ -124,7 +127,7 @@ func (s *search) dropWithDependants(number int32) bool {
 	floor := min(s.net[leg.To], 0)
 	s.toggle(number)
 	for s.net[leg.To] < floor {
-		onward := s.bestFit(s.positions[leg.To].debits, true, floor-s.net[leg.To])
+		onward := s.bestFit(s.mayDrop(s.positions[leg.To].debits), true, floor-s.net[leg.To])
 		if onward == none || !s.dropWithDependants(onward) {
 			return false
 		}

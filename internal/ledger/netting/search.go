@@ -4,10 +4,13 @@ import "slices"
 
 // A search is a set of trades, and the balances that settling it would leave.
 type search struct {
+	*meter
 	trades []Trade
 	// admitted are the trades that may be taken, by priority.
 	admitted []int32
 	taken    []bool
+	// ranks, unless it is nil, has a short position drop only the most junior of its trades.
+	ranks []uint32
 	// net is negative where the set overdraws a position.
 	net       []int64
 	positions []position
@@ -33,16 +36,18 @@ type position struct {
 const none = -1
 
 // newSearch starts with every trade taken.
-func newSearch(trades []Trade, balances []int64) *search {
+func newSearch(trades []Trade, balances []int64, m *meter) *search {
 	s := &search{
-		trades: trades, admitted: admissible(trades, balances), taken: make([]bool, len(trades)),
+		meter: m, trades: trades, admitted: admissible(trades, balances, m), taken: make([]bool, len(trades)),
 		net: slices.Clone(balances), positions: make([]position, len(balances)), kept: none,
 	}
-	debits, credits := listsOf(trades, s.admitted, len(balances))
+	debits, credits := listsOf(trades, s.admitted, len(balances), m)
 	for i := range s.positions {
+		m.spend(1)
 		s.positions[i].debits, s.positions[i].credits = debits[i], credits[i]
 	}
 	for _, number := range s.admitted {
+		m.spend(3)
 		trade := &trades[number]
 		if trade.Cash.moves() {
 			s.positions[trade.Cash.From].isCash, s.positions[trade.Cash.To].isCash = true, true
@@ -53,9 +58,10 @@ func newSearch(trades []Trade, balances []int64) *search {
 }
 
 // listsOf lists each position's debits and credits among some trades, in order. All lists share one allocation.
-func listsOf(trades []Trade, numbers []int32, positions int) (debits, credits [][]int32) {
+func listsOf(trades []Trade, numbers []int32, positions int, m *meter) (debits, credits [][]int32) {
 	counts, room := make([]struct{ debits, credits int32 }, positions), make([]int32, 4*len(numbers))
 	for _, number := range numbers {
+		m.spend(2)
 		for leg := range trades[number].moving {
 			counts[leg.From].debits++
 			counts[leg.To].credits++
@@ -63,10 +69,12 @@ func listsOf(trades []Trade, numbers []int32, positions int) (debits, credits []
 	}
 	debits, credits = make([][]int32, positions), make([][]int32, positions)
 	for i, count := range counts {
+		m.spend(1)
 		debits[i], room = room[:0:count.debits], room[count.debits:]
 		credits[i], room = room[:0:count.credits], room[count.credits:]
 	}
 	for _, number := range numbers {
+		m.spend(4)
 		for leg := range trades[number].moving {
 			debits[leg.From], credits[leg.To] = append(debits[leg.From], number), append(credits[leg.To], number)
 		}

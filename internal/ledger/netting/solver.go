@@ -10,6 +10,7 @@ import (
 // credits. So it tries each of those in turn, and goes on in the same way from there. A trade that it has decided on is
 // fixed until it backtracks, so it sees no set twice. And it never looks at a trade that is not linked to the first.
 type solver struct {
+	*meter
 	// candidates start as a copy of asked. Their claims may grow or shrink.
 	asked, candidates []Candidate
 	// admitted are the trades that may be taken, in order. No claim is among them.
@@ -40,28 +41,30 @@ type decision struct {
 	flipped bool
 }
 
-// newSolver starts with the empty set. Each leg of a claim credits a position of its own, which nothing else uses.
-func newSolver(candidates []Candidate, balances []int64) *solver {
+// newSolver starts with the empty set, and admits only the first so many candidates. Each leg of a claim credits a position of its own, which nothing else uses.
+func newSolver(candidates []Candidate, balances []int64, most int, m *meter) *solver {
 	count := len(candidates)
-	s := &solver{asked: candidates, candidates: slices.Clone(candidates), taken: make([]bool, count), fixed: make([]bool, count),
+	m.spend(count + len(balances))
+	s := &solver{meter: m, asked: candidates, candidates: slices.Clone(candidates), taken: make([]bool, count), fixed: make([]bool, count),
 		protected: make([]bool, count), net: slices.Clone(balances)}
 	trades := make([]Trade, count)
 	for number, candidate := range candidates {
-		if candidate.Standing == Claim {
+		if m.spend(1); candidate.Standing == Claim {
 			claim := &s.candidates[number]
 			claim.Securities.To, claim.Cash.To, s.net = int32(len(s.net)), int32(len(s.net)+1), append(s.net, 0, 0)
 		} else {
 			trades[number] = candidate.Trade
 		}
 	}
-	s.best, s.claimed, s.admitted = slices.Clone(s.net), make([]int64, len(s.net)), withinReach(trades, balances)
+	s.best, s.claimed, s.admitted = slices.Clone(s.net), make([]int64, len(s.net)), withinReach(trades[:min(count, most)], balances, m)
 	for _, number := range s.admitted {
+		m.spend(2)
 		trades[number] = s.candidates[number].Trade
 		for leg := range trades[number].moving {
 			s.best[leg.To] += leg.Quantity
 		}
 	}
-	s.debits, s.credits = listsOf(trades, s.admitted, len(s.net))
+	s.debits, s.credits = listsOf(trades, s.admitted, len(s.net), m)
 	s.admitted = slices.DeleteFunc(s.admitted, func(number int32) bool { return candidates[number].Standing == Claim })
 	return s
 }
@@ -231,6 +234,7 @@ func (s *solver) undo(mark int) {
 // unfix keeps the set, and lets later searches change any of it.
 func (s *solver) unfix() {
 	for _, last := range s.trail {
+		s.spend(2)
 		s.setFixed(last.number, false)
 	}
 	s.trail = s.trail[:0]

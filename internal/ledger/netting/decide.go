@@ -1,0 +1,73 @@
+package netting
+
+// A proposer returns the units that a pass starts from, on top of a set that is all kept. It may be wrong in any way.
+type proposer func(s *set, isRanked bool) []int32
+
+// decide is the whole decision.
+func decide(problem *Problem, m *meter) *Plan {
+	if !problem.isSound(m) {
+		return &Plan{Steps: m.total}
+	}
+	s, bounds := newSet(newTable(problem, m)), patience{looks: 128, stepsPerUnit: 100}
+	if problem.Thorough {
+		bounds.spareSteps = 1 << 22
+	} else {
+		bounds.stepsPerUnit = 1000
+	}
+	if !s.takeAll() {
+		s.rankedPass(bySearch, bounds)
+		if s.circlePass(bySearch) {
+			s.rankedPass(bySearch, bounds)
+			s.lastCheck(bounds)
+		}
+	}
+	slices := s.slice(4 * max(problem.Slice, usualSlice))
+	return &Plan{slices, m.total}
+}
+
+// takeAll takes every unit if they can all settle, which spares an easy night the search.
+func (s *set) takeAll() bool {
+	for _, number := range s.open {
+		s.resize(number, s.Units[number].whole())
+	}
+	for _, at := range s.overdrawn {
+		if s.spend(1); s.net[at].isNegative() {
+			s.undo()
+			return false
+		}
+	}
+	s.trail, s.overdrawn = nil, nil
+	return true
+}
+
+// rankedPass adds a set that passes no senior over, unless the senior's cover depends on its juniors.
+func (s *set) rankedPass(propose proposer, bounds patience) {
+	s.start(propose(s, true))
+	newCheck(s, bounds, false).run()
+	s.keep(everything)
+}
+
+// circlePass adds a set that can do without none of its units, and reports whether it has found one.
+func (s *set) circlePass(propose proposer) bool {
+	s.start(propose(s, false))
+	s.keepOnlyNeeded()
+	return s.keep(everything)
+}
+
+// lastCheck sees to the seniors whose cover came only in a later pass than the one in which their juniors took it. It drops
+// nothing but a unit's own juniors, so it undoes no earlier check's work.
+func (s *set) lastCheck(bounds patience) {
+	s.keep(nothing)
+	newCheck(s, bounds, true).run()
+}
+
+func (s *set) start(proposed []int32) {
+	for _, number := range proposed {
+		s.resize(number, s.Units[number].whole())
+	}
+	s.repair(nil)
+	s.takeTrail()
+}
+
+func everything(int32) bool { return true }
+func nothing(int32) bool    { return false }

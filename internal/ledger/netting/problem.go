@@ -1,0 +1,116 @@
+package netting
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// A Problem is all that one run decides on. It is plain data, and must not change once Decide has it.
+type Problem struct {
+	Positions []Position
+	// Units come by rank. Their order within a rank only breaks ties.
+	Units []Unit
+	// Thorough adds a fixed number of steps to those that the units pay for.
+	Thorough bool
+	// Slice is how many trades a slice should have at most.
+	Slice int
+}
+
+// isSound reports whether the problem is one that a ledger could have made. A damaged checkpoint may hold another.
+func (p *Problem) isSound(m *meter) bool {
+	for i := range p.Units {
+		if m.spend(p.Units[i].trades()); !p.Units[i].isSound() || i > 0 && p.Units[i].Rank < p.Units[i-1].Rank {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(p.Positions, func(at Position) bool { return at.Held < 0 || at.Most < at.Held })
+}
+
+// A Position is what one account holds of one asset.
+type Position struct {
+	// Most is the most that it may come to hold.
+	Held, Most int64
+	// Asset is any number that the positions of one asset share.
+	Asset uint32
+}
+
+// A Unit settles as one. It is a trade, or a linked group.
+type Unit struct {
+	Trade
+	// Rank is lower for a senior.
+	Rank uint32
+	// Member pays for the searches on the unit's behalf.
+	Member uint32
+	// Group has the trades of a linked group. Trade is then zero.
+	Group []Trade
+	// Parts is nil unless the trade may settle in part.
+	Parts *Parts
+}
+
+// trades is how many trades the unit has.
+func (u *Unit) trades() int { return max(len(u.Group), 1) }
+
+// whole is the size of all that is left of the unit. A group has no quantities of its own, so any size but zero will do.
+func (u *Unit) whole() Size {
+	if u.Group != nil {
+		return Size{1, 1}
+	}
+	return Size{u.Securities.Quantity, u.Cash.Quantity}
+}
+
+func (u *Unit) isSound() bool {
+	if u.Group != nil {
+		return u.Trade == Trade{} && u.Parts == nil && !slices.ContainsFunc(u.Group, func(t Trade) bool { return !t.isSound() })
+	}
+	p, left := u.Parts, u.whole()
+	return u.Trade.isSound() && (p == nil || min(p.Least, p.Minimum, p.Multiple, p.Done.Securities, p.Done.Cash) >= 0 &&
+		p.Done.Securities <= math.MaxInt64-left.Securities && p.Done.Cash <= math.MaxInt64-left.Cash)
+}
+
+func (t *Trade) isSound() bool {
+	bonds, cash := t.Securities, t.Cash
+	return min(bonds.Quantity, cash.Quantity) >= 0 &&
+		(!bonds.moves() || !cash.moves() || bonds.From != cash.From && bonds.From != cash.To && bonds.To != cash.From && bonds.To != cash.To)
+}
+
+// A Size is the quantities of a trade's legs.
+type Size struct{ Securities, Cash int64 }
+
+// Parts says how a trade may be cut.
+type Parts struct {
+	// Least is the smallest part. Minimum is the least that a part may leave, and every part is a Multiple, unless that is 0.
+	Least, Minimum, Multiple int64
+	// Done is what has settled before. Prices are rounded on the running total.
+	Done Size
+}
+
+// partFor returns what would settle of a trade that allows parts, if its seller held so much. That may be zero.
+func (u *Unit) partFor(held int64) Size {
+	left, parts := u.whole(), u.Parts
+	if held >= left.Securities {
+		return left
+	}
+	quantity := min(held, left.Securities-parts.Minimum)
+	if quantity -= quantity % max(parts.Multiple, 1); quantity < max(parts.Least, 1) {
+		return Size{}
+	}
+	high, low := bits.Mul64(uint64(parts.Done.Cash+left.Cash), uint64(parts.Done.Securities+quantity))
+	paid, _ := bits.Div64(high, low, uint64(parts.Done.Securities+left.Securities))
+	return Size{quantity, min(max(int64(paid)-parts.Done.Cash, 0), left.Cash)}
+}
+
+// A Plan is what a run settles. Booked in order, each slice leaves every position between zero and its most.
+type Plan struct {
+	// Slices have each unit once at most, and each has its units in order. How they are cut changes nothing about the set.
+	// A circle that can't be cut is one slice, however large.
+	Slices [][]Booking
+	// Steps is the work that the decision took.
+	Steps int
+}
+
+// A Booking is a unit that settles, and how much of it. The size of a group is zero.
+type Booking struct {
+	Unit int32
+	Size Size
+}
