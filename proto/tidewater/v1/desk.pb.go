@@ -666,8 +666,9 @@ type SubmitRequest struct {
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
 	// Leaves the receipts and fields out of the statuses, and gives `finals`, in about a tenth of the bytes.
 	SharedProofs bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
-	// If set, then after this time, in Unix milliseconds, the node takes the instructions only with the HTTP header
-	// Tidewater-Sent-At: the caller's time in Unix seconds. With that header it first waits, for up to wait_ms, for a later final block.
+	// Only protocol version 3 and older, which take a call without `Tidewater-Sent-At`, heed this: they then take none after this time.
+	//
+	// Deprecated: Marked as deprecated in tidewater/v1/desk.proto.
 	FreshUntilMs  uint64 `protobuf:"varint,5,opt,name=fresh_until_ms,json=freshUntilMs,proto3" json:"fresh_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -731,6 +732,7 @@ func (x *SubmitRequest) GetSharedProofs() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in tidewater/v1/desk.proto.
 func (x *SubmitRequest) GetFreshUntilMs() uint64 {
 	if x != nil {
 		return x.FreshUntilMs
@@ -820,7 +822,10 @@ type SettleRequest struct {
 	// Asks for a member's newest outcomes. The request is acknowledged like any other, and the pages follow.
 	Tail *TailRequest `protobuf:"bytes,7,opt,name=tail,proto3" json:"tail,omitempty"`
 	// Asks whether the node, after taking this request's instructions if it has any, has room for more.
-	Room          *RoomRequest `protobuf:"bytes,8,opt,name=room,proto3" json:"room,omitempty"`
+	Room *RoomRequest `protobuf:"bytes,8,opt,name=room,proto3" json:"room,omitempty"`
+	// Required with instructions: when they were first sent, in Unix milliseconds by the caller's clock. Those that
+	// could count as of an earlier time come back in `ask_again`, until the chain has reached it.
+	SentAtMs      int64 `protobuf:"varint,9,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +914,13 @@ func (x *SettleRequest) GetRoom() *RoomRequest {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *SettleRequest) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
 }
 
 type RoomRequest struct {
@@ -1379,7 +1391,7 @@ type Acknowledgement struct {
 	// As in SubmitResponse.
 	FinalHeight uint64 `protobuf:"varint,7,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	// The indexes of those that must be sent again in a moment, here or elsewhere. Either the node is not
-	// current enough to turn them away, or it has taken them and has no room to note who is owed their receipts.
+	// current enough to turn them away, or its chain is too far behind `sent_at_ms`, or it has taken them and has no room to note who is owed their receipts.
 	AskAgain []uint32 `protobuf:"varint,8,rep,packed,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// By index in the submission, as `first_use` in InstructionStatus. The token is that of the stream, while it lasts.
 	FirstUses map[uint32][]byte `protobuf:"bytes,9,rep,name=first_uses,json=firstUses,proto3" json:"first_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1716,8 +1728,10 @@ type GetStatusRequest struct {
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// As in SubmitRequest.
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Answer as of the node's newest final block, however old that is. See DeskService.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -1771,12 +1785,21 @@ func (x *GetStatusRequest) GetStepsAfterHeight() uint64 {
 	return 0
 }
 
+func (x *GetStatusRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each ref, in order: the status of the instruction that has used it.
 	Statuses []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	// The statuses are no older than this final height. Believe none but an ending if you had verified a later block when you asked.
-	FinalHeight   uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	FinalHeight uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	// The time of that block, in Unix milliseconds. Like `fields`, it is left out for `Tidewater-Bytes-Only`.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1825,11 +1848,20 @@ func (x *GetStatusResponse) GetFinalHeight() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
+	}
+	return 0
+}
+
 type GetAuthorisationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The member whose ref it is.
-	Sender        uint64 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Ref           string `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Sender uint64 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Ref    string `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,6 +1908,13 @@ func (x *GetAuthorisationRequest) GetRef() string {
 		return x.Ref
 	}
 	return ""
+}
+
+func (x *GetAuthorisationRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 type GetAuthorisationResponse struct {
@@ -1936,8 +1975,10 @@ func (x *GetAuthorisationResponse) GetFields() map[string]string {
 type GetAdmissionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The member's BIC, of eleven characters; or if that is empty, its number.
-	Bic           string `protobuf:"bytes,1,opt,name=bic,proto3" json:"bic,omitempty"`
-	Member        uint64 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Bic    string `protobuf:"bytes,1,opt,name=bic,proto3" json:"bic,omitempty"`
+	Member uint64 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1986,6 +2027,13 @@ func (x *GetAdmissionRequest) GetMember() uint64 {
 	return 0
 }
 
+func (x *GetAdmissionRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type GetAdmissionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In its compact form. Empty if no such member has been admitted since the genesis.
@@ -1993,7 +2041,9 @@ type GetAdmissionResponse struct {
 	// The final height up to which the node has looked.
 	FinalHeight uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	// As in InstructionStatus.
-	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Fields map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2047,6 +2097,13 @@ func (x *GetAdmissionResponse) GetFields() map[string]string {
 		return x.Fields
 	}
 	return nil
+}
+
+func (x *GetAdmissionResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
+	}
+	return 0
 }
 
 type WatchOutcomesRequest struct {
@@ -2253,7 +2310,9 @@ type ListPositionsRequest struct {
 	// Empty for the first page. Otherwise the last next_page_token, from this same node.
 	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// List what other members have pledged to this one, in place of its own positions. `account` must be empty.
-	Pledged       bool `protobuf:"varint,3,opt,name=pledged,proto3" json:"pledged,omitempty"`
+	Pledged bool `protobuf:"varint,3,opt,name=pledged,proto3" json:"pledged,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2309,6 +2368,13 @@ func (x *ListPositionsRequest) GetPledged() bool {
 	return false
 }
 
+func (x *ListPositionsRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type ListPositionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always final.
@@ -2321,7 +2387,9 @@ type ListPositionsResponse struct {
 	NextPageToken []byte `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// Only if the request names an account: the one in which that now pays and is paid, which is itself unless it shares
 	// another's cash. It is empty if the account has not been opened.
-	CashAccount   *string `protobuf:"bytes,5,opt,name=cash_account,json=cashAccount,proto3,oneof" json:"cash_account,omitempty"`
+	CashAccount *string `protobuf:"bytes,5,opt,name=cash_account,json=cashAccount,proto3,oneof" json:"cash_account,omitempty"`
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2389,6 +2457,13 @@ func (x *ListPositionsResponse) GetCashAccount() string {
 		return *x.CashAccount
 	}
 	return ""
+}
+
+func (x *ListPositionsResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
+	}
+	return 0
 }
 
 type GetStatementRequest struct {
@@ -2592,7 +2667,9 @@ func (x *Position) GetOwner() uint64 {
 type ListUsersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest number to list. To go on, repeat the last next_number.
-	FromNumber    uint64 `protobuf:"varint,1,opt,name=from_number,json=fromNumber,proto3" json:"from_number,omitempty"`
+	FromNumber uint64 `protobuf:"varint,1,opt,name=from_number,json=fromNumber,proto3" json:"from_number,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2634,6 +2711,13 @@ func (x *ListUsersRequest) GetFromNumber() uint64 {
 	return 0
 }
 
+func (x *ListUsersRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type ListUsersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The list is as of this final height, or a later one.
@@ -2646,7 +2730,9 @@ type ListUsersResponse struct {
 	// A user that is limited to some accounts finds only itself.
 	Users []*User `protobuf:"bytes,5,rep,name=users,proto3" json:"users,omitempty"`
 	// 0 on the last page.
-	NextNumber    uint64 `protobuf:"varint,6,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	NextNumber uint64 `protobuf:"varint,6,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2719,6 +2805,13 @@ func (x *ListUsersResponse) GetUsers() []*User {
 func (x *ListUsersResponse) GetNextNumber() uint64 {
 	if x != nil {
 		return x.NextNumber
+	}
+	return 0
+}
+
+func (x *ListUsersResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
 	}
 	return 0
 }
@@ -2798,7 +2891,9 @@ type ListOpenTradesRequest struct {
 	// If set, only trades with this member.
 	Counterparty *uint64 `protobuf:"varint,1,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
 	// As in ListPositionsRequest.
-	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2847,6 +2942,13 @@ func (x *ListOpenTradesRequest) GetPageToken() []byte {
 	return nil
 }
 
+func (x *ListOpenTradesRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type ListOpenTradesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always final.
@@ -2857,6 +2959,8 @@ type ListOpenTradesResponse struct {
 	Trades []*OpenTrade `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
 	// Empty on the last page. Any page may be short, even empty.
 	NextPageToken []byte `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2917,6 +3021,13 @@ func (x *ListOpenTradesResponse) GetNextPageToken() []byte {
 		return x.NextPageToken
 	}
 	return nil
+}
+
+func (x *ListOpenTradesResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
+	}
+	return 0
 }
 
 // OpenTrade is an instruction that has had a step and no ending.
@@ -3050,7 +3161,9 @@ type ListBlocksRequest struct {
 	// How many, at most 256; 0 means 1.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The newest that this node has will do, though it may be behind.
-	MayBeBehind   bool `protobuf:"varint,3,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
+	MayBeBehind bool `protobuf:"varint,3,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3102,6 +3215,13 @@ func (x *ListBlocksRequest) GetLimit() uint32 {
 func (x *ListBlocksRequest) GetMayBeBehind() bool {
 	if x != nil {
 		return x.MayBeBehind
+	}
+	return false
+}
+
+func (x *ListBlocksRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
 	}
 	return false
 }
@@ -3725,7 +3845,9 @@ type SettlementClock struct {
 	// The block's time less the clock's.
 	LagMs uint64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// The block has left the clock work to do. In the block in which a backlog begins, the lag is still 0.
-	Behind        bool `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The node has no block of the present, so the clock stands still, or the node is cut off.
+	Stopped       bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3777,6 +3899,13 @@ func (x *SettlementClock) GetLagMs() uint64 {
 func (x *SettlementClock) GetBehind() bool {
 	if x != nil {
 		return x.Behind
+	}
+	return false
+}
+
+func (x *SettlementClock) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
 	}
 	return false
 }
@@ -4130,18 +4259,18 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"RetryLater\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x19\n" +
-	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"\xe1\x01\n" +
+	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"\xe5\x01\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\finstructions\x18\x01 \x03(\fR\finstructions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
 	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01\x12#\n" +
-	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\x12$\n" +
-	"\x0efresh_until_ms\x18\x05 \x01(\x04R\ffreshUntilMsB\x15\n" +
+	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\x12(\n" +
+	"\x0efresh_until_ms\x18\x05 \x01(\x04B\x02\x18\x01R\ffreshUntilMsB\x15\n" +
 	"\x13_steps_after_height\"\xa5\x01\n" +
 	"\x0eSubmitResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x123\n" +
-	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\xea\x02\n" +
+	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\x88\x03\n" +
 	"\rSettleRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -4152,7 +4281,9 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12steps_after_height\x18\x05 \x01(\x04R\x10stepsAfterHeight\x121\n" +
 	"\x12tails_after_height\x18\x06 \x01(\x04H\x00R\x10tailsAfterHeight\x88\x01\x01\x12-\n" +
 	"\x04tail\x18\a \x01(\v2\x19.tidewater.v1.TailRequestR\x04tail\x12-\n" +
-	"\x04room\x18\b \x01(\v2\x19.tidewater.v1.RoomRequestR\x04roomB\x15\n" +
+	"\x04room\x18\b \x01(\v2\x19.tidewater.v1.RoomRequestR\x04room\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\t \x01(\x03R\bsentAtMsB\x15\n" +
 	"\x13_tails_after_height\";\n" +
 	"\vRoomRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
@@ -4231,31 +4362,39 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.SubmissionReceipt.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x01\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
-	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
-	"\x13_steps_after_heightJ\x04\b\x04\x10\x05\"s\n" +
+	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStaleB\x15\n" +
+	"\x13_steps_after_heightJ\x04\b\x04\x10\x05\"\x97\x01\n" +
 	"\x11GetStatusResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
-	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\"C\n" +
+	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"d\n" +
 	"\x17GetAuthorisationRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\tR\x03ref\"\xc7\x01\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\xc7\x01\n" +
 	"\x18GetAuthorisationResponse\x12$\n" +
 	"\rauthorisation\x18\x01 \x01(\fR\rauthorisation\x12J\n" +
 	"\x06fields\x18\x0f \x03(\v22.tidewater.v1.GetAuthorisationResponse.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
 	"\x13GetAdmissionRequest\x12\x10\n" +
 	"\x03bic\x18\x01 \x01(\tR\x03bic\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\x04R\x06member\"\xd6\x01\n" +
+	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\xfa\x01\n" +
 	"\x14GetAdmissionResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x12F\n" +
-	"\x06fields\x18\x0f \x03(\v2..tidewater.v1.GetAdmissionResponse.FieldsEntryR\x06fields\x1a9\n" +
+	"\x06fields\x18\x0f \x03(\v2..tidewater.v1.GetAdmissionResponse.FieldsEntryR\x06fields\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
@@ -4278,18 +4417,21 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2!.tidewater.v1.Outcome.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\x14ListPositionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x18\n" +
-	"\apledged\x18\x03 \x01(\bR\apledged\"\xf1\x01\n" +
+	"\apledged\x18\x03 \x01(\bR\apledged\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\x95\x02\n" +
 	"\x15ListPositionsResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x124\n" +
 	"\tpositions\x18\x03 \x03(\v2\x16.tidewater.v1.PositionR\tpositions\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x12&\n" +
-	"\fcash_account\x18\x05 \x01(\tH\x00R\vcashAccount\x88\x01\x01B\x0f\n" +
+	"\fcash_account\x18\x05 \x01(\tH\x00R\vcashAccount\x88\x01\x01\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMsB\x0f\n" +
 	"\r_cash_account\"A\n" +
 	"\x13GetStatementRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
@@ -4304,10 +4446,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
 	"\bquantity\x18\x03 \x01(\x04R\bquantity\x12\x19\n" +
 	"\x05owner\x18\x04 \x01(\x04H\x00R\x05owner\x88\x01\x01B\b\n" +
-	"\x06_owner\"3\n" +
+	"\x06_owner\"T\n" +
 	"\x10ListUsersRequest\x12\x1f\n" +
 	"\vfrom_number\x18\x01 \x01(\x04R\n" +
-	"fromNumber\"\xec\x01\n" +
+	"fromNumber\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\x90\x02\n" +
 	"\x11ListUsersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05roots\x18\x02 \x01(\rR\x05roots\x126\n" +
@@ -4315,7 +4459,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0fown_key_revoked\x18\x04 \x01(\bR\rownKeyRevoked\x12(\n" +
 	"\x05users\x18\x05 \x03(\v2\x12.tidewater.v1.UserR\x05users\x12\x1f\n" +
 	"\vnext_number\x18\x06 \x01(\x04R\n" +
-	"nextNumber\"\xbb\x01\n" +
+	"nextNumber\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xbb\x01\n" +
 	"\x04User\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -4323,17 +4468,20 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2\x1e.tidewater.v1.User.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x01\n" +
 	"\x15ListOpenTradesRequest\x12'\n" +
 	"\fcounterparty\x18\x01 \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageTokenB\x0f\n" +
-	"\r_counterparty\"\xb4\x01\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStaleB\x0f\n" +
+	"\r_counterparty\"\xd8\x01\n" +
 	"\x16ListOpenTradesResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12/\n" +
 	"\x06trades\x18\x03 \x03(\v2\x17.tidewater.v1.OpenTradeR\x06trades\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\"\xd8\x03\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xd8\x03\n" +
 	"\tOpenTrade\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12)\n" +
@@ -4347,12 +4495,14 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2#.tidewater.v1.OpenTrade.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"n\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x01\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\"\n" +
-	"\rmay_be_behind\x18\x03 \x01(\bR\vmayBeBehind\"G\n" +
+	"\rmay_be_behind\x18\x03 \x01(\bR\vmayBeBehind\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"G\n" +
 	"\x12ListBlocksResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.tidewater.v1.ProvenBlockR\x06blocks\"T\n" +
 	"\vProvenBlock\x12)\n" +
@@ -4398,11 +4548,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12supported_versions\x18\x18 \x03(\rR\x11supportedVersions\x122\n" +
 	"\bproposal\x18\x19 \x01(\v2\x16.tidewater.v1.ProposalR\bproposal\x12H\n" +
 	"\x10settlement_clock\x18\x1e \x01(\v2\x1d.tidewater.v1.SettlementClockR\x0fsettlementClockB\x0e\n" +
-	"\f_observer_of\"T\n" +
+	"\f_observer_of\"n\n" +
 	"\x0fSettlementClock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x04R\x04time\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x16\n" +
-	"\x06behind\x18\x03 \x01(\bR\x06behind\"\xc8\x01\n" +
+	"\x06behind\x18\x03 \x01(\bR\x06behind\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\"\xc8\x01\n" +
 	"\bProposal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1f\n" +

@@ -24,7 +24,9 @@ const (
 )
 
 type GetGovernanceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -59,6 +61,13 @@ func (*GetGovernanceRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_governance_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetGovernanceRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 // GetGovernanceResponse is a relay's word, as of its newest final block.
 type GetGovernanceResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -82,8 +91,10 @@ type GetGovernanceResponse struct {
 	// What the change and the waiting amendments would do, in a sentence for each thing.
 	ChangeInWords  []string `protobuf:"bytes,16,rep,name=change_in_words,json=changeInWords,proto3" json:"change_in_words,omitempty"`
 	WaitingInWords []string `protobuf:"bytes,17,rep,name=waiting_in_words,json=waitingInWords,proto3" json:"waiting_in_words,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetGovernanceResponse) Reset() {
@@ -207,6 +218,13 @@ func (x *GetGovernanceResponse) GetWaitingInWords() []string {
 	return nil
 }
 
+func (x *GetGovernanceResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
+	}
+	return 0
+}
+
 // KeyNotice says that the operators mean to give a member a new key.
 type KeyNotice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -282,8 +300,10 @@ var File_tidewater_v1_governance_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtidewater/v1/governance.proto\x12\ftidewater.v1\"\x16\n" +
-	"\x14GetGovernanceRequest\"\xf2\x04\n" +
+	"\x1dtidewater/v1/governance.proto\x12\ftidewater.v1\"7\n" +
+	"\x14GetGovernanceRequest\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\x96\x05\n" +
 	"\x15GetGovernanceResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
@@ -299,7 +319,8 @@ const file_tidewater_v1_governance_proto_rawDesc = "" +
 	" \x01(\x04R\x11lastUpgradeSerial\x12p\n" +
 	"\x15last_rotation_serials\x18\v \x03(\v2<.tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntryR\x13lastRotationSerials\x12&\n" +
 	"\x0fchange_in_words\x18\x10 \x03(\tR\rchangeInWords\x12(\n" +
-	"\x10waiting_in_words\x18\x11 \x03(\tR\x0ewaitingInWords\x1aF\n" +
+	"\x10waiting_in_words\x18\x11 \x03(\tR\x0ewaitingInWords\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\x1aF\n" +
 	"\x18LastRotationSerialsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +

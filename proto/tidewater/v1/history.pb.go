@@ -89,8 +89,10 @@ type FeedRequest struct {
 	// In Unix milliseconds.
 	FromTimeMs uint64 `protobuf:"varint,3,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
 	Detail     Detail `protobuf:"varint,4,opt,name=detail,proto3,enum=tidewater.v1.Detail" json:"detail,omitempty"`
-	// Go on as blocks become final. Otherwise the stream ends once it has reached the newest.
-	Follow        bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Go on as blocks become final. Otherwise the stream ends once it has reached a fresh one.
+	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *FeedRequest) GetDetail() Detail {
 func (x *FeedRequest) GetFollow() bool {
 	if x != nil {
 		return x.Follow
+	}
+	return false
+}
+
+func (x *FeedRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
 	}
 	return false
 }
@@ -458,7 +467,7 @@ var File_tidewater_v1_history_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\xb7\x01\n" +
+	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\xd8\x01\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vfrom_number\x18\x01 \x01(\x04R\n" +
 	"fromNumber\x12\x1f\n" +
@@ -467,7 +476,9 @@ const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\ffrom_time_ms\x18\x03 \x01(\x04R\n" +
 	"fromTimeMs\x12,\n" +
 	"\x06detail\x18\x04 \x01(\x0e2\x14.tidewater.v1.DetailR\x06detail\x12\x16\n" +
-	"\x06follow\x18\x05 \x01(\bR\x06follow\"\xbf\x01\n" +
+	"\x06follow\x18\x05 \x01(\bR\x06follow\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\xbf\x01\n" +
 	"\fFeedResponse\x12\x1a\n" +
 	"\bfinality\x18\x01 \x01(\fR\bfinality\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x1f\n" +

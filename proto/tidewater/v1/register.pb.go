@@ -28,7 +28,9 @@ type ListAssetsRequest struct {
 	// How many to skip. To go on, repeat the last next_skip.
 	Skip uint32 `protobuf:"varint,1,opt,name=skip,proto3" json:"skip,omitempty"`
 	// If not empty, only this ISIN or currency.
-	Asset         string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +79,13 @@ func (x *ListAssetsRequest) GetAsset() string {
 	return ""
 }
 
+func (x *ListAssetsRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type ListAssetsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The page is as of this final height.
@@ -84,7 +93,9 @@ type ListAssetsResponse struct {
 	// At most 8,192, in the order of their registration.
 	Assets []*Asset `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
 	// 0 on the last page.
-	NextSkip      uint32 `protobuf:"varint,3,opt,name=next_skip,json=nextSkip,proto3" json:"next_skip,omitempty"`
+	NextSkip uint32 `protobuf:"varint,3,opt,name=next_skip,json=nextSkip,proto3" json:"next_skip,omitempty"`
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +147,13 @@ func (x *ListAssetsResponse) GetAssets() []*Asset {
 func (x *ListAssetsResponse) GetNextSkip() uint32 {
 	if x != nil {
 		return x.NextSkip
+	}
+	return 0
+}
+
+func (x *ListAssetsResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
 	}
 	return 0
 }
@@ -239,7 +257,9 @@ func (x *Asset) GetRepaid() bool {
 type ListMembersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ListAssetsRequest.
-	Skip          uint32 `protobuf:"varint,1,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip uint32 `protobuf:"varint,1,opt,name=skip,proto3" json:"skip,omitempty"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +301,13 @@ func (x *ListMembersRequest) GetSkip() uint32 {
 	return 0
 }
 
+func (x *ListMembersRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type ListMembersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The page is as of this final height.
@@ -288,7 +315,9 @@ type ListMembersResponse struct {
 	// At most 2,048, in the order of their admission.
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// 0 on the last page.
-	NextSkip      uint32 `protobuf:"varint,3,opt,name=next_skip,json=nextSkip,proto3" json:"next_skip,omitempty"`
+	NextSkip uint32 `protobuf:"varint,3,opt,name=next_skip,json=nextSkip,proto3" json:"next_skip,omitempty"`
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +369,13 @@ func (x *ListMembersResponse) GetMembers() []*Member {
 func (x *ListMembersResponse) GetNextSkip() uint32 {
 	if x != nil {
 		return x.NextSkip
+	}
+	return 0
+}
+
+func (x *ListMembersResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
 	}
 	return 0
 }
@@ -422,7 +458,9 @@ func (x *Member) GetRoles() []string {
 }
 
 type ListHolidaysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetStatusRequest.
+	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +495,13 @@ func (*ListHolidaysRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_register_proto_rawDescGZIP(), []int{6}
 }
 
+func (x *ListHolidaysRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type ListHolidaysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The list is as of this final height.
@@ -467,8 +512,10 @@ type ListHolidaysResponse struct {
 	CutOffs []*CutOffChange `protobuf:"bytes,3,rep,name=cut_offs,json=cutOffs,proto3" json:"cut_offs,omitempty"`
 	// For each holiday, the height of the block that added it, or 0 if that was before protocol version 3.
 	HolidayHeights []uint64 `protobuf:"varint,4,rep,packed,name=holiday_heights,json=holidayHeights,proto3" json:"holiday_heights,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of the block at that height, as in GetStatusResponse.
+	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListHolidaysResponse) Reset() {
@@ -527,6 +574,13 @@ func (x *ListHolidaysResponse) GetHolidayHeights() []uint64 {
 		return x.HolidayHeights
 	}
 	return nil
+}
+
+func (x *ListHolidaysResponse) GetFinalTimeMs() int64 {
+	if x != nil {
+		return x.FinalTimeMs
+	}
+	return 0
 }
 
 type CutOffChange struct {
@@ -595,14 +649,17 @@ var File_tidewater_v1_register_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\n" +
-	"\x1btidewater/v1/register.proto\x12\ftidewater.v1\"=\n" +
+	"\x1btidewater/v1/register.proto\x12\ftidewater.v1\"^\n" +
 	"\x11ListAssetsRequest\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\rR\x04skip\x12\x14\n" +
-	"\x05asset\x18\x02 \x01(\tR\x05asset\"v\n" +
+	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\x9a\x01\n" +
 	"\x12ListAssetsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\x06assets\x18\x02 \x03(\v2\x13.tidewater.v1.AssetR\x06assets\x12\x1b\n" +
-	"\tnext_skip\x18\x03 \x01(\rR\bnextSkip\"\xc8\x01\n" +
+	"\tnext_skip\x18\x03 \x01(\rR\bnextSkip\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xc8\x01\n" +
 	"\x05Asset\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x04H\x00R\x05owner\x88\x01\x01\x12\x1a\n" +
@@ -611,25 +668,31 @@ const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\aminimum\x18\x05 \x01(\x04R\aminimum\x12\x1a\n" +
 	"\bmultiple\x18\x06 \x01(\x04R\bmultiple\x12\x16\n" +
 	"\x06repaid\x18\a \x01(\bR\x06repaidB\b\n" +
-	"\x06_owner\"(\n" +
+	"\x06_owner\"I\n" +
 	"\x12ListMembersRequest\x12\x12\n" +
-	"\x04skip\x18\x01 \x01(\rR\x04skip\"z\n" +
+	"\x04skip\x18\x01 \x01(\rR\x04skip\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\x9e\x01\n" +
 	"\x13ListMembersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.tidewater.v1.MemberR\amembers\x12\x1b\n" +
-	"\tnext_skip\x18\x03 \x01(\rR\bnextSkip\"z\n" +
+	"\tnext_skip\x18\x03 \x01(\rR\bnextSkip\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"z\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03bic\x18\x03 \x01(\tR\x03bic\x12\x1c\n" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\x12\x14\n" +
-	"\x05roles\x18\x05 \x03(\tR\x05roles\"\x15\n" +
-	"\x13ListHolidaysRequest\"\xaa\x01\n" +
+	"\x05roles\x18\x05 \x03(\tR\x05roles\"6\n" +
+	"\x13ListHolidaysRequest\x12\x1f\n" +
+	"\vallow_stale\x18\x0e \x01(\bR\n" +
+	"allowStale\"\xce\x01\n" +
 	"\x14ListHolidaysResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bholidays\x18\x02 \x03(\tR\bholidays\x125\n" +
 	"\bcut_offs\x18\x03 \x03(\v2\x1a.tidewater.v1.CutOffChangeR\acutOffs\x12'\n" +
-	"\x0fholiday_heights\x18\x04 \x03(\x04R\x0eholidayHeights\"F\n" +
+	"\x0fholiday_heights\x18\x04 \x03(\x04R\x0eholidayHeights\x12\"\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"F\n" +
 	"\fCutOffChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x10\n" +
 	"\x03dvp\x18\x02 \x01(\tR\x03dvp\x12\x10\n" +

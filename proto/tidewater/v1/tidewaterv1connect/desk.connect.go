@@ -96,7 +96,8 @@ const (
 type DeskServiceClient interface {
 	// Submit hands in signed instructions, and can wait for their receipts.
 	// Sending an instruction again, to any node, is always safe. It needs no token, but only
-	// the sender's token gets `first_use`.
+	// the sender's token gets `first_use`. It needs the header `Tidewater-Sent-At`, so that
+	// nothing counts as of a time before it was sent (docs/specification/ledger.md).
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Settle is Submit for a steady flow: instructions go up, and receipts come
 	// down as blocks become final: the newest step, each later one, and the ending. It needs HTTP/2.
@@ -491,7 +492,8 @@ func (c *deskServiceClient) GetGovernance(ctx context.Context, req *v1.GetGovern
 type DeskServiceHandler interface {
 	// Submit hands in signed instructions, and can wait for their receipts.
 	// Sending an instruction again, to any node, is always safe. It needs no token, but only
-	// the sender's token gets `first_use`.
+	// the sender's token gets `first_use`. It needs the header `Tidewater-Sent-At`, so that
+	// nothing counts as of a time before it was sent (docs/specification/ledger.md).
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Settle is Submit for a steady flow: instructions go up, and receipts come
 	// down as blocks become final: the newest step, each later one, and the ending. It needs HTTP/2.
