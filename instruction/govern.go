@@ -196,5 +196,6 @@ func (in *Instruction) validateGovernance() error {
 	return nil
 }
 
-// ErrAwaitsTable turns away an operator's RestoreKey that will settle once a list of operators with its key has started.
+// ErrAwaitsTable turns away an operator's RestoreKey that will settle once a list of operators with its key is accepted, or
+// in protocol version 3 has started.
 var ErrAwaitsTable = &FieldError{Reason: SignerNotPermitted, Field: "key", Problem: "is an operator's, so set-operators must first put it in the table"}

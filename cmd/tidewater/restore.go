@@ -26,7 +26,7 @@ func (d *delivery) restore(command *cobra.Command, in instruction.Instruction, s
 	err := d.send(command, in, signers...)
 	if awaitsTable(err) {
 		if err = d.seatFirst(command, &in, next); err != nil {
-			return fmt.Errorf("nothing is restored yet, since an operator's new key must first be in the table: %w. Then run the same command again", err)
+			return fmt.Errorf("nothing is restored yet, since an operator's new key must first be in a list of operators: %w. Then run the same command again", err)
 		}
 		err = d.send(command, in, signers...)
 	}
@@ -46,7 +46,7 @@ func awaitsTable(err error) bool {
 	return isUndecided && said.Reason == instruction.ErrAwaitsTable.Reason && said.Field == instruction.ErrAwaitsTable.Field
 }
 
-// seatFirst proposes the list, and waits until it has started or been retracted.
+// seatFirst proposes the list. In protocol version 3 it also waits until that has started or been retracted.
 func (d *delivery) seatFirst(command *cobra.Command, in *instruction.Instruction, next proposal) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		now, err := governance.ReadPresent(ctx, c)
@@ -56,7 +56,7 @@ func (d *delivery) seatFirst(command *cobra.Command, in *instruction.Instruction
 		if err := d.proposeRestoredKey(command, in, now, next); err != nil {
 			return err
 		}
-		if _, err := governance.ReadPresent(ctx, c); err != nil { // No later answer is from before the list.
+		if now, err = governance.ReadPresent(ctx, c); err != nil || now.Epoch.Version >= genesis.Version4 { // No later answer is from before the list.
 			return err
 		}
 		_, err = governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !s.MayAppoint(in.Subject, genesis.Key(in.Key)) })
@@ -70,7 +70,9 @@ func (d *delivery) seatAfterwards(command *cobra.Command, in *instruction.Instru
 	var now *governance.State
 	var isLost bool
 	err := d.run(command, func(ctx context.Context, c *client.Client) (err error) {
-		now, err = governance.ReadPresent(ctx, c)
+		if now, err = governance.ReadPresent(ctx, c); err == nil && now.Epoch.Version >= genesis.Version4 {
+			now, err = governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !s.MayAppoint(in.Subject, genesis.Key(in.Key)) })
+		}
 		isLost = err == nil && isStillLost(now, c.Verifier().History(), d.concluded)
 		return err
 	})
@@ -95,6 +97,9 @@ func (d *delivery) checkNotSeated(command *cobra.Command, in *instruction.Instru
 		}
 		if listed, _ := lastList(now).Operator(in.Subject); listed.Key != genesis.Key(in.Key) {
 			return nil
+		}
+		if now.MayAppoint(in.Subject, genesis.Key(in.Key)) {
+			return errors.New("a list of operators waits for that key. Restore it under another ref, or retract the list: see `tidewater governance`")
 		}
 		return fmt.Errorf("operator %d is listed with that key. Unless it is restored under another ref, set-operators must give it back its own", in.Subject)
 	})

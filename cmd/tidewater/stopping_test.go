@@ -200,7 +200,9 @@ func TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft(t *testing.T) {
 	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
 	expect("cosign K.operators --key 0.key --submit", "outcome settled", "")
 	expect("void --key 0.key --ref K", "", "")
-	expect("cosign K --key 0.key --submit", "", "set-operators must give it back its own")
+	expect("cosign K --key 0.key --submit", "", "a list of operators waits for that key")
+	expect("object --key 3.key --ref O", "outcome settled", "")
+	expect("set-stake 1=90 --key 0.key --key 3.key", "outcome settled", "")
 }
 
 // announceOperatorsKey puts up a notice of new.key for operator 3, and returns the flags that restore it, but for a second signer.

@@ -27,7 +27,7 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	if x.checkRef(p.Name(), x.checkedOf(&p.Instruction), x.Height) != nil {
 		return
 	}
-	if x.present().awaitsTable(&p.Instruction, x.amendments, &x.ledger.Limits, x.block.Time) {
+	if x.present().awaitsTable(&p.Instruction, x.amending.Pending, &x.ledger.Limits, x.block.Time) {
 		return
 	}
 	x.refs.Use(p.Name())

@@ -3,14 +3,9 @@ package ledger
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -103,21 +98,6 @@ func TestTheBusinessDayCanFollowClocksThatGoForward(t *testing.T) {
 	s.block("1s", "summer SET_CUTOFFS by=0 date=Sat dvp=15:00 fop=17:00")
 	if s.block("Mon23:30", "early PAY 0>2 EUR=1"); !strings.HasPrefix(s.play.fates["early"], "settled") {
 		t.Fatal("the day has not begun at half past midnight, local time")
-	}
-}
-
-func TestAnOperatorThatObjectsLateKeepsItsSeat(t *testing.T) {
-	if openbug.Fails(t, 655, "has lost its seat") {
-		return
-	}
-	s := newSeries(t, 0)
-	s.putInTable(3, genesis.Key(s.announce(3, ledgertest.Key(99, 0)).Key))
-	s.expect(instruction.Settled, instruction.Instruction{Kind: instruction.Object, By: 3})
-	back := &epoch.Amendment{Terms: &epoch.ReplaceOperatorKey{Member: 3, Key: s.keyOf(3)}, Serial: uint64(s.now)}
-	back.Approve(s.Membership().Succession().Epoch.Chain, 3, ledgertest.Signer(3, 0).Secret)
-	s.settles(s.carry(back, 3))
-	if s.finish(); !slices.Contains(s.amenders(s.Membership().Succession().Epoch), 3) {
-		t.Error("the operator has objected, and has lost its seat")
 	}
 }
 

@@ -32,8 +32,10 @@ type series struct {
 	voided map[uint64]bool
 }
 
-func newSeries(t *testing.T, seed uint64) *series {
-	return &series{council: newCouncil(t, 1), random: rand.New(rand.NewPCG(seed, 0)), mislaid: map[genesis.Key]bool{},
+func newSeries(t *testing.T, seed uint64) *series { return newSeriesIn(t, genesis.NewestVersion, seed) }
+
+func newSeriesIn(t *testing.T, version genesis.Version, seed uint64) *series {
+	return &series{council: newCouncilIn(t, 1, version), random: rand.New(rand.NewPCG(seed, 0)), mislaid: map[genesis.Key]bool{},
 		gone: map[genesis.Key]bool{}, restored: map[genesis.Key]bool{}, suspended: map[uint64]bool{}, voided: map[uint64]bool{}}
 }
 
@@ -88,6 +90,9 @@ func (s *series) restore(members ...uint64) {
 		if !s.settles(in) {
 			if s.putInTable(in.Subject, genesis.Key(in.Key)); !s.settles(in) {
 				s.Fatalf("member %d's key can't be restored", in.Subject)
+			}
+			if !s.Membership().Succession().Started { // From version 4 the list starts only now.
+				s.moveOn()
 			}
 		}
 		s.versions[in.Subject]++
@@ -248,10 +253,11 @@ func (s *series) canAmend() bool {
 }
 
 func TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect(t *testing.T) {
-	for seed := range *seriesCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range 2 * *seriesCount {
+		seed, version := run/2, genesis.Version3+genesis.Version(run%2)
+		t.Run(fmt.Sprint(seed, " in version ", version), func(t *testing.T) {
 			t.Parallel()
-			s := newSeries(t, seed)
+			s := newSeriesIn(t, version, seed)
 			for range 25 {
 				s.step()
 			}
@@ -264,10 +270,11 @@ func TestOperatorsCanAlwaysAmendAndNoEndedDraftTakesEffect(t *testing.T) {
 }
 
 func TestAnyKeysThatAreLostAfterAnySeriesAreRestored(t *testing.T) {
-	for seed := range *seriesCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range 2 * *seriesCount {
+		seed, version := run/2, genesis.Version3+genesis.Version(run%2)
+		t.Run(fmt.Sprint(seed, " in version ", version), func(t *testing.T) {
 			t.Parallel()
-			s := newSeries(t, seed)
+			s := newSeriesIn(t, version, seed)
 			for range seed % 25 {
 				s.step()
 			}
@@ -335,7 +342,7 @@ func TestRestorationsAloneKeepTheOperatorsAbleToAmend(t *testing.T) {
 }
 
 func TestAnObjectionToAKeyThatIsInTheTableLocksNobodyOut(t *testing.T) {
-	s := newSeries(t, 0)
+	s := newSeriesIn(t, genesis.Version3, 0)
 	restoration := s.announce(3, ledgertest.Key(99, 0))
 	needsIt := s.operators(3, 0, 1, 3)
 	needsIt.Operators[2].Key = genesis.Key(restoration.Key)

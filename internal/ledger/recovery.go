@@ -21,13 +21,22 @@ func (x *execution) announceKey(p *state.Prepared) instruction.Outcome {
 	}
 	until := x.block.Time + x.Members.Roles.KeyRecoveryDelay().Milliseconds()
 	x.OwnMembers().Find(p.Subject).Notice = &Notice{Member: p.Subject, Key: p.Key, Version: p.Version, Until: until}
-	if x.Protocol >= 3 { // A list that needs a lost key must not come into force while the notice stands.
-		x.amending.RetractListsUnless(func(list *epoch.Epoch) bool {
-			_, names := list.Operator(p.Subject)
-			return !names || x.canSpare(x.withPresentKeys(list), p.Subject)
-		})
+	if x.amendments.HoldsBackLists() { // One may have an earlier notice's key.
+		x.amending.RetractOutdatedLists()
+	}
+	if x.Protocol >= 3 {
+		x.retractListsThatNeedLostKey(p.Subject, p.Key)
 	}
 	return instruction.Settled
+}
+
+// retractListsThatNeedLostKey keeps a list from coming into force that could not amend without a member's lost key.
+func (x *execution) retractListsThatNeedLostKey(member uint64, successor instruction.Key) {
+	x.amending.RetractListsUnless(func(list *epoch.Epoch) bool {
+		listed, names := list.Operator(member)
+		isReplaced := listed.Key == genesis.Key(successor) && x.amendments.HoldsBackLists()
+		return !names || isReplaced || x.canSpare(x.withPresentKeys(list), member)
+	})
 }
 
 func (x *execution) object(member uint64) instruction.Outcome {
@@ -47,20 +56,23 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 		return instruction.NotAnnounced
 	case x.block.Time <= notice.Until:
 		return instruction.TooSoon
-	case x.present().lacksOnlyASeat(&p.Instruction, x.amendments, &x.ledger.Limits, x.block.Time): // It has waited for a user's approval.
+	case x.present().lacksOnlyASeat(&p.Instruction, x.amending.Pending, &x.ledger.Limits, x.block.Time): // It has waited for a user's approval.
 		return instruction.NotPermitted
 	}
 	outcome := x.addKey(p.Subject, p)
 	if outcome == instruction.Settled {
 		x.vetting.OwnKeyRestored(p.Subject)
-		if x.Protocol >= 3 { // Such a list has the lost key.
+		switch {
+		case x.amendments.HoldsBackLists():
+			x.retractListsThatNeedLostKey(p.Subject, p.Key)
+		case x.Protocol >= 3: // Such a list has the lost key.
 			x.amending.RetractListsWith(p.Subject)
 		}
 	}
 	return outcome
 }
 
-// awaitsTable reports whether an instruction is an operator's restoration that lacks only its key in the table. The ledger
+// awaitsTable reports whether an instruction is an operator's restoration that lacks only a list with its key. The ledger
 // can't put it there, since leaves take only the operators' own approvals. If that could be left undone, the lost key would
 // stay, and after a few restorations nobody could amend. So such an instruction gets no outcome and keeps its ref, and
 // relays say why. That is all that a desk needs to know: it sends the list when it is told to, and never for a
@@ -77,6 +89,9 @@ func (p presentMembers) lacksOnlyASeat(in *instruction.Instruction, pending *ame
 	wouldSettle := isDue && key == genesis.Key(in.Key) && (*p.at).Find(in.Subject).Notice.Version == in.Version &&
 		p.checkNextKey(in.Subject, in.Key, limits) == instruction.Settled
 	table := pending.Base()
+	if pending.HoldsBackLists() {
+		table = pending.LastList()
+	}
 	listed, sits := table.Operator(in.Subject)
 	// If too few can approve the list, that must not cost a member its assets too.
 	return wouldSettle && sits && listed.Key != key && amendments.Approvers(p, table.Operators, now) >= int(table.Threshold)

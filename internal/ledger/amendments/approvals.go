@@ -92,7 +92,7 @@ func (b *Block) RetractListsUnless(isSound func(*epoch.Epoch) bool) {
 func (b *Block) RetractOutdatedLists() {
 	isOutdated := func(named epoch.Operator) bool {
 		sitting, _ := b.Pending.Base().Operator(named.Member)
-		return named.Key != sitting.Key && !b.Members.IsPresentKey(named.Member, named.Key)
+		return named.Key != sitting.Key && !b.Members.IsPresentKey(named.Member, named.Key) && !b.Pending.isAnnounced(named, b.Members, b.Time)
 	}
 	b.withdraw(listsAny(isOutdated))
 }

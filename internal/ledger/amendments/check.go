@@ -247,6 +247,8 @@ func (c *check) screenOperators() error {
 		return fmt.Errorf("one amendment can add %d validators at most", maxNewcomers)
 	case len(earlier) >= perChange[track] || newcomersIn(earlier...)+newcomersIn(c.amendment) > maxNewcomers:
 		return fmt.Errorf("%w: wait for the operators' earlier amendment to start, or retract it", errNoRoom)
+	case slices.ContainsFunc(earlier, c.amendments.awaitsRestoration(c.members, c.now)):
+		return fmt.Errorf("%w: a list of operators waits for restore-key, so send that first, or retract the list", errNoRoom)
 	}
 	var named []epoch.Operator
 	judge := c.amendments.Base().JudgeOf(c.amendment, earlier)

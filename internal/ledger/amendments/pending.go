@@ -254,7 +254,7 @@ func (b *Block) ProposeChange() {
 	own.Succession = &Succession{Epoch: own.Epoch}
 	for range trackCount {
 		own.track = (own.track + 1) % trackCount
-		if draft := own.draft(b.Scheme); draft.Len() > 0 {
+		if draft := own.draft(b.Scheme, b.proposable(own.track)); draft.Len() > 0 {
 			own.Change, own.Next = draft.Finish()
 			own.number, own.since, own.sinceTime = own.Change.Number, b.Height, b.Time
 			return
@@ -281,8 +281,8 @@ func (a *Pending) inTrack(wanted track) []*epoch.Amendment {
 // draft collects the present track's waiting amendments into a change. It drops any amendment that other amendments
 // have made impossible since it was accepted. Every validator will check the change, so the change must pass the very
 // same checks here.
-func (a *Pending) draft(scheme chain.Scheme) *epoch.Draft {
-	draft, candidates := a.Epoch.Draft(scheme, a.number+1), a.inTrack(a.track)
+func (a *Pending) draft(scheme chain.Scheme, candidates []*epoch.Amendment) *epoch.Draft {
+	draft := a.Epoch.Draft(scheme, a.number+1)
 	// Evidence goes first, while the keys that signed it are still the culprit's.
 	evidence := slices.DeleteFunc(slices.Clone(candidates), func(amendment *epoch.Amendment) bool { return !isEvidence(amendment) })
 	for _, amendment := range append(evidence, slices.DeleteFunc(candidates, isEvidence)...) {

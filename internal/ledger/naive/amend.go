@@ -224,7 +224,8 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 		isNew, last := n.Amendments.originalOf(amendment) == nil, slices.Max(append([]uint64{0}, n.Amendments.serials[track(amendment)]...))
 		refused = instruction.IsPetitioner(sender) || isNew && (amendment.Serial <= last || amendment.After != last) || newcomers(amendment) > 32
 		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
-			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32)
+			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32 ||
+			slices.ContainsFunc(n.Amendments.inTrack(track(amendment)), n.awaitsRestoration))
 		keyTaken = !n.inGoodStanding(amendment) || n.hasEndedApproval(amendment)
 	}
 	switch {
@@ -328,7 +329,7 @@ func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {
 	}
 }
 
-func (a *PendingAmendments) propose(now int64) {
+func (a *PendingAmendments) propose(now int64, isHeldBack func(*epoch.Amendment) bool) {
 	a.age++
 	turnOver := a.age >= 60 && now-a.proposedAt >= 20*int64(a.Epoch.Parameters.BlockInterval)
 	if a.track == upgrade && a.Next != nil && a.Next.Parameters == a.Epoch.Parameters {
@@ -348,7 +349,7 @@ func (a *PendingAmendments) propose(now int64) {
 		a.track = (a.track + 1) % 3
 		draft, evidence := a.Epoch.Draft(a.Scheme, a.number+1), only(a.inTrack(a.track), convicts)
 		for _, amendment := range append(evidence, without(a.inTrack(a.track), evidence)...) {
-			if a.singly && a.track == own && draft.Len() > 0 {
+			if a.singly && a.track == own && draft.Len() > 0 || isHeldBack(amendment) {
 				break
 			}
 			if draft.Len() < 16 && slices.Contains(a.Waiting, amendment) && draft.Add(amendment) != nil {

@@ -90,7 +90,7 @@ func (n *Ledger) retractReplacedKeys() {
 	for _, amendment := range a.inTrack(table) {
 		if list, is := amendment.Terms.(*epoch.SetOperators); is {
 			for _, named := range list.Operators {
-				if sitting, _ := a.base().Operator(named.Member); named.Key != sitting.Key && (instruction.Key(named.Key) != n.Members[named.Member].Key || n.revoked[n.ownKey(named.Member)]) {
+				if sitting, _ := a.base().Operator(named.Member); named.Key != sitting.Key && !n.isOnlyAnnounced(named) && (instruction.Key(named.Key) != n.Members[named.Member].Key || n.revoked[n.ownKey(named.Member)]) {
 					a.takeBack(amendment)
 				}
 			}
@@ -163,10 +163,15 @@ func (n *Ledger) hasEndedApproval(amendment *epoch.Amendment) bool {
 	return n.Amendments.Epoch.GuardsAmendments() && n.now > int64(amendment.Serial)+day
 }
 
-func (n *Ledger) retractListsThatNeed(id uint64) {
+func (n *Ledger) retractListsThatNeed(id uint64, successor ...instruction.Key) {
 	a := &n.Amendments
 	for _, amendment := range a.inTrack(table) {
 		if list, is := amendment.Terms.(*epoch.SetOperators); is && a.Epoch.GuardsAmendments() {
+			if a.Epoch.Version >= 4 && slices.ContainsFunc(list.Operators, func(o epoch.Operator) bool {
+				return o.Member == id && slices.Contains(successor, instruction.Key(o.Key))
+			}) {
+				continue
+			}
 			if made := (&epoch.Epoch{Operators: list.Operators, Threshold: list.Threshold}); slices.Contains(made.OperatorMembers(), id) && n.canTooFewAmendWithout(id, made) {
 				a.takeBack(amendment)
 			}
@@ -194,6 +199,23 @@ func (n *Ledger) awaitsTable(in instruction.Instruction) bool {
 	if int(in.Version) == n.limits.KeyVersions || member.Key == in.Key || slices.Contains(n.pastKeys[in.Subject], in.Key) || n.users[asUser(in.Subject, in.Key)].key == in.Key {
 		return false
 	}
+	for _, amendment := range n.Amendments.Waiting {
+		if list, is := amendment.Terms.(*epoch.SetOperators); is && n.Amendments.Epoch.Version >= 4 {
+			table = &epoch.Epoch{Operators: list.Operators, Threshold: list.Threshold}
+		}
+	}
 	listed, sits := table.Operator(in.Subject)
 	return sits && instruction.Key(listed.Key) != in.Key && n.reliable(table.Operators) >= int(table.Threshold)
+}
+
+func (n *Ledger) isOnlyAnnounced(named epoch.Operator) bool {
+	pending, announced := n.notices[named.Member]
+	sitting, _ := n.Amendments.base().Operator(named.Member)
+	isPresent := n.Members[named.Member].Key == pending.key && !n.revoked[n.ownKey(named.Member)]
+	return n.Amendments.Epoch.Version >= 4 && announced && n.blockTime > pending.until && pending.key == instruction.Key(named.Key) && named.Key != sitting.Key && !isPresent
+}
+
+func (n *Ledger) awaitsRestoration(amendment *epoch.Amendment) bool {
+	list, is := amendment.Terms.(*epoch.SetOperators)
+	return is && slices.ContainsFunc(list.Operators, n.isOnlyAnnounced)
 }

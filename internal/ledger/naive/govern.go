@@ -38,8 +38,11 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 			return instruction.NotPermitted
 		}
 		n.notices[in.Subject] = notice{in.Key, now + n.roles.KeyRecoveryDelay().Milliseconds()}
+		if n.Amendments.Epoch.Version >= 4 {
+			n.retractReplacedKeys()
+		}
 		if n.protocol >= 3 {
-			n.retractListsThatNeed(in.Subject)
+			n.retractListsThatNeed(in.Subject, in.Key)
 		}
 	case instruction.Object:
 		if _, announced := n.notices[in.By]; !announced {
@@ -62,7 +65,9 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		outcome := n.giveKey(in.Subject, in.Key)
 		if outcome == instruction.Settled {
 			n.dropRoots(in.Subject)
-			if n.protocol >= 3 {
+			if n.Amendments.Epoch.Version >= 4 {
+				n.retractListsThatNeed(in.Subject, in.Key)
+			} else if n.protocol >= 3 {
 				n.Amendments.retractListsWith(in.Subject)
 			}
 		}

@@ -124,7 +124,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.passOnRevocations()
 	n.raiseCarriers()
 	n.endBlock(len(bodies) == 0)
-	n.Amendments.propose(n.now)
+	n.Amendments.propose(n.now, n.awaitsRestoration)
 	return n
 }
 
