@@ -54,7 +54,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 			again += fmt.Sprintf(" with --ref '%s'", in.Ref)
 		}
 		if err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
+			return undecided(in.Ref, fmt.Errorf("nothing was sent: %w", err))
 		}
 		r, err := c.Instruct(ctx, &in, signers...)
 		r, err = d.leeway.FirstAnswer(ctx, c, signers, &in, r, err)
@@ -73,9 +73,9 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		case isUsed:
 			return errors.Join(d.showFirstUse(command, used), fmt.Errorf("refused: %w", used))
 		case ctx.Err() != nil:
-			return fmt.Errorf("no ending yet, and it may still settle: %s to find out (%w)", again, ctx.Err())
+			return undecided(in.Ref, fmt.Errorf("no ending yet, and it may still settle: %s to find out (%w)", again, ctx.Err()))
 		case client.IsUndecided(err):
-			return fmt.Errorf("%w. That has %w, so keep the ref: %s once that is mended, or void it", printableError{err}, errUndecided, again)
+			return undecided(in.Ref, fmt.Errorf("%w. That has %w, so keep the ref: %s once that is mended, or void it", printableError{err}, errUndecided, again))
 		}
 		return err
 	})
@@ -110,7 +110,10 @@ func (d *delivery) concludeRepeat(command *cobra.Command, c *client.Client, r *r
 // conclude prints and saves a receipt, and fails if it is of a refusal.
 func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
 	d.concluded = r
-	if err := d.show(command, c, r); err != nil || !r.Outcome.Refused() {
+	switch err := d.show(command, c, r); {
+	case err != nil && !r.Outcome.Refused(): // To fail as a refusal does would have it paid again.
+		return undecided(r.Instruction.Ref, fmt.Errorf("it is %q, but its receipt was not kept, so run the same command again: %w", r.Outcome.String(), err))
+	case err != nil || !r.Outcome.Refused():
 		return err
 	}
 	if links := r.Instruction.Schedule.Links; r.Outcome == instruction.NotPermitted && links != (instruction.Links{}) && !links.ToColleague {

@@ -27,6 +27,7 @@ To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 		newUpgradeCommand(), newRetractCommand(), newSetOperatorsCommand(), newAppointCommand(), newDismissCommand(), newAssignCommand(), newAddHolidayCommand(), newSetCutOffsCommand())
 	addNodeCommands(root)
 	addSharedFlags(root)
+	reportUndecided(root)
 	cli.ReadExactly(root)
 	return root
 }

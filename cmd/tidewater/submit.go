@@ -36,14 +36,16 @@ ASK_WITHDRAWAL and SWEEP. The others have only commands of their own.
 A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client,
   with,after,link_colleague,closing_date,closing_due,closing_amount,no_claims
-An amount is in its currency's decimals, such as 497.50.
+An amount is in its currency's decimals, such as 497.50. Refs must be of a kind that a spreadsheet
+leaves alone, such as T-1001, unless --exact-refs is given.
 
 Lines settle independently and in any order, unless --in-order is given. That goes on after a line
 that is refused, and stops at one that is undecided.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status
-is 0 only if every line settled or is open. A VOID counts as settled if the command void would succeed.`,
+is 0 only if every line settled or is open, and 3 if any is undecided.
+A VOID counts as settled if the command void would succeed.`,
 		Example: "  tidewater submit monday.csv --key desk.key --receipts monday.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, paths []string) error { return f.submit(command, paths[0]) },
@@ -51,7 +53,7 @@ is 0 only if every line settled or is open. A VOID counts as settled if the comm
 	flags := command.Flags()
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and print its totals, but send nothing")
-	flags.BoolVar(&f.exactRefs, "exact-refs", false, "vouch that no spreadsheet has respelt the refs that look like numbers or dates")
+	flags.BoolVar(&f.exactRefs, "exact-refs", false, "take any refs: you vouch that no spreadsheet has changed them")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", client.DefaultLife, "lines that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
@@ -143,12 +145,6 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if err := meetEarlierSides(ctx, c, f.signer, lines); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		if !f.exactRefs {
-			if err := checkSpellings(ctx, c, lines); err != nil {
-				return fmt.Errorf("nothing was sent: %w", err)
-			}
-			noteSpellings(command, c, lines)
-		}
 		var cosigned []drafts.Cosignature
 		for i := range lines {
 			cosigned = append(cosigned, cosignaturesOf(&lines[i].Instruction, lines[i].Signers())...)
@@ -164,7 +160,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		})
 		err = cmp.Or(f.noteVoids(command, c, voids), err)
 		if errors.Is(err, context.Canceled) {
-			err = errors.New("interrupted")
+			err = undecided("", errors.New("interrupted"))
 		}
 		return errors.Join(f.print(command), err, f.tally.shortfall())
 	})
@@ -189,6 +185,9 @@ func (t *tally) shortfall() error {
 			kinds = append(kinds, fmt.Errorf("%d of %d lines %s", kind.count, len(t.Lines), kind.fate))
 		}
 	}
+	if t.Unknown > 0 {
+		return undecided("", errors.Join(kinds...))
+	}
 	return errors.Join(kinds...)
 }
 
@@ -212,8 +211,19 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 	} else if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
+	if f.exactRefs {
+		return lines, nil
+	}
+	if err := bulk.CheckRefs(lines); err != nil {
+		return nil, fmt.Errorf("nothing was sent this time, since a spreadsheet could change refs in %s, as it makes 42 of 0042:\n%w\n%s", path, err, adviceOnRefs)
+	}
 	return lines, nil
 }
+
+// adviceOnRefs must be safe for a file that has been sent before, which the command can't know.
+const adviceOnRefs = `Keep every line's ref as it was first written: under any other, a line that was sent before is paid again.
+If no spreadsheet has saved this file, submit it as it is with --exact-refs. If one has, do that with the original.
+Instructions that you write from now on need no flag if their refs are like T-1001`
 
 func (f *fileSubmission) openReceipts() (err error) {
 	if strings.HasSuffix(f.receipts, receiptfile.Extension) {

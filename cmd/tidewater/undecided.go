@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+)
+
+// A script that takes "undecided" for "refused" instructs anew, and pays twice. So a command that sends fails with a status
+// of its own whenever the network has left it without an answer. That holds even if it has sent nothing, since any run may
+// be the repeat of one that has.
+
+type undecidedError struct {
+	error
+	ref string
+}
+
+func (e undecidedError) Unwrap() error { return e.error }
+
+// undecided marks the error of a command whose instruction may have settled, or may yet.
+func undecided(ref string, err error) error {
+	return cli.WithStatus(cli.Undecided, undecidedError{err, ref})
+}
+
+// isUnanswered reports whether the network has failed a command, and not its input.
+func isUnanswered(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnconfirmed) ||
+		errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error))
+}
+
+// reportUndecided gives that status to all commands that send. With --json, one that has printed nothing else says so in JSON.
+func reportUndecided(command *cobra.Command) {
+	for _, below := range command.Commands() {
+		reportUndecided(below)
+	}
+	run := command.RunE
+	if run == nil || command.Flag("timeout") == nil {
+		return
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		asJSON, _ := command.Flags().GetBool("json")
+		output := &watchedWriter{Writer: command.OutOrStdout()}
+		if asJSON {
+			command.SetOut(output)
+		}
+		err := run(command, arguments)
+		if sends := command.Flag("dispatch-key") != nil; sends && isUnanswered(err) {
+			err = cli.WithStatus(cli.Undecided, err)
+		}
+		if !asJSON || output.used || cli.StatusOf(err) != cli.Undecided {
+			return err
+		}
+		return errors.Join(err, printUndecided(command, err))
+	}
+}
+
+func printUndecided(command *cobra.Command, err error) error {
+	answer := struct {
+		Status string `json:"status"`
+		Ref    string `json:"ref,omitempty"`
+		Reason string `json:"reason,omitempty"`
+		Error  string `json:"error"`
+	}{Status: "undecided", Error: err.Error()}
+	marked, _ := errors.AsType[undecidedError](err)
+	given, _ := command.Flags().GetString("ref")
+	answer.Ref = cmp.Or(given, marked.ref)
+	if said, is := errors.AsType[*client.UndecidedError](err); is {
+		answer.Reason = said.Reason.String()
+	}
+	return cli.PrintJSON(command.OutOrStdout(), answer)
+}
+
+type watchedWriter struct {
+	io.Writer
+	used bool
+}
+
+func (w *watchedWriter) Write(text []byte) (int, error) {
+	w.used = true
+	return w.Writer.Write(text)
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+)
+
+func TestWithoutAnAnswerEverySendingCommandSaysUndecided(t *testing.T) {
+	expect := deskFor(t, apitest.Start(t, 2)) // It makes no blocks.
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"F-1,FUND,2,0,USD,1\n")
+	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
+	const both = " --key 0.key --key 1.key"
+	for _, line := range []string{
+		"transfer --ref A " + fiveOfTheBond, "hold --target A --key 1.key", "void --ref A --key 1.key", "submit day.csv --key 2.key",
+		"suspend --ref S --member 3" + both, "set-stake 1=9" + both, "upgrade --parameter uplinks=3" + both,
+		"replace-key --key 2.key --new-key new.key --ref K --cancel-waiting",
+	} {
+		for _, nodes := range []string{"", " --node 127.0.0.1:1"} { // This may be the repeat of a run that did reach a node.
+			output, err := runLine(t.Context(), line+" --json --timeout 200ms"+nodes)
+			var said struct {
+				Status, Ref string
+				Unknown     int
+			}
+			if cli.StatusOf(err) != cli.Undecided || json.Unmarshal([]byte(output), &said) != nil || said.Status != "undecided" && said.Unknown != 1 {
+				t.Errorf("%s%s: status %d for %v, and\n%s", line, nodes, cli.StatusOf(err), err, output)
+			}
+			if strings.Contains(line, "--ref") && !strings.Contains(line, "--ref "+said.Ref+" ") {
+				t.Errorf("%s: the JSON has the ref %q", line, said.Ref)
+			}
+		}
+	}
+}
+
+func TestOnlyARefusalOrBadInputFailsPlainly(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("user add --key 2.key --ref U --name rita --role read --public-key "+expect("keygen user --plain --member 2 --out rita.key", "", ""), "settled", "")
+	clitest.WriteText(t, ".", "day.csv", fundingHeader+"F-1,FUND,2,0,USD,1\n")
+	const pay = "pay --key 1.key --from 1/0 --to 1/0 --currency USD"
+	for line, want := range map[string]cli.Status{
+		"transfer --key 1.key --ref A --from 1/0 --to 2/7 --quantity 999999999 --isin " + apitest.Bond: cli.Failed,
+		pay + " --ref B --amount 0":                                      cli.Failed,
+		"transfer --ref C --receipt absent/C.json " + fiveOfTheBond:      cli.Undecided, // It has settled.
+		"submit day.csv --key rita.key":                                  cli.Undecided, // Relays turn it away, which proves nothing.
+		"fund --key rita.key --ref D --to 2/0 --currency USD --amount 1": cli.Undecided,
+	} {
+		if _, err := runLine(t.Context(), line); err == nil || cli.StatusOf(err) != want {
+			t.Errorf("%s: status %d for %v", line, cli.StatusOf(err), err)
+		}
+	}
+}
