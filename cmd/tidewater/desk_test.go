@@ -72,6 +72,7 @@ func runLine(ctx context.Context, line string) (string, error) {
 	root.SetArgs(strings.Fields(line))
 	root.SetOut(&output)
 	root.SetErr(io.Discard)
+	root.SilenceUsage = true // As cli.Run has it.
 	err := root.ExecuteContext(ctx)
 	return output.String(), err
 }

@@ -42,7 +42,7 @@ func TestOnlyARefusalOrBadInputFailsPlainly(t *testing.T) {
 	clitest.WriteText(t, ".", "day.csv", fundingHeader+"F-1,FUND,2,0,USD,1\n")
 	const pay = "pay --key 1.key --from 1/0 --to 1/0 --currency USD"
 	for line, want := range map[string]cli.Status{
-		"transfer --key 1.key --ref A --from 1/0 --to 2/7 --quantity 999999999 --isin " + apitest.Bond: cli.Failed,
+		"transfer --key 1.key --ref A --from 1/0 --to 2/7 --quantity 999999999999999999 --isin " + apitest.Bond: cli.Failed,
 		pay + " --ref B --amount 0":                                      cli.Failed,
 		"transfer --ref C --receipt absent/C.json " + fiveOfTheBond:      cli.Undecided, // It has settled.
 		"submit day.csv --key rita.key":                                  cli.Undecided, // Relays turn it away, which proves nothing.

@@ -84,7 +84,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run(pay + "--key ben.key --from 2/1 --amount 1 --ref HOUSE-1")
 
 	f.run(pay+"--key anna.key --from 2/1 --amount 1 --ref A-2", fails, "refused: not permitted")
-	f.run(annaPays+"--amount 1 --ref B-2", fails, `refs must begin with "A-"`)
+	f.run(annaPays+"--amount 1 --ref B-2", "exit status 3", `refs must begin with "A-"`)
 	f.run(annaPays+"--amount 100 --ref A-3", "outcome settled")
 	f.run(annaPays+"--amount 100 --ref A-4", "step awaiting approval")
 	f.run(annaPays+"--amount 500 --ref A-5", "step awaiting approval")

@@ -58,7 +58,7 @@ func (v *voiding) void(command *cobra.Command) error {
 	return v.run(command, func(ctx context.Context, c *client.Client) error {
 		r, err := c.Void(ctx, signer, v.ref)
 		if client.IsUndecided(err) {
-			return fmt.Errorf("the ref may not be void, so run the same command again: %s", printable(err.Error()))
+			return undecided(v.ref, fmt.Errorf("the ref may not be void, so run the same command again: %s", printable(err.Error())))
 		} else if err != nil {
 			return err
 		}
