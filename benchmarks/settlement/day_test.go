@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A shape says how hard a day is.
@@ -244,8 +243,5 @@ func TestYesterdaysFailuresDoNotHalveANight(t *testing.T) {
 
 func TestPrioritiesDoNotHalveALargeNight(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 713, "of the value has settled") {
-		return
-	}
 	requireSettled(t, drawDay(200_000, mixed), 1<<15, 80)
 }

@@ -56,7 +56,7 @@ var debtMutants = []mutant{
 		`target.due <= x.Now && x.Protocol >= 3`, `false`, []string{ledger}},
 	{"debts: an issuer alone sets a minimum late", ledger + "/state/terms.go",
 		`given.Minimum <= 1 || u.Protocol < 3`, `true`, []string{ledger}},
-	{"debts: netting gives an older trade's cover away", ledger + "/trades/seniors.go",
+	{"debts: netting gives an older trade's cover away", ledger + "/trades/seniors_version3.go",
 		`return s.found`, `return nil`, []string{ledger}},
 	{"debts: a vain claim has a circle refused", ledger + "/trades/moment.go",
 		` && !x.netAfterSeniors()`, ``, []string{ledger}},

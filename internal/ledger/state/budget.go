@@ -13,6 +13,8 @@ const (
 	SeekWork      = 600
 	AdmitWork     = 2500
 	LeafWork      = 1500
+	ListWork      = 1000
+	CopyWork      = 2000
 	CandidateWork = 4000
 	ClaimWork     = 4000
 	ChangeWork    = 2500

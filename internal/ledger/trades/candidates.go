@@ -3,13 +3,12 @@ package trades
 import (
 	"iter"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
-// While few trades are queued, a window takes them all. Among a million, the ledger has to search for circles, such as A
-// owing B, B owing C and C owing A, in which nobody can go first. It starts from the window's fresh trades, since a new
+// While few trades are queued, a run takes them all. Among a million, the ledger has to search for circles, such as A
+// owing B, B owing C and C owing A, in which nobody can go first. It starts from a window of the fresh trades, since a new
 // trade may have closed a circle, and finds the queued trades that would debit what those credit. A later credit can
 // also make a circle possible, so a sweep starts from every queued trade in turn.
 
@@ -21,7 +20,7 @@ type netWindow struct {
 	x      *Run
 	size   int
 	trades []*trade
-	// offered has the number of each trade that the window has taken, or has left out because its pass is strict.
+	// offered has the number of each trade that the window has taken, or has left out because its pass is strict, in version 3.
 	offered hashtable.Table
 	// room is how many more trades the searches may offer, before they need the members' sure places.
 	room int
@@ -49,34 +48,6 @@ func (w *netWindow) offerNew(number uint64) bool {
 		w.offer(w.x.register.trade(number))
 	}
 	return isNew
-}
-
-// isOutranked reports whether a queued trade of higher priority would debit one of the same positions.
-func (x *Run) isOutranked(t *trade) bool {
-	if t.urgency() == instruction.Top {
-		return false
-	}
-	for leg := range t.moving {
-		if x.Charge(state.SeekWork); x.queues.isWantedAbove(leg.from, t.urgency()) {
-			return true
-		}
-	}
-	return false
-}
-
-// fill adds queued trades to the fresh ones.
-func (w *netWindow) fill() {
-	r, queued := w.x.register, w.x.queues.short.Len()
-	sweeps := r.cycle == RegularCycle && r.pass.size <= w.x.freshPerWindow() && w.x.Now >= r.nextSweep
-	switch fresh := len(w.trades); {
-	case queued <= fresh+w.roomForSearches():
-		w.takeAll()
-	case sweeps:
-		w.sweep()
-		r.nextSweep = w.x.Now + int64((len(w.trades)-fresh)/sweptPerMillisecond)
-	default:
-		w.search()
-	}
 }
 
 // roomForSearches is one place for each trade that the window has, and in a regular cycle an eighth of its size.

@@ -72,13 +72,16 @@ func (t *trade) isOwed() bool {
 	return t != nil && t.step != instruction.Unmatched && !t.awaitsTurn() && t.kind != instruction.Sweep
 }
 
-// owing yields the legs that count as owed. The trade may be nil. A leg counts for at most maxNetted.
+// mostOwed is the most that one leg counts for.
+const mostOwed = 1 << 47
+
+// owing yields the legs that count as owed. The trade may be nil.
 func (t *trade) owing(yield func(movement) bool) {
 	if !t.isOwed() {
 		return
 	}
 	for leg := range t.moving {
-		if leg.quantity = min(leg.quantity, maxNetted); !yield(leg) {
+		if leg.quantity = min(leg.quantity, mostOwed); !yield(leg) {
 			return
 		}
 	}
@@ -134,8 +137,8 @@ func (d *debts) count(t *trade, change int) {
 	case t.isRepo():
 		d.risksOf(t.seller.Member).repos += change
 		if d.risksOf(t.buyer.Member).repos += change; !t.closing {
-			add(&d.feared, t.legs()[0].to, min(t.whole.Quantity, maxNetted))
-			add(&d.feared, t.legs()[1].to, min(t.extras.repo.Amount, maxNetted))
+			add(&d.feared, t.legs()[0].to, min(t.whole.Quantity, mostOwed))
+			add(&d.feared, t.legs()[1].to, min(t.extras.repo.Amount, mostOwed))
 		}
 	case t.bond != 0:
 		d.risksOf(t.seller.Member).sales += change

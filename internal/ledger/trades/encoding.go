@@ -79,6 +79,9 @@ func encodeClock(e codec.Encoder, r *Register) {
 	for key := range r.offers.All() {
 		e.Numbers(key[:]...)
 	}
+	if r.phase == running {
+		r.run.encode(e)
+	}
 }
 
 func encodeTrade(e codec.Encoder, t *trade) {
@@ -179,6 +182,9 @@ func (d *registerDecoder) clock(r *Register) {
 		var key offerKey
 		d.keyOfPosition(key[:])
 		r.offers.Add(key)
+	}
+	if r.phase == running {
+		r.run = d.run()
 	}
 	if r.phase >= phases || r.cycle >= cycleKinds {
 		d.Fail("bad settlement clock")

@@ -44,7 +44,7 @@ func (x *Run) judgeNext() bool {
 		if key.time() != x.Now || len(some) == judgedAtOnce {
 			break
 		}
-		some, r.judged = append(some, dated.trade), datedKey{key[0], key[1], key[2] + 1}
+		some, r.judged = append(some, dated.trade), key.successor()
 	}
 	x.some = some
 	x.Charge(state.SeekWork + len(some)*state.JudgeWork)

@@ -230,7 +230,13 @@ func (x *Run) settleGroup(group []*trade, plan *state.Plan) {
 			x.stirQueueOf(x.PlaceOf(leg.from)) // With less, it may offer a smaller trade that has precedence.
 		}
 	}
-	x.bookTogether(slices.Values(group), netted)
+	x.bookTogether(func(yield func(*trade, instruction.Movement) bool) {
+		for _, t := range group {
+			if !yield(t, t.remaining()) {
+				return
+			}
+		}
+	}, netted)
 	for i := 0; invariant.Enabled && i < len(group); i++ {
 		x.checkGroupHasEnded(group[i])
 	}

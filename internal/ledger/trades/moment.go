@@ -15,12 +15,16 @@ type phase uint8
 const (
 	idle phase = iota
 	lapsing
-	admitting
+	// These two are in place of running and admitting, in protocol versions 2 and 3.
+	admittingForWindows
 	nettingWindows
 	draining
 	// These two are all that a due time has.
 	judging
 	settlingFunded
+	// These two come after lapsing, in a cycle.
+	running
+	admitting
 	phases
 )
 
@@ -42,9 +46,9 @@ const (
 type moment struct {
 	phase phase
 	cycle CycleKind
-	pass  pass
-	// keptForSeniors says that a window with seniors has put a trade off, and seniorsTried that a whole drain has followed.
-	keptForSeniors, seniorsTried bool
+	// run is nil unless the phase is running.
+	run *nettingRun
+	windowing
 	// funded has the senders and numbers of the trades that have yet to be settled as funded. Successive versions share an
 	// array, in which a block only ever writes beyond its parent's.
 	funded []uint64
@@ -164,11 +168,7 @@ func (x *Run) Step() bool {
 		x.reviewNext()
 		return true
 	}
-	if r.phase < judging && r.lifted.Len() > 0 {
-		x.wakeNext()
-		return true
-	}
-	if r.phase < judging && r.notices.Len() > 0 && x.passNotice() {
+	if x.passOnNews() {
 		return true
 	}
 	switch r.phase {
@@ -181,20 +181,23 @@ func (x *Run) Step() bool {
 			x.endMoment()
 		}
 	case lapsing:
-		if x.ringNextAlarm() {
-			break
+		switch {
+		case x.ringNextAlarm():
+		case r.cycle == NoCycle:
+			r.phase = draining
+		case x.Protocol < 4:
+			r.phase = admittingForWindows
+		default:
+			r.phase, r.run = running, new(nettingRun)
 		}
-		if r.phase = draining; r.cycle != NoCycle {
-			r.phase = admitting
-		}
+	case admittingForWindows, nettingWindows:
+		return x.stepWindows()
+	case running:
+		return x.stepRun()
 	case admitting:
 		if !x.admitNext() {
-			r.phase, r.pass = nettingWindows, x.firstPass()
+			r.phase = draining
 		}
-	case nettingWindows:
-		// Netting goes by value, so trades with priority are first tried alone. The others are netted first, since
-		// settling the easy ones would spend what a larger set could make better use of.
-		return x.retryNext(instruction.High) || x.stepNetting()
 	case draining:
 		if !x.retryNext(instruction.Normal) && !x.tellNextCarrier() && !x.netAfterSeniors() && (r.cycle == NoCycle || !x.answerNext()) {
 			x.endMoment()
@@ -203,24 +206,26 @@ func (x *Run) Step() bool {
 	return true
 }
 
+// passOnNews tells one more trade that its obstacle has gone, or that a link has ended. It reports false if there is none to
+// tell. A run is never interrupted so, or its endings would depend on how its set is sliced.
+func (x *Run) passOnNews() bool {
+	switch r := x.register; {
+	case r.phase == judging || r.phase == settlingFunded || r.phase == running:
+		return false
+	case r.lifted.Len() > 0:
+		x.wakeNext()
+		return true
+	default:
+		return r.notices.Len() > 0 && x.passNotice()
+	}
+}
+
 func (x *Run) endMoment() {
 	cycle := x.register.cycle
 	if x.register.moment = (moment{}); cycle == BeforeCutOff {
 		x.SetClock(x.Now + 1)
 		x.BeginMoment(NoCycle)
 	}
-}
-
-func (x *Run) stepNetting() bool {
-	switch r := x.register; {
-	case !x.findWindow():
-		r.phase, r.pass = draining, pass{}
-	case x.Budget.Admits(x.expectedWindowWork()):
-		x.netWindow()
-	default:
-		return false
-	}
-	return true
 }
 
 // ringNextAlarm lapses the next trade whose time is up, fails one at its cut-off, or wakes one that has rested. It

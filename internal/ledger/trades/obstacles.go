@@ -156,3 +156,14 @@ func (x *Run) refuseInGroup(refused *trade, group []*trade, refusal instruction.
 		x.reportIfNew(old, &t, t.step, t.progress())
 	}
 }
+
+// barOn returns the suspension or the freeze that is in a trade's way, or zero.
+func (x *Run) barOn(t *trade) obstruction {
+	switch {
+	case x.isSuspended(t):
+		return obstructionOf(state.Suspension, instruction.BothSides)
+	case t.remaining().Quantity > 0 && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)):
+		return obstructionOf(state.Freeze, instruction.BothSides)
+	}
+	return 0
+}

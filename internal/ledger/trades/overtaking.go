@@ -87,7 +87,7 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 		}
 	}
 	for leg := range t.moving {
-		if feared := x.fearedBeside(t, leg); feared >= maxNetted || x.inOneWord(d.owed.Get(d.wordOf(leg.from)))+feared > x.Balance(leg.from) {
+		if feared := x.fearedBeside(t, leg); feared >= mostOwed || x.inOneWord(d.owed.Get(d.wordOf(leg.from)))+feared > x.Balance(leg.from) {
 			return false
 		}
 	}

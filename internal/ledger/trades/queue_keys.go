@@ -18,8 +18,10 @@ func (t *trade) urgency() instruction.Priority { return max(t.priority, t.groups
 // A trade's class is its priority and its day in classBits: the highest priority sorts first, and then the earliest day.
 const dayBits, classBits = 22, 24
 
-func (t *trade) class() uint64 {
-	return rankOf(t.urgency())<<dayBits | uint64(min(max(t.day, 0), 1<<dayBits-1))
+func (t *trade) class() uint64 { return classOf(t.urgency(), t.day) }
+
+func classOf(priority instruction.Priority, day int32) uint64 {
+	return rankOf(priority)<<dayBits | uint64(min(max(day, 0), 1<<dayBits-1))
 }
 
 // priorityIn returns the priority of a word that ends with a class.
@@ -49,6 +51,8 @@ type datedTrade struct {
 func (t *trade) datedKey() datedKey { return datedKey{uint64(t.due), t.bond, t.seniority()} }
 
 func (k datedKey) time() int64 { return int64(k[0]) }
+
+func (k datedKey) successor() datedKey { return datedKey{k[0], k[1], k[2] + 1} }
 
 // An alarmKey is the time at which a trade wakes or else is overdue, and its number.
 type alarmKey [2]uint64
@@ -86,6 +90,7 @@ func queueHead(of state.PositionKey) shortKey { return shortKey{of.Asset, of.Wor
 
 func (k shortKey) lacks() positionWords           { return positionWords{k[0], k[1] >> classBits} }
 func (k shortKey) priority() instruction.Priority { return priorityIn(k[1]) }
+func (k shortKey) class() uint64                  { return k[1] % (1 << classBits) }
 func (k shortKey) need() uint64                   { return ^k[2] }
 func (k shortKey) number() uint64                 { return k[3] }
 

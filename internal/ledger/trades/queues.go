@@ -31,10 +31,10 @@ type Queues struct {
 	otherLegs btree.Set[otherLegKey]
 	// lacked has every position that a trade in short is waiting for, and perhaps some others.
 	lacked bloomFilter
-	// urgent counts the queued trades with priority.
+	// urgent counts the queued trades with priority, and days the others, by the day on which they were first due. Only
+	// protocol versions 2 and 3 ask.
 	urgent int
-	// days counts the other queued trades, by the day on which they were first due.
-	days btree.Tree[[1]uint64, int]
+	days   btree.Tree[[1]uint64, int]
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
 	unagreed hashtable.Map[int]
 	debts    debts
@@ -248,14 +248,6 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 	}
 }
 
-func (q *Queues) countDay(day [1]uint64, change int) {
-	if count := q.days.Get(day) + change; count == 0 {
-		q.days.Remove(day)
-	} else {
-		q.days.Put(day, count)
-	}
-}
-
 func (q *Queues) noteLacked(added shortKey) {
 	if q.lacked.room > 0 {
 		q.lacked.add(added.lacks().hash())
@@ -295,13 +287,4 @@ func (q *Queues) debiting(key state.PositionKey) iter.Seq[uint64] {
 			}
 		}
 	}
-}
-
-// isWantedAbove reports whether a queued trade of more than some priority would debit a position.
-func (q *Queues) isWantedAbove(key state.PositionKey, priority instruction.Priority) bool {
-	if head, found := q.seekShort(queueHead(key)); found && head.priority() > priority {
-		return true
-	}
-	head, found := q.otherLegs.Seek(otherLegsHead(key))
-	return found && head.debits() == wordsOf(key) && priorityIn(head[1]) > priority
 }

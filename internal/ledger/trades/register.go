@@ -132,7 +132,7 @@ func (r *Register) count(t *trade, change int) {
 func (r Register) Fork() *Register {
 	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
 	r.revokedKeys, r.notices, r.lifted = r.revokedKeys.Fork(), r.notices.Fork(), r.lifted.Fork()
-	r.claimedOn = r.claimedOn.Fork()
+	r.claimedOn, r.run = r.claimedOn.Fork(), r.run.fork()
 	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
 	return &r
 }

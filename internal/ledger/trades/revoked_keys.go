@@ -23,6 +23,7 @@ func (x *Run) DisownSignedWith(id, version uint64) {
 	share := x.register.ownShare(member)
 	share.revocations++
 	share.revoking = 1
+	x.register.run.suspect(member)
 	x.register.revokedKeys.Put([2]uint64{uint64(member), version}, share.revocations)
 }
 

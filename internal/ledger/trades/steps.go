@@ -2,6 +2,7 @@ package trades
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
@@ -119,6 +120,26 @@ func (x *Run) book(t *trade, part instruction.Movement) (instruction.Outcome, in
 	}
 	t.lack(instruction.AwaitingSecurities, t.leastPart())
 	return instruction.PartlySettled, progress
+}
+
+// bookTogether reports trades whose assets have all just moved, each with what has moved of it.
+func (x *Run) bookTogether(settled iter.Seq2[*trade, instruction.Movement], netted bool) {
+	var requests []state.OpenInstruction
+	for old, part := range settled {
+		t := new(*old)
+		// The waiting Cancel gets its leaf after the loop, since the leaves of a netted set must be consecutive.
+		if t.request != nil && part == t.remaining() {
+			requests, t.request = append(requests, *t.request), nil
+		}
+		outcome, progress := x.book(t, part)
+		progress.Netted = netted
+		if x.report(old, t, outcome, progress); outcome == instruction.PartlySettled {
+			x.register.stir(t.lacks(), t.urgency())
+		}
+	}
+	for _, request := range requests {
+		x.answerRequest(request, instruction.Settled, x.Now)
+	}
 }
 
 // reportIfNew is report, but writes no outcome if the trade still waits for the same reason as before.

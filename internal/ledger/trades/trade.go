@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -253,11 +252,12 @@ func (t *trade) payer() state.Party { return t.buyersCash.For(t.buyer) }
 func (t *trade) payee() state.Party { return t.sellersCash.For(t.seller) }
 
 // legs returns what is left of the securities and of the cash. One may have no quantity.
-func (t *trade) legs() [2]movement {
-	left := t.remaining()
+func (t *trade) legs() [2]movement { return t.legsOf(t.remaining()) }
+
+func (t *trade) legsOf(part instruction.Movement) [2]movement {
 	return [2]movement{
-		{state.PositionKey{Party: t.seller, Asset: t.bond}, state.PositionKey{Party: t.buyer, Asset: t.bond}, left.Quantity},
-		{state.PositionKey{Party: t.payer(), Asset: t.cash}, state.PositionKey{Party: t.payee(), Asset: t.cash}, left.Amount},
+		{state.PositionKey{Party: t.seller, Asset: t.bond}, state.PositionKey{Party: t.buyer, Asset: t.bond}, part.Quantity},
+		{state.PositionKey{Party: t.payer(), Asset: t.cash}, state.PositionKey{Party: t.payee(), Asset: t.cash}, part.Amount},
 	}
 }
 
@@ -318,18 +318,7 @@ func (t *trade) precedence() precedence {
 	return precedence{t.class(), ^t.whole.Amount, ^t.whole.Quantity, t.number}
 }
 
-// sortByPrecedence reads each trade once. They lie all over memory, so comparing them in place would mostly wait for it.
-func sortByPrecedence(trades []*trade) {
-	type ranked struct {
-		precedence
-		trade *trade
-	}
-	all := make([]ranked, len(trades))
-	for i, t := range trades {
-		all[i] = ranked{t.precedence(), t}
-	}
-	slices.SortFunc(all, func(a, b ranked) int { return slices.Compare(a.precedence[:], b.precedence[:]) })
-	for i := range all {
-		trades[i] = all[i].trade
-	}
-}
+func (p precedence) class() uint64  { return p[0] }
+func (p precedence) number() uint64 { return p[3] }
+
+func (p precedence) successor() precedence { return precedence{p[0], p[1], p[2], p[3] + 1} }

@@ -121,6 +121,8 @@ func (x *Run) Request(p *state.Prepared, body []byte) instruction.Outcome {
 		if t := new(tradeOfRequest(&p.Instruction, body, x.Members)); x.hasRoomAside(t) || x.findRoom(t) {
 			return x.awaitTurn(p, t, lot)
 		}
+		sender, _ := x.Members.Index(p.By)
+		x.register.run.suspect(sender)
 	}
 	return x.request(p, body, lot)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
-// Netting goes by value, and settles only its candidates, and only whole. Say that A has a payment of 100 at top priority
+// In protocol versions 2 and 3, netting goes by value, and settles only its candidates, and only whole. Say that A has a payment of 100 at top priority
 // that is no candidate, and a candidate of 150 at normal priority, and that netting brings A 150. A claim keeps the 100
 // in A's account, where the next retry finds it.
 

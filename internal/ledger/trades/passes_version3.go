@@ -1,10 +1,11 @@
 package trades
 
 import (
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
-// Netting takes one window of trades at a time. A cycle with few fresh trades has one window. A larger one goes through
+// In protocol versions 2 and 3, netting takes one window of trades at a time. A cycle with few fresh trades has one window. A larger one goes through
 // them in passes, by bond, so that a chain of deliveries shares a window.
 
 const (
@@ -14,6 +15,27 @@ const (
 	// A single window is netted again at most so often, if it has put trades off.
 	mostRepeats = 2
 )
+
+// windowing is how far a moment's netting has got.
+type windowing struct {
+	pass pass
+	// keptForSeniors says that a window with seniors has put a trade off, and seniorsTried that a whole drain has followed.
+	keptForSeniors, seniorsTried bool
+}
+
+// stepWindows is Step for the phases that come before a cycle's drain.
+func (x *Run) stepWindows() bool {
+	r := x.register
+	if r.phase == nettingWindows {
+		// Netting goes by value, so trades with priority are first tried alone. The others are netted first, since
+		// settling the easy ones would spend what a larger set could make better use of.
+		return x.retryNext(instruction.High) || x.stepNetting()
+	}
+	if !x.admitNext() {
+		r.phase, r.pass = nettingWindows, x.firstPass()
+	}
+	return true
+}
 
 // A pass is one way through a cycle's fresh trades.
 type pass struct {
@@ -89,4 +111,53 @@ func (x *Run) netWindow() {
 	}
 	w.fill()
 	p.begun, p.putOff = true, len(w.trades) > 0 && x.net(w.trades)
+}
+
+func (x *Run) stepNetting() bool {
+	switch r := x.register; {
+	case !x.findWindow():
+		r.phase, r.pass = draining, pass{}
+	case x.Budget.Admits(x.expectedWindowWork()):
+		x.netWindow()
+	default:
+		return false
+	}
+	return true
+}
+
+// fill adds queued trades to the fresh ones.
+func (w *netWindow) fill() {
+	r, queued := w.x.register, w.x.queues.short.Len()
+	sweeps := r.cycle == RegularCycle && r.pass.size <= w.x.freshPerWindow() && w.x.Now >= r.nextSweep
+	switch fresh := len(w.trades); {
+	case queued <= fresh+w.roomForSearches():
+		w.takeAll()
+	case sweeps:
+		w.sweep()
+		r.nextSweep = w.x.Now + int64((len(w.trades)-fresh)/sweptPerMillisecond)
+	default:
+		w.search()
+	}
+}
+
+// isOutranked reports whether a queued trade of higher priority would debit one of the same positions.
+func (x *Run) isOutranked(t *trade) bool {
+	if t.urgency() == instruction.Top {
+		return false
+	}
+	for leg := range t.moving {
+		if x.Charge(state.SeekWork); x.queues.isWantedAbove(leg.from, t.urgency()) {
+			return true
+		}
+	}
+	return false
+}
+
+// isWantedAbove reports whether a queued trade of more than some priority would debit a position.
+func (q *Queues) isWantedAbove(key state.PositionKey, priority instruction.Priority) bool {
+	if head, found := q.seekShort(queueHead(key)); found && head.priority() > priority {
+		return true
+	}
+	head, found := q.otherLegs.Seek(otherLegsHead(key))
+	return found && head.debits() == wordsOf(key) && priorityIn(head[1]) > priority
 }

@@ -1,7 +1,6 @@
 package trades
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -9,6 +8,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
+
+// Protocol versions 2 and 3 net one window at a time. Their results must stay as released, so this file is frozen, like the
+// others that are named after version 3. run.go has today's rules.
 
 // maxNetted is the largest leg that is netted. All the legs of one window then add up to less than half of the largest
 // position. Netting leaves out trades that might overflow a position, so without this bound a few trades of absurd size
@@ -108,48 +110,19 @@ func (x *Run) settleTogether(set *netSet, taken []bool) {
 		}
 	}
 	x.Leaves = slices.Grow(x.Leaves, len(taken))
-	x.bookTogether(func(yield func(*trade) bool) {
+	x.bookTogether(func(yield func(*trade, instruction.Movement) bool) {
 		for i, t := range x.warmed(&set.trades) {
-			if taken[i] && !yield(t) {
+			if taken[i] && !yield(t, t.remaining()) {
 				return
 			}
 		}
 	}, overdrawn)
 }
 
-// bookTogether reports trades whose assets have all just moved.
-func (x *Run) bookTogether(settled iter.Seq[*trade], netted bool) {
-	var requests []state.OpenInstruction
-	for old := range settled {
-		t := new(*old)
-		// The waiting Cancel gets its leaf after the loop, since the leaves of a netted set must be consecutive.
-		if t.request != nil {
-			requests, t.request = append(requests, *t.request), nil
-		}
-		outcome, progress := x.book(t, t.remaining())
-		progress.Netted = netted
-		x.report(old, t, outcome, progress)
-	}
-	for _, request := range requests {
-		x.answerRequest(request, instruction.Settled, x.Now)
-	}
-}
-
 func (x *Run) mayNet(t *trade) bool {
 	left := t.remaining()
 	return t.seller != t.buyer && (t.cash == 0 || t.payer() != t.payee()) && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) &&
 		!t.hasLinks() && (left.Quantity == 0 || x.Exists(x.Assets.Index(t.bond))) && (left.Amount == 0 || x.Exists(x.Assets.Index(t.cash)))
-}
-
-// barOn returns the suspension or the freeze that is in a trade's way, or zero.
-func (x *Run) barOn(t *trade) obstruction {
-	switch {
-	case x.isSuspended(t):
-		return obstructionOf(state.Suspension, instruction.BothSides)
-	case t.remaining().Quantity > 0 && x.BondWatcher.IsFrozen(x.Assets.Index(t.bond)):
-		return obstructionOf(state.Freeze, instruction.BothSides)
-	}
-	return 0
 }
 
 // addTo adds a trade to the set, unless it is barred, its receiver doesn't accept it, or it credits an empty position that the receiver's quota
@@ -216,4 +189,20 @@ func (s *netSet) after(taken []bool) (balances []int64, overdrawn bool) {
 		}
 	}
 	return balances, overdrawn
+}
+
+// sortByPrecedence reads each trade once. They lie all over memory, so comparing them in place would mostly wait for it.
+func sortByPrecedence(trades []*trade) {
+	type ranked struct {
+		precedence
+		trade *trade
+	}
+	all := make([]ranked, len(trades))
+	for i, t := range trades {
+		all[i] = ranked{t.precedence(), t}
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return slices.Compare(a.precedence[:], b.precedence[:]) })
+	for i := range all {
+		trades[i] = all[i].trade
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
-// A senior is a queued trade of normal priority that was first due before some normal trade of a set, and that the set
+// In protocol version 3, a senior is a queued trade of normal priority that was first due before some normal trade of a set, and that the set
 // can't settle: it is in another window, carries a group, or can deliver only a part. It can't be tried before netting,
 // since it might take what a trade with priority needs there. So a claim keeps its cover from the younger trades.
 //
@@ -209,4 +209,12 @@ func (x *Run) debitsOf(t *trade) []movement {
 		return all[:min(len(all), 2)]
 	}
 	return nil
+}
+
+func (q *Queues) countDay(day [1]uint64, change int) {
+	if count := q.days.Get(day) + change; count == 0 {
+		q.days.Remove(day)
+	} else {
+		q.days.Put(day, count)
+	}
 }

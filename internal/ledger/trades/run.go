@@ -1,0 +1,163 @@
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// Each cycle nets the trades that are due in one run. It lists them, copies what package netting needs to know of them, has
+// that decide which settle, and books those in slices. A night's run takes many blocks, so each stage can pause.
+//
+// The decision is a function of the copy alone, and counts its steps. The register keeps the copy, and how many steps the
+// blocks have paid for. So all nodes have the decision in the same block, also one that has undone blocks, or has loaded a
+// checkpoint and must take those steps again. journal/checked-netting.md says why.
+
+// A stage is how far a run has got.
+type stage uint8
+
+const (
+	choosing stage = iota
+	listingQueued
+	listingDue
+	copying
+	deciding
+	seekingSeniors
+	booking
+	stages
+)
+
+// A nettingRun is one cycle's netting. Successive versions of the register share its arrays, in which a block only ever
+// writes beyond its parent's.
+type nettingRun struct {
+	stage  stage
+	roster roster
+	input  input
+	// paid is the steps that blocks have given the decision. decision only saves taking those again.
+	paid     int
+	decision *netting.Decision
+	// slices is what has been decided, and has yet to be booked.
+	slices [][]decided
+	// isRepeated says that an earlier run of this moment was discarded, and suspects who may have caused that.
+	isRepeated bool
+	suspects   btree.Tree[[1]uint64, suspicion]
+}
+
+// fork is as Register.Fork. The run may be nil.
+func (n *nettingRun) fork() *nettingRun {
+	if n == nil {
+		return nil
+	}
+	next := *n
+	next.roster, next.input, next.suspects = n.roster.fork(), n.input.fork(), n.suspects.Fork()
+	return &next
+}
+
+// stepRun does the run's next piece of work. It reports false if that must wait for another block.
+func (x *Run) stepRun() bool {
+	switch n := x.register.run; n.stage {
+	case choosing:
+		return x.chooseTrades(n)
+	case listingQueued:
+		if !x.listQueued(&n.roster) {
+			n.stage = listingDue
+		}
+	case listingDue:
+		if !x.listDue(&n.roster) {
+			n.stage = copying
+		}
+	case copying:
+		if !x.copyNext(n) {
+			x.beginDecision(n)
+		}
+	case deciding:
+		x.decide(n)
+	case seekingSeniors:
+		if !x.seekSenior(&n.roster) {
+			n.endSeeking()
+		}
+	case booking:
+		return x.bookNext(n)
+	}
+	return true
+}
+
+func (x *Run) endRun() { x.register.phase, x.register.run = admitting, nil }
+
+func (x *Run) beginDecision(n *nettingRun) {
+	if n.input.seal(); len(n.input.units) == 0 {
+		x.endRun()
+		return
+	}
+	if n.stage = deciding; !n.roster.isPartial {
+		n.roster = roster{}
+	}
+}
+
+// leastGrant has a decision get on, however small the budget is.
+const leastGrant = 1 << 12
+
+// decide spends the rest of the block's budget on the decision, or what that still takes.
+func (x *Run) decide(n *nettingRun) {
+	if n.decision == nil {
+		n.decision = netting.Decide(netting.Problem{Positions: n.input.positions, Units: n.input.units, Thorough: x.register.cycle == RegularCycle, Slice: x.Limits.Window})
+	}
+	grant := max(x.Budget.Left()/state.NettingWork, leastGrant)
+	plan := n.decision.Within(n.paid + grant)
+	if plan == nil {
+		n.paid += grant
+		x.Charge(max(grant*state.NettingWork, x.Budget.Left()))
+		return
+	}
+	x.Charge((plan.Steps - n.paid) * state.NettingWork)
+	n.stage, n.slices = booking, n.input.slicesOf(plan)
+	if n.roster.mayLackSeniors() && len(n.slices) > 0 {
+		n.stage = seekingSeniors
+		x.beginSeeking(&n.roster, n.slices, n.input.worstRankIn(plan))
+	}
+	n.input, n.paid, n.decision = input{}, 0, nil
+}
+
+// endSeeking has the run decide again if it has found a senior.
+func (n *nettingRun) endSeeking() {
+	if n.stage = booking; n.roster.hasGrown {
+		n.stage, n.slices = copying, nil
+	}
+}
+
+// Two things don't wait for the clock, and so can stop a trade that a run has decided on: a revocation, and a request that
+// finds no room to wait. The rest of the set is then discarded, and the run begins again, so that no trade is refused for it.
+// A member could keep the clock from ever getting on that way, so after mostStrikes its trades are left out.
+const mostStrikes = 3
+
+// A suspicion counts the discarded runs in which a member has done one of those things, and says whether it has in this one.
+type suspicion struct {
+	strikes  int
+	isActive bool
+}
+
+// suspect notes that a member has. The run may be nil.
+func (n *nettingRun) suspect(member uint32) {
+	if key := [1]uint64{uint64(member)}; n != nil {
+		n.suspects.Put(key, suspicion{n.suspects.Get(key).strikes, true})
+	}
+}
+
+func (n *nettingRun) isStruckOut(member uint32) bool {
+	return n.suspects.Len() > 0 && n.suspects.Get([1]uint64{uint64(member)}).strikes >= mostStrikes
+}
+
+// discardRun begins the run again. Only the first can fail without a suspect: protocol version 2 let a transfer take what the
+// backlog needed. If a later one does, to go on might never end.
+func (x *Run) discardRun(n *nettingRun) {
+	next, isExplained := &nettingRun{isRepeated: true}, !n.isRepeated
+	for member, s := range n.suspects.All() {
+		if s.isActive {
+			s, isExplained = suspicion{strikes: s.strikes + 1}, true
+		}
+		next.suspects.Put(member, s)
+	}
+	if x.register.run = next; !isExplained {
+		x.endRun()
+	}
+}

@@ -1,0 +1,180 @@
+package trades
+
+import (
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A checkpoint has all of a run, but of its decision only the steps that have been paid for.
+
+func (n *nettingRun) encode(e codec.Encoder) {
+	e.Numbers(uint64(n.stage), uint64(n.paid), codec.PackFlags(n.isRepeated), uint64(n.suspects.Len()))
+	for member, s := range n.suspects.All() {
+		e.Numbers(member[0], uint64(s.strikes), codec.PackFlags(s.isActive))
+	}
+	n.roster.encode(e)
+	n.input.encode(e)
+	e.Number(len(n.slices))
+	for _, slice := range n.slices {
+		e.Number(len(slice))
+		for _, s := range slice {
+			e.Numbers(s.number, s.part)
+		}
+	}
+}
+
+func (d *registerDecoder) run() *nettingRun {
+	n := &nettingRun{stage: stage(d.below(uint64(stages))), paid: int(d.below(math.MaxInt / 2))}
+	d.Flags(&n.isRepeated)
+	for range d.list {
+		member, s := d.Number(), suspicion{strikes: int(d.Number())}
+		d.Flags(&s.isActive)
+		n.suspects.Put([1]uint64{member}, s)
+	}
+	d.roster(&n.roster)
+	d.input(&n.input)
+	for range d.list {
+		var slice []decided
+		for range d.list {
+			slice = append(slice, decided{d.Number(), d.Number()})
+		}
+		n.slices = append(n.slices, slice)
+	}
+	return n
+}
+
+// list reads a list's length, and yields once for each of its elements.
+func (d *registerDecoder) list(yield func() bool) {
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil && yield(); count-- {
+	}
+}
+
+func (d *registerDecoder) below(limit uint64) uint64 {
+	number := d.Number()
+	if number >= limit {
+		d.Fail("bad netting run")
+		return 0
+	}
+	return number
+}
+
+func (d *registerDecoder) quantity() int64 { return int64(d.below(state.MaxPosition + 1)) }
+
+func (r *roster) encode(e codec.Encoder) {
+	e.Numbers(r.nextQueued[:]...)
+	e.Numbers(r.nextDue[:]...)
+	e.Numbers(uint64(r.seekings), codec.PackFlags(r.isPartial, r.hasGrown), uint64(r.units.Len()))
+	for unit := range r.units.All() {
+		e.Numbers(unit[0], ^unit[1], ^unit[2], unit[3])
+	}
+	e.Number(r.sought.Len())
+	for key, cover := range r.sought.All() {
+		e.Numbers(key[0], key[1], key[2], key[3], cover.quantity, cover.junior)
+	}
+}
+
+func (d *registerDecoder) roster(r *roster) {
+	d.Words(r.nextQueued[:])
+	d.Words(r.nextDue[:])
+	r.seekings = int(d.below(mostSeekings + 1))
+	d.Flags(&r.isPartial, &r.hasGrown)
+	for range d.list {
+		r.units.Add(precedence{d.Number(), ^d.Number(), ^d.Number(), d.Number()})
+	}
+	for range d.list {
+		r.sought.Put(shortKey{d.Number(), d.Number(), d.Number(), d.Number()}, cover{d.Number(), d.Number()})
+	}
+}
+
+func (in *input) encode(e codec.Encoder) {
+	e.Number(len(in.positions))
+	for _, p := range in.positions {
+		e.Numbers(uint64(p.Held), uint64(state.MaxPosition-p.Most), uint64(p.Asset))
+	}
+	e.Number(len(in.units))
+	for i := range in.units {
+		encodeUnit(e, &in.units[i], in.numbers[i])
+		if in.units[i].Group != nil {
+			e.Numbers(in.grouped.Get([1]uint64{in.numbers[i]})...)
+		}
+	}
+	e.Numbers(in.next[:]...)
+	e.Number(in.entries.Len())
+	for figure, entry := range in.entries.All() {
+		e.Numbers(figure[0], uint64(entry.index), codec.PackFlags(entry.isStarted))
+	}
+	e.Number(in.starting.Len())
+	for member, count := range in.starting.All() {
+		e.Numbers(member[0], uint64(count))
+	}
+}
+
+func (d *registerDecoder) input(in *input) {
+	for range d.list {
+		in.positions = append(in.positions, netting.Position{Held: d.quantity(), Most: state.MaxPosition - d.quantity(), Asset: uint32(d.Number())})
+	}
+	for range d.list {
+		unit, number := d.unit(len(in.positions))
+		if in.units, in.numbers = append(in.units, unit), append(in.numbers, number); unit.Group != nil {
+			numbers := make([]uint64, len(unit.Group))
+			d.Words(numbers)
+			in.grouped.Put([1]uint64{number}, numbers)
+		}
+	}
+	d.Words(in.next[:])
+	for range d.list {
+		figure, e := d.Number(), entry{index: int32(d.below(uint64(len(in.positions))))}
+		d.Flags(&e.isStarted)
+		in.entries.Put([1]uint64{figure}, e)
+	}
+	for range d.list {
+		in.starting.Put([1]uint64{d.Number()}, int(d.Number()))
+	}
+}
+
+func encodeUnit(e codec.Encoder, u *netting.Unit, number uint64) {
+	e.Numbers(number, uint64(u.Rank), uint64(u.Member), uint64(len(u.Group)), codec.PackFlags(u.Parts != nil))
+	encodeLegs(e, u.Trade)
+	for _, t := range u.Group {
+		encodeLegs(e, t)
+	}
+	if p := u.Parts; p != nil {
+		e.Numbers(uint64(p.Least), uint64(p.Minimum), uint64(p.Multiple), uint64(p.Done.Securities), uint64(p.Done.Cash))
+	}
+}
+
+func (d *registerDecoder) unit(positions int) (u netting.Unit, number uint64) {
+	var hasParts bool
+	number, u.Rank, u.Member = d.Number(), uint32(d.Number()), uint32(d.Number())
+	size := d.Count(instruction.MaxGroup)
+	d.Flags(&hasParts)
+	u.Trade = d.legs(positions)
+	for range size {
+		u.Group = append(u.Group, d.legs(positions))
+	}
+	if hasParts {
+		u.Parts = &netting.Parts{Least: d.quantity(), Minimum: d.quantity(), Multiple: d.quantity(), Done: netting.Size{Securities: d.quantity(), Cash: d.quantity()}}
+	}
+	return u, number
+}
+
+func encodeLegs(e codec.Encoder, t netting.Trade) {
+	for _, leg := range [...]netting.Leg{t.Securities, t.Cash} {
+		if e.Numbers(uint64(leg.Quantity)); leg.Quantity > 0 {
+			e.Numbers(uint64(leg.From), uint64(leg.To))
+		}
+	}
+}
+
+func (d *registerDecoder) legs(positions int) (t netting.Trade) {
+	for _, leg := range [...]*netting.Leg{&t.Securities, &t.Cash} {
+		if leg.Quantity = d.quantity(); leg.Quantity > 0 {
+			leg.From, leg.To = int32(d.below(uint64(positions))), int32(d.below(uint64(positions)))
+		}
+	}
+	return t
+}

@@ -1,0 +1,251 @@
+package trades
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// An input is a run's copy of its units, and of their positions as of the clock's time. Transfers go on while it is made, but
+// only those that leave enough for all due trades. So it is the same at any budget, and its set can be booked.
+type input struct {
+	units     []netting.Unit
+	positions []netting.Position
+	// numbers has the number of each unit's trade, or of its group's first, and grouped those of each group's trades.
+	numbers []uint64
+	grouped btree.Tree[[1]uint64, []uint64]
+
+	// The rest is needed only until the copy is complete. next is where it goes on in the roster.
+	next precedence
+	// entries is by figure.
+	entries btree.Tree[[1]uint64, entry]
+	// starting counts, by member, the empty positions that the units credit. Any of them may come to count towards its quota.
+	starting btree.Tree[[1]uint64, int]
+}
+
+// An entry is where the input has a position. isStarted says that it counts in starting.
+type entry struct {
+	index     int32
+	isStarted bool
+}
+
+// keptFigure marks the figure of a position that stands for what must stay in another.
+const keptFigure = 1 << 63
+
+func (in input) fork() input {
+	in.grouped, in.entries, in.starting = in.grouped.Fork(), in.entries.Fork(), in.starting.Fork()
+	return in
+}
+
+func (in *input) seal() {
+	*in = input{units: in.units, positions: in.positions, numbers: in.numbers, grouped: in.grouped}
+}
+
+// copyNext copies the roster's next few units, and reports false if there are none.
+func (x *Run) copyNext(n *nettingRun) bool {
+	in, count := &n.input, 0
+	if in.units == nil {
+		in.units, in.numbers = make([]netting.Unit, 0, n.roster.units.Len()), make([]uint64, 0, n.roster.units.Len())
+	}
+	var ranks [listedAtOnce]uint32
+	x.some = x.some[:0]
+	for unit := range n.roster.units.From(in.next) {
+		if t := x.register.trade(unit.number()); t != nil {
+			ranks[len(x.some)], x.some = uint32(unit.class()), append(x.some, t)
+		}
+		if in.next, count = unit.successor(), count+1; count == listedAtOnce {
+			break
+		}
+	}
+	x.Charge(count * state.CopyWork)
+	for i, t := range x.warmed(&x.some, x.resolveTrade, x.reachTrade) {
+		if t.hasLinks() {
+			x.copyGroup(n, t, ranks[i])
+		} else {
+			x.copyTrade(n, x.reprice(t), ranks[i])
+		}
+	}
+	return count > 0
+}
+
+func (x *Run) copyTrade(n *nettingRun, t *trade, rank uint32) {
+	isReady := t.lacking != 0 && t.wakes == 0 && t.deferredTo == 0 && x.isLive(t) && (t.step != instruction.AwaitingDate || x.isReady(t))
+	if !isReady {
+		return
+	}
+	if met, isAdmitted := x.mayEnterRun(n, []*trade{t}); !isAdmitted {
+		x.noteLeftOut(t, met)
+		return
+	}
+	in, legs := &n.input, t.legs()
+	unit := netting.Unit{Trade: netting.Trade{Securities: x.copyOwnLeg(n, legs[0]), Cash: x.copyOwnLeg(n, legs[1])}, Rank: rank, Member: t.lacks().Member}
+	if lot := t.extra().lot; t.partial && legs[0].quantity > 0 {
+		unit.Parts = &netting.Parts{Least: int64(t.leastPart()), Minimum: int64(lot.Minimum), Multiple: int64(lot.Multiple), Done: netting.Size{Securities: int64(t.total.Quantity)}}
+		if unit.Cash.Quantity > 0 {
+			unit.Parts.Done.Cash = int64(t.total.Amount)
+		}
+	}
+	in.units, in.numbers = append(in.units, unit), append(in.numbers, t.number)
+}
+
+func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
+	group, isReady := x.readyGroupOf(first)
+	if !isReady {
+		return
+	}
+	x.Charge((len(group) - 1) * state.CopyWork)
+	if _, isAdmitted := x.mayEnterRun(n, group); !isAdmitted {
+		return
+	}
+	in, unit, numbers := &n.input, netting.Unit{Rank: rank, Member: first.sides[0].Sender}, make([]uint64, 0, len(group))
+	for _, t := range group {
+		legs := t.legs()
+		unit.Group, numbers = append(unit.Group, netting.Trade{Securities: x.copyLeg(n, legs[0]), Cash: x.copyLeg(n, legs[1])}), append(numbers, t.number)
+	}
+	in.grouped.Put([1]uint64{first.number}, numbers)
+	in.units, in.numbers = append(in.units, unit), append(in.numbers, first.number)
+}
+
+// mayEnterRun reports whether nothing but a shortage could keep a unit from settling, and otherwise any obstacle that it has met. It
+// assumes that every earlier unit will settle, so the quotas hold whichever of them do.
+func (x *Run) mayEnterRun(n *nettingRun, unit []*trade) (met obstruction, isAdmitted bool) {
+	for _, t := range unit {
+		if n.isStruckOut(t.members[0]) || n.isStruckOut(t.members[1]) {
+			return 0, false
+		}
+		for leg := range t.moving {
+			if !x.Exists(x.Assets.Index(leg.to.Asset)) {
+				return 0, false
+			}
+		}
+		if bar := x.barOn(t); bar != 0 {
+			return bar, false
+		}
+	}
+	started := make([]state.Place, 0, 2*instruction.MaxGroup)
+	for _, t := range unit {
+		unsolicited := t.isUnagreed() && state.IsGift(t.kind)
+		for leg := range t.moving {
+			to := x.PlaceOf(leg.to)
+			held := x.Read(&to)
+			if unsolicited && x.AdmitUnsolicited(to, held, leg.to.Asset == t.bond) == instruction.NotAccepted {
+				return 0, false
+			}
+			if held > 0 || leg.from == leg.to {
+				continue
+			}
+			if !n.input.entries.Get([1]uint64{uint64(to.Figure())}).isStarted && !slices.Contains(started, to) {
+				started = append(started, to)
+			}
+			if growth := n.input.growthOf(to.Member, started); !x.HasRoom(to.Member, growth) || unsolicited && !x.HasRoomForUnsolicited(to.Member, growth) {
+				return t.quotasOf(func(member uint32) bool { return member == to.Member }), false
+			}
+		}
+	}
+	return 0, true
+}
+
+// growthOf returns how many positions a member may gain by the units so far, and by one that starts some more.
+func (in *input) growthOf(member uint32, more []state.Place) int {
+	growth := in.starting.Get([1]uint64{uint64(member)})
+	for _, at := range more {
+		if at.Member == member {
+			growth++
+		}
+	}
+	return growth
+}
+
+// copyOwnLeg is copyLeg for a trade that is in no group. A leg within one position moves nothing, but that must hold its quantity:
+// before the run, or else after it.
+func (x *Run) copyOwnLeg(n *nettingRun, leg movement) netting.Leg {
+	if leg.from != leg.to || leg.quantity == 0 {
+		return x.copyLeg(n, leg)
+	}
+	at := x.PlaceOf(leg.from)
+	if position := x.positionAt(n, at); uint64(position.Held) >= leg.quantity {
+		return netting.Leg{}
+	}
+	from, key := x.indexOf(n, at, false), [1]uint64{keptFigure | uint64(at.Figure())}
+	kept, found := n.input.entries.Find(key)
+	if !found {
+		kept = n.input.add(netting.Position{Most: state.MaxPosition, Asset: at.Asset})
+		n.input.entries.Put(key, kept)
+	}
+	return netting.Leg{From: from, To: kept.index, Quantity: int64(leg.quantity)}
+}
+
+func (x *Run) copyLeg(n *nettingRun, leg movement) netting.Leg {
+	if leg.quantity == 0 {
+		return netting.Leg{}
+	}
+	return netting.Leg{From: x.indexOf(n, x.PlaceOf(leg.from), false), To: x.indexOf(n, x.PlaceOf(leg.to), leg.from != leg.to), Quantity: int64(leg.quantity)}
+}
+
+// indexOf returns where the input has a position, which it copies at first.
+func (x *Run) indexOf(n *nettingRun, at state.Place, isCredited bool) int32 {
+	in, key := &n.input, [1]uint64{uint64(at.Figure())}
+	e, found := in.entries.Find(key)
+	if !found {
+		e = in.add(x.positionAt(n, at))
+	}
+	starts := isCredited && !e.isStarted && x.Read(&at) == 0
+	if member := [1]uint64{uint64(at.Member)}; starts {
+		e.isStarted = true
+		in.starting.Put(member, in.starting.Get(member)+1)
+	}
+	if starts || !found {
+		in.entries.Put(key, e)
+	}
+	return e.index
+}
+
+func (in *input) add(position netting.Position) entry {
+	in.positions = append(withRoom(in.positions), position)
+	return entry{index: int32(len(in.positions) - 1)}
+}
+
+// positionAt returns a position as of the clock's time. After a discarded run, instructions may have taken more than was spare.
+func (x *Run) positionAt(n *nettingRun, at state.Place) netting.Position {
+	held := x.Read(&at)
+	if n.isRepeated {
+		usable := x.Usable(at, held)
+		return netting.Position{Held: int64(usable), Most: int64(state.MaxPosition - (held - usable)), Asset: at.Asset}
+	}
+	return netting.Position{Held: int64(x.AsOfNow(at.Figure(), int(held))), Most: state.MaxPosition, Asset: at.Asset}
+}
+
+// slicesOf returns a plan's slices by the numbers of their trades.
+func (in *input) slicesOf(plan *netting.Plan) (all [][]decided) {
+	for _, bookings := range plan.Slices {
+		slice := make([]decided, 0, len(bookings))
+		for _, b := range bookings {
+			switch unit, number := &in.units[b.Unit], in.numbers[b.Unit]; {
+			case unit.Group != nil:
+				for _, number := range in.grouped.Get([1]uint64{number}) {
+					slice = append(slice, decided{number: number})
+				}
+			case b.Size.Securities < unit.Securities.Quantity:
+				slice = append(slice, decided{number, uint64(b.Size.Securities)})
+			default:
+				slice = append(slice, decided{number: number})
+			}
+		}
+		if len(slice) > 0 {
+			all = append(all, slice)
+		}
+	}
+	return all
+}
+
+func (in *input) worstRankIn(plan *netting.Plan) (worst uint64) {
+	for _, bookings := range plan.Slices {
+		for _, b := range bookings {
+			worst = max(worst, uint64(in.units[b.Unit].Rank))
+		}
+	}
+	return worst
+}
