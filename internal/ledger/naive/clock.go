@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file, windows.go and netting.go are docs/specification/settlement.md. There is no budget, so the clock is never behind.
+// This file, run.go and windows.go are docs/specification/settlement.md. There is no budget, so the clock is never behind.
 
 // cycles is what one cycle leaves to the next.
 type cycles struct {
@@ -18,7 +18,7 @@ type cycles struct {
 	isStirred bool
 	// owesCycle says that any has, beside a queued trade, since a cycle that was made up began.
 	owesCycle bool
-	// These two are false between moments.
+	// These two are false between moments, and from protocol version 4 on.
 	keptForSeniors, seniorsTried bool
 	// judged is the last due time whose funded trades have settled.
 	judged int64
@@ -189,16 +189,13 @@ func (n *Ledger) moment(at occasion) {
 	}
 	n.endTradesInRepaidBonds()
 	n.soundAlarms()
-	if at.isCycle {
+	if at.isCycle && n.protocol < 4 {
+		n.netInWindows(at.isRegular)
+	} else if at.isCycle {
+		n.run(at.isRegular)
 		n.admit()
-		n.netInPasses(at.isRegular)
 	}
-	if n.drainAll(); n.keptForSeniors {
-		n.seniorsTried = true
-		n.netInPasses(at.isRegular)
-		n.drainAll()
-		n.keptForSeniors, n.seniorsTried = false, false
-	}
+	n.drainAll()
 	for at.isCycle && n.answerFirst() {
 		n.drainAll()
 	}
@@ -256,13 +253,17 @@ func (n *Ledger) soundAlarms() {
 	}
 }
 
+func byDue(a, b *trade) int { return cmp.Or(cmp.Compare(a.due, b.due), byBond(a, b)) }
+
+// hasFallenDue reports whether a trade awaits a date that has come, and has yet to be admitted.
+func (n *Ledger) hasFallenDue(t *trade) bool {
+	return t.step == instruction.AwaitingDate && !t.queued && t.wakes == 0 && t.due <= n.now
+}
+
 func (n *Ledger) admit() {
-	byDue := func(a, b *trade) int { return cmp.Or(cmp.Compare(a.due, b.due), byBond(a, b)) }
 	for {
 		n.tellLinkedTrades()
-		due := n.where(func(t *trade) bool {
-			return t.step == instruction.AwaitingDate && !t.queued && t.wakes == 0 && t.due <= n.now
-		})
+		due := n.where(n.hasFallenDue)
 		if len(due) == 0 {
 			return
 		}

@@ -305,7 +305,7 @@ func (n *Ledger) settleGroup(group []*trade) {
 			return
 		}
 	}
-	n.settleTogether(group)
+	n.settleTogether(wholly(group), false)
 }
 
 func (n *Ledger) refuseInGroup(t *trade, group []*trade, started *[]position) (refusal instruction.Outcome) {

@@ -197,5 +197,9 @@ func byPlaceInQueue(a, b *trade) int {
 }
 
 func byPrecedence(a, b *trade) int {
-	return cmp.Or(byUrgency(a, b), cmp.Compare(b.transfer().Amount, a.transfer().Amount), cmp.Compare(b.transfer().Quantity, a.transfer().Quantity), a.number-b.number)
+	return cmp.Or(byUrgency(a, b), bySize(a, b))
+}
+
+func bySize(a, b *trade) int {
+	return cmp.Or(cmp.Compare(b.transfer().Amount, a.transfer().Amount), cmp.Compare(b.transfer().Quantity, a.transfer().Quantity), a.number-b.number)
 }

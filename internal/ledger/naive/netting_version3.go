@@ -2,7 +2,6 @@ package naive
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -53,23 +52,10 @@ func (n *Ledger) net(candidates []*trade, thorough bool) (putOff bool) {
 			taken = append(taken, t)
 		}
 	}
-	n.settleTogether(taken)
+	n.settleTogether(wholly(taken), false)
 	putOff = slices.Contains(choice.PutOff, true)
 	n.keptForSeniors = n.keptForSeniors || putOff && hasSeniors
 	return putOff
-}
-
-// reprice has a trade that waits for the price of a part wait for less, if a try would now cost less. If the seller
-// has too little for any part, it waits for securities.
-func (n *Ledger) reprice(t *trade) {
-	switch {
-	case t.lacking != instruction.AwaitingCash || !t.allowsParts():
-	case n.positions[t.legs()[0].from] < t.least(true):
-		t.lacking, t.need = instruction.AwaitingSecurities, t.least(true)
-		n.tellWhatItLacks(t)
-	default:
-		t.need = min(t.need, max(n.nextPart(t, true).Amount, 1))
-	}
 }
 
 func (n *Ledger) asCandidate(t *trade, legs netting.Trade) netting.Candidate {
@@ -124,32 +110,6 @@ func (n *Ledger) claims(candidates []*trade, positions []position, priority inst
 	return claims
 }
 
-func (n *Ledger) settleTogether(taken []*trade) {
-	var overdrawn bool
-	changes := map[position]uint64{}
-	for _, t := range taken {
-		for _, leg := range t.legs() {
-			changes[leg.from] -= leg.quantity
-			changes[leg.to] += leg.quantity
-			overdrawn = overdrawn || int64(n.positions[leg.from]+changes[leg.from]) < 0
-		}
-	}
-	for at, change := range changes {
-		n.setPosition(at, n.positions[at]+change)
-	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(n.positions)), func(quantity uint64) bool { return int64(quantity) < 0 }) {
-		panic("naive: netting leaves a position negative")
-	}
-	for _, t := range taken {
-		moved := instruction.Movement{Quantity: t.legs()[0].quantity, Amount: t.legs()[1].quantity}
-		t.progress.Total = instruction.Movement{Quantity: t.transfer().Quantity, Amount: t.transfer().Amount}
-		n.addLeavesOf(t, instruction.Settled, moved, overdrawn)
-	}
-	for _, t := range taken {
-		n.answerRequest(t, instruction.Settled)
-	}
-}
-
 func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades []netting.Trade, positions []position) {
 	var started []position
 	for _, t := range candidates {
@@ -175,13 +135,6 @@ func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades 
 	return admitted, trades, positions
 }
 
-func numberIn(positions *[]position, at position) int32 {
-	if !slices.Contains(*positions, at) {
-		*positions = append(*positions, at)
-	}
-	return int32(slices.Index(*positions, at))
-}
-
 func (n *Ledger) mayNet(t *trade) bool {
 	for _, leg := range t.legs() {
 		if _, exists := n.owners[leg.from.asset]; leg.quantity > 1<<47 || leg.quantity > 0 && !exists {
@@ -189,21 +142,4 @@ func (n *Ledger) mayNet(t *trade) bool {
 		}
 	}
 	return t.terms().From != t.terms().To && (t.transfer().Amount == 0 || t.cash[0] != t.cash[1]) && !t.hasLinks() && !n.overdue(t) && t.revoked == 0
-}
-
-// reserve keeps room for a position that netting may start.
-func (n *Ledger) reserve(started *[]position, at position, unsolicited bool) bool {
-	member := at.account.Member
-	others := slices.DeleteFunc(slices.Clone(*started), func(other position) bool { return other.account.Member != member || other == at })
-	count := len(n.Holdings(member)) + len(others)
-	switch {
-	case unsolicited && count >= n.limits.Unsolicited:
-		return false
-	case slices.Contains(*started, at):
-		return true
-	case count >= n.quotaOf(member):
-		return false
-	}
-	*started = append(*started, at)
-	return true
 }
