@@ -112,20 +112,25 @@ func (c *check) look(number int32) {
 	}
 }
 
-// lookAtParts is look for a trade that allows parts. A part is all that the seller holds. If the buyer can't pay for that, the
-// seller's juniors stay. If a circle can't spare all that they take, it may spare less.
+// lookAtParts is look for a trade that allows parts. A part is all that the seller holds, with what its juniors take. If the buyer can't
+// pay for that, the best rank of those juniors stays, and then the next. If a circle can't spare all that they take, it may spare less.
 func (c *check) lookAtParts(number int32) {
 	u, has := &c.Units[number], c.settled[number]
 	seller := u.Securities.From
-	held, tried, lacksCash := c.net[seller].plus(has.Securities), Size{}, false
-	for back := min(c.juniorsTake(seller, u.Rank).clamped(), u.Securities.Quantity); ; back /= 2 {
-		due := u.partFor(held.plus(back).clamped())
+	partWith := func(back int64) Size { return u.partFor(c.net[seller].plus(has.Securities).plus(back).clamped()) }
+	back, isDear := c.juniorsTake(seller, u.Rank).clamped(), false
+	for tier := c.firstTier[seller]; partWith(back).Securities > has.Securities && c.lacks(number, partWith(back)) != none; tier++ {
+		if isDear = true; back == 0 {
+			c.work.sleep(number, seller)
+			c.work.sleep(number, u.Cash.From)
+			return
+		}
+		back = c.juniorsTake(seller, max(c.tiers[tier].rank, u.Rank)).clamped()
+	}
+	tried := has
+	for back = min(back, u.Securities.Quantity); ; back /= 2 {
 		c.spend(2)
-		if due.Securities <= has.Securities {
-			break
-		} else if c.lacks(number, due) != none {
-			lacksCash, back = true, min(back, 1)
-		} else if due != tried {
+		if due := partWith(back); due.Securities > has.Securities && due != tried {
 			if tried = due; c.serve(number, due) {
 				return
 			}
@@ -134,10 +139,10 @@ func (c *check) lookAtParts(number int32) {
 			break
 		}
 	}
-	if c.work.sleep(number, seller); lacksCash {
+	if c.work.sleep(number, seller); isDear {
 		c.work.sleep(number, u.Cash.From)
 	}
-	if tried != (Size{}) {
+	if tried != has {
 		c.undone = append(c.undone, undoneTrial{number, c.changes})
 	}
 }
