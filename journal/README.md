@@ -493,7 +493,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [438](bugs/bug-438-unopenable-segment.md) | an archive that could not open a segment stayed `healthy`, and then could not start | mended |
 | [439](bugs/bug-439-damaged-ref-index-ended-the-node.md) | a flipped bit in the index of refs ended the ledger node | mended |
 | [441](bugs/bug-441-way-back-from-a-fork.md) | the way back from a fork failed | mended |
-| [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omitted settlements | **open** |
+| [442](bugs/bug-442-after-a-fork-settlements-were-omitted.md) | after a fork, `export --since` omitted settlements | mended |
 | [443](bugs/bug-443-afresh-after-a-bad-upgrade.md) | after the second way back from a bad upgrade, a fresh ledger never started | mended |
 | [444](bugs/bug-444-silent-store.md) | a dead connection cut an archive off from its store, and three commands hung | mended |
 | [436](bugs/bug-436-silent-validator.md) | the ledger node of a hung validator stayed healthy | mended |
@@ -731,6 +731,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
 | [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
 | [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
+| [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
+| [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | **open** |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |

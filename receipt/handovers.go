@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -40,6 +41,25 @@ func (v *Verifier) Epoch() uint32 {
 		return v.format1.Latest().Number
 	}
 	return v.history.Latest().Number
+}
+
+// InForceSince returns the first epoch since which no stake or vote key has changed, as none does in an upgrade. The table of
+// any earlier epoch has retired, so its proofs are only as good as its old keys are secret.
+func (v *Verifier) InForceSince() uint32 {
+	if v.format1 != nil {
+		return v.Epoch()
+	}
+	since := v.history.Latest()
+	for number := since.Number; number > 0; number-- {
+		earlier, isKnown := v.history.Epoch(number - 1) // A change that was withdrawn leaves a gap.
+		if !isKnown {
+			continue
+		} else if !slices.EqualFunc(earlier.Validators, since.Validators, func(a, b epoch.Validator) bool { return a.Stake == b.Stake && a.VoteKey == b.VoteKey }) {
+			break
+		}
+		since = earlier
+	}
+	return since.Number
 }
 
 // History gives the stake tables that the verifier knows.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -14,15 +15,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 )
 
-const exportHelp = `Print your movements in the ledger's order, for your own database. The columns are those of "tidewater statement".
-Each movement is proven, and so is that none is missing, unless your key reads only some accounts.
+const exportHelp = `Print your movements in the ledger's order, for your own database. The columns are those of "tidewater statement",
+and a cursor. Each movement is proven, and so is that none is missing, unless your key reads only some accounts.
 
-Each has an id that never changes. To go on from an earlier export, give --since the id of the last row that you
-have stored. --since also takes a date, "today" or "yesterday". Without it the export starts at your first movement.
-
-After a fork, an id may name another movement. The export then stops, if this machine has exported from the chain that
-was given up, or if a node knows of the fork. Otherwise it can't tell, so it warns of every id. A cursor needs neither:
-give --cursors, and go on from the last of those.`
+To go on from an earlier export, give --since the cursor of the last row that you have stored. It has a hash of your
+history, so the export fails if a restart of the network has given up any of what you have. --since also takes a date,
+"today" or "yesterday". Without it the export starts at your first movement.`
 
 func newExportCommand() *cobra.Command {
 	var r exportRequest
@@ -30,18 +28,21 @@ func newExportCommand() *cobra.Command {
 		Use:     "export --key FILE [--since CURSOR]",
 		Short:   "Export every movement after the last that you have, as CSV or JSON Lines",
 		Long:    exportHelp,
-		Example: "  tidewater export --key desk.key --since 2-1507-1 > new.csv",
+		Example: "  tidewater export --key desk.key --since 2027-01-05 > new.csv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return r.runUntimed(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+			err := r.runUntimed(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				return r.export(ctx, command, c, signer)
 			})
+			if r.follow && errors.Is(err, context.Canceled) && command.Context().Err() != nil { // A signal is how it ends.
+				return nil
+			}
+			return err
 		},
 	}
-	command.Flags().StringVar(&r.since, "since", "", "a `CURSOR`: the id or cursor of the last movement that you have, or the first date that you want")
-	// --cursors lets any machine tell that a row is of a chain that was given up. It is off by default, because it adds a
-	// column. Turn it on for a new database, or after a fork. See journal/bugs/bug-442-after-a-fork-settlements-were-omitted.md.
-	command.Flags().BoolVar(&r.cursors, "cursors", false, "add each movement's cursor for --since: its id, with a hash of your history up to it")
+	command.Flags().StringVar(&r.since, "since", "", "the `CURSOR` of the last movement that you have, or the first date that you want")
+	command.Flags().Bool("cursors", true, "")
+	command.Flags().MarkHidden("cursors") // Scripts still give it, and every export has them.
 	// --follow saves starting the command again for each block, which takes a few tenths of a second. It is off by
 	// default, because the command then never ends. Turn it on to feed a program. See journal/history.md.
 	command.Flags().BoolVar(&r.follow, "follow", false, "go on printing movements as they become final")
@@ -51,48 +52,39 @@ func newExportCommand() *cobra.Command {
 
 type exportRequest struct {
 	memberDesk
-	since   string
-	cursors bool
-	follow  bool
+	since  string
+	follow bool
 }
 
 func (r *exportRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
-	export := statement.Export{Follow: r.follow, Bookmarks: statement.Bookmarks{
-		Directory: cacheDirectory(), Warn: func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) },
-	}}
-	if id, isCursor := statement.ParseCursor(r.since); isCursor {
+	export := statement.Export{Follow: r.follow}
+	if id, err := statement.ParseCursor(r.since); err == nil {
 		export.After = &id
 	} else if start, _, err := boundsOfDay(calendarOf(c), r.since); err == nil {
 		export.Since = uint64(max(start, 0))
 	} else if command.Flags().Changed("since") {
-		return fmt.Errorf("--since: %q is neither the id of a movement, such as 2-1507-1, nor a date, such as 2027-01-05", r.since)
+		return fmt.Errorf("--since: %q is neither a value of the column \"cursor\" nor a date, such as 2027-01-05. "+
+			"If you have stored only ids, export once from the date of your last row, skip the ids that you have, and store the cursor", r.since)
 	}
 	r.warnUnlessPresent(ctx, command, c)
 	if r.json {
-		return export.Run(ctx, c, signer, &movementLines{output: bufio.NewWriter(command.OutOrStdout()), cursors: r.cursors})
-	} else if r.cursors {
-		return export.Run(ctx, c, signer, statement.NewTableWithCursors(command.OutOrStdout()))
+		return export.Run(ctx, c, signer, &movementLines{output: bufio.NewWriter(command.OutOrStdout())})
 	}
-	return export.Run(ctx, c, signer, statement.NewTable(command.OutOrStdout()))
+	return export.Run(ctx, c, signer, statement.NewExportTable(command.OutOrStdout()))
 }
 
 // movementLines writes each movement as a line of JSON.
 type movementLines struct {
-	output  *bufio.Writer
-	cursors bool
-	err     error
+	output *bufio.Writer
+	err    error
 }
 
 func (l *movementLines) AddMovement(entry string, m *statement.Movement) {
-	var cursor string
-	if l.cursors {
-		cursor = m.ID.Cursor()
-	}
 	l.err = cmp.Or(l.err, json.NewEncoder(l.output).Encode(struct {
 		Entry string `json:"entry"`
 		*statement.Movement
-		Cursor string `json:"cursor,omitempty"`
-	}{entry, m, cursor}))
+		Cursor string `json:"cursor"`
+	}{entry, m, m.ID.Cursor()}))
 }
 
 func (l *movementLines) Flush() error { return cmp.Or(l.err, l.output.Flush()) }

@@ -24,7 +24,7 @@ func TestReceiptsStayVerifiableAcrossChangesOfTheTable(t *testing.T) {
 	expect("handovers", "still that of the genesis", "")
 	change(2)
 	transfer("new")
-	expect("verify old.json new.json", "new.json: verified", "")
+	expect("verify old.json new.json", "new.json: verified", "1 of 2 can't be relied on")
 	short := must.Get(os.ReadFile("handovers.json"))
 	change(3)
 	transfer("newest")
@@ -34,5 +34,5 @@ func TestReceiptsStayVerifiableAcrossChangesOfTheTable(t *testing.T) {
 	must.Succeed(t, os.Remove("handovers.json"))
 	expect("verify old.json new.json", "handovers.json is missing", "1 of 2")
 	expect("handovers", "handovers.json reaches epoch 2", "")
-	expect("verify old.json new.json newest.json", "newest.json: verified", "")
+	expect("verify old.json new.json newest.json", "newest.json: verified", "2 of 3 can't be relied on")
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/format1/recording"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
@@ -97,7 +98,7 @@ func TestTheRecordedDevnetAndGatewayAreMigratedAndGoOn(t *testing.T) {
 
 func (m migrated) verifyOldProofs(genesis string) {
 	proofs := strings.Join(must.Get(fs.Glob(os.DirFS(m.dir), "proofs/*")), " ")
-	if output := clitest.Self.Succeed(m.T, m.dir, "verify --quiet --genesis "+genesis+" "+proofs); output != "66 verified" {
+	if status, output := exitOf(m.T, m.dir, "verify --quiet --genesis "+genesis+" "+proofs); status != cli.Unreliable || !strings.Contains(output, "66 verified\ntidewater: 33 of 66") { // Its first table retired.
 		m.Error(output)
 	}
 }

@@ -120,13 +120,11 @@ func TestAPastDaysStatementIsOfThatDayAlone(t *testing.T) {
 	id := rowsOf(holder, "movement", "id")[0]
 	expect("export --key 2.key --json", `"id":"`+id+`"`, "")
 	expect("transfer --ref LATER "+fiveOfTheBond, "outcome settled", "")
-	if got := rowsOf(expect("export --key 2.key --since "+id, "", ""), "movement", "ref"); !slices.Equal(got, []string{"LATER"}) {
-		t.Errorf("after %s come %q", id, got)
-	}
-	cursors := rowsOf(expect("export --key 2.key --cursors", "", ""), "movement", "cursor")
+	expect("export --key 2.key --cursors --since "+id, "", "store the cursor")
+	cursors := rowsOf(expect("export --key 2.key", "", ""), "movement", "cursor")
 	if got := rowsOf(expect("export --key 2.key --since "+cursors[len(cursors)-2], "", ""), "movement", "ref"); !slices.Equal(got, []string{"LATER"}) {
 		t.Errorf("after a cursor: %v", got)
 	}
-	expect("export --key 2.key --since "+id+"_"+strings.Repeat("a", 32), "", "after a fork")
-	expect("export --key 2.key --since tuesday", "", "neither the id of a movement")
+	expect("export --key 2.key --since "+id+"_"+strings.Repeat("a", 32), "", "given up")
+	expect("export --key 2.key --since tuesday", "", "nor a date")
 }

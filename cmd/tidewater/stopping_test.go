@@ -106,22 +106,6 @@ func TestVoidFailsForARepoThatHasOpened(t *testing.T) {
 	expect("void --key 1.key --ref T-1", "", "a repo has opened")
 }
 
-func TestEveryKindOfProofWarnsOfARetiredTable(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	startDevnet(t, dir, "--validators 1 --block-interval 250ms --parameter checkpoint_interval=8")
-	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
-	for _, line := range []string{"open --ref O --account 2/X --receipt a", "authorisation O --out b", "positions --proof c", "statement --proof d"} {
-		succeed(line + " --key members/2.key")
-	}
-	before := succeed("verify a b c d")
-	succeed("set-stake 0=77 --key members/1.key")
-	succeed("governance --wait")
-	if after := succeed("verify a b c d"); strings.Contains(before, "has retired") || strings.Count(after, "has retired") != 4 {
-		t.Errorf("before the change:\n%s\nafter it:\n%s", before, after)
-	}
-}
-
 func TestTheSameAddressesAgainMakeNoRotation(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,8 +24,9 @@ type verification struct {
 	genesis, handovers     string
 	json, checkKeys, quiet bool
 
-	verifier        *receipt.Verifier
-	checked, failed int
+	verifier                    *receipt.Verifier
+	inForceSince                uint32
+	checked, failed, unreliable int
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -39,7 +41,9 @@ A receipt is a JSON file or the compact form that the API gives; - reads standar
 A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.
 What "tidewater authorisation" saves is verified likewise, with its signatures, and so is what
 "tidewater positions --proof" or "tidewater statement --proof" saves: that each row is true, and that none is missing.
-The exit status is 0 only if every receipt is genuine. A genuine receipt may be of a refusal: read its outcome.`,
+
+The exit status is 1 if any does not verify. It is 4 if all do, but one has a warning: its validators have retired, or it is a
+statement with a row that is known to be wrong. A genuine receipt may be of a refusal: read its outcome.`,
 		Example: "  tidewater verify --genesis genesis.json T-1001.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    v.run,
@@ -51,7 +55,7 @@ The exit status is 0 only if every receipt is genuine. A genuine receipt may be 
 	// votes. That gain has no figure. It is off by default, because it costs a signature check for each validator, and
 	// says the same every time. Give it once for each new file. See journal/console.md.
 	flags.BoolVar(&v.checkKeys, "check-keys", false, "also check the validators' proofs of possession; do so once for a genesis file that is new to you")
-	flags.BoolVar(&v.quiet, "quiet", false, "print only those that fail, and then the count")
+	flags.BoolVar(&v.quiet, "quiet", false, "print only those that fail or have a warning, and then the count")
 	flags.BoolVar(&v.json, "json", false, "print a JSON object for each receipt")
 	return command
 }
@@ -60,6 +64,7 @@ func (v *verification) run(command *cobra.Command, paths []string) error {
 	if err := v.load(); err != nil {
 		return err
 	}
+	v.inForceSince = v.verifier.InForceSince()
 	for _, path := range paths {
 		if err := v.verifyFile(command, path); err != nil {
 			return err
@@ -70,6 +75,9 @@ func (v *verification) run(command *cobra.Command, paths []string) error {
 	}
 	if v.quiet && !v.json {
 		fmt.Fprintf(command.OutOrStdout(), "%d verified\n", v.checked)
+	}
+	if v.unreliable > 0 {
+		return cli.WithStatus(cli.Unreliable, fmt.Errorf("%d of %d can't be relied on: see the warnings", v.unreliable, v.checked))
 	}
 	return nil
 }
@@ -99,6 +107,8 @@ func (v *verification) report(output io.Writer, name string, fields []receipt.Fi
 	v.checked++
 	if fault != nil {
 		v.failed++
+	} else if slices.ContainsFunc(fields, func(f receipt.Field) bool { return f.Name == "warning" }) {
+		v.unreliable++
 	} else if v.quiet {
 		return nil
 	}
@@ -171,14 +181,14 @@ func (v *verification) verify(data []byte) ([]receipt.Field, error) {
 }
 
 func (v *verification) warnIfRetired(fields []receipt.Field, epoch uint32) []receipt.Field {
-	if epoch < v.verifier.Epoch() {
+	if epoch < v.inForceSince {
 		return append(fields, receipt.Field{Name: "warning", Value: retiredWarning})
 	}
 	return fields
 }
 
 const retiredWarning = "the validators' table that signed it, or a part of it, has retired, so it is only as good as those old keys are secret; " +
-	"a party to it can get a fresh proof from its history"
+	"a party to it gets a fresh proof by asking again, as with `tidewater status REF --receipt FILE`"
 
 // verifyPeriod checks what "tidewater statement --proof" saves. The file has the rows, so they are only counted here.
 func (v *verification) verifyPeriod(data []byte) ([]receipt.Field, error) {

@@ -154,7 +154,8 @@ class Office:
             self.sleep(0 if is_killed else min(3, 0.3 * next(tries)))
 
     def verifies(self, desk: int, path: str) -> bool:
-        return subprocess.run([self.program, "verify", "--genesis", f"{desk}/genesis.json", path], cwd=self.home, capture_output=True).returncode == 0
+        """Status 4 is for a genuine proof of a table that has retired since."""
+        return subprocess.run([self.program, "verify", "--genesis", f"{desk}/genesis.json", path], cwd=self.home, capture_output=True).returncode in (0, 4)
 
     def run_again(self, commands: list[tuple[int, str, Line]]) -> None:
         for desk, words, first in commands:
@@ -176,7 +177,7 @@ class Office:
         whole = self.state(member, "whole", "")
         exported = self.insist(member, "export", lambda answer: "movements" in answer)["movements"]
         if half := exported[: len(exported) // 2]:
-            exported = half + self.insist(member, f"export --since {half[-1]['id']}", lambda answer: "movements" in answer)["movements"]
+            exported = half + self.insist(member, f"export --since {half[-1]['cursor']}", lambda answer: "movements" in answer)["movements"]
         days = range(self.day(now_ms()))
         for day in random.sample(days, min(PAST_DAYS, len(days))):
             since = self.first_ms + day * self.day_ms

@@ -165,8 +165,8 @@ def signatures(record, program, genesis):
     verdict, receipts = Verdict("signatures"), [sample["receipt"] for sample in record.lines("receipts")]
     if genesis and receipts:
         result = verify(receipts, program, genesis)
-        verdict.expect(result.returncode == 0, result.stderr[-300:])
-        verdict.expect(verify([with_changed_signature(receipts[0])], program, genesis).returncode != 0, "a changed signature verifies")
+        verdict.expect(result.returncode == 0 or result.returncode == 4 and "has retired" in result.stdout, result.stderr[-300:])
+        verdict.expect(verify([with_changed_signature(receipts[0])], program, genesis).returncode == 1, "a changed signature verifies")
         verdict.note = f"{len(receipts)} receipts at once"
     return [verdict]
 

@@ -19,7 +19,7 @@ var columns = []string{"entry", "height", "account", "asset", "quantity", "kind"
 	"id", "date", "at_fault", "direction", "isin", "currency", "amount", "trade_date", "settlement_date",
 	"common_ref", "client", "counterparty_account", "counterparty_client"}
 
-// A Table writes the rows of a statement or an export as CSV. Both have the same columns.
+// A Table writes the rows of a statement or an export as CSV. An export has one more column, for each movement's cursor.
 type Table struct {
 	lines *csv.Writer
 	row   []string
@@ -35,15 +35,15 @@ func newRows(output io.Writer) *Table {
 	return &Table{lines: csv.NewWriter(output), row: make([]string, len(columns))}
 }
 
-// NewTable writes the header.
-func NewTable(output io.Writer) *Table {
+// newTable writes the header of a statement.
+func newTable(output io.Writer) *Table {
 	t := newRows(output)
 	t.write(columns, nil)
 	return t
 }
 
-// NewTableWithCursors is NewTable with one more column, for each movement's cursor.
-func NewTableWithCursors(output io.Writer) *Table {
+// NewExportTable writes the header of an export.
+func NewExportTable(output io.Writer) *Table {
 	t := newRows(output)
 	t.row = append(t.row, "cursor")
 	t.write(columns, nil)
@@ -132,7 +132,7 @@ func (t *Table) addUnsettled(entry string, all []Unsettled) {
 
 // WriteCSV writes the opening positions, the movements and the closing positions, and then the rest.
 func (s *AccountStatement) WriteCSV(output io.Writer) error {
-	t := NewTable(output)
+	t := newTable(output)
 	t.addPositions("opening", s.FromHeight-1, s.Opening)
 	if err := cmp.Or(t.Flush(), writeMovements(output, s.Movements)); err != nil {
 		return err

@@ -239,13 +239,12 @@ func TestAnExportGoesOnAfterAnyMovement(t *testing.T) {
 	p.connect()
 	export := func(e Export) ([]string, error) {
 		var out strings.Builder
-		err := e.Run(t.Context(), p.client, p.signer(1), NewTable(&out))
+		err := e.Run(t.Context(), p.client, p.signer(1), NewExportTable(&out))
 		return slices.Collect(strings.Lines(out.String())), err
 	}
 	all := must.Get(export(Export{}))[1:]
 	for i, row := range all {
-		var id ID
-		must.Succeed(t, id.UnmarshalText([]byte(strings.Split(row, ",")[slices.Index(columns, "id")])))
+		id := must.Get(ParseCursor(strings.Split(strings.TrimSpace(row), ",")[len(columns)]))
 		if rest := must.Get(export(Export{After: &id}))[1:]; !slices.Equal(rest, all[i+1:]) {
 			t.Errorf("after %v come %q", id, rest)
 		}

@@ -3,7 +3,7 @@ package statement
 import (
 	"context"
 	"fmt"
-	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -12,10 +12,8 @@ import (
 
 // An Export says which of a member's movements to pass on, in the ledger's order.
 type Export struct {
-	// After, unless it is nil, is the last movement that the caller already has.
+	// After, unless it is nil, is the last movement that the caller already has, from an export or from ParseCursor.
 	After *ID
-	// Bookmarks remember how far earlier exports came, and on which chain.
-	Bookmarks Bookmarks
 	// Since leaves out the movements that count as of an earlier time, in Unix milliseconds.
 	Since uint64
 	// Follow goes on as blocks become final.
@@ -50,13 +48,11 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 	}
 	found, isKept := e.After == nil, e.After != nil
 	var last *receipt.FeedPage // with entries
-	trail := e.Bookmarks.open(c.ChainID(), signer.Member)
-	checkForks := sync.OnceValue(func() error { return e.checkPlainID(ctx, c, signer, trail) })
+	errShort := fmt.Errorf("the history does not reach movement %v: %w", after, errGivenUp)
+	began := milliseconds(time.Now())
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
-		if err := checkForks(); err != nil { // Not before the first page, which may have waited for a fork to be resolved.
-			return err
-		} else if last != nil && page.Before != last.After {
-			return fmt.Errorf("the history no longer goes on from what has been printed, so %w", errFork)
+		if last != nil && page.Before != last.After {
+			return fmt.Errorf("the history no longer goes on from the last row printed: %w", errGivenUp)
 		} else if len(page.Entries) > 0 {
 			last = page
 		}
@@ -64,26 +60,28 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 			return err
 		}
 		isKept = true
-		places := placesIn(page)
-		if !found && len(places) > 0 {
-			if err := checkStart(places[0], after, trail.earlier); err != nil {
-				return err
-			}
+		marks := marksIn(page)
+		switch {
+		case found:
+		case len(marks) > 0 && marks[0] != after.chain:
+			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, errGivenUp)
+		case len(marks) > 0:
 			found = true
+		case page.Head.Time > began: // No movement that was exported before can be still to come.
+			return errShort
 		}
-		trail.pass(places)
 		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
 				continue
 			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
-			add("movement", moved, places[i].chain)
-			add("supply", supplied, places[i].chain)
+			add("movement", moved, marks[i])
+			add("supply", supplied, marks[i])
 		}
 		return to.Flush()
 	})
 	if err == nil && !found {
-		return fmt.Errorf("the history does not reach movement %v: is that of another network, or of a chain that was given up after a fork?", after)
+		return errShort
 	}
 	return err
 }

@@ -27,7 +27,7 @@ func TestNothingIsProvenOfTheHistoryThatAMigrationGaveUp(t *testing.T) {
 	_, byDate := DrawBetween(t.Context(), p.client, p.signer(1), p.began, p.began.Add(day))
 	_, byHeight := Draw(t.Context(), p.client, p.signer(1), 3, 0)
 	_, endsEarly := Draw(t.Context(), p.client, p.signer(1), 4, 9)
-	for i, err := range []error{endsEarly, verifyErr, byDate, byHeight, Export{}.Run(t.Context(), p.client, p.signer(1), NewTable(io.Discard))} {
+	for i, err := range []error{endsEarly, verifyErr, byDate, byHeight, Export{}.Run(t.Context(), p.client, p.signer(1), NewExportTable(io.Discard))} {
 		if err == nil || !strings.Contains(err.Error(), "given up") {
 			t.Errorf("request %d gives %v", i, err)
 		}

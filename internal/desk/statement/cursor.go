@@ -1,0 +1,44 @@
+package statement
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Two chains number a member's outcomes alike, so an export that went on from a number of a chain that was given up
+// would omit movements of the kept one. It goes on only from a cursor, which has a hash of the history too.
+
+var errGivenUp = errors.New("if the network has been restarted, that movement was given up: export again from the date of the restart's last common block, and replace what you have from then on")
+
+// A mark is the start of the root over a member's history, up to and including one block.
+type mark [16]byte
+
+// Cursor returns the id of an exported movement, with a hash that tells its chain from any other.
+func (id ID) Cursor() string { return id.String() + "_" + hex.EncodeToString(id.chain[:]) }
+
+// ParseCursor reads what Cursor wrote.
+func ParseCursor(text string) (id ID, _ error) {
+	plain, hash, _ := strings.Cut(text, "_")
+	decoded, err := hex.DecodeString(hash)
+	if err != nil || len(decoded) != len(id.chain) || id.UnmarshalText([]byte(plain)) != nil {
+		return ID{}, fmt.Errorf("%q is not a cursor", text)
+	}
+	id.chain = mark(decoded)
+	return id, nil
+}
+
+// marksIn returns the mark of each of a page's outcomes.
+func marksIn(page *receipt.FeedPage) []mark {
+	marks, roots, entry := make([]mark, len(page.Outcomes)), page.Roots(), 0
+	for i, outcome := range page.Outcomes {
+		for page.Entries[entry].First+page.Entries[entry].Count <= outcome.Number {
+			entry++
+		}
+		marks[i] = mark(roots[entry][:])
+	}
+	return marks
+}
