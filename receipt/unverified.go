@@ -2,8 +2,11 @@ package receipt
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -21,16 +24,51 @@ func UnverifiedInstruction(compact []byte) (instruction.Instruction, error) {
 }
 
 func inclusionIn(compact []byte) []byte {
+	_, inclusion := partsIn(compact)
+	return inclusion
+}
+
+func partsIn(compact []byte) (finality, inclusion []byte) {
 	if parts, found := bytes.CutPrefix(compact, []byte(authorisationMagic)); found {
 		compact = wire.NewReader(parts).Bytes(MaxSize)
 	}
 	parts, found := bytes.CutPrefix(compact, []byte(magic))
 	if !found {
-		return nil
+		return nil, nil
 	}
 	r := wire.NewReader(parts)
-	r.Bytes(MaxSize)
-	return r.Bytes(MaxSize)
+	return r.Bytes(MaxSize), r.Bytes(MaxSize)
+}
+
+// UnverifiedFinality returns the proof of finality in a receipt, an authorisation or a statement, in either form. Of a
+// statement of movements it is the newest. It checks nothing.
+func UnverifiedFinality(data []byte) (finality []byte, err error) {
+	var file struct {
+		Format   string
+		Finality genesis.Bytes
+		Proof    json.RawMessage
+	}
+	var proof genesis.Bytes
+	var movements struct {
+		Pages []struct{ Finality genesis.Bytes }
+	}
+	switch {
+	case json.Unmarshal(data, &file) != nil:
+		finality, _ = partsIn(data)
+	case file.Proof == nil:
+		finality = file.Finality
+	case json.Unmarshal(file.Proof, &movements) == nil && len(movements.Pages) > 0:
+		finality = movements.Pages[len(movements.Pages)-1].Finality
+	case json.Unmarshal(file.Proof, &proof) != nil:
+	case file.Format == statementFormat:
+		finality = wire.NewReader(proof).Bytes(MaxSize)
+	default:
+		finality, _ = partsIn(proof)
+	}
+	if len(finality) == 0 {
+		return nil, errors.New("it is no receipt, authorisation or statement")
+	}
+	return finality, nil
 }
 
 // UnverifiedInclusion is Unverified for an inclusion.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // alter calls check with each of a value's simple parts changed in turn. Unless it is to keep them, it puts each back.
@@ -78,4 +79,27 @@ func FuzzUnverified(f *testing.F) {
 			t.Errorf("it says %v", claimed)
 		}
 	})
+}
+
+func TestTheFinalityOfEveryKindOfProofIsFound(t *testing.T) {
+	verifier := must.Get(LoadVerifier(casesGenesis))
+	for _, step := range readSteps(t) {
+		if step.Handover != nil || step.take(verifier) != nil {
+			continue
+		}
+		forms := [][]byte{slices.Concat(step.Compact, step.Authorisation, []byte(step.Statement))}
+		if r, err := verifier.Verify(forms[0]); err == nil {
+			forms = append(forms, must.Get(r.MarshalJSON()))
+		} else if a, err := verifier.VerifyAuthorisation(forms[0]); err == nil {
+			forms = append(forms, must.Get(a.MarshalJSON()))
+		}
+		for _, form := range forms {
+			if _, err := verifier.VerifyBlock(must.Get(UnverifiedFinality(form))); err != nil {
+				t.Errorf("%s: %v", step.Name, err)
+			}
+		}
+	}
+	if _, err := UnverifiedFinality(verifier.MarshalHandovers()); err == nil {
+		t.Error("a file of handovers has a proof of finality")
+	}
 }
