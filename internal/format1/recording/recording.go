@@ -1,6 +1,6 @@
 // Package recording gives tests a whole devnet and a gateway as release 0.1 left them, killed straight after a transfer.
 // record.sh says what had happened. record-format2.sh does so for a second one, of format 2 in protocol version 2, and
-// record-bucket.sh and record-names.sh for two more.
+// record-bucket.sh and record-names.sh for two more. record-version3.sh is for a network of release 0.2, in version 3.
 // Never change a recording: if a test of it fails, mend the code.
 package recording
 
@@ -23,6 +23,9 @@ var bucket []byte
 //go:embed names.tar.gz
 var names []byte
 
+//go:embed version3.tar.gz
+var version3 []byte
+
 // Unpack returns a new directory with four in it: devnet, gateway, the proofs that desks had kept, and the books as the
 // old commands printed them.
 func Unpack(t testing.TB) string { return unpack(t, format1) }
@@ -36,6 +39,10 @@ func UnpackBucket(t testing.TB) string { return unpack(t, bucket) }
 
 // UnpackNames is Unpack for a devnet of format 1 whose accounts are named like pledges. It has no books.
 func UnpackNames(t testing.TB) string { return unpack(t, names) }
+
+// UnpackVersion3 returns a new directory with a network of protocol version 3 that was killed in a backlog. It has a standby,
+// a bucket's objects, a gateway, and a desk's proofs, drafts, books and cache.
+func UnpackVersion3(t testing.TB) string { return unpack(t, version3) }
 
 func unpack(t testing.TB, archive []byte) string {
 	dir := t.TempDir()
