@@ -64,6 +64,8 @@ type execution struct {
 type finalization struct {
 	Final
 	batches []*mempool.Batch
+	// descendants are the blocks that prove it final, except on an observer.
+	descendants []*chain.Block
 	// proven is the block as TakeProven got it, on an observer. It is nil on any other node.
 	proven *Proven
 }
@@ -160,6 +162,9 @@ func (n *Node) startFinalizing() {
 	finals := n.finals
 	n.finals = nil
 	n.startJob(blockCost*time.Duration(len(finals)), func() (err error) {
+		if err := n.store.KeepDescendants(finals[len(finals)-1].descendants); err != nil {
+			return err
+		}
 		finals, err = finalize(n.replica, finals)
 		return err
 	}, func(now time.Time) {

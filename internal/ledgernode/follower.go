@@ -195,6 +195,7 @@ func (n *Node) followTip(now time.Time) {
 	if want != n.want {
 		n.want = want
 		n.report(want)
+		n.offerRecalled(want)
 	}
 	if !n.path.Whole {
 		return
@@ -206,6 +207,16 @@ func (n *Node) followTip(now time.Time) {
 		n.favourite = nil
 	}
 	n.takeBranch(now, n.path.Blocks, n.favourite)
+}
+
+// offerRecalled gives the validator a block that this node has asked for, but has on its own disk. The validator has then lost
+// its signing record, and if all have, no peer can give it the block. It comes back once the validator has checked it.
+func (n *Node) offerRecalled(want link.Want) {
+	for _, block := range n.recalled {
+		if block.Hash() == want.Block {
+			n.report(link.Recalled{Block: block})
+		}
+	}
 }
 
 // proveFinal queues the blocks that are proven final and have been executed. It takes their
@@ -220,7 +231,7 @@ func (n *Node) proveFinal(now time.Time) {
 		if !chain.IsClosing(final.Height) {
 			n.steps.Note(final.Height, timeline.Proven, now)
 		}
-		n.finals = append(n.finals, finalization{Final: Final{FinalBlock: final}, batches: n.executions[final.Hash()].batches})
+		n.finals = append(n.finals, finalization{Final: Final{FinalBlock: final}, batches: n.executions[final.Hash()].batches, descendants: path.Blocks[1:]})
 		n.forest.SetFinal(final)
 		n.forest.Prune(final.Height)
 	}

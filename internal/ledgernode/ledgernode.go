@@ -147,6 +147,8 @@ type Node struct {
 	now time.Time
 	// final is the newest block that is final on disk.
 	final chain.FinalBlock
+	// recalled are the blocks above the final one that were on disk at the start.
+	recalled []*chain.Block
 	// alarm says why the node has halted, if it found a block false. stopped says why it has halted for any other
 	// reason.
 	alarm   string
@@ -245,6 +247,7 @@ func (n *Node) openBackup(options store.Options) {
 func (n *Node) start(now time.Time) {
 	c := &n.config
 	n.final, n.movedAt, n.executions = n.replica.Final(), now, map[chain.Hash]*execution{}
+	n.recalled = n.store.Descendants()
 	if n.replica.IsBlank() { // With no results to build on, it executes nothing until it has a checkpoint.
 		c.Log.Warn("without the opening positions, the ledger must start from a checkpoint", "file", c.Opening)
 	} else {

@@ -40,7 +40,7 @@ func (n *Node) TakeProven(now time.Time, block *Proven) {
 	} else if fault := cmp.Or(parent.checkChild(block.Block), n.checkElectorate(block.Block)); fault != nil {
 		n.foundFalse(block.Block, fault)
 	} else {
-		n.finals = append(n.finals, finalization{Final{FinalBlock: block.FinalBlock, Fetched: block.Fetched}, block.Contents, block})
+		n.finals = append(n.finals, finalization{Final: Final{FinalBlock: block.FinalBlock, Fetched: block.Fetched}, batches: block.Contents, proven: block})
 	}
 	n.settle(now)
 }

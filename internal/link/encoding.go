@@ -44,6 +44,7 @@ const (
 	observerNonceKind
 	correctionKind
 	listeningKind
+	recalledKind
 )
 
 // These are far more than any reason or address takes.
@@ -140,6 +141,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return binary.AppendUvarint(wire.AppendBool(out, r.Full), r.NeededTime)
 	case Want:
 		return binary.AppendUvarint(append(append(out, wantKind), r.Block[:]...), r.Ancestors)
+	case Recalled:
+		return r.Block.Append(append(out, recalledKind))
 	case Pong:
 		return append(out, pongKind)
 	case Forked:
@@ -166,6 +169,8 @@ func ReadReport(r *wire.Reader) Report {
 		return Selection{Parent: chain.ReadHash(r), Batches: chain.ReadHashes(r, genesis.MaxBlockBatchesLimit), Full: r.Bool(), NeededTime: r.Uvarint()}
 	case wantKind:
 		return Want{Block: chain.ReadHash(r), Ancestors: r.Uvarint()}
+	case recalledKind:
+		return Recalled{Block: chain.ReadBlock(r)}
 	case pongKind:
 		return Pong{}
 	case forkedKind:

@@ -6,6 +6,7 @@
 //	validator                                ledger node
 //	    | --- Validated, Certified ------------> |   follow this chain
 //	    | <-------------- Want, Progress ------- |   I lack this block; I have got this far
+//	    | <-------------- Recalled ------------- |   you seem to have lost this block
 //	    | --- Check ---------------------------> |   may I sign Check for this candidate?
 //	    | <-------------- Verdict -------------- |
 //	    | <-------------- Executed ------------- |   the results, for Execute or a candidate's header
@@ -115,6 +116,9 @@ type Want struct {
 	Ancestors uint64
 }
 
+// Recalled follows a Want for a block that the ledger node has kept on its disk, and that the validator has not shown it.
+type Recalled struct{ Block *chain.Block }
+
 // A Pong answers Ping, once the ledger node has finished all the jobs that it had when the Ping arrived.
 type Pong struct{}
 
@@ -156,6 +160,7 @@ func (Executed) report()      {}
 func (Verdict) report()       {}
 func (Selection) report()     {}
 func (Want) report()          {}
+func (Recalled) report()      {}
 func (Pong) report()          {}
 func (Forked) report()        {}
 func (ObserverNonce) report() {}

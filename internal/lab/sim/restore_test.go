@@ -9,12 +9,10 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
-// restoreEveryValidator follows "Backups" and "A stall" in docs/recovery.md.
-func restoreEveryValidator(t *testing.T, hasCopyOfRecord bool) {
+func TestARestoredNetworkGoesOnFromItsLedgersAlone(t *testing.T) {
 	w := running(t, 4, slices.Repeat([]uint64{100}, 4)...)
 	expectTransfer(t, w, promisedWait)
 	var releases []func()
@@ -22,7 +20,7 @@ func restoreEveryValidator(t *testing.T, hasCopyOfRecord bool) {
 		releases = append(releases, m.holdDown())
 		backup := disk.NewMemory()
 		for _, path := range m.disk.Paths() {
-			if path != engine.NotePath(dataDirectory) && (hasCopyOfRecord || !isSigningRecord(path)) {
+			if path != engine.NotePath(dataDirectory) && !isSigningRecord(path) {
 				must.Do(disk.WriteFile(backup, path, must.Get(disk.ReadFile(m.disk.Memory, path))))
 			}
 		}
@@ -34,14 +32,4 @@ func restoreEveryValidator(t *testing.T, hasCopyOfRecord bool) {
 		release()
 	}
 	expectTransfer(t, w, time.Minute)
-}
-
-func TestARestoredNetworkGoesOnWithTheCopiesOfItsSigningRecords(t *testing.T) {
-	restoreEveryValidator(t, true)
-}
-
-func TestARestoredNetworkGoesOnFromItsLedgersAlone(t *testing.T) {
-	if !openbug.Fails(t, 703, "not within 1m0s: a transfer is confirmed") {
-		restoreEveryValidator(t, false)
-	}
 }

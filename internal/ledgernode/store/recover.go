@@ -31,7 +31,7 @@ func (s *Store) recoverLog() error {
 	}
 	if len(segments) == 0 {
 		s.oldest.segment, s.oldest.height = 1, s.options.Origin+1
-		return errors.Join(s.removeFile(offloadedFile), s.beginSegment(1, s.firstHeader(), nil, nil))
+		return errors.Join(s.removeFile(offloadedFile), s.beginSegment(1, s.firstHeader(), new(tail)))
 	}
 	if err := s.recoverTail(segments); err != nil {
 		return err
@@ -113,7 +113,7 @@ func (s *Store) recoverTail(segments []uint64) error {
 	if err := s.setAside(segments); err != nil {
 		return err
 	}
-	return s.beginSegment(last+1, s.firstHeader(), nil, nil)
+	return s.beginSegment(last+1, s.firstHeader(), new(tail))
 }
 
 // setAside renames segments of which nothing could be read, and leaves empty files in their place. The log is about to go on
@@ -153,11 +153,11 @@ func (s *Store) continueAfterDamage(damaged *tail, last uint64) error {
 	if err := s.saveGaps(); err != nil {
 		return err
 	}
-	table := damaged.blocks
+	header := segmentHeader{first: damaged.height() + 1, start: max(damaged.start, 1)}
 	if damaged.segment != last {
-		table = nil
+		damaged.blocks = nil
 	}
-	return s.beginSegment(last+1, segmentHeader{first: damaged.height() + 1, start: max(damaged.start, 1)}, table, damaged.held)
+	return s.beginSegment(last+1, header, damaged)
 }
 
 // resume makes a sound segment the one that is written to.
@@ -208,7 +208,8 @@ func (t *tail) replay(offset int64, kind byte, payload []byte) (err error) {
 	switch {
 	case kind == kindHeader && offset == 0:
 		t.segmentHeader, err = decodeHeader(payload)
-	case kind == kindTable:
+	case kind == kindDescendant:
+		t.replayDescendant(payload)
 	case kind == kindHeld:
 		t.held, err = decodeHeld(payload)
 		t.whole = t.first != 0

@@ -34,6 +34,8 @@ type tail struct {
 	blocks  []int64 // the offset of each height from first on
 	held    map[chain.Hash]heldBatch
 	spared  int // how many batches the last eviction passed over, because they had been vouched for
+	// descendants are blocks above the last: see descendants.go.
+	descendants []*chain.Block
 
 	// These are set by scanSegment. whole says that the header and the list of held batches were sound,
 	// and damaged has the offsets of the records that were not. unreadable says that the disk can read neither end.
@@ -122,7 +124,7 @@ func oldestFirst(held map[chain.Hash]heldBatch) []chain.Hash {
 }
 
 func (t *tail) noteBlock(block storedBlock, offset int64) {
-	t.blocks = append(t.blocks, offset)
+	t.blocks, t.descendants = append(t.blocks, offset), t.descendantsFrom(block.Height+1)
 	for i, digest := range block.Batches {
 		// A copy that is held stays: it may have come after the block's, with the signatures that the block's lacks.
 		batch := t.held[digest]
@@ -140,19 +142,24 @@ func (t *tail) expire(height uint64) {
 	})
 }
 
-func (s *Store) beginSegment(segment uint64, h segmentHeader, blocks []int64, held map[chain.Hash]heldBatch) error {
+// beginSegment begins a segment that sums up the one before it.
+func (s *Store) beginSegment(segment uint64, h segmentHeader, before *tail) error {
 	h.needs = segment
-	for _, batch := range held {
+	for _, batch := range before.held {
 		h.needs = min(h.needs, batch.segment)
 	}
 	contents := record.Append(nil, kindHeader, h.encode())
-	contents = record.Append(contents, kindTable, encodeOffsets(blocks))
-	contents = record.Append(contents, kindHeld, encodeHeld(held))
+	contents = record.Append(contents, kindTable, encodeOffsets(before.blocks))
+	contents = record.Append(contents, kindHeld, encodeHeld(before.held))
+	descendants := before.descendantsFrom(h.first)
+	for _, block := range descendants {
+		contents = record.Append(contents, kindDescendant, block.Append(nil))
+	}
 	if err := disk.WriteFile(s.fs, s.path(segmentFolder, segment), contents); err != nil {
 		return err
 	}
-	t := &tail{segmentHeader: h, segment: segment, held: make(map[chain.Hash]heldBatch, len(held))}
-	maps.Copy(t.held, held)
+	t := &tail{segmentHeader: h, segment: segment, held: make(map[chain.Hash]heldBatch, len(before.held)), descendants: descendants}
+	maps.Copy(t.held, before.held)
 	if err := s.resume(t); err != nil {
 		return err
 	}
@@ -169,7 +176,7 @@ func (s *Store) roll(h segmentHeader) error {
 		return s.failSync(err)
 	}
 	s.tail.expire(h.first - 1)
-	return s.fail(s.beginSegment(s.tail.segment+1, h, s.tail.blocks, s.tail.held))
+	return s.fail(s.beginSegment(s.tail.segment+1, h, s.tail))
 }
 
 // rollIfFull begins a new segment if the tail has reached its size. If a sync is under way it does

@@ -55,6 +55,10 @@ func (c *Core) Hear(report link.Report) {
 	case link.Want:
 		l.want = report
 		l.showWanted(c.source)
+	case link.Recalled:
+		if hash := report.Block.Hash(); hash == l.want.Block {
+			_, _ = c.addBlock(c.self, report.Block, hash, true) // If it is unsound, peers are asked as usual.
+		}
 	}
 }
 
