@@ -16,6 +16,7 @@
 //	doubt             looking for a shorter proof than a peer has sent
 //	blocks            listing, fetching and replaying final blocks
 //	snapshot_sync     fetching a checkpoint in place of the blocks before it
+//	descent           checking first that the checkpoint is of this ledger's chain
 //	staging           passing a checkpoint's pieces on to others who are fetching it
 //	repair, stretch   filling the gaps in the history, once caught up
 //	mender            fetching the pieces that its own checkpoints lack
@@ -121,8 +122,7 @@ type syncSession struct {
 
 	blocks   blocks
 	snapshot *snapshotSync
-	// child is the request for the child of the last block before a snapshot sync: see watchForFork.
-	child *request
+	descent descentCheck
 	// weighed is the newest checkpoint that has been considered for a snapshot sync.
 	weighed uint64
 	// unstored is the last height that was sought in the store in vain.
@@ -288,7 +288,7 @@ func (s *syncSession) advance(now time.Time) {
 func (s *syncSession) end(now time.Time) {
 	s.abandonSnapshotSync()
 	s.dropBlocks()
-	s.fetcher.withdraw(s.child)
+	s.fetcher.withdraw(s.descent.request)
 	s.Service.session = nil
 	s.repairs.hurry(store.Gap{First: s.from + 1, Last: s.height()})
 	s.server.staged.Store(nil)

@@ -79,6 +79,8 @@ func (s *syncSession) advanceSnapshotSync(now time.Time) {
 		s.requestPieces(snapshot)
 	case !snapshot.listed:
 		s.findWantedPieces(snapshot)
+	case !s.checkDescent(now):
+		s.progressAt = now // The checkpoint is not to blame for this wait.
 	default:
 		s.importCheckpoint(now, snapshot)
 	}
@@ -181,35 +183,11 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(errand.Lacking), "bytes", errand.Fetched, "whole", errand.Whole)
 	snapshot.manifest, snapshot.errand, s.goal = manifest, errand, max(s.goal, manifest.Height)
 	s.skipTo(now, manifest.Height+1)
-	s.watchForFork()
+	s.checkDescent(now)
 	s.findWantedPieces(snapshot)
 	if !errand.Whole {
 		s.start(job.Upkeep, 0, func() error { s.Replica.PrepareImport(); return nil }, func(time.Time) {})
 	}
-}
-
-// watchForFork asks for the child of this ledger's final block, and raises the alarm if that has another parent. A
-// checkpoint doesn't show whether it descends from that block, so a snapshot sync could otherwise leave one final chain
-// for another unnoticed. The sync doesn't wait for the answer, since no peer may have the child any more.
-func (s *syncSession) watchForFork() {
-	own := s.Replica.Final()
-	next := own.Height + 1
-	if own.Finality == nil || !s.fetcher.claim(holdsBlock(next)) {
-		return
-	}
-	s.fetcher.withdraw(s.child)
-	s.child = s.fetcher.add(&request{
-		query: message{kind: askBlocks, height: next, count: 1}, servedBy: holdsBlock(next), cost: proofCost,
-		check: func(body []byte) (func(time.Time), error) {
-			listed, err := checkBlocks(s.Network, body, next, 1)
-			return func(time.Time) {
-				child := listed[0].Final
-				if fork := chain.FindFork(own.Lineage(), child.Lineage()); child.Parent != own.Hash() && fork != nil && s.Network.AreCredible(fork.Lower, fork.Higher) {
-					s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error { return fork }})
-				}
-			}, err
-		},
-	})
 }
 
 // transferTime estimates how long a full answer takes to fetch. That grows with the number of relays that are behind a

@@ -35,6 +35,8 @@ const (
 	usualReturn = 6 * time.Second
 	// doubtPatience is how long a long proof waits for a shorter one.
 	doubtPatience = 2 * time.Second
+	// descentPatience is how long a checkpoint waits for a block that a peer claims to have, and that nobody sends.
+	descentPatience = answerLifetime + maxOverdue
 	// stuckAfter is how long blocks or pieces may fail to arrive before another way is tried.
 	// It outlasts a silent peer or two.
 	stuckAfter = 6 * time.Second

@@ -1,0 +1,38 @@
+package catchup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// farBehind gives a node so many blocks of another chain. Its only peer is far ahead, and is too busy to list blocks for a while.
+func farBehind(t *testing.T, forked int, busyFor time.Duration) (c *cluster, behind *node) {
+	c = newCluster(t, 4, archive)
+	keeper, behind := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	behind.forkAfter(3, forked)
+	c.follow(70, keeper)
+	next, until := behind.height()+1, c.now.Add(busyFor)
+	refuse(busy, func(request message) bool {
+		return request.kind == askBlocks && request.height == next && c.now.Before(until)
+	}, keeper)
+	return c, behind
+}
+
+func TestALedgerHaltsOnItsOwnChainThoughTheOthersCheckpointComesFirst(t *testing.T) {
+	c, forked := farBehind(t, 4, 9*time.Second)
+	own := forked.Replica.Final()
+	if err := c.catchUp(forked); !errors.Is(err, chain.ErrFork) || forked.Replica.Final().Header != own.Header || c.nodes[0].asked[askState] == 0 {
+		t.Errorf("it has gone from height %d to %d: %v", own.Height, forked.height(), err)
+	}
+}
+
+func TestAPeerThatOnlyClaimsToHaveTheNextBlockDoesNotStopASnapshotSync(t *testing.T) {
+	c, behind := farBehind(t, 0, time.Hour)
+	must.Succeed(t, c.catchUp(behind))
+}
