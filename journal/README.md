@@ -713,11 +713,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [678](bugs/bug-678-a-file-never-passed-a-narrow-uplink.md) | a file never got through a narrow uplink | mended |
 | [679](bugs/bug-679-a-limited-user-could-not-read-one-archive.md) | a limited user could not read pruned history from one archive | mended |
 | [656](bugs/bug-656-observer-blamed-its-permit.md) | in a stall, an observer blamed its sound permit | mended |
-| [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | **open** |
+| [660](bugs/bug-660-two-rotations-at-once.md) | of two rotations at once, the slower replaced the other's key | mended |
 | [692](bugs/bug-692-an-index-paused-for-empty-heights.md) | a migrated archive was `repairing` for 64 heights | mended |
 | [699](bugs/bug-699-a-restart-cleared-an-observers-alert.md) | an observer that restarted and got no block raised no alert | mended |
 | [700](bugs/bug-700-root-locked-a-migrated-node-out.md) | `migrate` as root left directories that the node couldn't open | mended |
-| [703](bugs/bug-703-a-restored-network-stalled.md) | a network that was restored from its backups stalled for good | **open** |
+| [703](bugs/bug-703-a-restored-network-stalled.md) | a network that was restored from its backups stalled for good | mended |
 | [706](bugs/bug-706-unlisted-pieces-kept-the-old-key.md) | `bucket reencrypt` left pieces under the old key | mended |
 | [708](bugs/bug-708-a-backup-of-an-abandoned-chain.md) | an archive that was restored from an abandoned chain confirmed its transfers | **open** |
 | [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | **open** |
@@ -730,6 +730,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | **open** |
 | [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
 | [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
+| [810](bugs/bug-810-a-ledger-jumped-to-the-other-chain.md) | a ledger node jumped to the other chain of a fork before it halted | mended |
 | [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |

@@ -32,6 +32,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -179,6 +180,11 @@ func (h *bucketHome) rotate(command *cobra.Command, others []string) error {
 	if err != nil {
 		return err
 	}
+	mark, home, err := h.markRotation()
+	if err != nil {
+		return err
+	}
+	defer mark.Close()
 	old, err := h.ReadKey()
 	if err != nil {
 		return err
@@ -187,12 +193,34 @@ func (h *bucketHome) rotate(command *cobra.Command, others []string) error {
 	if err != nil {
 		return fmt.Errorf("--recovery-key: %w", err)
 	}
-	if err := bucket.Rotate(command.Context(), h.store, h.network, old, h.replaceKey, append(recipients, recovery)...); err != nil {
+	rotation := bucket.Rotation{Home: home, Old: old, Save: h.replaceKey, Recipients: append(recipients, recovery)}
+	if err := rotation.Do(command.Context(), h.store, h.network); err != nil {
+		return err
+	} else if err := os.Remove(mark.Name()); err != nil {
 		return err
 	}
 	command.Printf("%s has the new key. Copy it to every node that uses this bucket, and restart them and this one.\n", h.Key)
 	command.Printf("Keep %s offline. Only that, and any that you gave with --also, can recover the key from now on.\n", h.recoveryKey)
 	return h.rehearse(command)
+}
+
+// markRotation locks a file beside the key, which stays until a rotation has succeeded. It has the name under which this home tries.
+func (h *bucketHome) markRotation() (mark *os.File, home string, err error) {
+	path := h.Key + ".rotating"
+	if err := durable.CreateSecret(path, fmt.Append(nil, rand.Uint64()), nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, "", err
+	}
+	if mark, err = os.Open(path); err != nil {
+		return nil, "", err
+	}
+	var number uint64
+	if err = filelock.TryLock(mark); err == nil {
+		_, err = fmt.Fscan(mark, &number)
+	}
+	if err != nil {
+		return nil, "", errors.Join(fmt.Errorf("%s: %w", path, err), mark.Close())
+	}
+	return mark, fmt.Sprintf("%016x", number), nil
 }
 
 func (h *bucketHome) replaceKey(key vault.Key) error {

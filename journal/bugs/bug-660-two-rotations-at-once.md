@@ -4,12 +4,12 @@
 
 **The cause.** A rotation checked that its key was the bucket's only at its start.
 
-**The fix.** It checks again just before it saves the new key and seals the settings. The slower one fails, and says to rotate again in the other home, which mends `key.age`.
+**What failed.** Two patches narrowed the window. One checked the settings again just before the last write. The other read `key.age` after it, and took its own settings back. A rotation that was held at that write and then killed could take nothing back. Its key stayed in force, and the other's secret, under which the history now was, had no copy in the bucket. Conditional writes would do, but not every store has them.
 
-**What remains.** Not every store has conditional writes. So one could still hold back the last write for all of the other rotation, and both then succeeded. A rotation now reads `key.age` once more after that write. If it is a rival's, it fails and removes its own settings, so that no archive writes under its secret, and `bucket recover` mends them: `TestARotationThatIsOvertakenAtItsLastWriteTakesThatBack`. Putting the old settings back would have let archives with the old key write again.
+**The fix.** A rotation first puts the new key in escrow under a name that no other can have, in `keys/`, and then lists that folder. Of two at once, at least one sees the other's copy, and gives up before it has saved or sealed anything. Those copies are never overwritten. One is removed only by a later rotation that has all its secrets, since former holders could open it. `key.age` stays, for the `age` tool and older builds, but only the winner writes it, and `bucket recover` falls back on `keys/`.
 
-One that is killed or loses its store just then can take nothing back, and its key stays in force: `TestAnOvertakenRotationThatLosesItsStoreLeavesTheOthersKeyInForce` is expected to fail. Only the store could refuse that write. The other's secret is still in that home's `bucket.key`, which `bucket recover` refuses to replace.
+A try that was cut short leaves its copy, which must not stop the next try in the same home. So the copy's name has a random number that the home keeps in `bucket.key.rotating` until it succeeds. The recovery key would not do for that, since two homes may share one.
 
-**The cost.** Three more requests.
+**The cost.** Four more requests. Both of two rotations may give up. If a home is lost for good in the middle of one, its copy must be deleted by hand, as the error says. A store whose listing is behind can let both go on, but both secrets then stay in `keys/`.
 
-`TestOfTwoRotationsAtOnceTheSlowerLeavesTheOthersKeyInForce`.
+`TestOfTwoRotationsAtOnceOnlyOneTakesEffectWhereverTheSlowerIsHeldOrCutShort` holds one rotation back at each of its requests in turn. It replaces four tests of single orders. `TestNoRaceOfRotationsLosesASecretThoughTheStoresListingIsBehind`.

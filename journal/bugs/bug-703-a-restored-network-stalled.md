@@ -4,10 +4,12 @@
 
 **The cause.** A ledger's last block is proven by its child, on which the chain must go on. The ledger has only that child's header. Its certificates and its list of batches are in the relays' signing records, which the backups left out.
 
-**The fix.** The manual now has the record saved in a file of its own. A restore leaves it out as before. It is put back only with an override, which already accepts that votes are forgotten. The same four processes then went on, in three runs of three.
+**What failed.** The manual had the record saved in a file of its own, `signing.tar`. That helped only if the chain never moved after the backup.
 
-**What remains.** If every relay's record is lost with no such copy of the very last block, the chain can't go on. The header is not enough, as [bug 441](bug-441-way-back-from-a-fork.md) found in the simulator. To mend that, a ledger node would have to store the child with each final block and hand it to its validator, which changes both its files and the link. That was not built.
+**The fix.** With each final block, a ledger node writes the blocks of its proof to its log, under the same sync. Their batches are on the disks of the ledger nodes that vouched for them. If its validator doesn't show it such a block after a start, it hands the block over, and the validator checks it as it would a peer's.
 
-**The cost.** One more small file in a backup.
+A file of its own would have cost a second sync before every receipt. A new kind of record would have stopped release 0.2 from opening the log, and so an operator from going back after a bad upgrade. So the record has the number of a segment's table, which that release passes over.
 
-`TestARestoredNetworkGoesOnWithTheCopiesOfItsSigningRecords`. Without the copies, `TestARestoredNetworkGoesOnFromItsLedgersAlone` is expected to fail.
+**The cost.** Each block's header, lists and two certificates are written twice. A ledger that is catching up, or an observer's, has only the child's header.
+
+`TestARestoredNetworkGoesOnFromItsLedgersAlone`, `TestTheLastBlocksChildOutlastsPowerCutsAndNewSegments`.

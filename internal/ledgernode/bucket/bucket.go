@@ -5,6 +5,7 @@
 //
 //	settings       the rule's limits, and a copy of key.age: see settings.go
 //	key.age        the bucket's key, for those who hold a recovery key
+//	keys/          the same as each rotation has left it, never overwritten: see rotation.go
 //	volumes/N      a span of blocks, each member's outcomes in them, and their refs: see volume.go
 //	refs-L/N       the refs of 16^L volumes, merged: see refs.go
 //	books/HEIGHT   a day's books. The history from before a migration is in folders like it: see files.go
@@ -92,12 +93,33 @@ func Create(ctx context.Context, in objects.Store, network *chain.Network, key v
 	if err := CheckUnused(ctx, in, network); err != nil {
 		return err
 	}
-	return install(ctx, in, network, key, limits, func(vault.Key) error { return nil }, recipients)
+	escrow, err := key.Escrow(recipients...)
+	if err != nil {
+		return err
+	} else if err := vault.New(ctx, in, prefixOf(network), key).PutEscrow(escrow); err != nil {
+		return err
+	}
+	return Open(ctx, in, network, key).writeSettings(limits, escrow)
 }
 
-// Recover returns the key of a chain's bucket.
+// Recover returns the key of a chain's bucket. If key.age gives none that opens the settings, a rotation's own copy may.
 func Recover(ctx context.Context, in objects.Store, network *chain.Network, identities ...age.Identity) (vault.Key, error) {
-	return vault.Recover(ctx, in, prefixOf(network), identities...)
+	v := vault.New(ctx, in, prefixOf(network), vault.Key{})
+	isInForce := func(key vault.Key) bool {
+		_, err := Open(ctx, in, network, key).Limits()
+		return err == nil
+	}
+	key, failure := v.Recover(vault.EscrowName, identities...)
+	if failure == nil && isInForce(key) {
+		return key, nil
+	}
+	copies, err := v.Copies()
+	for _, each := range copies {
+		if other, err := v.Recover(each.Name(), identities...); err == nil && isInForce(other) {
+			return other, nil
+		}
+	}
+	return key, cmp.Or(failure, err)
 }
 
 // Traffic counts the requests so far.

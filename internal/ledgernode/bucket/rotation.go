@@ -1,9 +1,9 @@
 package bucket
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"filippo.io/age"
@@ -14,65 +14,76 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 )
 
-// Rotate adds a secret to a bucket's key, and has save keep the result. From then on only the recipients can recover it.
+// A Rotation adds a secret to a bucket's key. From then on only its recipients can recover the key.
+//
+// A store has no lock, so a rotation first puts the new key in escrow under a name of its own, and then lists those copies. Of two
+// at once, at least one sees the other's, and gives up before anything relies on its secret. And a copy is removed only by one who
+// has all of its secrets, so none is lost even if a store's listing is behind.
 //
 // Sealing the settings comes last. It stops the archives that have the old key, and lets those with the new one write. So whenever
-// Rotate is cut short, no object is under a secret that could be lost, and it can be called again.
-func Rotate(ctx context.Context, in objects.Store, network *chain.Network, old vault.Key, save func(vault.Key) error, recipients ...age.Recipient) error {
-	before := Open(ctx, in, network, old)
+// a rotation is cut short, no object is under a secret that could be lost, and it can be done again.
+type Rotation struct {
+	// Home tells this rotation's earlier tries from other homes'. Only one at a time may use it. It is letters and digits.
+	Home string
+	Old  vault.Key
+	// Save keeps the new key.
+	Save       func(vault.Key) error
+	Recipients []age.Recipient
+}
+
+var errOvertaken = errors.New("another home has begun to rotate the key, and nothing has been changed here")
+
+// Do rotates the key of a chain's bucket.
+func (r Rotation) Do(ctx context.Context, in objects.Store, network *chain.Network) error {
+	before, key := Open(ctx, in, network, r.Old), r.Old.Rotated()
 	earlier, err := before.readSettings(false)
 	if err != nil {
 		return err
 	}
-	key := old.Rotated()
-	err = install(ctx, in, network, key, earlier.Limits, func(key vault.Key) error {
-		// A store has no lock. So this is asked as late as can be: objects may be under another rotation's secret by now.
-		if _, err := before.Limits(); areSettingsLost(err) {
-			return errOvertaken
-		} else if err != nil {
-			return err
-		}
-		return save(key)
-	}, recipients)
-	if errors.Is(err, vault.ErrDamaged) { // The other's write has come before ours was read back.
-		return errors.Join(errOvertaken, err)
-	} else if err != nil {
-		return err
-	}
-	return Open(ctx, in, network, key).yieldIfOvertaken(earlier)
-}
-
-var errOvertaken = errors.New("another home seems to have rotated the key at the same time. Choose one home, the one that succeeded if any did, and rotate again only there. " +
-	"If that is refused, first move its key aside and run `tidewater bucket recover` there, with whichever recovery key it takes. Then copy its key to the others")
-
-// yieldIfOvertaken lets the one of two rotations win that wrote key.age last. The loser's settings may have replaced the winner's,
-// so it removes them. Then no archive writes under its secret, and the winner's key mends them.
-func (b *Bucket) yieldIfOvertaken(earlier settings) error {
-	own, err := b.readSettings(true)
-	if areSettingsLost(err) {
-		return errOvertaken
-	} else if err != nil {
-		return err
-	}
-	// An archive puts the earlier copy back if a rotation is slow. That is no rival.
-	if stored, err := b.vault.Escrow(); err != nil || bytes.Equal(stored, own.Escrow) || bytes.Equal(stored, earlier.Escrow) {
-		return err
-	}
-	return errors.Join(errOvertaken, b.vault.Delete(settingsName))
-}
-
-// install makes a key the bucket's.
-func install(ctx context.Context, in objects.Store, network *chain.Network, key vault.Key, limits Limits, save func(vault.Key) error, recipients []age.Recipient) error {
-	escrow, err := key.Escrow(recipients...)
+	escrow, err := key.Escrow(r.Recipients...)
 	if err != nil {
 		return err
 	}
-	if err := vault.New(ctx, in, prefixOf(network), key).PutEscrow(escrow); err != nil {
-		return err
-	} else if err := save(key); err != nil {
+	v, own := vault.New(ctx, in, prefixOf(network), key), key.CopyBy(r.Home)
+	if err := v.PutCopy(own, escrow); err != nil {
 		return err
 	}
-	return Open(ctx, in, network, key).writeSettings(limits, escrow)
+	outdated, err := r.claim(before, earlier)
+	if err != nil {
+		return errors.Join(err, v.Delete(own.Name()))
+	} else if err := v.PutEscrow(escrow); err != nil {
+		return err
+	} else if err := r.Save(key); err != nil {
+		return err
+	} else if err := Open(ctx, in, network, key).writeSettings(earlier.Limits, escrow); err != nil {
+		return err
+	}
+	for _, each := range outdated { // The former holders could open those.
+		if each != own {
+			err = errors.Join(err, v.Delete(each.Name()))
+		}
+	}
+	return err
+}
+
+// claim fails unless this is the only rotation from the key in force. It returns the copies that the new key makes needless:
+// those whose secrets it has, and this home's tries whose secrets were never saved.
+func (r Rotation) claim(before *Bucket, inForce settings) (outdated []vault.Copy, _ error) {
+	copies, err := before.vault.Copies()
+	if err != nil {
+		return nil, err
+	}
+	for _, each := range copies {
+		if each.Author == r.Home || r.Old.Includes(each) {
+			outdated = append(outdated, each)
+		} else if each.Secrets > inForce.Secrets {
+			return nil, fmt.Errorf("%w. Finish there, and copy its key. If that home is gone, delete the object %s%s, and rotate again", errOvertaken, prefixOf(before.network), each.Name())
+		}
+	}
+	if _, err = before.Limits(); areSettingsLost(err) { // An earlier build makes no copy of its own.
+		return nil, fmt.Errorf("%w: copy its key, or run `tidewater bucket recover`", errOvertaken)
+	}
+	return outdated, err
 }
 
 // Reencrypt writes every object that is under an older secret again. It tells of each that it has written, or found damaged, one at

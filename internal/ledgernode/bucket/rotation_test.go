@@ -2,7 +2,6 @@ package bucket
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -13,11 +12,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func (w *world) rotate(in objects.Store, recovery *age.HybridIdentity) error {
-	return Rotate(w.Context(), in, w.Network.Network, w.key, func(key vault.Key) error { w.key = key; return nil }, recovery.Recipient())
+	return w.rotateIn("first", &w.key, in, recovery)
+}
+
+func (w *world) rotateIn(home string, key *vault.Key, in objects.Store, recovery *age.HybridIdentity) error {
+	save := func(next vault.Key) error { *key = next; return nil }
+	return Rotation{home, *key, save, []age.Recipient{recovery.Recipient()}}.Do(w.Context(), in, w.Network.Network)
 }
 
 func (w *world) reencrypt() (written int) {
@@ -72,7 +75,7 @@ func TestAnArchiveThatGetsTheNewKeyLateHarmsNothing(t *testing.T) {
 	if lacking, _ := a.expectAnswers(); lacking == 0 || a.keeper.Settle() == nil {
 		t.Errorf("with the old key it lacks %d answers, and has %+v", lacking, a.keeper.Status())
 	}
-	if Rotate(t.Context(), a.bucket, a.Network.Network, old, nil) == nil {
+	if (Rotation{Old: old}).Do(t.Context(), a.bucket, a.Network.Network) == nil {
 		t.Error("the old key is rotated again")
 	}
 	a.losePower()
@@ -182,83 +185,92 @@ func TestEveryRequestOfTheCommandsHasADeadline(t *testing.T) {
 	must.Get(Recover(t.Context(), in, w.Network.Network, recovery))
 }
 
-func TestOfTwoRotationsAtOnceTheSlowerLeavesTheOthersKeyInForce(t *testing.T) {
-	t.Parallel()
-	a := filled(t, new(objects.Memory), 24)
-	a.settle()
-	for _, method := range []string{"PUT", "GET"} {
-		recovery, slow := must.Get(age.GenerateHybridIdentity()), &link{Store: a.bucket}
-		overtake := sync.OnceFunc(func() {
-			must.Do(a.rotate(a.bucket, recovery))
-			a.reencrypt()
-		})
-		slow.intercept(func(_ context.Context, asked, name string) error {
-			if strings.EqualFold(asked, method) && strings.HasSuffix(name, vault.EscrowName) {
-				overtake()
-			}
-			return nil
-		})
-		save := func(vault.Key) error { t.Errorf("overtaken at its %s, it replaces its key", method); return nil }
-		if err := Rotate(t.Context(), slow, a.Network.Network, a.key, save, recovery.Recipient()); err == nil {
-			t.Fatalf("overtaken at its %s, it succeeds", method)
-		}
-		must.Do(a.rotate(a.bucket, recovery)) // As its error says.
-		if recovered := must.Get(Recover(t.Context(), a.bucket, a.Network.Network, recovery)); recovered != a.key {
-			t.Fatal("the key can't be recovered")
-		}
-		a.losePower()
-		a.settle()
-		a.expectSoundBucket()
-	}
+// A race holds one home's rotation back before some request, for all of another's, which then encrypts the bucket again.
+type race struct {
+	*world
+	keys       [2]vault.Key
+	recoveries [2]*age.HybridIdentity
+	errs       [2]error
+	// hasRun says that the slower got as far as that request.
+	hasRun bool
 }
 
-// overtakenAtItsLastWrite returns a store that holds the settings back for all of another home's rotation.
-func (w *world) overtakenAtItsLastWrite(recovery *age.HybridIdentity, afterwards error) objects.Store {
-	slow, isOvertaken := &link{Store: w.bucket}, false
-	slow.intercept(func(_ context.Context, method, name string) error {
-		if isOvertaken {
-			return afterwards
-		} else if isOvertaken = strings.EqualFold(method, "PUT") && strings.HasSuffix(name, settingsName); isOvertaken {
-			must.Do(w.rotate(w.bucket, recovery))
-			w.reencrypt()
+// run has the slower lose its store after so many more requests.
+func (r *race) run(in objects.Store, heldAt, more int) {
+	slow, requests := &link{Store: in}, 0
+	r.keys, r.recoveries = [2]vault.Key{r.key, r.key}, [2]*age.HybridIdentity{must.Get(age.GenerateHybridIdentity()), must.Get(age.GenerateHybridIdentity())}
+	slow.intercept(func(context.Context, string, string) error {
+		if requests++; requests == heldAt {
+			if r.hasRun, r.errs[1] = true, r.rotateIn("quick", &r.keys[1], in, r.recoveries[1]); r.errs[1] == nil {
+				r.key = r.keys[1]
+				r.reencrypt()
+			}
+		} else if requests > heldAt+more {
+			return errDown
 		}
 		return nil
 	})
-	return slow
+	r.errs[0] = r.rotateIn("slow", &r.keys[0], slow, r.recoveries[0])
 }
 
-func (w *world) expectRotationToLose(in objects.Store, recovery *age.HybridIdentity) {
-	var slower vault.Key
-	if Rotate(w.Context(), in, w.Network.Network, w.key, func(key vault.Key) error { slower = key; return nil }, recovery.Recipient()) == nil {
-		w.Error("both rotations succeed")
-	}
-	if _, err := Open(w.Context(), w.bucket, w.Network.Network, slower).Limits(); err == nil {
-		w.Fatal("the slower key is in force")
+// forEveryRace gives check each order of two rotations' requests in which one overtakes the other. Each bucket has an object at first.
+func forEveryRace(t *testing.T, view func(objects.Store) objects.Store, check func(*race)) {
+	w := newWorld(t, new(objects.Memory), 4)
+	for heldAt, hasRun := 1, true; hasRun; heldAt++ {
+		for _, more := range []int{0, 1, 2, 100} {
+			r := &race{world: &world{TB: t, Network: w.Network, bucket: new(objects.Memory), key: vault.NewKey()}}
+			must.Do(Create(t.Context(), r.bucket, r.Network.Network, r.key, StandardLimits, must.Get(age.GenerateHybridIdentity()).Recipient()))
+			v := Open(t.Context(), r.bucket, r.Network.Network, r.key).vault
+			must.Do(v.Put(v.Draft("history").Finish(nil)))
+			if r.run(view(r.bucket), heldAt, more); r.hasRun {
+				check(r)
+			}
+			if hasRun = r.hasRun; t.Failed() {
+				t.Fatalf("that was with the slower held at request %d, and given %d more", heldAt, more)
+			}
+		}
 	}
 }
 
-func TestARotationThatIsOvertakenAtItsLastWriteTakesThatBack(t *testing.T) {
+func TestOfTwoRotationsAtOnceOnlyOneTakesEffectWhereverTheSlowerIsHeldOrCutShort(t *testing.T) {
 	t.Parallel()
-	a, recovery := filled(t, new(objects.Memory), 24), must.Get(age.GenerateHybridIdentity())
-	a.settle()
-	limits := must.Get(a.keeper.Limits())
-	a.expectRotationToLose(a.overtakenAtItsLastWrite(recovery, nil), recovery)
-	if must.Get(Recover(t.Context(), a.bucket, a.Network.Network, recovery)) != a.key {
-		t.Fatal("the key can't be recovered")
-	}
-	must.Do(Open(t.Context(), a.bucket, a.Network.Network, a.key).MendSettings(limits)) // As the error says.
-	a.losePower()
-	a.settle()
-	a.expectAllAnswers()
-	a.expectSoundBucket()
+	forEveryRace(t, func(in objects.Store) objects.Store { return in }, func(r *race) {
+		winner := 1
+		if r.errs[1] != nil {
+			winner = 0
+			must.Succeed(t, r.rotateIn("slow", &r.keys[0], r.bucket, r.recoveries[0])) // As the other's error says.
+		}
+		if _, err := Open(t.Context(), r.bucket, r.Network.Network, r.keys[1-winner]).Limits(); err == nil || r.errs[1-winner] == nil {
+			t.Errorf("the loser's key is in force, or both succeed: %v", r.errs)
+		}
+		if key, err := Recover(t.Context(), r.bucket, r.Network.Network, r.recoveries[winner]); key != r.keys[winner] || r.opened(key) != 2 {
+			t.Errorf("the winner's key can't be recovered, or doesn't open everything: %v", err)
+		}
+		must.Succeed(t, r.rotateIn("third", &r.keys[winner], r.bucket, r.recoveries[1-winner]))
+		if _, err := Recover(t.Context(), r.bucket, r.Network.Network, r.recoveries[winner]); err == nil {
+			t.Error("a former holder recovers a key")
+		}
+	})
 }
 
-func TestAnOvertakenRotationThatLosesItsStoreLeavesTheOthersKeyInForce(t *testing.T) {
-	if openbug.Fails(t, 660, "the slower key is in force") {
-		return
-	}
-	a, recovery := filled(t, new(objects.Memory), 24), must.Get(age.GenerateHybridIdentity())
-	a.expectRotationToLose(a.overtakenAtItsLastWrite(recovery, errDown), recovery)
+type listsNothing struct{ objects.Store }
+
+func (listsNothing) List(context.Context, string, string, int) ([]string, error) { return nil, nil }
+
+func TestNoRaceOfRotationsLosesASecretThoughTheStoresListingIsBehind(t *testing.T) {
+	t.Parallel()
+	forEveryRace(t, func(in objects.Store) objects.Store { return listsNothing{in} }, func(r *race) {
+		v, isOpened := Open(t.Context(), r.bucket, r.Network.Network, r.key).vault, false
+		for _, each := range must.Get(v.Copies()) {
+			if key, err := v.Recover(each.Name(), r.recoveries[0], r.recoveries[1]); err == nil {
+				_, err = Open(t.Context(), r.bucket, r.Network.Network, key).vault.Fetch("history")
+				isOpened = isOpened || err == nil
+			}
+		}
+		if !isOpened {
+			t.Error("no key in escrow opens the history")
+		}
+	})
 }
 
 type hidesPieces struct{ objects.Store }
@@ -280,17 +292,12 @@ func TestPiecesThatTheStoreDoesNotListAreEncryptedAgainToo(t *testing.T) {
 	}
 }
 
-func TestARotationWhoseWriteIsReplacedAtOnceSaysHowToGoOn(t *testing.T) {
+func TestARotatedKeyIsRecoveredThoughKeyAgeIsLost(t *testing.T) {
 	t.Parallel()
 	w, recovery := newWorld(t, new(objects.Memory), 4), must.Get(age.GenerateHybridIdentity())
-	slow, overtake := &link{Store: w.bucket}, sync.OnceFunc(func() { must.Do(w.rotate(w.bucket, recovery)) })
-	slow.intercept(func(_ context.Context, method, name string) error {
-		if strings.EqualFold(method, "GET") && strings.HasSuffix(name, vault.EscrowName) {
-			overtake()
-		}
-		return nil
-	})
-	if err := w.rotate(slow, recovery); !errors.Is(err, errOvertaken) {
-		t.Errorf("it says only: %v", err)
+	must.Do(w.rotate(w.bucket, recovery))
+	must.Do(w.bucket.Delete(t.Context(), prefixOf(w.Network.Network)+vault.EscrowName))
+	if key, err := Recover(t.Context(), w.bucket, w.Network.Network, recovery); key != w.key {
+		t.Error(err)
 	}
 }

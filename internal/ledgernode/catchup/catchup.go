@@ -122,7 +122,7 @@ type syncSession struct {
 
 	blocks   blocks
 	snapshot *snapshotSync
-	descent descentCheck
+	descent  descentCheck
 	// weighed is the newest checkpoint that has been considered for a snapshot sync.
 	weighed uint64
 	// unstored is the last height that was sought in the store in vain.

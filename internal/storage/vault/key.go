@@ -2,7 +2,6 @@ package vault
 
 import (
 	"bytes"
-	"context"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,8 +14,6 @@ import (
 	"strings"
 
 	"filippo.io/age"
-
-	"github.com/tidewater-clearing/tidewater/internal/storage/objects"
 )
 
 // A Key is a vault's secrets, oldest first. The newest seals what is written, and each opens what it has sealed.
@@ -87,14 +84,13 @@ func (k Key) Secrets() int { return len(k.secrets) / secretSize }
 func (v *Vault) PutEscrow(encrypted []byte) error { return v.put(EscrowName, encrypted, 30) }
 
 // Escrow reads what PutEscrow wrote.
-func (v *Vault) Escrow() ([]byte, error) {
-	const most = 2 << 20
-	return v.get(EscrowName, 0, most)
-}
+func (v *Vault) Escrow() ([]byte, error) { return v.get(EscrowName, 0, maxEscrowSize) }
 
-// Recover returns the key that a store has in escrow.
-func Recover(ctx context.Context, store objects.Store, prefix string, identities ...age.Identity) (Key, error) {
-	encrypted, err := New(ctx, store, prefix, Key{}).Escrow()
+const maxEscrowSize = 2 << 20
+
+// Recover returns the key that is in escrow under a name: EscrowName, or a Copy's.
+func (v *Vault) Recover(name string, identities ...age.Identity) (Key, error) {
+	encrypted, err := v.get(name, 0, maxEscrowSize)
 	if err != nil {
 		return Key{}, err
 	}
@@ -107,7 +103,7 @@ func Recover(ctx context.Context, store objects.Store, prefix string, identities
 		text, err = io.ReadAll(decrypting)
 	}
 	if err != nil {
-		return Key{}, fmt.Errorf("%s is %w: %w", EscrowName, ErrDamaged, err)
+		return Key{}, fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
 	}
 	return ParseKey(text)
 }

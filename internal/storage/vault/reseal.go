@@ -1,6 +1,9 @@
 package vault
 
-import "iter"
+import (
+	"iter"
+	"strings"
+)
 
 // HasNewestSeal reports whether the newest secret of the key has sealed an object.
 func (o *Object) HasNewestSeal() bool { return o.layout.Load().cipher == 0 }
@@ -45,7 +48,7 @@ func (v *Vault) All() iter.Seq2[string, error] {
 				return
 			}
 			for _, after = range page {
-				if after != EscrowName && !yield(after, nil) {
+				if after != EscrowName && !strings.HasPrefix(after, CopiesFolder+"/") && !yield(after, nil) {
 					return
 				}
 			}

@@ -95,7 +95,7 @@ func TestOnlyARecoveryKeyRecoversTheKey(t *testing.T) {
 	first, second, stranger := must.Get(age.GenerateHybridIdentity()), must.Get(age.GenerateHybridIdentity()), must.Get(age.GenerateHybridIdentity())
 	must.Do(New(t.Context(), store, "chain/", key).PutEscrow(must.Get(key.Escrow(first.Recipient(), second.Recipient()))))
 	for identity, may := range map[age.Identity]bool{first: true, second: true, stranger: false} {
-		if got, err := Recover(t.Context(), store, "chain/", identity); (got == key) != may || (err == nil) != may {
+		if got, err := New(t.Context(), store, "chain/", Key{}).Recover(EscrowName, identity); (got == key) != may || (err == nil) != may {
 			t.Errorf("a recovery that should be %v gives %v", may, err)
 		}
 	}
