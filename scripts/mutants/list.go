@@ -402,7 +402,7 @@ var mutants = []mutant{
 		`h.isDisputed(block.Block)`, `false`, []string{sim}},
 	{"a retired table's seal shows a fork", chain + "/fork.go",
 		`certificate == nil || !n.HasRetired(certificate.Electorate)`, `true`, []string{consensus, catchup}},
-	{"a checkpoint of another chain raises no alarm", catchup + "/snapshot_sync.go",
+	{"a checkpoint of another chain raises no alarm", catchup + "/descent.go",
 		`child.Parent != own.Hash()`, `false`, []string{catchup}},
 	{"a copy of a signing record counts as the record", signing + "/signing.go",
 		`l.copied = l.copied || l.witnesses.contradict(l.held, l.written)`, `l.copied = false`, []string{signing}},
