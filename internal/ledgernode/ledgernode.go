@@ -179,27 +179,30 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 		}
 		n.config.Store.Archive = archive || config.Store.Archive
 	}
-	n.config.Store.Archive = n.config.Store.Archive || custody.HasHadBucket(config.Files, config.Data)
-	options := n.config.Store
-	options.Seed, options.Origin = n.seedFor("store"), n.network.Origin.Height
-	options.MirrorPieces = config.Observer
-	if n.store, err = store.Open(config.Files, config.Data, options); err != nil {
+	if err := n.openStore(); err != nil {
 		return nil, err
 	}
 	storeOpened := clock()
-	if err := n.openLedger(); err != nil {
+	if err := n.openLedger(config.Observer); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	config.Log.Info("opened the ledger", "height", n.replica.Final().Height, "store", storeOpened.Sub(began), "loading", clock().Sub(storeOpened))
-	options.Bucket = store.BucketID{}
-	n.openBackup(options)
+	n.openBackup()
 	n.start(clock())
 	n.reportFork()
 	n.publish()
 	return n, nil
 }
 
-func (n *Node) openLedger() (err error) {
+func (n *Node) openStore() (err error) {
+	c := &n.config
+	c.Store.Archive = c.Store.Archive || custody.HasHadBucket(c.Files, c.Data)
+	c.Store.Seed, c.Store.Origin, c.Store.MirrorPieces = n.seedFor("store"), n.network.Origin.Height, c.Observer
+	n.store, err = store.Open(c.Files, c.Data, c.Store)
+	return err
+}
+
+func (n *Node) openLedger(replayAll bool) (err error) {
 	c := &n.config
 	if err := n.recallAlarm(); err != nil {
 		return err
@@ -207,7 +210,7 @@ func (n *Node) openLedger() (err error) {
 	settings := replica.Config{
 		Beside: c.Beside, WhileLoading: c.WhileLoading,
 		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
-		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: c.Observer,
+		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: replayAll,
 	}
 	switch opening, err := c.Files.Open(c.Opening); {
 	case err == nil:
@@ -232,8 +235,9 @@ func (n *Node) openLedger() (err error) {
 
 // openBackup opens the older data directory that an operator may have put inside an archive's, to fill its gaps. The
 // node can do without that, so it only logs a failure.
-func (n *Node) openBackup(options store.Options) {
-	c, directory := &n.config, filepath.Join(n.config.Data, store.BackupDirectory)
+func (n *Node) openBackup() {
+	c, directory, options := &n.config, filepath.Join(n.config.Data, store.BackupDirectory), n.config.Store
+	options.Bucket = store.BucketID{}
 	if !options.Archive || !store.Exists(c.Files, directory) {
 		return
 	}

@@ -11,8 +11,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/console"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -39,13 +41,17 @@ func (l *ledgerProcess) tell(notify func(now time.Time)) bool {
 
 // settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.
 func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config {
+	settings := ledgerSettings(l.Home, l.history, l.older.id())
+	settings.Files, settings.Data, settings.Log, settings.Versions, settings.Mistakes = l.FS, l.data, l.log, l.Versions, l.Mistakes
+	settings.WhileLoading, settings.Jobs, settings.Listener = l.whileLoading, &l.loop.lanes, listener
+	return settings
+}
+
+// ledgerSettings returns what a home's configuration says of its ledger.
+func ledgerSettings(home config.Home, history *epoch.History, bucket store.BucketID) ledgernode.Config {
 	settings := ledgernode.Config{
-		Beside: func(work func()) { go work() }, WhileLoading: l.whileLoading,
-		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
-		Store: store.Options{
-			Archive: l.Home.History.Archive || l.Home.Bucket.IsSet(), Bucket: l.older.id(), KeepHeights: l.Home.History.KeepBlocks, KeepCheckpoints: keptCheckpoints,
-		},
-		ArchiveByStake: l.Home.History.ArchiveByStake, Jobs: &l.loop.lanes, Listener: listener, Log: l.log, Mistakes: l.Mistakes,
+		Beside: func(work func()) { go work() }, History: history, Opening: home.Paths.Opening, ArchiveByStake: home.History.ArchiveByStake,
+		Store: store.Options{Archive: home.History.Archive || home.Bucket.IsSet(), Bucket: bucket, KeepHeights: home.History.KeepBlocks, KeepCheckpoints: keptCheckpoints},
 	}
 	rand.Read(settings.Seed[:])
 	return settings
