@@ -171,6 +171,9 @@ func (t *Tables) Term(electorate chain.Electorate) (term chain.Term, err error) 
 // Joint implements chain.Directory. Only a running node, which looks for forks, needs it.
 func (*Tables) Joint([]byte) (*chain.Network, error) { return nil, chain.ErrUnknownElectorate }
 
+// Cuts implements chain.Directory.
+func (*Tables) Cuts() []chain.Cut { return nil }
+
 // ResolvedTo implements chain.Directory.
 func (*Tables) ResolvedTo() uint64 { return 0 }
 

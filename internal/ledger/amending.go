@@ -77,7 +77,10 @@ func (r *registry) authorise(in *instruction.Instruction) error {
 // followHeader starts the proposed change, or retires the old table and its operators, if the block's header says so.
 func (x *execution) followHeader() {
 	x.amending = amendments.Block{Pending: x.amendments, Members: x.present(), Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
-	retired := x.amending.FollowHeader(x.block.Starts, x.block.Retires)
+	if x.block.Restart != nil {
+		x.amending.FollowRestart(x.block.Restart)
+	}
+	retired := x.amending.FollowHeader(x.block.Starts, x.block.Retires) || x.block.Restart != nil
 	x.amendments = x.amending.Pending
 	if retired {
 		roles := &x.OwnMembers().Roles

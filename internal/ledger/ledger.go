@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 // Ledger is the positions, members and open trades after some
@@ -85,6 +86,8 @@ type Block struct {
 	// running change, by retiring the old stake table.
 	Starts  uint32
 	Retires bool
+	// Restart is the epoch that begins with this block, if its parent is the base of a restart.
+	Restart *epoch.Epoch
 	// Hurried gives the settlement clock as small a budget as if the block had instructions. Otherwise a backlog could
 	// shut desks out: a slow closing block makes the next height end empty, which would make two more slow blocks.
 	Hurried bool

@@ -148,7 +148,7 @@ func (n *Node) retryUnproven() {
 
 func (n *Node) certify(certificate *chain.Certificate) {
 	before := n.forest.Tip()
-	if !n.forest.Certify(certificate).Tip {
+	if n.config.History.First().GivesUp(certificate.Statement) || !n.forest.Certify(certificate).Tip {
 		return
 	}
 	n.moved = true
@@ -172,7 +172,7 @@ func (n *Node) follow(now time.Time) {
 	n.followTip(now) // A candidate may have become the favourite.
 	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() && !n.pool.AwaitsOffers() && !n.pool.AwaitsChecks(now) {
 		batches := n.host.Select(now, n.path.Blocks)
-		next := &chain.Block{Header: chain.Header{Electorate: n.forest.TipBlock().Next}, Batches: batches}
+		next := &chain.Block{Header: chain.Header{Electorate: n.config.History.First().ElectorateAfter(&n.forest.TipBlock().Header)}, Batches: batches}
 		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next), NeededTime: n.pool.NeededTime(next)})
 		n.selectFor = chain.Hash{}
 		if short := n.pool.ShortfallOf(next); short.LeftOut > max(short.Taken/10, mempool.MaxSize) {

@@ -79,13 +79,16 @@ func (n *Node) FoundFork(now time.Time, fork *chain.Fork) {
 // show only what a quorum signed. Only the ledger shows that the operators' amendments were really executed, and not
 // withdrawn.
 func (n *Node) checkElectorate(block *chain.Block) error {
-	if block.Electorate != n.final.ChildElectorate() {
-		return fmt.Errorf("it was voted on by %v, and its parent names %v", block.Electorate, n.final.ChildElectorate())
+	if named := n.network.ElectorateAfter(&n.final.Header); block.Electorate != named {
+		return fmt.Errorf("it was voted on by %v, and its parent names %v", block.Electorate, named)
 	}
 	succession := n.replica.Succession()
 	inForce := succession.Epoch
 	if succession.Started {
 		inForce = succession.Next
+	}
+	if restarted := n.config.History.RestartAfter(block.Parent); restarted != nil {
+		inForce = restarted
 	}
 	voters, err := n.network.For(block.Electorate)
 	if err == nil && !chain.IsClosing(block.Height) && voters.Epoch != inForce.ID {

@@ -195,7 +195,7 @@ func (s *Server) checkRoom(e *instruction.Envelope) error {
 	if lack == "" {
 		return nil
 	}
-	network, err := s.backend.Network.For(s.backend.Ledger.Final().ChildElectorate())
+	network, err := s.backend.Network.For(s.backend.Network.ElectorateAfter(&s.backend.Ledger.Final().Header))
 	if err != nil {
 		network = s.backend.Network
 	}

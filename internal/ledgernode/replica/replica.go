@@ -194,6 +194,9 @@ func (r *Replica) undoTo(length int) {
 func (r *Replica) apply(e *execution) error {
 	bodies := mempool.BodiesAt(int64(e.block.Time), r.ledger.ClockTolerance(), e.batches...)
 	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodies, Starts: e.block.Starts(), Retires: e.block.Retires()}
+	if history := epoch.HistoryOf(r.network); history != nil {
+		block.Restart = history.RestartAfter(e.block.Parent)
+	}
 	if r.mistakes != nil {
 		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
 	}

@@ -26,6 +26,8 @@ type Handovers struct {
 
 	// saved is the epoch up to which all handovers are on disk.
 	saved uint32
+	// restarts is how many restarts the history had then.
+	restarts int
 	// stranded are handovers that were read intact, but can't be added to the history yet. An earlier handover is
 	// damaged, and must be fetched again first.
 	stranded []*epoch.Handover
@@ -65,7 +67,7 @@ func ReadHandovers(files disk.FS, data string, history *epoch.History, log *slog
 	if err := h.Resume(); err != nil {
 		return nil, err
 	}
-	h.saved = history.Latest().Number
+	h.saved, h.restarts = history.Latest().Number, len(history.Cuts())
 	return h, nil
 }
 
@@ -86,6 +88,12 @@ func readHandover(files disk.FS, path string) (*epoch.Handover, error) {
 
 // Save writes the handovers that the history has gained, and returns once they are on disk. Calls may not overlap.
 func (h *Handovers) Save() error {
+	if restarts := len(h.history.Cuts()); restarts > h.restarts {
+		if err := h.setAsideGivenUp(); err != nil {
+			return err
+		}
+		h.restarts = restarts
+	}
 	for _, next := range h.history.Handovers(h.saved, math.MaxInt) {
 		if err := disk.WriteFile(h.files, h.path(next), record.AppendChecksum(next.Append(nil), 0, 0)); err != nil {
 			return err
@@ -95,6 +103,35 @@ func (h *Handovers) Save() error {
 	return nil
 }
 
+// setAsideGivenUp moves away the handovers that a restart has dropped from the history, the newest first. What is left on
+// disk is then always a line from the genesis, whenever the power fails.
+func (h *Handovers) setAsideGivenUp() error {
+	names, err := h.files.List(h.directory)
+	if err != nil {
+		return err
+	}
+	kept := map[string]bool{}
+	h.saved = 0
+	for _, own := range h.history.Handovers(0, math.MaxInt) {
+		saved, err := readHandover(h.files, h.path(own))
+		if err != nil || saved.Change.Hash() != own.Change.Hash() {
+			break
+		}
+		h.saved, kept[h.path(own)] = own.Change.Number, true
+	}
+	for _, name := range slices.Backward(names) {
+		if path := filepath.Join(h.directory, name); !kept[path] {
+			if err := h.files.Rename(path, filepath.Join(filepath.Dir(h.directory), "handover-"+name+".aside")); err != nil {
+				return err
+			}
+			if err := h.files.SyncDirectory(h.directory); err != nil {
+				return err
+			}
+		}
+	}
+	return h.files.SyncDirectory(filepath.Dir(h.directory))
+}
+
 // Resume adds the stranded handovers to the history, as far as the history now has the epochs that they follow. It may
 // overlap with Save.
 func (h *Handovers) Resume() error {
@@ -102,7 +139,7 @@ func (h *Handovers) Resume() error {
 		err := h.history.Recall(h.stranded[0])
 		if errors.Is(err, epoch.ErrOtherBase) {
 			return nil
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, epoch.ErrGivenUp) {
 			return fmt.Errorf("%s has been left as it is: %w: %w", h.path(h.stranded[0]), record.ErrUnusable, err)
 		}
 	}

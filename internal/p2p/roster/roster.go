@@ -46,7 +46,7 @@ type Key struct {
 // a few heights of each other then agree that they should talk.
 type Epochs struct {
 	// Latest is the newest epoch that has a handover. Outgoing is the epoch before it, until Latest's table has made a
-	// block final by itself. Proposed is the epoch that a proposed change would start. Outgoing and Proposed may be
+	// block final by itself, unless Latest is a restart's. Proposed is the epoch that a proposed change would start. Outgoing and Proposed may be
 	// nil.
 	Outgoing, Latest, Proposed *epoch.Epoch
 }
@@ -198,7 +198,7 @@ func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
 	if epochs.Latest != r.Latest {
 		passed = r.follow(epochs.Latest.Number)
 	}
-	if final < chain.Alone(epochs.Latest.Number) {
+	if final < chain.Alone(epochs.Latest.Number) && epochs.Latest.Restarted != epochs.Latest.Number {
 		epochs.Outgoing, _ = r.history.Epoch(passed.before)
 	}
 	if proposed > epochs.Latest.Number {
@@ -236,7 +236,7 @@ func (r *Roster) follow(latest uint32) past {
 			break
 		}
 		p.before, last = last, handover.Change.Number
-		for _, amendment := range handover.Change.Amendments {
+		for _, amendment := range handover.Change.Steps() {
 			p.amend(amendment.Terms)
 		}
 	}

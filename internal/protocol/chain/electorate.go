@@ -59,6 +59,8 @@ type Directory interface {
 	Joint(change []byte) (*Network, error)
 	// ResolvedTo returns the height up to which forks no longer raise the alarm.
 	ResolvedTo() uint64
+	// Cuts returns those of the known restarts, oldest first.
+	Cuts() []Cut
 }
 
 // A Term bounds the heights and times of the blocks that an electorate can have voted on. Each end is the block of a

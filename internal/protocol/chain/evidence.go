@@ -40,6 +40,9 @@ func Breach(a, b Statement) (Rule, bool) {
 	}
 }
 
+// ErrBeforeRestart means that evidence doesn't count, since honest validators sign some heights again after a restart.
+var ErrBeforeRestart = errors.New("a vote from before a restart is no evidence")
+
 // Evidence is two votes of one validator that break a rule.
 type Evidence struct{ First, Second Vote }
 
@@ -49,6 +52,9 @@ func (e Evidence) Verify(network *Network) (Rule, error) {
 	rule, broken := Breach(e.First.Statement, e.Second.Statement)
 	if !broken || e.First.Signer != e.Second.Signer {
 		return "", errors.New("the votes break no signing rule")
+	}
+	if network.IsBeforeRestart(min(e.First.Electorate, e.Second.Electorate)) {
+		return "", ErrBeforeRestart
 	}
 	if _, err := network.For(max(e.First.Electorate, e.Second.Electorate)); err != nil {
 		return "", err

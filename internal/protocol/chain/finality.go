@@ -59,8 +59,11 @@ func (f *Finality) Latest() *Certificate {
 
 // Verify checks the whole proof against nothing but the genesis and the handovers since.
 func (f *Finality) Verify(network *Network) error {
-	if err := f.verifyShape(); err != nil {
+	if err := f.verifyShape(network); err != nil {
 		return err
+	}
+	if !f.IsKept(network) {
+		return fmt.Errorf("the block of height %d: %w", f.Header().Height, ErrGivenUp)
 	}
 	for i := range f.Headers {
 		// Every header is checked with the final block's time, since that is the only time that the proof is shown for.
@@ -72,20 +75,29 @@ func (f *Finality) Verify(network *Network) error {
 		return err
 	}
 	if f.Attestation != nil {
-		if err := network.VerifyCertificate(f.Attestation); err != nil {
+		if err := network.verifyCertificate(f.Attestation, (*Network).Threshold); err != nil {
 			return err
 		}
 	}
-	return network.VerifyCertificate(f.Seal)
+	return network.verifyCertificate(f.Seal, (*Network).Threshold)
 }
 
-func (f *Finality) verifyShape() error {
+// IsKept reports whether no restart has given up the final block, or the closing block that has its results. Any other
+// header only bears witness, so the proof stands without it.
+func (f *Finality) IsKept(network *Network) bool {
+	return network.Keeps(f.Header()) && (IsClosing(f.Header().Height) || network.Keeps(&f.Headers[1]))
+}
+
+func (f *Finality) verifyShape(network *Network) error {
 	if len(f.Headers) < 2 {
 		return errors.New("not final: there is no later block")
 	}
 	for i, child := range f.Headers[1:] {
-		if parent := &f.Headers[i]; child.Parent != parent.Hash() || child.Height != parent.Height+1 || child.Electorate != parent.ChildElectorate() {
+		if parent := &f.Headers[i]; child.Parent != parent.Hash() || child.Height != parent.Height+1 {
 			return fmt.Errorf("the header of height %d does not follow the one before it", child.Height)
+		} else if !network.hasVotedAfter(parent, child.Electorate) {
+			_, unknown := network.For(child.Electorate) // It may be that of a restart.
+			return errors.Join(fmt.Errorf("the header of height %d does not follow the one before it", child.Height), unknown)
 		}
 	}
 	last, sealed := &f.Headers[len(f.Headers)-1], f.Sealed()

@@ -15,7 +15,7 @@ var (
 	ErrFork = errors.New("two final blocks conflict")
 	// ErrRetiredKeys means that a seal shows nothing, since keys that are no longer in use could have forged it.
 	ErrRetiredKeys = errors.New("the keys of a retired table could have forged it")
-	// ErrForkResolved means that the operator has chosen between the chains of a fork.
+	// ErrForkResolved means that the operators have chosen between the chains of a fork.
 	ErrForkResolved = errors.New("that fork has been resolved")
 	errNoConflict   = errors.New("the seals do not conflict")
 )
@@ -105,10 +105,11 @@ func (f *Fork) Verify(network *Network) error {
 	return nil
 }
 
-// IsResolved reports whether either seal is no higher than a chain that the operator has given up. A proof stays true for
-// ever, so any one peer could otherwise halt the chain that was kept, again and again.
+// IsResolved reports whether either seal is from before a restart, or is no higher than a chain that was given up without one.
+// A proof stays true for ever, so any one peer could otherwise halt the chain that was kept, again and again.
 func (f *Fork) IsResolved(network *Network) bool {
-	return network.Directory != nil && min(f.Lower.Height, f.Higher.Height) <= network.Directory.ResolvedTo()
+	return network.IsBeforeRestart(min(f.Lower.Electorate, f.Higher.Electorate)) ||
+		network.Directory != nil && min(f.Lower.Height, f.Higher.Height) <= network.Directory.ResolvedTo()
 }
 
 // electorates returns those who should have signed the two seals. It fails if the seals would prove nothing even so.
@@ -182,6 +183,9 @@ func (n *Network) AreCredible(certificates ...*Certificate) bool {
 	return !slices.ContainsFunc(certificates, func(certificate *Certificate) bool {
 		if certificate == nil || !n.HasRetired(certificate.Electorate) {
 			return false
+		}
+		if certificate.isUnsigned() {
+			return false // The operators vouch for it.
 		}
 		then, err := n.For(certificate.Electorate)
 		return err != nil || !n.hasPresentSigners(then, certificate)

@@ -164,6 +164,9 @@ func RequestFor(electorate Electorate, height uint64, iteration uint32) Statemen
 // statement's height. Neither ErrUnknownElectorate nor ErrOutOfTerm shows that whoever sent the certificate is at
 // fault.
 func (n *Network) VerifyCertificate(certificate *Certificate) error {
+	if certificate.Kind.ShowsRatified() && n.GivesUp(certificate.Statement) {
+		return fmt.Errorf("the block of height %d: %w", certificate.Height, ErrGivenUp)
+	}
 	return n.verifyCertificate(certificate, (*Network).Threshold)
 }
 
@@ -176,6 +179,9 @@ func (n *Network) Remembering() *Network {
 }
 
 func (n *Network) verifyCertificate(certificate *Certificate, threshold func(*Network, Statement) stake.Weight) error {
+	if certificate.isUnsigned() {
+		return n.verifyUnsigned(certificate)
+	}
 	if err := n.verifyTerm(certificate.Electorate, certificate.Height, 0); err != nil {
 		return err
 	}

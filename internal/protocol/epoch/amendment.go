@@ -88,6 +88,8 @@ const (
 	kindRotateKeys
 	kindReplaceOperatorKey
 	kindConvict
+	// kindRestart is never that of an amendment: see Restart.append.
+	kindRestart
 )
 
 var termsReaders = map[byte]func(*wire.Reader) Terms{
@@ -96,17 +98,22 @@ var termsReaders = map[byte]func(*wire.Reader) Terms{
 }
 
 // Approve adds an operator's signature, in place of any earlier signature by the same operator.
-func (a *Amendment) Approve(chainID Hash, member uint64, secret crypto.Signer) error {
-	signature, err := secret.Sign(rand.Reader, a.message(chainID), crypto.Hash(0))
+func (a *Amendment) Approve(chainID Hash, member uint64, secret crypto.Signer) (err error) {
+	a.Approvals, err = withApproval(a.Approvals, a.message(chainID), member, secret)
+	return err
+}
+
+func withApproval(approvals []Approval, message []byte, member uint64, secret crypto.Signer) ([]Approval, error) {
+	signature, err := secret.Sign(rand.Reader, message, crypto.Hash(0))
 	if err != nil {
-		return err
+		return approvals, err
 	}
 	approval := Approval{Member: member}
 	copy(approval.Signature[:], signature)
-	others := slices.DeleteFunc(slices.Clone(a.Approvals), func(earlier Approval) bool { return earlier.Member == member })
-	a.Approvals = append(others, approval)
-	slices.SortFunc(a.Approvals, func(a, b Approval) int { return cmp.Compare(a.Member, b.Member) })
-	return nil
+	others := slices.DeleteFunc(slices.Clone(approvals), func(earlier Approval) bool { return earlier.Member == member })
+	approvals = append(others, approval)
+	slices.SortFunc(approvals, func(a, b Approval) int { return cmp.Compare(a.Member, b.Member) })
+	return approvals, nil
 }
 
 // SameAs reports whether another amendment has the same terms and serial, whoever has signed it.
@@ -134,8 +141,11 @@ var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 // verifyApprovals checks that at least so many of the operators approve, and that every approval is a valid signature
 // of one of them.
 func (a *Amendment) verifyApprovals(chainID Hash, operators []Operator, needed int) error {
-	message := a.message(chainID)
-	for _, approval := range a.Approvals {
+	return verifyApprovals(a.Approvals, a.message(chainID), operators, needed)
+}
+
+func verifyApprovals(approvals []Approval, message []byte, operators []Operator, needed int) error {
+	for _, approval := range approvals {
 		i := slices.IndexFunc(operators, func(operator Operator) bool { return operator.Member == approval.Member })
 		if i < 0 {
 			return fmt.Errorf("%w: member %d has no say in it", ErrTooFewSignatures, approval.Member)
@@ -144,8 +154,8 @@ func (a *Amendment) verifyApprovals(chainID Hash, operators []Operator, needed i
 			return fmt.Errorf("%w: that of operator %d is wrong, or is not by its present key", ErrTooFewSignatures, approval.Member)
 		}
 	}
-	if len(a.Approvals) < needed {
-		return fmt.Errorf("%w: it has %d, and needs %d", ErrTooFewSignatures, len(a.Approvals), needed)
+	if len(approvals) < needed {
+		return fmt.Errorf("%w: it has %d, and needs %d", ErrTooFewSignatures, len(approvals), needed)
 	}
 	return nil
 }
@@ -171,9 +181,7 @@ func (a *Amendment) appendTerms(out []byte) []byte {
 
 // Append appends the amendment's encoding.
 func (a *Amendment) Append(out []byte) []byte {
-	out = appendList(a.appendTerms(out), a.Approvals, func(approval *Approval, out []byte) []byte {
-		return append(binary.BigEndian.AppendUint64(out, approval.Member), approval.Signature[:]...)
-	})
+	out = appendApprovals(a.appendTerms(out), a.Approvals)
 	if a.Terms.kind() == kindRotateKeys {
 		return append(out, a.Consent[:]...)
 	}
@@ -202,6 +210,12 @@ func DecodeAmendment(data []byte) (*Amendment, error) {
 		return nil, err
 	}
 	return amendment, nil
+}
+
+func appendApprovals(out []byte, approvals []Approval) []byte {
+	return appendList(out, approvals, func(approval *Approval, out []byte) []byte {
+		return append(binary.BigEndian.AppendUint64(out, approval.Member), approval.Signature[:]...)
+	})
 }
 
 func readApprovals(r *wire.Reader) []Approval {

@@ -29,31 +29,52 @@ type Change struct {
 	// Base is the ID of the epoch that the change amends.
 	Base       Hash
 	Amendments []*Amendment
+	// Restart, if not nil, takes the place of the amendments.
+	Restart *Restart
 }
 
 // Hash is the ID of the epoch that the change makes.
-func (c *Change) Hash() Hash { return sha256.Sum256(c.Append([]byte("tidewater/change"))) }
+func (c *Change) Hash() Hash {
+	if c.Restart != nil {
+		return c.restartID()
+	}
+	return sha256.Sum256(c.Append([]byte("tidewater/change")))
+}
 
 // Append appends the change's encoding.
 func (c *Change) Append(out []byte) []byte {
 	out = append(binary.BigEndian.AppendUint32(out, c.Number), c.Base[:]...)
+	if c.Restart != nil {
+		return wire.AppendBytes(binary.AppendUvarint(out, 1), c.Restart.append(nil))
+	}
 	return appendList(out, c.Amendments, func(amendment **Amendment, out []byte) []byte {
 		return wire.AppendBytes(out, (*amendment).Append(nil))
 	})
 }
 
-// ReadChange reads what Change.Append wrote. If an amendment is of an unknown kind, the reader's error wraps
-// ErrUnknownKind.
-func ReadChange(r *wire.Reader) *Change {
+// ReadChange reads what Change.Append wrote, for a change that is no restart. If an amendment is of an unknown kind, the
+// reader's error wraps ErrUnknownKind.
+func ReadChange(r *wire.Reader) *Change { return readChange(r, false) }
+
+func readChange(r *wire.Reader, mayRestart bool) *Change {
 	before := r.Remaining()
 	change := &Change{Number: r.Uint32(), Base: chain.ReadHash(r)}
-	change.Amendments = readList(r, MaxAmendments, func(r *wire.Reader) *Amendment {
-		amendment, err := DecodeAmendment(r.Bytes(MaxAmendmentSize))
+	count := r.Count(MaxAmendments)
+	for len(change.Amendments) < count && r.Err() == nil {
+		data := r.Bytes(MaxRestartSize)
+		if mayRestart && count == 1 && len(data) > 0 && data[0] == kindRestart {
+			var err error
+			if change.Restart, err = decodeRestart(data); err != nil {
+				r.FailWith(err)
+			}
+			return change
+		}
+		amendment, err := DecodeAmendment(data)
 		if err != nil {
 			r.FailWith(err)
 		}
-		return amendment
-	})
+		change.Amendments = append(change.Amendments, amendment)
+	}
 	if before-r.Remaining() > MaxChangeSize {
 		r.Fail("the change is too large")
 	}
@@ -68,7 +89,7 @@ type Possession struct {
 
 // Possessions lists the vote keys that the change brings in.
 func (c *Change) Possessions() (all []Possession) {
-	for _, amendment := range c.Amendments {
+	for _, amendment := range c.Steps() {
 		all = append(all, amendment.possessions()...)
 	}
 	return all

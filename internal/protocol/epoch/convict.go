@@ -85,6 +85,9 @@ func (c *Convict) authorise(d *Draft, amendment *Amendment) error {
 	if _, broken := chain.Breach(first.Statement, second.Statement); !broken || first.Signer != second.Signer {
 		return fmt.Errorf("%w: the votes break no signing rule", ErrInvalid)
 	}
+	if min(first.Electorate, second.Electorate) < chain.Alone(d.next.Restarted) {
+		return fmt.Errorf("%w: %w", ErrInvalid, chain.ErrBeforeRestart)
+	}
 	_, err := d.next.Convicts(d.scheme, c)
 	return err
 }

@@ -36,6 +36,8 @@ type Epoch struct {
 	// height at which the new table may vote.
 	Upgrade        bool
 	EarliestHeight uint64
+	// Restarted is the number of the last epoch that a restart made, or 0.
+	Restarted uint32
 
 	Version    uint32
 	Parameters genesis.Parameters
@@ -172,7 +174,7 @@ func (e *Epoch) membership(scheme chain.Scheme) *chain.Membership {
 // Append appends the epoch's encoding, which is for a ledger's snapshot.
 func (e *Epoch) Append(out []byte) []byte {
 	out = append(binary.BigEndian.AppendUint32(append(out, e.Chain[:]...), e.Number), e.ID[:]...)
-	out = binary.BigEndian.AppendUint64(wire.AppendBool(out, e.Upgrade), e.EarliestHeight)
+	out = binary.BigEndian.AppendUint64(e.appendFlags(out), e.EarliestHeight)
 	out = appendParameters(binary.BigEndian.AppendUint32(out, e.Version), e.Parameters)
 	out = appendList(out, e.Validators, (*Validator).append)
 	out = appendList(out, e.Operators, func(operator *Operator, out []byte) []byte {
@@ -183,10 +185,34 @@ func (e *Epoch) Append(out []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, e.Serial), e.UpgradeSerial)
 }
 
+// restartedMark goes before the flag Upgrade, with the restart's number. So an epoch that follows no restart has the same
+// bytes in every version.
+const restartedMark = 2
+
+func (e *Epoch) appendFlags(out []byte) []byte {
+	if e.Restarted > 0 {
+		out = binary.BigEndian.AppendUint32(append(out, restartedMark), e.Restarted)
+	}
+	return wire.AppendBool(out, e.Upgrade)
+}
+
+func readFlags(r *wire.Reader) (restarted uint32, upgrade bool) {
+	flag := r.Byte()
+	if flag == restartedMark {
+		return r.Uint32(), r.Bool()
+	}
+	if flag > 1 {
+		r.Fail("bad flag")
+	}
+	return 0, flag == 1
+}
+
 // Read reads what Epoch.Append wrote. It doesn't check that this is an epoch of the chain: the caller must know that.
 func Read(r *wire.Reader) *Epoch {
+	chainID, number, id := chain.ReadHash(r), r.Uint32(), chain.ReadHash(r)
+	restarted, upgrade := readFlags(r)
 	e := &Epoch{
-		Chain: chain.ReadHash(r), Number: r.Uint32(), ID: chain.ReadHash(r), Upgrade: r.Bool(), EarliestHeight: r.Uint64(),
+		Chain: chainID, Number: number, ID: id, Restarted: restarted, Upgrade: upgrade, EarliestHeight: r.Uint64(),
 		Version: r.Uint32(), Parameters: readParameters(r), Validators: readList(r, stake.MaxValidators, readValidator),
 		Operators: readList(r, math.MaxInt, func(r *wire.Reader) Operator {
 			operator := readOperatorKey(r)

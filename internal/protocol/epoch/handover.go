@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// MaxHandoverSize bounds a handover's encoding.
+// MaxHandoverSize bounds the encoding of any handover but a restart.
 const MaxHandoverSize = MaxChangeSize + 4096
 
 // ErrOutOfOrder means that a handover is soundly sealed, but is no higher than the one before. So one of the two is forged.
@@ -17,6 +17,8 @@ var ErrOutOfOrder = errors.New("it is out of order")
 // A Handover proves an epoch to anyone who knows the epoch before. It shows that a quorum of each of the two tables
 // sealed a block together, with votes that signed the change's hash. The tables may seal several blocks together, and
 // any of those makes a valid handover.
+//
+// If the change is a restart, the header is its base, and the seal has no signers: see NewRestart.
 type Handover struct {
 	Change *Change
 	Header chain.Header
@@ -47,7 +49,7 @@ func (h *Handover) Append(out []byte) []byte {
 
 // ReadHandover reads what Handover.Append wrote.
 func ReadHandover(r *wire.Reader) *Handover {
-	return &Handover{ReadChange(r), chain.ReadHeader(r), chain.ReadCertificate(r)}
+	return &Handover{readChange(r, true), chain.ReadHeader(r), chain.ReadCertificate(r)}
 }
 
 // DecodeHandover reads exactly one handover.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,7 +32,7 @@ const (
 var ErrConflict = errors.New("it contradicts a handover that is already known")
 
 // A History is the epochs of a chain, as far as handovers prove them, and the changes that have been proposed to the
-// last epoch. It only grows. It is safe for concurrent use, and checks signatures without its lock.
+// last epoch. It only grows, until a restart. It is safe for concurrent use, and checks signatures without its lock.
 type History struct {
 	scheme chain.Scheme
 	first  *chain.Network
@@ -41,6 +42,9 @@ type History struct {
 	checked    *atomic.Pointer[Epoch]
 	resolvedTo atomic.Uint64
 	kept       atomic.Pointer[chain.Header]
+	// cuts are those of the restarts among the entries. restarting is held while one is added.
+	cuts       atomic.Pointer[[]chain.Cut]
+	restarting sync.Mutex
 
 	mutex sync.Mutex
 	// entries begin with the genesis. Their numbers rise.
@@ -53,10 +57,16 @@ type entry struct {
 	number   uint32
 	id       Hash
 	header   chain.Header // the handover's header, or for epoch 0 that of height 0
-	handover *Handover
-	epoch    *Epoch // nil if it is not kept
+	change   *Change
+	handover *Handover // nil for a change that a restart has completed
+	epoch    *Epoch    // nil if it is not kept
 	// mostBlockBytes is the highest MaxBlockBytes of this epoch and those between it and the genesis.
 	mostBlockBytes uint32
+}
+
+// isRestart reports whether the entry is a restart, or the change that one has completed.
+func (e *entry) isRestart() bool {
+	return e.change != nil && (e.handover == nil || e.change.Restart != nil)
 }
 
 type proposal struct {
@@ -97,6 +107,7 @@ func (h *History) Fork() *History {
 	fork := &History{scheme: h.scheme, built: h.built, checked: h.checked, entries: slices.Clone(h.entries), proposals: slices.Clone(h.proposals)}
 	fork.first = h.first.Within(fork)
 	fork.ResolveForks(h.ResolvedTo())
+	fork.cuts.Store(h.cuts.Load())
 	return fork
 }
 
@@ -151,7 +162,7 @@ func (h *History) Epoch(number uint32) (*Epoch, bool) {
 	h.mutex.Unlock()
 	epoch := steps[0].epoch
 	for _, step := range steps[1:] {
-		epoch, _ = epoch.Redo(step.handover.Change) // Can't fail: it has been done before.
+		epoch, _ = epoch.Redo(step.change) // Can't fail: it has been done before.
 	}
 	return epoch, true
 }
@@ -180,7 +191,7 @@ func (h *History) Change(hash Hash) (*Change, bool) {
 	}
 	for _, done := range slices.Backward(h.entries[1:]) {
 		if done.id == hash {
-			return done.handover.Change, true
+			return done.change, true
 		}
 	}
 	return nil, false
@@ -205,8 +216,10 @@ func (h *History) Handovers(after uint32, limit int) (handovers []*Handover) {
 	if found {
 		place++
 	}
-	for _, done := range h.entries[place:][:min(limit, len(h.entries)-place)] {
-		handovers = append(handovers, done.handover)
+	for ; place < len(h.entries) && len(handovers) < limit; place++ {
+		if done := h.entries[place].handover; done != nil {
+			handovers = append(handovers, done)
+		}
 	}
 	return handovers
 }
@@ -263,8 +276,11 @@ func (h *History) Complete(header chain.Header, seal *chain.Certificate) (*Hando
 }
 
 // Extend checks a handover and adds it. It ignores the handover of a change that is done already. If an earlier
-// handover is needed first, it fails with ErrOtherBase.
+// handover is needed first, it fails with ErrOtherBase. It takes no restart: see ErrRestart.
 func (h *History) Extend(handover *Handover) error {
+	if change := handover.Change; change.Restart != nil && !h.Knows(change.Hash()) {
+		return fmt.Errorf("the handover to epoch %d: %w", change.Number, ErrRestart)
+	}
 	if kept := h.kept.Load(); kept != nil && handover.IsGivenUp(kept, h.ResolvedTo()) {
 		return ErrGivenUp
 	}
@@ -272,8 +288,11 @@ func (h *History) Extend(handover *Handover) error {
 }
 
 // Recall is like Extend, but skips the signatures. It is for a handover that has passed Extend before, and has been
-// kept safe since.
+// kept safe since. It takes a restart too.
 func (h *History) Recall(handover *Handover) error {
+	if change := handover.Change; change.Restart != nil && !h.Knows(change.Hash()) {
+		return h.restart(handover, false)
+	}
 	return h.extend(handover, func(handover *Handover, last *entry, _ *proposal) (*Epoch, error) {
 		return last.epoch.Redo(handover.Change)
 	})
@@ -289,13 +308,15 @@ func (h *History) extend(handover *Handover, check func(*Handover, *entry, *prop
 		return nil
 	}
 	next, err := check(handover, &last, proposed)
-	if conflict {
+	if base, known := h.numberOf(change.Base); known && base < last.epoch.Restarted || !known && change.Number < last.epoch.Restarted {
+		err = ErrGivenUp
+	} else if conflict {
 		err = ErrConflict
 	}
 	if err != nil {
 		return fmt.Errorf("the handover to epoch %d: %w", change.Number, err)
 	}
-	if !h.add(last.epoch, entry{number: next.Number, id: id, header: handover.Header, handover: handover, epoch: next}) {
+	if !h.add(last.epoch, entry{number: next.Number, id: id, header: handover.Header, change: change, handover: handover, epoch: next}) {
 		return h.extend(handover, check) // Another handover came meanwhile, most likely of the same change.
 	}
 	return nil
@@ -335,7 +356,7 @@ func (h *History) add(base *Epoch, next entry) bool {
 	}
 	next.mostBlockBytes = max(next.epoch.Parameters.MaxBlockBytes, h.entries[len(h.entries)-1].mostBlockBytes)
 	h.entries, h.proposals = append(h.entries, next), nil
-	if old := len(h.entries) - 1 - keptEpochs; old > 0 && old%epochsPerLandmark != 0 {
+	if old := len(h.entries) - 1 - keptEpochs; old > 0 && old%epochsPerLandmark != 0 && !h.entries[old].isRestart() {
 		h.entries[old].epoch = nil
 	}
 	return true
@@ -347,7 +368,7 @@ func (h *History) Term(electorate chain.Electorate) (term chain.Term, err error)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	place, found := h.find(electorate.Epoch())
-	if !found && (!electorate.IsJoint() || h.proposal(electorate.Epoch()) == nil) {
+	if !found && (!electorate.IsJoint() || h.proposal(electorate.Epoch()) == nil) || found && h.isNeverJoint(electorate, place) {
 		return term, h.missing(electorate)
 	}
 	if electorate.IsJoint() {
@@ -355,10 +376,19 @@ func (h *History) Term(electorate chain.Electorate) (term chain.Term, err error)
 	} else {
 		term.After = h.entries[place].header.Height
 	}
-	if place+1 < len(h.entries) {
+	switch {
+	case place+1 >= len(h.entries):
+	case h.entries[place+1].isRestart(): // Its cut says which blocks count.
+		term.Before, term.Until = math.MaxUint64, h.entries[place+1].header.Time
+	default:
 		term.Before, term.Until = h.entries[place+1].header.Height, h.entries[place+1].header.Time
 	}
 	return term, nil
+}
+
+// isNeverJoint reports whether an electorate names the epoch of a restart, at a place among the entries, jointly with another.
+func (h *History) isNeverJoint(electorate chain.Electorate, place int) bool {
+	return electorate.IsJoint() && h.entries[place].change.Restart != nil
 }
 
 func (h *History) missing(electorate chain.Electorate) error {

@@ -35,7 +35,7 @@ func (h *History) identify(electorate chain.Electorate) (id Hash, base uint32, e
 	if proposed := h.proposal(electorate.Epoch()); proposed != nil {
 		return proposed.epoch.ID, h.latest().Number, nil
 	}
-	if place, found := h.find(electorate.Epoch()); found {
+	if place, found := h.find(electorate.Epoch()); found && !h.isNeverJoint(electorate, place) {
 		return h.entries[place].id, h.entries[place-1].number, nil
 	}
 	return id, 0, h.missing(electorate)

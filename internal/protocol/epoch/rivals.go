@@ -1,7 +1,6 @@
 package epoch
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -37,7 +36,7 @@ func (h *History) ForkWith(rival *Handover) *chain.Fork {
 // or else nil. The proof holds the change, since the seal's own chain has never heard of it.
 func (h *History) ForkPast(seal *chain.Certificate) *chain.Fork {
 	next := h.Handovers(seal.Electorate.Epoch(), 1)
-	if len(next) == 0 || seal.Height < next[0].Seal.Height {
+	if len(next) == 0 || h.first.IsBeforeRestart(seal.Electorate) || seal.Height < next[0].Seal.Height {
 		return nil
 	}
 	return &chain.Fork{Lower: next[0].Seal, Higher: seal, Changes: [][]byte{next[0].Change.Append(nil)}}
@@ -62,14 +61,12 @@ func (h *History) Joint(encoded []byte) (*chain.Network, error) {
 	return h.jointly(base, next)
 }
 
-// ResolveForks takes the operator's word that every chain but one has been given up, and that those ended by a height.
+// ResolveForks takes the operator's word that every chain but one has been given up, and that those ended by a height. That
+// is how forks were resolved before there were restarts, and they must stay resolved.
 func (h *History) ResolveForks(height uint64) { h.resolvedTo.Store(height) }
 
 // ResolvedTo implements chain.Directory.
 func (h *History) ResolvedTo() uint64 { return h.resolvedTo.Load() }
-
-// ErrGivenUp means that a handover is of a chain that was given up.
-var ErrGivenUp = errors.New("the handover is of a chain that was given up")
 
 // IsGivenUp reports whether a final block of the chain that was kept shows a handover to be of another, which ended by
 // resolvedTo. That block is no lower, and yet of an earlier table.

@@ -161,7 +161,11 @@ func (s *SetStakes) append(out []byte) []byte {
 		out = binary.AppendUvarint(wire.AppendBytes(out, n.Name), n.Stake)
 		return n.Addresses.append(slices.Concat(out, n.VoteKey[:], n.Proof[:], n.NetworkKey[:]))
 	})
-	return appendList(out, s.Stakes, func(set *Stake, out []byte) []byte {
+	return appendStakes(out, s.Stakes)
+}
+
+func appendStakes(out []byte, stakes []Stake) []byte {
+	return appendList(out, stakes, func(set *Stake, out []byte) []byte {
 		return binary.AppendUvarint(binary.AppendUvarint(out, uint64(set.Validator)), set.Amount)
 	})
 }
@@ -173,8 +177,11 @@ func readSetStakes(r *wire.Reader) Terms {
 		n.Addresses = readAddresses(r)
 		return n
 	})
-	stakes := readList(r, stake.MaxValidators, func(r *wire.Reader) Stake { return Stake{readIndex(r), r.Uvarint()} })
-	return &SetStakes{Newcomers: newcomers, Stakes: stakes}
+	return &SetStakes{Newcomers: newcomers, Stakes: readStakes(r)}
+}
+
+func readStakes(r *wire.Reader) []Stake {
+	return readList(r, stake.MaxValidators, func(r *wire.Reader) Stake { return Stake{readIndex(r), r.Uvarint()} })
 }
 
 func readKeys(r *wire.Reader) (voteKey bls.PublicKey, proof bls.Sum, networkKey genesis.Key) {

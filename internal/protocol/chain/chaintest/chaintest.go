@@ -99,7 +99,7 @@ func (n *Network) Child(parent *chain.Block, results chain.Results, batches ...c
 	block := &chain.Block{Batches: batches, Header: chain.Header{
 		Height: parent.Height + 1, Parent: parent.Hash(), ParentIteration: parent.Iteration,
 		Time: parent.Time + uint64(n.Parameters.BlockInterval), Contents: chain.ContentsHash(batches), Results: results,
-		Electorate: parent.ChildElectorate(), Next: parent.ChildElectorate(),
+		Electorate: n.ElectorateAfter(&parent.Header), Next: n.ElectorateAfter(&parent.Header),
 	}}
 	block.Validation = n.Certify(n.ValidationFor(&block.Header))
 	return block

@@ -1,0 +1,189 @@
+package epoch
+
+import (
+	"crypto"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+const (
+	// MaxKept bounds how far a restart can reach back to where two chains parted: 17 hours, with blocks of 2 s.
+	MaxKept = 60_000
+	// MaxLost bounds the blocks that a restart declares lost.
+	MaxLost = 1024
+	// MaxRestartSize bounds a restart's encoding. It may not fit in a message of consensus, and travels in introductions.
+	MaxRestartSize = 2560 << 10
+)
+
+// A Restart replaces a table that can't go on, or whose chain has forked. It is a change that needs no vote of the old table:
+// the operators sign it, and name the block from which the new table goes on. docs/specification/restart.md has the rules.
+type Restart struct {
+	// Time is when it was drafted, in Unix milliseconds.
+	Time uint64
+	// Base and Kept are as in chain.Cut.
+	Base chain.Header
+	Kept []Hash
+	// Lost are blocks that are known to have receipts, and are given up all the same.
+	Lost []LostBlock
+	// Started is the change that was running at the base, if it has no handover. The restart completes it.
+	Started *Change
+	// Stakes are those that differ in the new table.
+	Stakes []Stake
+	// Nonces are those of validators that have lost their signing records. Each began a new record with its nonce before the
+	// restart was signed, so that record has all its votes from the restart on.
+	Nonces []chain.Nonce
+	Halts  []Halts
+	// Approvals are the operators' signatures. They are no part of the restart's id, so any sufficient ones make the same epoch.
+	Approvals []Approval
+}
+
+// A LostBlock names a block whose loss the operators declare.
+type LostBlock struct {
+	Height uint64
+	Block  Hash
+}
+
+// NewRestart returns the handover by which a restart replaces an epoch.
+func NewRestart(number uint32, from Hash, restart *Restart) *Handover {
+	return &Handover{Change: &Change{Number: number, Base: from, Restart: restart}, Header: restart.Base, Seal: restart.cut(number).Seal()}
+}
+
+func (r *Restart) cut(number uint32) *chain.Cut {
+	return &chain.Cut{Epoch: number, Base: r.Base, Kept: r.Kept}
+}
+
+// Common is chain.Cut.Common.
+func (r *Restart) Common() uint64 { return r.cut(0).Common() }
+
+// Keeps is chain.Cut.Keeps.
+func (r *Restart) Keeps(height uint64, block Hash) bool { return r.cut(0).Keeps(height, block) }
+
+// Block is chain.Cut.Block.
+func (r *Restart) Block() *chain.Block { return r.cut(0).Block() }
+
+// Steps returns the amendments that a change makes. For a restart they are unsigned.
+func (c *Change) Steps() []*Amendment {
+	if c.Restart == nil {
+		return c.Amendments
+	}
+	var steps []*Amendment
+	if started := c.Restart.Started; started != nil {
+		steps = slices.Clone(started.Amendments)
+	}
+	if len(c.Restart.Stakes) == 0 {
+		return steps
+	}
+	return append(steps, &Amendment{Terms: &SetStakes{Stakes: c.Restart.Stakes}})
+}
+
+// Approve adds an operator's signature to a restart, in place of any earlier one by the same operator.
+func (c *Change) Approve(chainID Hash, member uint64, secret crypto.Signer) (err error) {
+	c.Restart.Approvals, err = withApproval(c.Restart.Approvals, c.restartMessage(chainID), member, secret)
+	return err
+}
+
+func (c *Change) restartMessage(chainID Hash) []byte {
+	id := c.Hash()
+	return slices.Concat([]byte("tidewater/restart"), chainID[:], id[:])
+}
+
+func (c *Change) restartID() Hash {
+	out := append(binary.BigEndian.AppendUint32([]byte("tidewater/restart"), c.Number), c.Base[:]...)
+	return sha256.Sum256(c.Restart.appendTerms(binary.BigEndian.AppendUint64(out, c.Restart.Time)))
+}
+
+// VerifyApprovals checks that enough of this epoch's operators have signed a restart, and nobody else.
+func (e *Epoch) VerifyApprovals(restart *Change) error {
+	if len(e.Operators) == 0 {
+		return fmt.Errorf("%w: this chain has no operators", ErrTooFewSignatures)
+	}
+	return verifyApprovals(restart.Restart.Approvals, restart.restartMessage(e.Chain), e.Operators, int(e.Threshold))
+}
+
+// isBackedBy reports whether enough of this epoch's operators are among those who have signed a restart.
+func (e *Epoch) isBackedBy(restart *Change) bool {
+	message := restart.restartMessage(e.Chain)
+	own := slices.DeleteFunc(slices.Clone(restart.Restart.Approvals), func(approval Approval) bool {
+		return verifyApprovals([]Approval{approval}, message, e.Operators, 1) != nil
+	})
+	return len(own) >= max(1, int(e.Threshold))
+}
+
+// Restart returns the epoch that a restart of this one makes, and that of the change which it completes, if any. It checks
+// no signature. It checks proofs of possession, unless the scheme is nil.
+func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epoch, err error) {
+	r, last := change.Restart, e
+	if change.Base != e.ID {
+		return nil, nil, fmt.Errorf("%w than %d", ErrOtherBase, e.Number)
+	}
+	if r.Started != nil {
+		add := (*Draft).prove
+		if scheme == nil {
+			add = (*Draft).Redo
+		}
+		if started, err = e.amend(scheme, r.Started, add); err != nil {
+			return nil, nil, err
+		}
+		last = started
+	}
+	switch {
+	case change.Number <= last.Number || change.Number > chain.MaxEpoch:
+		return nil, nil, fmt.Errorf("its number does not follow %d", last.Number)
+	case !chain.IsClosing(r.Base.Height) || r.Base.Contents != chain.ContentsHash(nil) || uint64(len(r.Kept)) >= r.Base.Height:
+		return nil, nil, errors.New("its base is no closing block, or has fewer ancestors than it keeps")
+	case r.Base.Next > chain.Alone(e.Number) && started == nil, started != nil && r.Base.Next != chain.Jointly(started.Number):
+		return nil, nil, fmt.Errorf("its base names %v, which it does not replace", r.Base.Next)
+	}
+	next = last.clone()
+	next.Number, next.ID, next.Restarted, next.Upgrade, next.EarliestHeight = change.Number, change.Hash(), change.Number, false, 0
+	if err := next.setStakes(r.Stakes); err != nil {
+		return nil, nil, err
+	}
+	return next, started, checkStakes(next.stakes())
+}
+
+// append gives a restart the outer form of an amendment, so that an older build says that it is of an unknown kind.
+func (r *Restart) append(out []byte) []byte {
+	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(out, kindRestart), r.Time), 0)
+	return appendApprovals(wire.AppendBytes(out, r.appendTerms(nil)), r.Approvals)
+}
+
+func (r *Restart) appendTerms(out []byte) []byte {
+	out = appendList(chain.AppendHashes(r.Base.Append(out), r.Kept), r.Lost, func(lost *LostBlock, out []byte) []byte {
+		return append(binary.BigEndian.AppendUint64(out, lost.Height), lost.Block[:]...)
+	})
+	if out = wire.AppendBool(out, r.Started != nil); r.Started != nil {
+		out = r.Started.Append(out)
+	}
+	out = appendList(appendStakes(out, r.Stakes), r.Nonces, func(nonce *chain.Nonce, out []byte) []byte { return append(out, nonce[:]...) })
+	return appendList(out, r.Halts, (*Halts).append)
+}
+
+func decodeRestart(data []byte) (*Restart, error) {
+	outer := wire.NewReader(data[1:])
+	restart := &Restart{Time: outer.Uint64()}
+	if outer.Uint64() != 0 {
+		outer.Fail("a restart follows no amendment")
+	}
+	r := wire.NewReader(outer.Bytes(MaxRestartSize))
+	restart.Approvals = readApprovals(outer)
+	restart.Base, restart.Kept = chain.ReadHeader(r), chain.ReadHashes(r, MaxKept)
+	restart.Lost = readList(r, MaxLost, func(r *wire.Reader) LostBlock { return LostBlock{r.Uint64(), chain.ReadHash(r)} })
+	if r.Bool() {
+		restart.Started = ReadChange(r)
+	}
+	restart.Stakes = readStakes(r)
+	restart.Nonces = readList(r, stake.MaxValidators, func(r *wire.Reader) (nonce chain.Nonce) {
+		r.Fill(nonce[:])
+		return nonce
+	})
+	restart.Halts = readList(r, stake.MaxValidators, readHalts)
+	return restart, errors.Join(outer.Finish(), r.Finish())
+}
