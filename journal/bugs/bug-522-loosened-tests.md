@@ -25,3 +25,5 @@ The judge's budget of work counts the chain's heights again, and not each valida
 `TestAfterAPowerCutWhatWasStoredIsOrderedOnce` counts signatures that are checked afresh. `TestLargeAnswersThatAreSecondsLateAreSeldomAskedForAgain` counts 157 requests where 150 are allowed. Asking less often would slow the fetch of a batch whose answer is truly lost.
 
 The leaf whose relays are all down still has a stake of 100. With 999 it has too many relays for that case to be set up.
+
+A third joined them with protocol version 4, which gives a test's batches other digests. `TestNorDoesItDrownWithOtherDigests` counts 25.7% of duplicates where 25% are allowed. The test with the first digests stays.

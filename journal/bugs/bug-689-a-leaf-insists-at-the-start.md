@@ -11,3 +11,5 @@
 **Cost.** In an outage such a leaf can insist 0.9 s later.
 
 **Test.** `TestALeafWaitsOnceForAnUplinkThatItHasJustCalledBeforeItInsists`. `TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse` had been weakened to take the fewest leaves over 2 s, and is again as it was.
+
+**Open again.** With the draws of a chain that starts in version 4, one relay has 33 leaves again, so the fix only made that rarer. The test keeps its first draws, and `TestNoLeafInsistsOnAFullRelayWithOtherDrawsEither` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -111,10 +112,21 @@ func TestTransfersAreOnTimeAfterALongStallThoughEveryQuorumNeedsASlowClock(t *te
 }
 
 func TestTransfersAreOnTimeAfterAStallThatTheSlowClocksHaveRunThrough(t *testing.T) {
+	runSlowClocksThroughStalls(t, genesis.Version3)
+}
+
+func TestTheSameHoldsWithOtherProposers(t *testing.T) {
+	if openbug.Fails(t, 272, "not within 10s: a transfer is confirmed") {
+		return
+	}
+	runSlowClocksThroughStalls(t, genesis.Version4)
+}
+
+func runSlowClocksThroughStalls(t *testing.T, version genesis.Version) {
 	for _, stall := range []time.Duration{20 * time.Second, 21 * time.Second, 3 * time.Minute} {
 		for _, before := range []time.Duration{0, 700 * time.Millisecond, 1400 * time.Millisecond} {
 			t.Run(fmt.Sprint(stall, " after ", before), func(t *testing.T) {
-				w := twenty(t)
+				w := unstartedIn(t, version, withRelays(15), slices.Repeat([]uint64{100}, 20)...).warmUp()
 				w.run(before)
 				needSlowClocks(w)
 				endStall := w.drop(stake.SetOf(8, 9, 10, 11, 12, 13, 14), true)

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
@@ -12,7 +13,7 @@ func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
 	if openbug.Fails(t, 733, "has no receipt for") {
 		return
 	}
-	_, err := Options{Liars: true, Schedules: true, Changes: true, Forgetful: true}.Run(796136001393)
+	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Changes: true, Forgetful: true}.Run(796136001393)
 	must.Succeed(t, err)
 }
 
@@ -21,6 +22,6 @@ func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
 	if openbug.Fails(t, 734, "over its budget of signature checks") {
 		return
 	}
-	_, err := Options{Liars: true, Schedules: true, Rivals: true}.Run(796136003911)
+	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Rivals: true}.Run(796136003911)
 	must.Succeed(t, err)
 }

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const largeRelays, smallRelays, leavesOnOneCore = 3, 20, 64
@@ -16,9 +18,13 @@ const largeRelays, smallRelays, leavesOnOneCore = 3, 20, 64
 // steepWorld has three relays with 41% of stake, which about 120 leaves draw each.
 // The small relays hold 29.6%, so without them a quorum needs nine leaves in ten.
 func steepWorld(t *testing.T, cores int) (w *world, small stake.Set) {
+	return steepWorldIn(t, genesis.NewestVersion, cores)
+}
+
+func steepWorldIn(t *testing.T, version genesis.Version, cores int) (w *world, small stake.Set) {
 	parameters := withRelays(largeRelays + smallRelays)
 	parameters.PreferredRelays = parameters.MinimumRelays
-	w = unstarted(t, parameters, slices.Concat(slices.Repeat([]uint64{13_600}, largeRelays), slices.Repeat([]uint64{1480}, smallRelays), slices.Repeat([]uint64{164}, 180))...)
+	w = unstartedIn(t, version, parameters, slices.Concat(slices.Repeat([]uint64{13_600}, largeRelays), slices.Repeat([]uint64{1480}, smallRelays), slices.Repeat([]uint64{164}, 180))...)
 	for _, m := range w.machines {
 		m.cores = cores
 	}
@@ -41,7 +47,18 @@ func countLeaves(t *testing.T, w *world) map[stake.Index]int {
 }
 
 func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.T) {
-	w, small := steepWorld(t, 1)
+	expectFullRelaysToShedLeaves(t, genesis.Version3)
+}
+
+func TestNoLeafInsistsOnAFullRelayWithOtherDrawsEither(t *testing.T) {
+	if openbug.Fails(t, 689, "has 33 leaves") {
+		return
+	}
+	expectFullRelaysToShedLeaves(t, genesis.Version4)
+}
+
+func expectFullRelaysToShedLeaves(t *testing.T, version genesis.Version) {
+	w, small := steepWorldIn(t, version, 1)
 	w.warmUp()
 	leaves := countLeaves(t, w)
 	for relay := range stake.Index(largeRelays) {

@@ -19,8 +19,14 @@ import (
 // unstarted returns a world with a load that a test may still change before it begins.
 func unstarted(t *testing.T, parameters genesis.Parameters, stakes ...uint64) *world {
 	t.Helper()
+	return unstartedIn(t, genesis.NewestVersion, parameters, stakes...)
+}
+
+// unstartedIn is for a test that needs particular draws. They follow from the chain's id, and so from its first version.
+func unstartedIn(t *testing.T, version genesis.Version, parameters genesis.Parameters, stakes ...uint64) *world {
+	t.Helper()
 	t.Parallel()
-	w, err := Study{Stakes: stakes, Parameters: parameters}.world(0)
+	w, err := Study{Stakes: stakes, Parameters: parameters, Version: version}.world(0)
 	must.Succeed(t, err)
 	return w
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
@@ -142,7 +143,19 @@ func TestFaultyHubsThatTrickleCannotHoldUpACandidate(t *testing.T) {
 }
 
 func TestARelayThatGetsItsAnswersSlowlyDoesNotDrownInThem(t *testing.T) {
-	w := newStalledWorld(t, 8)
+	expectFewDuplicatesOfSlowAnswers(t, genesis.Version3)
+}
+
+// The chain's first version is part of its id, and so changes every batch's digest.
+func TestNorDoesItDrownWithOtherDigests(t *testing.T) {
+	if openbug.Fails(t, 522, "DuplicateBytes") {
+		return
+	}
+	expectFewDuplicatesOfSlowAnswers(t, genesis.Version4)
+}
+
+func expectFewDuplicatesOfSlowAnswers(t *testing.T, version genesis.Version) {
+	w := newStalledWorld(t, 8, func(file *genesis.File) { file.Version = version })
 	w.lose = withoutListings
 	n := w.relays[0]
 	block := w.blockOf(1, w.plantMany(200, 20, w.relays[1], w.relays[2:]...)...)
