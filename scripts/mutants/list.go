@@ -497,7 +497,7 @@ var mutants = []mutant{
 	{"an Attest certificate passes for a Seal", chain + "/finality.go",
 		`f.Seal.Statement != sealed.Statement(Seal)`, `f.Seal.As(Seal) != sealed.Statement(Seal)`, []string{chain, receipt}},
 	{"the later block's attestation is not verified", chain + "/finality.go",
-		`network.VerifyCertificate(f.Attestation); err != nil`, `network.VerifyCertificate(f.Attestation); false`, []string{chain, receipt}},
+		`(f.Attestation, (*Network).Threshold); err != nil`, `(f.Attestation, (*Network).Threshold); false`, []string{chain, receipt}},
 	{"a proof passes for another block", chain + "/finality.go",
 		`b.Header != *b.Finality.Header() || !b.HasItsContents()`, `b.Header != *b.Finality.Header()`, []string{chain, catchup}},
 	{"a receipt's inclusion is not checked", receipt + "/receipt.go",
