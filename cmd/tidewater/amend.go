@@ -24,13 +24,14 @@ const amendmentHelp = operatorsHelp + `
 The receipt says that the amendment was accepted. It takes effect once enough stake is ready for it,
 and until it starts the operators can retract it. "tidewater governance" shows how far it has come.
 
-While the amendment is under way or in force, the same command makes no second one, but gets the first
-receipt. Each amendment names the one before it, so a draft is refused if another gets in first.`
+A ref stands for one amendment, so the same command never makes a second, even if the first has been
+retracted or undone. Each amendment names the one before it, so a draft is refused if another gets in first.`
 
 // proposal is the flags of every command by which the operators amend the network.
 type proposal struct {
 	delivery
 	keys  []string
+	ref   string
 	draft string
 	after uint64
 }
@@ -46,38 +47,49 @@ func (p *proposal) command(help cobra.Command, read func(arguments []string) (ep
 		case p.draft != "" && command.Flags().Changed("after"):
 			return p.draftOffline(command, terms)
 		}
-		return p.propose(command, func(ctx context.Context, c *client.Client) (*governance.Proposal, error) {
-			return governance.ProposeTable(ctx, c, terms)
-		})
+		return p.propose(command, governance.Table{Terms: terms})
 	}
 	return &help
 }
 
 func (p *proposal) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&p.keys, "key", nil, "your key `FILE`; repeat it for each other operator that signs here")
-	command.Flags().StringVar(&p.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign within a day")
-	command.Flags().Uint64Var(&p.after, "after", 0, "make it only if the last amendment has this `SERIAL`, which \"tidewater governance\" shows (default: ask the network)")
+	command.Flags().StringVar(&p.ref, "ref", "", refUsage)
+	command.Flags().StringVar(&p.draft, "draft", "", "only use up the ref, and write this `FILE` for the others to cosign within a day")
+	command.Flags().Uint64Var(&p.after, "after", 0, "in place of a ref, as for a draft that is written offline: the `SERIAL` of the last amendment, which \"tidewater governance\" shows")
 	p.delivery.addFlags(command)
 	cli.Require(command, "key")
+	command.MarkFlagsOneRequired("ref", "after")
+	command.MarkFlagsMutuallyExclusive("ref", "after")
 	command.MarkFlagsMutuallyExclusive("draft", "receipt")
 }
 
-// propose signs the amendment that ask returns, and sends it or writes its draft.
-func (p *proposal) propose(command *cobra.Command, ask func(context.Context, *client.Client) (*governance.Proposal, error)) error {
+// propose signs the amendment that is asked for, and sends it or writes its draft.
+func (p *proposal) propose(command *cobra.Command, request governance.Request) error {
+	signers, err := readSigners(p.keys)
+	if err != nil {
+		return err
+	}
+	order := governance.Order{Request: request, Signer: signers[0], Ref: p.ref, Check: func(proposed *governance.Proposal) error {
+		_, err := p.sign(proposed, signers)
+		return err
+	}}
 	var proposed *governance.Proposal
-	err := p.run(command, func(ctx context.Context, c *client.Client) (err error) {
-		proposed, err = ask(ctx, c)
+	err = p.run(command, func(ctx context.Context, c *client.Client) (err error) {
+		if p.ref == "" {
+			proposed, err = governance.ProposeAfter(ctx, c, request, p.after)
+		} else {
+			proposed, err = order.Propose(ctx, c)
+		}
 		return err
 	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("nothing was sent: %w", err)
-	case proposed.Stands:
-		command.PrintErrf("This makes nothing new: the amendment is under way or in force, with the serial %d.\n", proposed.Serial)
-	case command.Flags().Changed("after") && p.after != proposed.After:
-		return fmt.Errorf("--after: nothing was sent, since the last amendment has the serial %d", proposed.After)
+	if err != nil {
+		return fmt.Errorf("no amendment was sent: %w", printableError{err})
 	}
-	return p.signAndDeliver(command, proposed)
+	if proposed.IsMade {
+		command.PrintErrf("This makes nothing new: the amendment was accepted before, with the serial %d.\n", proposed.Serial)
+	}
+	return p.signAndDeliver(command, proposed, signers)
 }
 
 func (p *proposal) draftOffline(command *cobra.Command, terms epoch.Terms) error {
@@ -85,29 +97,36 @@ func (p *proposal) draftOffline(command *cobra.Command, terms epoch.Terms) error
 	if err != nil {
 		return err
 	}
-	assumed := governance.State{Epoch: history.Latest(), Last: epoch.Serials{Table: p.after}}
-	return p.signAndDeliver(command, &governance.Proposal{Amendment: assumed.New(terms), Judge: assumed.Epoch})
-}
-
-func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.Proposal) error {
 	signers, err := readSigners(p.keys)
 	if err != nil {
 		return err
 	}
+	assumed := governance.State{Epoch: history.Latest(), Last: epoch.Serials{Table: p.after}}
+	return p.signAndDeliver(command, &governance.Proposal{Amendment: assumed.New(terms), Judge: assumed.Epoch}, signers)
+}
+
+// sign fails unless what it returns is fit to be sent, or is to be a draft.
+func (p *proposal) sign(proposed *governance.Proposal, signers []instruction.Signer) (*drafts.Draft, error) {
 	if _, err := epoch.DecodeAmendment(proposed.Append(nil)); err != nil {
-		return err
+		return nil, err
 	}
 	drafted := time.UnixMilli(max(time.Now().UnixMilli(), int64(proposed.Serial)))
 	draft := &drafts.Draft{Instruction: governance.Carry(proposed.Amendment, signers[0], drafted.Add(epoch.ApprovalLife)), Epoch: proposed.Judge}
-	switch err := p.signAll(draft, signers); {
+	if err := p.signAll(draft, signers); err != nil || p.draft != "" || draft.Lacks() == "" {
+		return draft, err
+	}
+	return nil, p.explainSigners(draft, fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks()))
+}
+
+func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.Proposal, signers []instruction.Signer) error {
+	switch draft, err := p.sign(proposed, signers); {
 	case err != nil:
 		return err
 	case p.draft != "":
 		return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
-	case draft.Lacks() != "":
-		return p.explainSigners(draft, fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks()))
+	default:
+		return p.sendAmendment(command, draft, signers)
 	}
-	return p.sendAmendment(command, draft, signers)
 }
 
 // sendAmendment submits the draft of an amendment of the operators', and prints its receipt. keys are those at hand.
@@ -119,14 +138,14 @@ func (d *delivery) sendAmendment(command *cobra.Command, draft *drafts.Draft, ke
 			return d.conclude(command, c, r)
 		}
 		if rejection, is := errors.AsType[*client.UndecidedError](err); !is && !errors.As(err, new(*client.RefUsedError)) {
-			return fmt.Errorf("it may still be accepted: run the same command again to find out (%w)", err)
+			return undecided(draft.Ref, fmt.Errorf("it may still be accepted: run the same command again to find out (%w)", err))
 		} else if is && rejection.Reason != instruction.AmendmentOvertaken {
-			return errors.New(printable(err.Error()))
+			return undecided(draft.Ref, printableError{err})
 		}
 		if now, _ := governance.Glance(ctx, c); now != nil && governance.Contains(now.Accepted(), draft.Amendment()) {
 			return errors.New("the amendment has been accepted already, with other signatures, so this copy has no receipt")
 		}
-		return fmt.Errorf("%s. If it is still wanted, make it anew: see `tidewater governance`", printable(err.Error()))
+		return fmt.Errorf("%s. If it is still wanted, make it anew, under a new ref: see `tidewater governance`", printable(err.Error()))
 	})
 }
 

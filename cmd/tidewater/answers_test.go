@@ -35,7 +35,7 @@ func TestNoOutputReplacesAFileOfAnotherKind(t *testing.T) {
 
 func TestALimitedUsersAnswersAreWholeOrRefused(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("user add --key 1.key --name treasury --role read --accounts 1 --public-key "+expect("keygen user --plain --member 1 --out t.key", "", ""), "settled", "")
+	expect("user add --ref UA-11 --key 1.key --name treasury --role read --accounts 1 --public-key "+expect("keygen user --plain --member 1 --out t.key", "", ""), "settled", "")
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 9.00", "settled", "")
 	clitest.WriteText(t, ".", "share.csv", "ref,kind,from_member,from_account,to_member,to_account\nS,SHARE_CASH,1,0,1,1\n")
 	expect("submit share.csv --key 1.key", "1 settled", "")

@@ -19,7 +19,7 @@ func TestADeskWithAnObserverTakesNoReceiptFromARelay(t *testing.T) {
 
 func TestReplaceKeyGoesOnWithoutTheObserverWhosePermitItHasEnded(t *testing.T) {
 	chain, expect := openDesk(t)
-	const replace = "replace-key --key 2.key --new-key new.key --ref K"
+	const replace = "replace-key --keep-waiting --key 2.key --new-key new.key --ref K"
 	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
 	expect(replace, "outcome settled", "")
 	expect(replace+" --operator-only --addresses addresses.csv --own-node "+strings.Repeat("ab", 32)+"@"+chain.Nodes[1].Address, "", "")

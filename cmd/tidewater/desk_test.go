@@ -183,9 +183,9 @@ func TestMembership(t *testing.T) {
 	expect("open --key 9.key --ref O-2 --account 9/0 --unsolicited", "outcome settled", "")
 	expect(gift+" --ref C", "outcome settled", "")
 
-	expect("replace-key --key 9.key --new-key 1.key --ref K", "", "--member 9 --version 1")
+	expect("replace-key --keep-waiting --key 9.key --new-key 1.key --ref K", "", "--member 9 --version 1")
 	expect("keygen member --plain --member 9 --version 1 --out new.key", "", "")
-	expect("replace-key --key 9.key --new-key new.key --ref K", "outcome settled", "")
+	expect("replace-key --keep-waiting --key 9.key --new-key new.key --ref K", "outcome settled", "")
 	expect("status K --key new.key", "outcome settled", "")
 	expect("positions --key 9.key", "", "not its current key")
 	expect("cancel --key 9.key --ref X --target Y", "", "has been replaced")

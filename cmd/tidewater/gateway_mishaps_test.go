@@ -76,7 +76,7 @@ func TestAGatewayReplaysWhatItMissedAndIsUnhealthyOnceItsKeyIsReplaced(t *testin
 
 	alder.awaitPage("/health", "200 OK healthy")
 	clitest.Self.Succeed(t, alder.dir, "keygen member --plain --member 1 --version 1 --out new.key")
-	alder.command("replace-key --new-key new.key --ref K-1")
+	alder.command("replace-key --keep-waiting --new-key new.key --ref K-1")
 	alder.awaitPage("/health", "503 .* unhealthy: .*key")
 	alder.awaitPage("/metrics", "\ntidewater_gateway_healthy 0\n")
 }

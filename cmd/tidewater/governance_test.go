@@ -20,18 +20,18 @@ func TestOperatorsProposeAndRetract(t *testing.T) {
 	const both = " --key 0.key --key 1.key"
 	newcomer := expect("keygen validator --plain --out newcomer.key", "", "")
 	add := "add-validator --name west --stake 5 --peer west:7400 --public-key "
-	expect(add+newcomer+" --key 0.key", "", "1 more of the operators")
-	expect(add+newcomer+" --key 2.key", "", "member 2 is not an operator")
-	expect(add+newcomer[:192]+strings.Repeat("0", 96)+newcomer[288:]+both, "", "proof of possession")
-	expect("set-stake 0=0 1=0"+both, "", "no validator would have any stake")
-	expect(add+newcomer+" --key 0.key --draft west", `amendment add "west" with a stake of 5, peers at west:7400`, "")
+	expect(add+newcomer+" --ref A --key 0.key", "", "1 more of the operators")
+	expect(add+newcomer+" --ref A --key 2.key", "", "member 2 is not an operator")
+	expect(add+newcomer[:192]+strings.Repeat("0", 96)+newcomer[288:]+both+" --ref A", "", "proof of possession")
+	expect("set-stake --ref G-11 0=0 1=0"+both, "", "no validator would have any stake")
+	expect(add+newcomer+" --ref B --key 0.key --draft west", `amendment add "west" with a stake of 5, peers at west:7400`, "")
 	expect("cosign west --submit", "", "must still sign")
 	expect("cosign west --key 3.key", "signed_by 0 3 yet_to_sign nobody", "")
 	expect("cosign west --submit --receipt west.json", "outcome settled kind AMEND", "")
 	expect("verify west.json", "verified", "")
 	expect("cosign west --key 1.key --submit", "outcome settled", "") // A copy only adds its approval.
-	expect(add+newcomer+both+" --name east", "", "a key is used twice")
-	expect("upgrade --parameter uplinks=3 --height 900"+both, "change uplinks from 4 to 3", "")
+	expect(add+newcomer+both+" --name east --ref C", "", "a key is used twice")
+	expect("upgrade --ref G-12 --parameter uplinks=3 --height 900"+both, "change uplinks from 4 to 3", "")
 	expect("governance", "change 2 is proposed", "")
 
 	var summary governance.Summary
@@ -51,7 +51,7 @@ func TestOperatorsProposeAndRetract(t *testing.T) {
 // To a machine that lacks the newest handovers, an upgrade that undoes an earlier one seems to change nothing.
 func TestACosignerIsShownEveryParameterOfAnUpgrade(t *testing.T) {
 	c, expect := openDesk(t)
-	expect("upgrade --parameter uplinks=3 --key 0.key --draft next", "", "")
+	expect("upgrade --ref G-11 --parameter uplinks=3 --key 0.key --draft next", "", "")
 	shown, asJSON := expect("cosign next", "change uplinks from 4 to 3", ""), expect("cosign next --json", "change uplinks from 4 to 3", "")
 	var parameters map[string]json.RawMessage
 	must.Succeed(t, json.Unmarshal(must.Get(json.Marshal(c.Genesis.Parameters)), &parameters))
@@ -69,7 +69,7 @@ func TestAChangeMayNameThousandsOfValidators(t *testing.T) {
 		stakes += fmt.Sprintf("%d,%d\n", validator, 1<<49)
 	}
 	must.Succeed(t, os.WriteFile("stakes.csv", []byte(stakes), 0o600))
-	expect("set-stake --stakes stakes.csv --key 0.key --key 1.key", "", "there is no validator 2")
+	expect("set-stake --ref G-11 --stakes stakes.csv --key 0.key --key 1.key", "", "there is no validator 2")
 }
 
 func TestRolesChangeHands(t *testing.T) {
@@ -123,11 +123,11 @@ func TestAMemberThatReplacesItsKeyWhileItIsAppointedIsLeftWithNoDeadKey(t *testi
 	succeed := func(line string) string { return strings.TrimSpace(clitest.Self.Succeed(t, dir, line)) }
 	old := must.Get(readSigners([]string{filepath.Join(dir, "members/2.key")}))[0]
 	succeed("keygen member --plain --member 2 --version 1 --out new.key")
-	succeed(fmt.Sprintf("set-operators --key members/1.key --threshold 1 2=%x", old.Secret.Public()))
-	succeed("replace-key --key members/2.key --new-key new.key --ref K")
+	succeed(fmt.Sprintf("set-operators --ref G-11 --key members/1.key --threshold 1 2=%x", old.Secret.Public()))
+	succeed("replace-key --keep-waiting --key members/2.key --new-key new.key --ref K")
 	operator := "members/1.key"
 	if strings.Contains(strings.Join(strings.Fields(succeed("governance --wait --json")), ""), `"operators":["2"]`) {
 		operator = "new.key"
 	}
-	succeed("set-stake 0=101 --key " + operator)
+	succeed("set-stake --ref G-12 0=101 --key " + operator)
 }

@@ -66,7 +66,7 @@ func TestAFileThatCannotBeReadExactlyIsRefused(t *testing.T) {
 	}
 	clitest.Self.Succeed(t, dir, found)
 	clitest.WriteText(t, dir, "stakes.csv", "validator,stake\n0,2,500\n")
-	clitest.Self.Fail(t, dir, "set-stake --genesis genesis.json --key desk.key --stakes stakes.csv --draft stakes.draft", "line 2")
+	clitest.Self.Fail(t, dir, "set-stake --ref G-11 --genesis genesis.json --key desk.key --stakes stakes.csv --draft stakes.draft", "line 2")
 }
 
 // Without quotes, a script's variable that is not set leaves no word at all, and its flag takes the next for its value.

@@ -88,21 +88,22 @@ be cancelled, and lapse. "settled" means that the hold is in place; if it came t
 
 func newReleaseCommand() *cobra.Command {
 	return newRequestCommand(instruction.Release, cobra.Command{
-		Use:     "release --key FILE --target REF [--ref REF]",
-		Short:   "Release your hold on an instruction",
-		Long:    `Release your hold on an instruction. If it is due, and the other side has no hold on it, it is tried at once.`,
-		Example: "  tidewater release --key desk.key --target T-7",
+		Use:   "release --key FILE --ref REF --target REF",
+		Short: "Release your hold on an instruction",
+		Long: `Release your hold on an instruction. If it is due, and the other side has no hold on it, it is tried at once.
+The release has a ref of its own, so that a repeat of it lifts no later hold.`,
+		Example: "  tidewater release --key desk.key --ref R-7 --target T-7",
 	})
 }
 
 func newModifyCommand() *cobra.Command {
 	in := instruction.Instruction{Kind: instruction.Modify}
 	command := requestCommand(&in, cobra.Command{
-		Use:   "modify --key FILE --target REF [--priority RANK] [--partial=true|false]",
+		Use:   "modify --key FILE --ref REF --target REF [--priority RANK] [--partial=true|false]",
 		Short: "Change your side's priority, or whether it allows parts",
 		Long: `Change your side of an open trade, which keeps its match. The trade has the higher of its two sides'
 priorities, and settles in parts only if both allow that.`,
-		Example: "  tidewater modify --key desk.key --target T-7 --priority top --partial",
+		Example: "  tidewater modify --key desk.key --ref M-7 --target T-7 --priority top --partial",
 	})
 	command.Flags().Func("priority", "its new `RANK`: normal, high or top", func(text string) error {
 		priority, err := instruction.ParsePriority(text)
@@ -122,7 +123,7 @@ func newRequestCommand(kind instruction.Kind, help cobra.Command) *cobra.Command
 }
 
 func requestCommand(in *instruction.Instruction, help cobra.Command) *cobra.Command {
-	s := submission{makesUpRef: true}
+	s := submission{makesUpRef: in.Kind == instruction.Hold || in.Kind == instruction.Cancel}
 	command := s.command(in, help)
 	command.Flags().StringVar(&in.Target, "target", "", "the `REF` of the instruction")
 	command.Flags().Func("target-sender", "the `MEMBER` whose ref that is, if you signed another's transfer, or the payer of a market claim", func(text string) error {

@@ -155,7 +155,7 @@ func (m migrated) checkOpenTrades() {
 	m.expect("3", "receive --ref unmatched-free"+far, m.oldAnswer("unmatched-free"))
 	m.expect("2", "deliver --ref other-side"+far, map[string]string{"step": "awaiting date"})
 	m.expect("2", "status held", m.oldAnswer("held"))
-	m.expect("2", "release --target held", settledReceipt)
+	m.expect("2", "release --ref RL-11 --target held", settledReceipt)
 	m.expect("2", "cancel --target matched-late", settledReceipt)
 	m.expect("3", "status dispute-late --wait", settledReceipt)
 	m.expect("1", "cancel --target far-coupon", settledReceipt)

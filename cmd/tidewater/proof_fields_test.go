@@ -70,8 +70,8 @@ func TestTheSpecificationHasEveryNameOfAProofAndNoneCanBeChanged(t *testing.T) {
 	var files []string
 	for _, line := range []string{
 		"fund --key 2.key --ref F --to 2/0 --currency USD --amount 2000 --receipt fund",
-		"user add --key 2.key --name anna --role instruct --accounts 0 --prefix A- --limit USD=1 --public-key " + anna + " --receipt user",
-		"user policy --key 2.key --roots 1 --free-deliveries approve --receipt policy",
+		"user add --ref UA-11 --key 2.key --name anna --role instruct --accounts 0 --prefix A- --limit USD=1 --public-key " + anna + " --receipt user",
+		"user policy --ref UP-12 --key 2.key --roots 1 --free-deliveries approve --receipt policy",
 		"pay --key anna.key --ref A-1 --from 2/0 --to 1/0 --currency USD --amount 9 --no-wait --receipt step",
 		"approve A-1 --key 2.key --receipt approval",
 		"transfer --key 1.key --key 2.key " + smallSale + " --receipt sale",

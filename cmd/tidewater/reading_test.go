@@ -35,7 +35,7 @@ func readEverything(t *testing.T, isPruned bool) {
 	chain := start(t, 2, 1, forgetful, func(file *genesis.File) { file.Parameters.CheckpointInterval = 8 })
 	expect := openDeskOn(t, chain)
 	for name, rights := range map[string]string{"root": "root", "limited": "read --accounts 1"} {
-		expect("user add --key 1.key --name "+name+" --role "+rights+" --public-key "+expect("keygen user --plain --member 1 --out "+name+".key", "", ""), "settled", "")
+		expect("user add --key 1.key --name "+name+" --ref U-"+name+" --role "+rights+" --public-key "+expect("keygen user --plain --member 1 --out "+name+".key", "", ""), "settled", "")
 	}
 	expect("transfer --key 1.key --ref SEEN --from 1/0 --to 1/1"+bonds+"777", "outcome settled", "")
 	expect("transfer --key 1.key --ref HELD --from 1/1 --to 2/0 --hold --no-wait"+bonds+"5", "on hold", "")
@@ -161,7 +161,7 @@ func TestBothSidesOfEveryKindOfOpenTradeAreShownWhatThenSettles(t *testing.T) {
 		}
 	}
 	for _, trade := range trades {
-		expect("release --key "+trade.holder+".key --target "+trade.ref, "status final", "")
+		expect("release --key "+trade.holder+".key --ref R-"+trade.ref+" --target "+trade.ref, "status final", "")
 		expect("status --wait --key "+trade.holder+".key "+trade.ref, "outcome settled", "")
 	}
 	for _, member := range []string{"1", "2"} {

@@ -102,11 +102,11 @@ func TestASenderIsNotTrickedIntoUsingItsRefTwice(t *testing.T) {
 	expect("cosign M.draft", "yet_to_sign member 1", "")
 }
 
-func TestRequestsNeedNoRef(t *testing.T) {
+func TestRequestsThatStopATradeNeedNoRef(t *testing.T) {
 	_, expect := openForgetfulDesk(t)
 	expect("deliver --key 1.key --ref T --no-wait"+trade, "step unmatched", "")
-	done := map[string]string{"hold": "has been put on hold", "release": "has been released", "cancel": "is cancelled"}
-	for _, request := range []string{"hold", "release", "hold", "cancel"} {
+	done := map[string]string{"hold": "has been put on hold", "cancel": "is cancelled"}
+	for _, request := range []string{"hold", "hold", "cancel"} {
 		expect(request+" --key 1.key --target T", "outcome done: T "+done[request]+" kind "+strings.ToUpper(request)+" sender 1 ref ~", "")
 	}
 }

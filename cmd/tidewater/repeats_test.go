@@ -21,7 +21,7 @@ func TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged(t *testing.T) {
 	chain, expect := openDesk(t)
 	const operators = " --key 3.key --key 0.key"
 	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
-	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("user add --ref UA-11 --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
 	expect("transfer --key anna.key --ref A --from 1/0 --to 2/0 --no-wait"+bonds+"1", "awaiting approval", "")
 	expect("transfer --key 1.key --ref C --from 1/0 --to 2/0 --hold --no-wait"+bonds+"1", "on hold", "")
 	expect("transfer --key 1.key --ref R --from 1/0 --to 2/0 --hold --no-wait"+bonds+"1", "on hold", "")
@@ -31,7 +31,7 @@ func TestACommandThatWorkedWorksAgainThoughTheLedgerHasChanged(t *testing.T) {
 	runAll := func() {
 		expect("approve A --key 1.key", "kind APPROVE", "")
 		expect("cancel --key 1.key --target C", "cancelled", "")
-		expect("release --key 1.key --target R", "status final", "")
+		expect("release --ref RL-12 --key 1.key --target R", "status final", "")
 		expect("ask-withdrawal --key 1.key --ref W --from 1/0 --currency USD --amount 2.00", "outcome settled", "")
 	}
 	runAll()
@@ -78,7 +78,7 @@ func TestAKeysReplacementNeedsNoLaterBlockAndIsFoundAgainAfterAChangeOfTheTable(
 	t.Chdir(t.TempDir())
 	writeDeskFiles(t, chain, ".")
 	must.Get(runLine(t.Context(), "keygen member --plain --member 2 --version 1 --out new.key"))
-	const replace = "replace-key --key 2.key --new-key new.key --ref K"
+	const replace = "replace-key --keep-waiting --key 2.key --new-key new.key --ref K"
 	var stepping sync.WaitGroup
 	stepping.Go(func() {
 		for ticks := time.Tick(50 * time.Millisecond); t.Context().Err() == nil; <-ticks {
@@ -126,7 +126,7 @@ func TestOnlyATradesEndingAnswersARepeatedRequest(t *testing.T) {
 	expect("cancel --key 1.key --target V", "", "nothing to cancel")
 	expect("deliver --key 1.key --ref S --no-wait"+trade, "unmatched", "")
 	expect("hold --key 1.key --ref H --target S", "on hold", "")
-	expect("release --key 1.key --target H", "", "not open")
+	expect("release --ref RL-11 --key 1.key --target H", "", "not open")
 }
 
 func TestOnlyTheWordsThatGaveADateRepeatItWheneverHolidaysWereAdded(t *testing.T) {
@@ -186,22 +186,23 @@ func TestAFileThatIsRunAgainAfterAHolidayMatchesAllEqualSides(t *testing.T) {
 
 func TestAnUpgradeThatIsRunAgainAfterAVoidIsToldWhatHappened(t *testing.T) {
 	_, expect := openDesk(t)
-	const upgrade = "upgrade --parameter observers=true --key 0.key"
+	const upgrade = "upgrade --parameter observers=true --key 0.key --ref "
 	refOf := func(line string) string { return regexp.MustCompile(`AMEND-\S+`).FindString(expect(line, "", "")) }
-	expect("void --key 0.key --ref "+refOf(upgrade+" --key 1.key --draft first"), "outcome cancelled", "")
+	expect("void --key 0.key --ref "+refOf(upgrade+"A --key 1.key --draft first"), "outcome cancelled", "")
 	expect("cosign first --submit", "", "has voided this draft")
-	ref := refOf(upgrade + " --key 1.key")
+	expect(upgrade+"A --key 1.key", "", "has voided this draft")
+	ref := refOf(upgrade + "B --key 1.key")
 	expect("void --key 0.key --ref "+ref, "", "has been accepted")
 	expect("void --key 1.key --ref "+ref, "", "has been accepted")
-	expect("void --key 0.key --ref "+refOf("set-stake 1=90 --key 0.key --draft later"), "outcome cancelled", "")
-	expect(upgrade+" --key 1.key", "outcome settled", "")
-	expect("upgrade --parameter observers=true --key 1.key --key 0.key", "", "accepted already")
+	expect("void --key 0.key --ref "+refOf("set-stake --ref G-11 1=90 --key 0.key --draft later"), "outcome cancelled", "")
+	expect(upgrade+"B --key 1.key", "outcome settled", "")
+	expect("upgrade --parameter observers=true --after 0 --key 1.key --key 0.key", "", "accepted already")
 }
 
 func TestARevokedUserGetsTheReceiptOfASideThatAHolidayHadPostponed(t *testing.T) {
 	chain, expect := openDesk(t)
 	traded := chain.Genesis.Calendar().DateAt(time.Now().UnixMilli()) + 1
-	expect("user add --key 1.key --name anna --role instruct --unlimited --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("user add --ref UA-11 --key 1.key --name anna --role instruct --unlimited --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
 	expect(fmt.Sprint("add-holiday --key 3.key --key 0.key --ref H --date ", traded+2), "settled", "")
 	side := fmt.Sprint("deliver --free --key anna.key --ref D --from 1/0 --to 2/0", bonds, "5 --no-wait --settlement-date T+2 --trade-date ", traded)
 	expect(side, "unmatched", "")

@@ -18,19 +18,20 @@ import (
 
 type replacement struct {
 	submission
-	newKey                      string
-	cancelWaiting, operatorOnly bool
+	newKey                     string
+	cancelWaiting, keepWaiting bool
+	operatorOnly               bool
 }
 
 func newReplaceKeyCommand() *cobra.Command {
 	var r replacement
 	command := &cobra.Command{
-		Use:   "replace-key --key FILE --new-key FILE --ref REF [--cancel-waiting]",
+		Use:   "replace-key --key FILE --new-key FILE --ref REF (--cancel-waiting | --keep-waiting)",
 		Short: "Replace your key with a new one",
 		Long: `Replace your key with one that keygen made for the next version. Getting a lost key back takes the
 operators and a long delay, so this takes the new secret, to be sure that you hold it; back it up first.
-If the old key may have been stolen, add --cancel-waiting: the thief may have left trades, payouts
-or amendments waiting.
+Say what is to become of the trades, payouts and amendments that wait on the old key's signature. If it
+may have been stolen, give --cancel-waiting, since some may be the thief's. Otherwise give --keep-waiting.
 
 Once it has settled the old key can neither sign nor read, not even to repeat this command. If you
 were interrupted, ask with the new one: tidewater status REF --key NEW.
@@ -40,15 +41,13 @@ that is in force. If you were interrupted, or did not send from here, run it aga
 If you have replaced the key again meanwhile, give the table's key as --key and your newest as --new-key.
 A waiting set-operators that would appoint the old key is retracted, and must be signed again.`,
 		Example: `  tidewater keygen member --member 7 --version 1 --out desk-1.key
-  tidewater replace-key --key desk.key --new-key desk-1.key --ref K-1`,
+  tidewater replace-key --key desk.key --new-key desk-1.key --ref K-1 --cancel-waiting`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return r.replace(command) },
 	}
 	command.Flags().StringVar(&r.newKey, "new-key", "", "the new key's `FILE`")
-	// --cancel-waiting keeps what a thief has left waiting from being carried out, which is no gain to measure. It is
-	// off by default, because it also stops the member's own trades. Give it if the old key may have been stolen. See
-	// journal/lifecycle.md.
 	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel what waits on your signature, but only hold a trade that the other side has agreed to")
+	command.Flags().BoolVar(&r.keepWaiting, "keep-waiting", false, "let what waits on your signature go ahead: you vouch that nobody else has had the old key")
 	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
 	cli.Require(command, "new-key")
 	r.addFlags(command)
@@ -57,6 +56,9 @@ A waiting set-operators that would appoint the old key is retracted, and must be
 }
 
 func (r *replacement) replace(command *cobra.Command) error {
+	if r.cancelWaiting == r.keepWaiting && !r.operatorOnly {
+		return errors.New("give either --cancel-waiting, if someone else may have had the old key, or --keep-waiting, to let what it has signed go ahead")
+	}
 	signers, err := readSigners([]string{r.keys[0], r.newKey})
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ func (d *delivery) restore(command *cobra.Command, in instruction.Instruction, s
 	err := d.send(command, in, signers...)
 	if awaitsTable(err) {
 		if err = d.seatFirst(command, &in, next); err != nil {
-			return fmt.Errorf("nothing is restored yet, since an operator's new key must first be in a list of operators: %w. Then run the same command again", err)
+			return undecided(in.Ref, fmt.Errorf("nothing is restored yet, since an operator's new key must first be in a list of operators: %w. Then run the same command again", err))
 		}
 		err = d.send(command, in, signers...)
 	}
@@ -34,7 +34,7 @@ func (d *delivery) restore(command *cobra.Command, in instruction.Instruction, s
 	case err == nil:
 		return d.seatAfterwards(command, &in, next)
 	case awaitsTable(err):
-		return errors.New("nothing is restored yet, since the list with the operator's new key was retracted: see `tidewater governance`, and run the same command again")
+		return undecided(in.Ref, errors.New("nothing is restored yet, since the list with the operator's new key was retracted: see `tidewater governance`"))
 	case d.concluded != nil && d.concluded.Outcome.Refused(), errors.As(err, new(*client.RefUsedError)):
 		return errors.Join(err, d.checkNotSeated(command, &in))
 	}
@@ -119,11 +119,11 @@ func (d *delivery) proposeRestoredKey(command *cobra.Command, in *instruction.In
 	}
 	list := &epoch.SetOperators{Operators: slices.Clone(last.Operators), Threshold: last.Threshold}
 	list.Operators[at].Key = genesis.Key(in.Key)
-	unfinished := fmt.Sprintf("that takes set-operators --threshold %d", list.Threshold)
+	unfinished := fmt.Sprintf("that takes set-operators --ref NEW-REF --threshold %d", list.Threshold)
 	for _, operator := range list.Operators {
 		unfinished += fmt.Sprintf(" %d=%x", operator.Member, operator.Key[:])
 	}
-	drafted := fmt.Errorf("%s. Its draft is %s: have that cosigned and submitted now, or delete it for a new one", unfinished, next.draft)
+	drafted := fmt.Errorf("%s. Its draft is %s: have that cosigned and submitted now", unfinished, next.draft)
 	switch {
 	case hasLiveDraft(next.draft, now.New(list), now.Epoch):
 		return drafted
@@ -134,10 +134,9 @@ func (d *delivery) proposeRestoredKey(command *cobra.Command, in *instruction.In
 	defer command.SetOut(command.OutOrStdout())
 	command.SetOut(command.ErrOrStderr()) // This is not the receipt that was asked for.
 	next.desk = d.desk
-	err := next.propose(command, func(ctx context.Context, c *client.Client) (*governance.Proposal, error) {
-		return governance.ProposeTable(ctx, c, list)
-	})
-	if err != nil {
+	restoration := in.RefKey()
+	next.ref = fmt.Sprintf("~list-%.12x", restoration[:]) // A repeat must not bring back a list that the operators have retracted.
+	if err := next.propose(command, governance.Table{Terms: list}); err != nil {
 		return fmt.Errorf("%s: %w", unfinished, err)
 	} else if next.draft != "" {
 		return drafted

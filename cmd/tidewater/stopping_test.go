@@ -17,7 +17,7 @@ import (
 
 func TestTheSecondStepOfReplacingAKeyFailsWithoutTheFirst(t *testing.T) {
 	_, expect := openDesk(t)
-	const replace = "replace-key --key 2.key --new-key new.key --ref K"
+	const replace = "replace-key --keep-waiting --key 2.key --new-key new.key --ref K"
 	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
 	expect(replace+" --operator-only --timeout 1500ms", "", "keep the old key")
 	expect(replace, "outcome settled", "")
@@ -28,7 +28,7 @@ func TestVoidTurnsDownWhatAwaitsApprovalOrSaysThatItHasNot(t *testing.T) {
 	_, expect := openDesk(t)
 	add := func(member, name, rights string) {
 		public := expect("keygen user --plain --member "+member+" --out "+name+".key", "", "")
-		expect("user add --key "+member+".key --name "+name+" --public-key "+public+" "+rights, "outcome settled", "")
+		expect("user add --key "+member+".key --name "+name+" --ref U-"+name+" --public-key "+public+" "+rights, "outcome settled", "")
 	}
 	add("2", "anna", "--role instruct")
 	add("2", "bea", "--role approve --prefix B- --accounts a")
@@ -44,7 +44,7 @@ const smallSale = "--ref T-1 --from 1/0 --to 2/0 --quantity 1 --currency USD --a
 
 func TestCosignCountsNoSignatureOfOtherTerms(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "outcome settled", "")
+	expect("user add --ref UA-11 --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "outcome settled", "")
 	for _, seller := range []string{"1", "anna"} { // The genesis file has only the first.
 		expect("transfer --key "+seller+".key --draft "+seller+" "+smallSale+" --ref T-"+seller+"-1", "yet_to_sign member 2", "")
 		must.Succeed(t, os.WriteFile("edited", []byte(strings.Replace(string(must.Get(os.ReadFile(seller))), `"99000"`, `"90000"`, 1)), 0o600))
@@ -59,11 +59,11 @@ func TestAFormerOperatorsSignatureSpoilsNoDraft(t *testing.T) {
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
 	two := "set-operators --key members/1.key --threshold 2" + operatorIn(dir, 1) + operatorIn(dir, 2)
-	succeed(two + operatorIn(dir, 3))
+	succeed(two + operatorIn(dir, 3) + " --ref G-1")
 	succeed("governance --wait")
 	succeed("admit --key members/1.key --key members/3.key --ref A --member 99 --draft admit --public-key " + succeed("keygen member --plain --member 99 --out 99.key"))
-	succeed("upgrade --parameter observers=false --key members/3.key --draft upgrade")
-	succeed(two + " --key members/2.key")
+	succeed("upgrade --ref G-11 --parameter observers=false --key members/3.key --draft upgrade")
+	succeed(two + " --key members/2.key --ref G-3")
 	succeed("governance --wait")
 	succeed("cosign admit --key members/2.key --submit")
 	succeed("cosign upgrade --key members/1.key")
@@ -72,8 +72,8 @@ func TestAFormerOperatorsSignatureSpoilsNoDraft(t *testing.T) {
 
 func TestAnAmendmentsDraftPromisesOnlyWhatItsApprovalsKeep(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("set-stake 1=90 --key 0.key --send-later --draft later", "", "--send-later")
-	expect("set-stake 1=90 --key 0.key --draft raise", "", "")
+	expect("set-stake --ref G-11 1=90 --key 0.key --send-later --draft later", "", "--send-later")
+	expect("set-stake --ref G-12 1=90 --key 0.key --draft raise", "", "")
 	soon := fmt.Sprintf(`"expiry": %q`, time.Now().UTC().Add(time.Hour).Format(time.RFC3339))
 	must.Succeed(t, os.WriteFile("edited", regexp.MustCompile(`"expiry": *"[^"]*"`).ReplaceAll(must.Get(os.ReadFile("raise")), []byte(soon)), 0o600))
 	expect("cosign edited --key 1.key", "", "wrong signature")
@@ -92,7 +92,7 @@ func TestOperatorsWhoseKeysAreRestoredCanStillAmend(t *testing.T) {
 	expect("announce-key --ref N"+restoring, "outcome settled", "")
 	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
-	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
+	expect("set-stake --ref G-11 1=90 --key 0.key --key new.key", "outcome settled", "")
 }
 
 func TestVoidFailsForARepoThatHasOpened(t *testing.T) {
@@ -126,9 +126,9 @@ func TestRestoringAgainBringsNoReplacedKeyBack(t *testing.T) {
 	expect("void --key 0.key --ref LATER", "", "") // A whole block comes after the notice.
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
 	newest := expect("keygen member --plain --member 3 --version 2 --out newest.key", "", "")
-	expect("replace-key --key new.key --new-key newest.key --ref R --draft replace", "", "")
+	expect("replace-key --keep-waiting --key new.key --new-key newest.key --ref R --draft replace", "", "")
 	expect("cosign replace --submit", "outcome settled", "")
-	expect("set-operators --key 0.key --key 1.key --threshold 1 3="+newest, "outcome settled", "")
+	expect("set-operators --ref G-11 --key 0.key --key 1.key --threshold 1 3="+newest, "outcome settled", "")
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
 }
 
@@ -162,7 +162,7 @@ func TestTheDraftOfAnOperatorsRestorationWaitsForTheTable(t *testing.T) {
 	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
 	expect("cosign K.operators --submit", "outcome settled", "")
 	expect("cosign K --submit", "outcome settled", "")
-	expect("set-stake 1=90 --key 0.key --key new.key", "outcome settled", "")
+	expect("set-stake --ref G-11 1=90 --key 0.key --key new.key", "outcome settled", "")
 }
 
 func TestARestorationThatIsRefusedTakesNoSeat(t *testing.T) {
@@ -175,7 +175,7 @@ func TestARestorationThatIsRefusedTakesNoSeat(t *testing.T) {
 		t.Error("a list is drafted for a restoration that was voided")
 	}
 	expect("object --key 3.key --ref O", "outcome settled", "")
-	expect("set-stake 1=90 --key 0.key --key 3.key", "outcome settled", "")
+	expect("set-stake --ref G-11 1=90 --key 0.key --key 3.key", "outcome settled", "")
 }
 
 func TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft(t *testing.T) {
@@ -186,7 +186,7 @@ func TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft(t *testing.T) {
 	expect("void --key 0.key --ref K", "", "")
 	expect("cosign K --key 0.key --submit", "", "a list of operators waits for that key")
 	expect("object --key 3.key --ref O", "outcome settled", "")
-	expect("set-stake 1=90 --key 0.key --key 3.key", "outcome settled", "")
+	expect("set-stake --ref G-11 1=90 --key 0.key --key 3.key", "outcome settled", "")
 }
 
 // announceOperatorsKey puts up a notice of new.key for operator 3, and returns the flags that restore it, but for a second signer.

@@ -19,6 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 )
 
+const refUsage = "your own name for the instruction, of up to 35 characters; each is used only once"
+
 // submission is the flags of every command that builds an instruction from its command line.
 type submission struct {
 	delivery
@@ -27,7 +29,8 @@ type submission struct {
 	life     time.Duration
 	draft    string
 	signOnly bool
-	// makesUpRef says that --ref may be left out. That is for requests which do no harm if they are made twice.
+	// makesUpRef says that --ref may be left out. Each run is then a new instruction, so that is only for what can neither
+	// move anything nor loosen anything: a repeated release would lift a later hold.
 	makesUpRef bool
 	// schedule has the flags of addSchedule, by the names of their fields.
 	schedule map[string]string
@@ -45,7 +48,7 @@ func (s *submission) command(in *instruction.Instruction, help cobra.Command) *c
 func (s *submission) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&s.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs here")
-	flags.StringVar(&s.ref, "ref", "", "your own name for the instruction, of up to 35 characters; each is used only once")
+	flags.StringVar(&s.ref, "ref", "", refUsage)
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "if it reaches no block by then it is expired, and without dates or waiting it lapses then")
 	flags.StringVar(&s.draft, "draft", "", "only reserve the ref, and write this `FILE` for the others to cosign")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl; if you keep it, send it with the header Tidewater-Sent-At")

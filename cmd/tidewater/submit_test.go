@@ -46,7 +46,7 @@ func TestASuspendedMembersLargeFileIsAnswered(t *testing.T) {
 func TestALargeFileIsAnsweredThoughItsDispatchKeyHasBeenRevoked(t *testing.T) {
 	expect := openDeskWithALargeFile(t)
 	expect("keygen user --member 1 --plain --out reader.key", "", "")
-	expect("user add --key 1.key --name reader --role read --public-key "+expect("public-key reader.key", "", ""), "outcome settled", "")
+	expect("user add --ref UA-11 --key 1.key --name reader --role read --public-key "+expect("public-key reader.key", "", ""), "outcome settled", "")
 	expect("user revoke --key 1.key --name reader", "outcome settled", "")
 	expect("submit cancels.csv --key 1.key --dispatch-key reader.key", "3000 refused, 0 rejected, 0 unknown", "did not settle")
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -26,11 +25,11 @@ func newAddValidatorCommand() *cobra.Command {
 	var p proposal
 	var newcomer epoch.Newcomer
 	command := p.command(cobra.Command{
-		Use:   "add-validator --key FILE --name NAME --stake STAKE --public-key KEY --peer HOST:PORT",
+		Use:   "add-validator --key FILE --ref REF --name NAME --stake STAKE --public-key KEY --peer HOST:PORT",
 		Short: "Add a validator to the table",
 		Long: "Add a validator, with the public key that its `tidewater keygen validator` printed. It gets the next\n" +
 			"number. Have it running first: stake that is absent counts as offline." + amendmentHelp,
-		Example: "  tidewater add-validator --key operator-a.key --name west --stake 2500 --public-key 8f3a...c410 \\\n" +
+		Example: "  tidewater add-validator --key operator-a.key --ref G-1 --name west --stake 2500 --public-key 8f3a...c410 \\\n" +
 			"    --peer west.example:7400 --api https://west.example:7401 --draft west.draft",
 		Args: cobra.NoArgs,
 	}, func([]string) (epoch.Terms, error) {
@@ -68,11 +67,11 @@ func newSetStakeCommand() *cobra.Command {
 	var p proposal
 	var file string
 	command := p.command(cobra.Command{
-		Use:   "set-stake --key FILE [VALIDATOR=STAKE...] [--stakes FILE]",
+		Use:   "set-stake --key FILE --ref REF [VALIDATOR=STAKE...] [--stakes FILE]",
 		Short: "Set validators' stakes, or retire them",
 		Long: "Set the stakes of the validators with these numbers, all at once. A stake of 0 retires a validator.\n" +
 			"It keeps its number, and can be given stake again." + amendmentHelp,
-		Example: "  tidewater set-stake --key operator-a.key 3=0 4=2500 --draft stakes.draft",
+		Example: "  tidewater set-stake --key operator-a.key --ref G-1 3=0 4=2500 --draft stakes.draft",
 	}, func(settings []string) (epoch.Terms, error) {
 		stakes, err := readStakes(file, settings)
 		return &epoch.SetStakes{Stakes: stakes}, err
@@ -110,11 +109,11 @@ func newSetOperatorsCommand() *cobra.Command {
 	var p proposal
 	var terms epoch.SetOperators
 	command := p.command(cobra.Command{
-		Use:   "set-operators --key FILE --threshold NUMBER MEMBER=KEY...",
+		Use:   "set-operators --key FILE --ref REF --threshold NUMBER MEMBER=KEY...",
 		Short: "Replace the list of operators",
 		Long: "Make these members the operators, in place of all the present ones. Give each one's present public key.\n" +
 			"Keep the threshold below their number, so that one can lose its key." + amendmentHelp,
-		Example: "  tidewater set-operators --key operator-a.key --threshold 2 1=1ba8...aa71 2=77d0...03be 9=c51f...9a20 --draft operators.draft",
+		Example: "  tidewater set-operators --key operator-a.key --ref G-1 --threshold 2 1=1ba8...aa71 2=77d0...03be 9=c51f...9a20 --draft operators.draft",
 		Args:    cobra.RangeArgs(1, epoch.MaxOperators),
 	}, func(settings []string) (epoch.Terms, error) {
 		for _, setting := range settings {
@@ -138,17 +137,15 @@ func newUpgradeCommand() *cobra.Command {
 	var p proposal
 	var u upgrade
 	command := &cobra.Command{
-		Use:   "upgrade --key FILE [--version NUMBER] [--parameter NAME=VALUE]... [--height HEIGHT]",
+		Use:   "upgrade --key FILE --ref REF [--version NUMBER] [--parameter NAME=VALUE]... [--height HEIGHT]",
 		Short: "Ask for a protocol version or for other parameters",
 		Long: "Ask for a protocol version, for parameters, or for both. They take effect at the height, or later once enough stake\n" +
 			"is ready: 96.7% for a new version, and otherwise 90%. What you leave out stays as it is now, so this asks the\n" +
 			"network even for a draft." + amendmentHelp,
-		Example: "  tidewater upgrade --key operator-a.key --version 4 --height 1200000 --draft version-4.draft",
+		Example: "  tidewater upgrade --key operator-a.key --ref G-1 --version 4 --height 1200000 --draft version-4.draft",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return p.propose(command, func(ctx context.Context, c *client.Client) (*governance.Proposal, error) {
-				return governance.ProposeUpgrade(ctx, c, u.onTopOf)
-			})
+			return p.propose(command, governance.Upgrade(u.onTopOf))
 		},
 	}
 	command.Flags().Uint32Var(&u.version, "version", 0, "the protocol version")

@@ -35,6 +35,11 @@ func isUnanswered(err error) bool {
 		errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error))
 }
 
+// sends reports whether a command sends instructions and waits for their answers. A gateway puts those in its replies.
+func sends(command *cobra.Command) bool {
+	return command.Flag("dispatch-key") != nil && command.Name() != "gateway"
+}
+
 // reportUndecided gives that status to all commands that send. With --json, one that has printed nothing else says so in JSON.
 func reportUndecided(command *cobra.Command) {
 	for _, below := range command.Commands() {
@@ -51,7 +56,7 @@ func reportUndecided(command *cobra.Command) {
 			command.SetOut(output)
 		}
 		err := run(command, arguments)
-		if sends := command.Flag("dispatch-key") != nil; sends && isUnanswered(err) {
+		if sends(command) && isUnanswered(err) {
 			err = cli.WithStatus(cli.Undecided, err)
 		}
 		if !asJSON || output.used || cli.StatusOf(err) != cli.Undecided {

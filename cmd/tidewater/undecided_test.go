@@ -17,7 +17,7 @@ func TestWithoutAnAnswerEverySendingCommandSaysUndecided(t *testing.T) {
 	const both = " --key 0.key --key 1.key"
 	for _, line := range []string{
 		"transfer --ref A " + fiveOfTheBond, "hold --target A --key 1.key", "void --ref A --key 1.key", "submit day.csv --key 2.key",
-		"suspend --ref S --member 3" + both, "set-stake 1=9" + both, "upgrade --parameter uplinks=3" + both,
+		"suspend --ref S --member 3" + both, "set-stake --ref G-11 1=9" + both, "upgrade --ref G-12 --parameter uplinks=3" + both,
 		"replace-key --key 2.key --new-key new.key --ref K --cancel-waiting",
 	} {
 		for _, nodes := range []string{"", " --node 127.0.0.1:1"} { // This may be the repeat of a run that did reach a node.

@@ -21,7 +21,7 @@ func newUserCommand() *cobra.Command {
 		Use:   "user",
 		Short: "Say who may read, instruct and approve for your firm",
 		Long: `A member's own key is its root. It can add users, each with a key of its own, and then be locked away.
-The ledger enforces their rights: see docs/keys.md. To sign offline, give --ref and --draft.`,
+The ledger enforces their rights: see docs/keys.md. To sign offline, give --draft.`,
 	}
 	command.AddCommand(newUserAddCommand(), newUserRevokeCommand(), newUserPolicyCommand(), newUserListCommand())
 	return command
@@ -36,15 +36,15 @@ type userAddition struct {
 }
 
 func newUserAddCommand() *cobra.Command {
-	a := userAddition{submission: submission{makesUpRef: true}}
+	var a userAddition
 	command := &cobra.Command{
-		Use:   "add --key ROOT --name NAME --public-key KEY --role ROLE",
+		Use:   "add --key ROOT --ref REF --name NAME --public-key KEY --role ROLE",
 		Short: "Add a user, or replace all the rights of one",
 		Long: `Add the key that "tidewater keygen user" has made. For a key that is a user already, this replaces all its rights.
 
 A user that may instruct needs a colleague's approval to give more than its limits, and to give any of an asset for which
 it has no limit. ASSET is a currency, an ISIN, or "bonds" for all other bonds together.`,
-		Example: `  tidewater user add --key root.key --name anna --public-key 3d40… --role instruct \
+		Example: `  tidewater user add --key root.key --ref U-1 --name anna --public-key 3d40… --role instruct \
     --accounts 'CLIENT-*' --prefix A- --limit EUR=1000000 --daily-limit EUR=5000000 --limit bonds=1000000`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -157,13 +157,14 @@ revoke the member's own key: give its version as --user.`,
 }
 
 func newUserPolicyCommand() *cobra.Command {
-	s, in := submission{makesUpRef: true}, instruction.Instruction{Kind: instruction.SetPolicy}
+	var s submission
+	in := instruction.Instruction{Kind: instruction.SetPolicy}
 	command := s.command(&in, cobra.Command{
-		Use:   "policy --key ROOT --roots NUMBER --free-deliveries (approve | allow)",
+		Use:   "policy --key ROOT --ref REF --roots NUMBER --free-deliveries (approve | allow)",
 		Short: "Say how many roots must agree, and whether free deliveries need approval",
 		Long: `With --roots above 1, a root that gives anything away, or changes who may act, awaits the approval of other
 roots. Your own key counts as one. For two out of three, first add two users with --role root.`,
-		Example: "  tidewater user policy --key root.key --roots 2 --free-deliveries approve",
+		Example: "  tidewater user policy --key root.key --ref U-2 --roots 2 --free-deliveries approve",
 	})
 	command.Flags().Uint8Var(&in.Policy.Roots, "roots", 0, "the `NUMBER` of root keys that must agree")
 	command.Flags().Func("free-deliveries", "the `RULE` for users' free deliveries to other members: approve each, or allow them within limits", func(rule string) error {

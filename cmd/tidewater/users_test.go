@@ -63,10 +63,10 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f := openFirm(t)
 	root := f.token.URI("root", "x-member=2&x-version=1")
 	f.run("keygen member --out " + root)
-	f.run("replace-key --key members/2.key --ref K-1 --new-key " + root)
+	f.run("replace-key --keep-waiting --key members/2.key --ref K-1 --new-key " + root)
 	add := func(name, rights string) (public string) {
 		public = f.run(fmt.Sprintf("keygen user --member 2 --out %s.key --plain=%t", name, name != "reports"), "no warning") // Decrypting takes seconds under the race detector.
-		f.run(fmt.Sprintf("user add --key %s --name %s --public-key %s %s", root, name, public, rights), "outcome settled")
+		f.run(fmt.Sprintf("user add --key %s --name %s --ref U-%[2]s --public-key %s %s", root, name, public, rights), "outcome settled")
 		return public
 	}
 	anna := add("anna", "--role approve --accounts CLIENT-* --prefix A- --limit USD=100 --daily-limit USD=150 --limit bonds=50 --until 2999-12-31")
@@ -74,7 +74,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	add("reports", "--role read")
 
 	machine := f.token.URI("gateway", "x-member=2&x-version=user")
-	f.run("user add --name gateway --role instruct --limit bonds=100 --key " + root + " --public-key " + f.run("keygen user --out "+machine))
+	f.run("user add --ref UA-11 --name gateway --role instruct --limit bonds=100 --key " + root + " --public-key " + f.run("keygen user --out "+machine))
 	office := f.startGateway(machine)
 
 	const pay, bonds = "pay --currency USD --to 4/1 ", " --isin XS0000000017 --quantity 10 --currency USD --amount 10 --no-wait"
@@ -142,8 +142,8 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 	f := openFirm(t)
 	second := f.token.URI("second", "x-member=2&x-version=user")
 	const add, offline = "user add --key members/2.key --public-key ", " --addresses absent.csv"
-	f.run(add + f.run("keygen user --out "+second) + " --name second --role root")
-	f.run(add + f.run("keygen user --member 2 --plain --out third.key") + " --name third --role root")
+	f.run(add + f.run("keygen user --out "+second) + " --name second --role root --ref R-2")
+	f.run(add + f.run("keygen user --member 2 --plain --out third.key") + " --name third --role root --ref R-3")
 	f.run("user policy --key members/2.key --roots 2 --free-deliveries approve --ref U-1 --draft policy.draft" + offline)
 	f.run("cosign policy.draft --submit", "outcome settled")
 	f.run("pay --key members/2.key --from 2/1 --to 4/1 --currency USD --amount 1 --ref P-1 --no-wait", "step awaiting approval")
@@ -168,7 +168,7 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 
 func TestALinkBindsOnlyToWhatItsSenderAndApproverCanHaveRead(t *testing.T) {
 	f := openFirm(t)
-	f.run("user add --key members/2.key --name anna --role instruct --limit USD=100 --public-key " + f.run("keygen user --member 2 --out anna.key --plain"))
+	f.run("user add --ref UA-11 --key members/2.key --name anna --role instruct --limit USD=100 --public-key " + f.run("keygen user --member 2 --out anna.key --plain"))
 	const cent, bonds = "pay --key anna.key --from 2/1 --to 4/1 --currency USD --amount 0.01 --no-wait ", "transfer --from 2/1 --to 4/1 --isin XS0000000017 --quantity 5000 --no-wait "
 
 	f.run(cent+"--ref OLD --hold", "step on hold")

@@ -44,16 +44,13 @@ func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
 			expect("submit void.csv --key 2.key", why, "may have stopped nothing")
 			expect("void --key 2.key --ref "+ref, "", why)
 			expect("cancel --key 2.key --target "+ref, "", "cosigned")
-			if theirs != "settled" {
-				expect("release --key 2.key --target "+ref, "", "cosigned")
-			}
 		}
 	}
 }
 
 func TestAVoidLineDoesWhatTheCommandDoes(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("user add --ref UA-11 --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
 	expect("transfer --key anna.key --ref A --from 1/0 --to 2/0 --no-wait"+bonds+"1", "awaiting approval", "")
 	expect("transfer --key 1.key --ref H --from 1/0 --to 2/0 --hold --no-wait"+bonds+"1", "on hold", "")
 	expect("transfer --key 1.key --ref S --from 1/0 --to 2/0"+bonds+"1", "outcome settled", "")
@@ -66,7 +63,7 @@ func TestAVoidLineDoesWhatTheCommandDoes(t *testing.T) {
 
 func TestACancelThatIsRunAgainAnswersAsTheFirstWould(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("user add --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
+	expect("user add --ref UA-11 --key 1.key --name anna --role instruct --public-key "+expect("keygen user --plain --member 1 --out anna.key", "", ""), "settled", "")
 	expect("fund --key 2.key --ref F --to 1/0 --currency USD --amount 9", "outcome settled", "")
 	expect("ask-withdrawal --key anna.key --ref W --from 1/0 --currency USD --amount 2 --no-wait", "awaiting approval", "")
 	expect("transfer --key 1.key --key 2.key --hold --no-wait "+smallSale, "on hold", "")
@@ -84,7 +81,7 @@ func TestACancelThatIsRunAgainAnswersAsTheFirstWould(t *testing.T) {
 func TestVoidKnowsOfASettledTradeThatWasCosignedOnAnotherMachine(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
-	expect("user add --key 2.key --name ben --role instruct --accounts 0 --prefix T --public-key "+expect("keygen user --plain --member 2 --out ben.key", "", ""), "settled", "")
+	expect("user add --ref UA-11 --key 2.key --name ben --role instruct --accounts 0 --prefix T --public-key "+expect("keygen user --plain --member 2 --out ben.key", "", ""), "settled", "")
 	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	for _, key := range []string{"2.key", "ben.key"} {

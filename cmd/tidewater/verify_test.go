@@ -32,7 +32,7 @@ func TestEveryKindOfProofOfARetiredTableHasItsOwnStatus(t *testing.T) {
 		succeed(line + " --key members/2.key")
 	}
 	succeed("verify a b c d")
-	succeed("set-stake 0=77 --key members/1.key")
+	succeed("set-stake --ref G 0=77 --key members/1.key")
 	succeed("governance --wait")
 	for _, proof := range []string{"a", "b", "c", "d"} {
 		if status, output := exitOf(t, dir, "verify --quiet "+proof); status != cli.Unreliable || !strings.Contains(output, "has retired") {

@@ -36,15 +36,15 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 	m.expect("2", "transfer --ref last --from 2/1 --to 3/1 --isin XS0000000017 --quantity 11", m.oldAnswer("last"))
 	m.expect("2", "pay --ref before --from 2/1 --to 3/1 --currency USD --amount 1", settledReceipt)
 
-	isAdvised := func() bool { return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --version 4") }
+	isAdvised := func() bool { return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --ref G-11 --version 4") }
 	if !isAdvised() {
 		t.Error("the status doesn't ask for the upgrade")
 	}
-	clitest.Self.Succeed(t, devnet, "upgrade --version 4 --timeout 3m --key members/1.key")
+	clitest.Self.Succeed(t, devnet, "upgrade --ref G-12 --version 4 --timeout 3m --key members/1.key")
 	waitFor(t, func() bool { return !isAdvised() }, func() string { return "the upgrade has not been made" })
 
 	for _, held := range []string{"~claim-ec375f20727a7f4f3a491284 --target-sender 3", "repo"} {
-		m.expect("2", "release --target "+held, settledReceipt)
+		m.expect("2", "release --ref R-"+held+" --target "+held, settledReceipt)
 	}
 	closed := m.expect("anna", "status repo --wait", settledReceipt)
 	waitFor(t, func() bool {

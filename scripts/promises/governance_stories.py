@@ -83,7 +83,7 @@ def read_governance(s: Story, after: Line) -> Line:
 
 def retraction(s: Story) -> None:
     """No build supports the version, so the upgrade waits until it is taken back."""
-    first, again = (s.office.insist(OPERATOR, "upgrade --version 99") for _ in range(2))
+    first, again = (s.office.insist(OPERATOR, f"upgrade --version 99 --ref {s.ref('upgrade')}") for _ in range(2))
     waiting = [amendment["serial"] for amendment in read_governance(s, again)["amendments"] if "version 99" in amendment["does"][0]]
     s.expect("retraction", "a repeat's height, and the amendments made", [first["height"], 1], [again["height"], len(waiting)])
     s.do(OPERATOR, f"retract --serial {waiting[0]}", "settled", "retraction")

@@ -3,7 +3,6 @@ package governance
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -45,78 +44,6 @@ func (s *State) Accepted() (all []*epoch.Amendment) {
 	}
 	return append(all, s.UnderWay()...)
 }
-
-// Stands reports whether an amendment of the operators' has been accepted, and is neither retracted nor undone by a
-// later one.
-func (s *State) Stands(amendment *epoch.Amendment) bool {
-	all := s.Accepted()
-	at := slices.IndexFunc(all, amendment.SameAs)
-	if at < 0 {
-		return false
-	}
-	stakes := s.stakesSetBy(amendment.Terms, all[:at])
-	for index, validator := range s.Base().Validators {
-		if validator.Convicted && stakes[stake.Index(index)] > 0 {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(all[at+1:], func(later *epoch.Amendment) bool { return undoes(later.Terms, amendment.Terms, stakes) })
-}
-
-// stakesSetBy returns the stakes that some terms give. Their newcomers come after those of the amendments before.
-func (s *State) stakesSetBy(terms epoch.Terms, before []*epoch.Amendment) map[stake.Index]uint64 {
-	table, sets := terms.(*epoch.SetStakes)
-	if !sets {
-		return nil
-	}
-	founding, _ := s.history.Epoch(0)
-	next := len(founding.Validators)
-	for _, amendment := range before {
-		if earlier, sets := amendment.Terms.(*epoch.SetStakes); sets {
-			next += len(earlier.Newcomers)
-		}
-	}
-	stakes := map[stake.Index]uint64{}
-	for i, newcomer := range table.Newcomers {
-		stakes[stake.Index(next+i)] = newcomer.Stake
-	}
-	for _, set := range table.Stakes {
-		stakes[set.Validator] = set.Amount
-	}
-	return stakes
-}
-
-// undoes reports whether some terms give another value to anything that earlier ones have set, such as those stakes.
-func undoes(later, earlier epoch.Terms, stakes map[stake.Index]uint64) bool {
-	switch later := later.(type) {
-	case *epoch.SetStakes:
-		return slices.ContainsFunc(later.Stakes, func(set epoch.Stake) bool {
-			amount, named := stakes[set.Validator]
-			return named && amount != set.Amount
-		})
-	case *epoch.SetOperators:
-		_, alike := earlier.(*epoch.SetOperators)
-		return alike && Name(later) != Name(earlier)
-	case *epoch.Upgrade:
-		earlier, alike := earlier.(*epoch.Upgrade)
-		return alike && (later.Version != earlier.Version || later.Parameters != earlier.Parameters)
-	}
-	return false
-}
-
-// Standing returns the last amendment that has these terms and stands, whatever its serial, or nil.
-func (s *State) Standing(terms epoch.Terms) *epoch.Amendment {
-	name := Name(terms)
-	for _, amendment := range slices.Backward(s.Accepted()) {
-		if Name(amendment.Terms) == name && s.Stands(amendment) {
-			return amendment
-		}
-	}
-	return nil
-}
-
-// Name returns a string that is the same for the same terms alone.
-func Name(terms epoch.Terms) string { return string((&epoch.Amendment{Terms: terms}).Append(nil)) }
 
 // Rotating reports whether a rotation of the validator is under way.
 func (s *State) Rotating(validator stake.Index) bool { return s.rotationOf(validator) != nil }

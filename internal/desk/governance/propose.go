@@ -3,7 +3,6 @@ package governance
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -13,70 +12,95 @@ import (
 // A Proposal is the amendment that does what the operators ask for, without their approvals.
 type Proposal struct {
 	*epoch.Amendment
-	// Stands says that it is not new, but is under way or in force.
-	Stands bool
+	// IsMade says that it is not new, but is under way or in force.
+	IsMade bool
 	// Judge is the epoch whose operators must approve it.
 	Judge *epoch.Epoch
 }
 
-// ProposeTable returns the proposal of some stakes, or of a list of operators. A new one needs no credible nodes. That
-// one stands takes their word on the present, since a node that is behind may not know that it has been undone.
-func ProposeTable(ctx context.Context, c *client.Client, terms epoch.Terms) (*Proposal, error) {
-	now, err := Glance(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	if seen := now.Standing(terms); seen != nil {
-		if now, err = ReadPresent(ctx, c); err != nil {
-			return nil, fmt.Errorf("the same amendment was accepted with the serial %d, and it is not known whether that still stands: %w", seen.Serial, err)
-		}
-	}
-	return now.proposal(terms, now.Standing(terms)), nil
+// A Request is what the operators ask for.
+type Request interface {
+	// read returns a state that will do to make the amendment from.
+	read(context.Context, *client.Client) (*State, error)
+	termsIn(now *State) (epoch.Terms, error)
+	isMetBy(made epoch.Terms) bool
 }
 
-// ProposeUpgrade returns the proposal of an upgrade. An upgrade sets the version and every parameter, so onTopOf makes
-// it from those that it would follow.
-func ProposeUpgrade(ctx context.Context, c *client.Client, onTopOf func(uint32, genesis.Parameters) (*epoch.Upgrade, error)) (*Proposal, error) {
-	now, err := ReadPresent(ctx, c)
-	if err != nil {
-		return nil, err
-	}
+// Table asks for some stakes, or for a list of operators.
+type Table struct{ Terms epoch.Terms }
+
+func (Table) read(ctx context.Context, c *client.Client) (*State, error) { return Glance(ctx, c) }
+
+func (t Table) termsIn(*State) (epoch.Terms, error) { return t.Terms, nil }
+
+func (t Table) isMetBy(made epoch.Terms) bool {
+	return (&epoch.Amendment{Terms: t.Terms}).SameAs(&epoch.Amendment{Terms: made})
+}
+
+// Upgrade asks for an upgrade. That sets the version and every parameter, so the function makes it from those that it would follow.
+type Upgrade func(uint32, genesis.Parameters) (*epoch.Upgrade, error)
+
+func (Upgrade) read(ctx context.Context, c *client.Client) (*State, error) {
+	return ReadPresent(ctx, c)
+}
+
+func (onTopOf Upgrade) termsIn(now *State) (epoch.Terms, error) {
 	terms, err := onTopOf(now.Base().Version, now.Base().Parameters)
 	if err != nil {
 		return nil, err
 	}
-	standing := now.standingUpgrade(onTopOf)
 	for _, waiting := range now.Waiting {
 		// If that one started, this would undo it, and the ledger could not tell.
-		if _, upgrades := waiting.Terms.(*epoch.Upgrade); upgrades && standing == nil {
+		if _, upgrades := waiting.Terms.(*epoch.Upgrade); upgrades {
 			return nil, fmt.Errorf("the upgrade with the serial %d has yet to start: wait for it, or retract it", waiting.Serial)
 		}
 	}
-	return now.proposal(terms, standing), nil
+	return terms, nil
 }
 
-// standingUpgrade returns the first upgrade that has what is asked for, and whose values no later one has changed, or nil.
-func (s *State) standingUpgrade(onTopOf func(uint32, genesis.Parameters) (*epoch.Upgrade, error)) (standing *epoch.Amendment) {
-	for _, amendment := range slices.Backward(s.Accepted()) {
-		if made, upgrades := amendment.Terms.(*epoch.Upgrade); upgrades {
-			asked, _ := onTopOf(made.Version, made.Parameters) // It has passed with other values.
-			if asked.Version != made.Version || asked.Parameters != made.Parameters {
-				break
-			}
-			if asked.Height == made.Height {
-				standing = amendment
-			}
+func (onTopOf Upgrade) isMetBy(terms epoch.Terms) bool {
+	made, upgrades := terms.(*epoch.Upgrade)
+	if !upgrades {
+		return false
+	}
+	asked, err := onTopOf(made.Version, made.Parameters)
+	return err == nil && *asked == *made
+}
+
+// ProposeAfter returns the amendment that a request makes after the one with a serial. It may have been made already.
+func ProposeAfter(ctx context.Context, c *client.Client, request Request, after uint64) (*Proposal, error) {
+	now, err := ReadPresent(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	if made := now.made(request, func(a *epoch.Amendment) bool { return a.After == after }); made != nil {
+		return made, nil
+	}
+	proposal, err := now.propose(request)
+	if err == nil && proposal.After != after {
+		return nil, fmt.Errorf("--after: the last amendment has the serial %d", proposal.After)
+	}
+	return proposal, err
+}
+
+func (s *State) propose(request Request) (*Proposal, error) {
+	terms, err := request.termsIn(s)
+	if err != nil {
+		return nil, err
+	}
+	amendment := s.New(terms)
+	return &Proposal{Amendment: amendment, Judge: s.JudgeOf(amendment)}, nil
+}
+
+// made returns an amendment that is under way or in force, does what is asked, and is the one that is meant, or else nil.
+func (s *State) made(request Request, isMeant func(*epoch.Amendment) bool) *Proposal {
+	for _, accepted := range s.Accepted() {
+		if isMeant(accepted) && request.isMetBy(accepted.Terms) {
+			amendment := &epoch.Amendment{Terms: accepted.Terms, Serial: accepted.Serial, After: accepted.After}
+			return &Proposal{amendment, true, s.JudgeOf(amendment)}
 		}
 	}
-	return standing
-}
-
-func (s *State) proposal(terms epoch.Terms, standing *epoch.Amendment) *Proposal {
-	amendment := s.New(terms)
-	if standing != nil {
-		amendment = &epoch.Amendment{Terms: standing.Terms, Serial: standing.Serial, After: standing.After}
-	}
-	return &Proposal{amendment, standing != nil, s.JudgeOf(amendment)}
+	return nil
 }
 
 // JudgeOf returns the epoch whose operators must approve an amendment, or had to. For the table, they are those of the

@@ -318,7 +318,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("follows a change of the table, and verifies a receipt by the new one", async () => {
     await Promise.all([page.reload(), list.goto(devnet.nodes()[0])]);
     await shows(page, "#validator-counts", /^10 present$/);
-    devnet.run("set-stake", "--key", "members/1.key", "0=0");
+    devnet.run("set-stake", "--ref", "G-1", "--key", "members/1.key", "0=0");
     await shows(list, "#verdict", "Retired");
     await shows(page, "#validator-counts", /^9 present$/);
     await shows(page, "#stake-share", "100.0%");

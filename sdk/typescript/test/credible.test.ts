@@ -104,7 +104,7 @@ test("among four equal relays", { timeout: 300_000 }, async (t) => {
     const endings = await Promise.all(send(client));
     await client.transfer({ kind: "REVOKE_USER", ref: "U-1", by: 2n, version: anna.keyVersion }, root);
     await client.transfer({ kind: "REPLACE_KEY", ref: "U-1", by: 4n, key: ed25519.getPublicKey(new Uint8Array(32)) }, replaced);
-    devnet.run("set-stake", "--key", "members/1.key", `3=${genesis.validators[3].stake + 1n}`);
+    devnet.run("set-stake", "--ref", "G-1", "--key", "members/1.key", `3=${genesis.validators[3].stake + 1n}`);
     const { verifier } = client;
     for (; verifier.history.latest.epoch === 0; await setTimeout(100, undefined, { signal })) await client.fetchHandovers(nodes[0]);
     await payAtEach("T-4");

@@ -192,7 +192,7 @@ test("one view of a trade", { timeout: 600_000 }, async (t) => {
     as(1, `fund --ref F --to 1/POOR ${cash} 9000000`);
     await until(() => as(1, "trades").startsWith("0 open"));
     as(2, `transfer --ref N --from 2/1 --to 2/EMPTY --isin ${bond} --quantity 7`);
-    for (const { ref, awaited } of legs.filter(({ why }) => why === "on hold")) as(awaited!, `release --target ${ref}`);
+    for (const { ref, awaited } of legs.filter(({ why }) => why === "on hold")) as(awaited!, `release --ref R-${ref} --target ${ref}`);
     await until(() => as(2, "trades").startsWith("1 open")); // OPENING has yet to close.
     const since = (member: number): Row[] => rowsOf(as(member, "statement")).filter(({ height }) => Number(height) > before);
     for (const me of [2, 3]) {
@@ -225,7 +225,7 @@ test("one view of a sweep and a withdrawal", { timeout: 600_000 }, async (t) => 
   const devnet = await Devnet.start(t, ..."--validators 1 --block-interval 250ms --round-trips 0s --parameter checkpoint_interval=8 --day 10s --dvp-cutoff 16:00".split(" "));
   const [{ as, until }, agent, owner] = [controlsOf(t, devnet), 1, 2];
   const publicKey = devnet.run(..."keygen user --plain --member 2 --out anna.key".split(" ")).trim();
-  as(owner, `user add --name anna --role instruct --public-key ${publicKey}`); // It has no limit, so its withdrawal needs approval.
+  as(owner, `user add --ref U-1 --name anna --role instruct --public-key ${publicKey}`); // It has no limit, so its withdrawal needs approval.
   mkdirSync(join(devnet.directory, "g2/inbox"), { recursive: true });
   const message = readFileSync(new URL("../../../../docs/examples/withdraw.camt.050.xml", import.meta.url), "utf8");
   writeFileSync(join(devnet.directory, "g2/inbox/out.xml"), message.replace("M002", "M001"));
@@ -256,7 +256,7 @@ test("one view of a sweep and a withdrawal", { timeout: 600_000 }, async (t) => 
   }
 
   as(owner, "approve OUT-1");
-  as(owner, "release --target SWEEP");
+  as(owner, "release --ref R-SWEEP --target SWEEP");
   for (const [me, kind, moved] of [[owner, "ASK_WITHDRAWAL", "1 250.00 DBIT"], [agent, "ASK_WITHDRAWAL", "WITHDRAWALS 250.00 CRDT"],
     [owner, "SWEEP", "SWEPT 0.70 DBIT"], [agent, "SWEEP", "WITHDRAWALS 0.70 CRDT"]] as const) {
     await until(() => cashNotices(replies[me](), kind).length > 0);
