@@ -36,7 +36,9 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 	m.expect("2", "transfer --ref last --from 2/1 --to 3/1 --isin XS0000000017 --quantity 11", m.oldAnswer("last"))
 	m.expect("2", "pay --ref before --from 2/1 --to 3/1 --currency USD --amount 1", settledReceipt)
 
-	isAdvised := func() bool { return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --ref G-11 --version 4") }
+	isAdvised := func() bool {
+		return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --ref G-11 --version 4")
+	}
 	if !isAdvised() {
 		t.Error("the status doesn't ask for the upgrade")
 	}

@@ -19,6 +19,8 @@ const pageSize = 500
 // a statement says of it, so that it can be kept until the end of the day.
 type Posting struct {
 	Account string
+	// SecuritiesAccount is the one for which cash moved, if that shares the cash of Account.
+	SecuritiesAccount string `json:",omitzero"`
 	// Asset keeps the name under which gateways have saved it.
 	Asset string `json:"ISIN"`
 	// Quantity is negative for what leaves the account.
@@ -52,7 +54,7 @@ func (d *Desk) Postings(o receipt.FeedOutcome, source *Message) (postings []Post
 	movements, _ := statement.Describe(o, d.Owner.Member, d.Network.Calendar())
 	for _, moved := range movements {
 		postings = append(postings, Posting{
-			Account: moved.Account, Asset: moved.Asset, Quantity: moved.Quantity, Securities: o.Moved().Quantity, Amount: o.Moved().Amount,
+			Account: moved.Account, SecuritiesAccount: moved.SecuritiesAccount, Asset: moved.Asset, Quantity: moved.Quantity, Securities: o.Moved().Quantity, Amount: o.Moved().Amount,
 			Counterparty: moved.Counterparty, ID: moved.ID.String(), Outcome: o.Number, Height: o.Height, Time: int64(o.AsOf()), Body: o.Instruction.AppendBody(nil), Closing: o.Progress.Closing,
 			TransactionType: transactionType.first(source.body.at("SttlmParams"), false).textAt("Cd"),
 			CommonReference: group("", commonReference.first(source.body.at("SttlmTpAndAddtlParams"), false)).textAt("CmonId"),

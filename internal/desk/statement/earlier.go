@@ -1,6 +1,8 @@
 package statement
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -24,4 +26,14 @@ func unsettledAsAtFirst(open receipt.OpenInstruction, member uint64, calendar ge
 	blamed, _ := awaitedSides(open)
 	u.AtFault = map[instruction.Sides]string{side: "us", instruction.BothSides ^ side: "counterparty", instruction.BothSides: "both", 0: ""}[blamed]
 	return u
+}
+
+// withoutSecuritiesAccounts returns a statement as release 0.2 wrote it. That said less of shared cash, but nothing false.
+func (s *AccountStatement) withoutSecuritiesAccounts() *AccountStatement {
+	earlier := *s
+	earlier.Movements = slices.Clone(s.Movements)
+	for i := range earlier.Movements {
+		earlier.Movements[i].SecuritiesAccount = ""
+	}
+	return &earlier
 }

@@ -96,6 +96,9 @@ func (l *legs) add(side instruction.Sides, counterparty uint64, securities, cash
 		l.moved = append(l.moved, m)
 	}
 	if m.Account, m.Asset, m.Quantity = cmp.Or(cashAccount, account.ID), in.Currency, cash; cash != 0 {
+		if m.Account != account.ID {
+			m.SecuritiesAccount = account.ID
+		}
 		l.moved = append(l.moved, m)
 	}
 }

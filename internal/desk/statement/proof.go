@@ -96,12 +96,17 @@ func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) 
 		if err != nil {
 			return nil, err
 		}
-		if proven, err := s.MarshalProven(); err == nil && strictjson.Same(data, proven) {
+		if s.isIn(data) || s.withoutSecuritiesAccounts().isIn(data) {
 			s.HasOldFaults = asAtFirst
 			return s, nil
 		}
 	}
 	return nil, fmt.Errorf("the file says other things than its proof, which is of member %d", s.Member)
+}
+
+func (s *AccountStatement) isIn(file []byte) bool {
+	proven, err := s.MarshalProven()
+	return err == nil && strictjson.Same(file, proven)
 }
 
 func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period, asAtFirst bool) (*AccountStatement, error) {

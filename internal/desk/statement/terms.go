@@ -25,6 +25,8 @@ type Terms struct {
 	Client              string `json:"client,omitempty"`
 	CounterpartyAccount string `json:"counterparty_account,omitempty"`
 	CounterpartyClient  string `json:"counterparty_client,omitempty"`
+	// SecuritiesAccount is the one for which a movement of cash was made, if that shares another's cash.
+	SecuritiesAccount string `json:"securities_account,omitempty"`
 }
 
 // A Rate is so many minor units for so many bonds.

@@ -17,9 +17,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// genesisName is the TLS server name by which a caller asks a node to prove itself with its network key. Other callers
+// GenesisName is the TLS server name by which a caller asks a node to prove itself with its network key. Other callers
 // get another certificate, because the network key is Ed25519, which browsers refuse.
-const genesisName = "validator.tidewater.invalid"
+const GenesisName = "validator.tidewater.invalid"
 
 // NodeTLS returns a node's TLS configuration. It shows the present network key to callers who ask for that, and the
 // operator's certificate to all others. If that is nil, it makes a self-signed certificate for them.
@@ -32,7 +32,7 @@ func NodeTLS(networkKey func() ed25519.PrivateKey, operators *Certificate) (*tls
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			if hello.ServerName != genesisName {
+			if hello.ServerName != GenesisName {
 				return public(), nil
 			}
 			key := networkKey()
@@ -95,7 +95,7 @@ func KeyTLS(accept func(genesis.Key) error) *tls.Config {
 func pinned(accept func(ed25519.PublicKey) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		ServerName:         genesisName,
+		ServerName:         GenesisName,
 		InsecureSkipVerify: true, // of certificate chains: VerifyConnection checks the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return accept(ShownKey(state))
