@@ -34,7 +34,7 @@ func TestEveryColumnWithARefIsCheckedAsTheFileIsRead(t *testing.T) {
 	} {
 		clitest.WriteText(t, ".", "day.csv", fmt.Sprintf(c[1], c[0]))
 		expect("submit day.csv --key 1.key --node 127.0.0.1:1", "", "line 2: "+c[0]+`: "42" doesn't begin with a letter`)
-		expect("submit day.csv --key 1.key --dry-run", "", "Keep every line's ref as it was first written")
+		expect("submit day.csv --key 1.key --dry-run", "", "Don't change these refs")
 		expect("submit day.csv --key 1.key --dry-run --exact-refs", "1 lines", "")
 	}
 }
@@ -46,7 +46,7 @@ func TestTheAdviceOnRefsSurvivesALongFile(t *testing.T) {
 		fmt.Fprintf(&file, "%d,FUND,1,0,USD,1\n", ref)
 	}
 	clitest.WriteText(t, ".", "day.csv", fundingHeader+file.String())
-	expect("submit day.csv --key 2.key", "", "and 490 more\nKeep every line's ref")
+	expect("submit day.csv --key 2.key", "", "and 490 more\nDon't change these refs")
 }
 
 func TestASettledFileWithNumericRefsGetsItsReceiptsInAStall(t *testing.T) {

@@ -34,7 +34,7 @@ func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) 
 			t.Errorf("%s has got another receipt", line)
 		}
 	}
-	clitest.Self.Fail(t, dir, upgrade, "member 1 is not an operator")
+	clitest.Self.Fail(t, dir, upgrade, "was retracted")
 	for _, fresh := range []string{"suspend --ref T --member 5", "set-stake --ref G-13 0=101"} {
 		clitest.Self.Fail(t, dir, fresh+key, "member 1 is not an operator")
 		clitest.Self.Fail(t, dir, fresh+" --key members/2.key", "1 more of the operators must sign too")

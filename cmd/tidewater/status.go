@@ -152,7 +152,7 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 	add("epoch", "%d", network.Epoch)
 	add("version", "%d; this node supports %v", network.Version, network.SupportedVersions)
 	if network.Version < genesis.NewestVersion {
-		add("advice", "this version has faults that can give a trade the wrong outcome: the operators should run `tidewater upgrade --version %d --ref G-1`", genesis.NewestVersion)
+		add("advice", "this version has faults that can give a trade the wrong outcome: the operators should run `tidewater upgrade --version %d --ref REF`", genesis.NewestVersion)
 	}
 	if change := network.Proposal; change != nil {
 		share := func(amount uint64) float64 { return 100 * float64(amount) / float64(change.StakeTotal) }

@@ -221,8 +221,9 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 }
 
 // adviceOnRefs must be safe for a file that has been sent before, which the command can't know.
-const adviceOnRefs = `Keep every line's ref as it was first written: under any other, a line that was sent before is paid again.
-If no spreadsheet has saved this file, submit it as it is with --exact-refs. If one has, do that with the original.
+const adviceOnRefs = `Don't change these refs: under any other, a line that was sent before is paid again.
+If this file may have been sent before, submit the very copy that was sent, with --exact-refs.
+If it is new, check that its refs are as you meant them, and give --exact-refs.
 Instructions that you write from now on need no flag if their refs are like T-1001`
 
 func (f *fileSubmission) openReceipts() (err error) {

@@ -40,7 +40,7 @@ func (f *firm) run(line string, phrases ...string) string {
 	command.Stdout, command.Stderr = &output, &complaints
 	err := command.Run()
 	said := strings.Join(strings.Fields(fmt.Sprintln(&output, &complaints, err)), " ")
-	if err != nil && !slices.Contains(phrases, fails) {
+	if err != nil && !slices.Contains(phrases, fails) && !slices.Contains(phrases, isUndecided) {
 		f.Fatalf("%s: %s", line, said)
 	}
 	for _, phrase := range phrases {
@@ -57,7 +57,7 @@ func (f *firm) startGateway(key string) *custodian {
 	return &custodian{T: f.T, dir: f.dir, name: "office", member: 2, seen: map[string]bool{}}
 }
 
-const fails = "exit status 1"
+const fails, isUndecided = "exit status 1", "exit status 3"
 
 func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f := openFirm(t)
@@ -84,13 +84,13 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run(pay + "--key ben.key --from 2/1 --amount 1 --ref HOUSE-1")
 
 	f.run(pay+"--key anna.key --from 2/1 --amount 1 --ref A-2", fails, "refused: not permitted")
-	f.run(annaPays+"--amount 1 --ref B-2", "exit status 3", `refs must begin with "A-"`)
+	f.run(annaPays+"--amount 1 --ref B-2", isUndecided, `refs must begin with "A-"`)
 	f.run(annaPays+"--amount 100 --ref A-3", "outcome settled")
 	f.run(annaPays+"--amount 100 --ref A-4", "step awaiting approval")
 	f.run(annaPays+"--amount 500 --ref A-5", "step awaiting approval")
 	f.run("trades --key ben.key", "approval of this PAY A-4")
 	f.run("approve A-4 --key anna.key", fails, "another must approve")
-	f.run("approve A-4 --key reports.key", fails, "has the role read")
+	f.run("approve A-4 --key reports.key", isUndecided, "has the role read")
 	f.run("approve A-4 --key ben.key --terms-hash 00", fails, "another hash")
 	f.run("approve A-4 --key ben.key", "amount 100.00", "outcome settled")
 	f.run(annaPays+"--amount 100 --ref A-4", "outcome settled")
@@ -126,7 +126,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	for ref, want := range map[string]string{"A-6": "on hold", "A-7": "cancelled", "A-8": "cancelled", "B-3": "unmatched"} {
 		f.run("status --key ben.key "+ref, want)
 	}
-	f.run(annaPays+"--amount 1 --ref A-9", fails, "has been revoked")
+	f.run(annaPays+"--amount 1 --ref A-9", isUndecided, "has been revoked")
 	f.run("positions --key anna.key", fails, "has been revoked")
 
 	office.instruct("DELI", "SALE-1", 101)

@@ -37,7 +37,7 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 	m.expect("2", "pay --ref before --from 2/1 --to 3/1 --currency USD --amount 1", settledReceipt)
 
 	isAdvised := func() bool {
-		return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --ref G-11 --version 4")
+		return strings.Contains(clitest.Self.Succeed(t, devnet, "status"), "upgrade --version 4")
 	}
 	if !isAdvised() {
 		t.Error("the status doesn't ask for the upgrade")

@@ -21,6 +21,9 @@ func TestTheLedgerSaysInWhichAccountTheCashMoves(t *testing.T) {
 	o.offerAndSettle(instruction.Instruction{Kind: instruction.ShareCash, Ref: "SHARE", From: own, To: house})
 	o.offerAndSettle(o.purchase("P", 500))
 	o.expectIn(3, "<CshAcct><Prtry>HOUSE<")
+	if lacking := messagetest.Lacks(o.cash[0].data, "<Acct><Id><Othr><Id>HOUSE<", "<SfkpgAcct><Id>1</Id>"); lacking != "" {
+		t.Errorf("the camt.054 lacks %s", lacking)
+	}
 	o.validate()
 	o.loseState()
 	o.send("wrong", sale("B", "1"))
