@@ -80,6 +80,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [deep-return](deep-return.md) | Where a return to 20 million positions spends its time; packing pieces |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return (superseded) |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
+| [exact-refs](exact-refs.md) | Refusing a file's refs that a spreadsheet could respell, in place of searching for them |
+| [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
 | [bucket](bucket.md) | Old history in an object store: volumes, their index, and whether it holds at 4 billion |
 | [histories](histories.md) | Proving that a member has missed nothing |
 | [migration](migration.md) | Why format 2 starts from a new genesis |
@@ -725,13 +727,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
 | [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | **open** |
 | [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
-| [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | **open** |
+| [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | mended |
 | [729](bugs/bug-729-rotation-advice-in-a-circle.md) | the advice after two rotations went in a circle | mended |
-| [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | **open** |
+| [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | mended |
 | [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
 | [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
 | [810](bugs/bug-810-a-ledger-jumped-to-the-other-chain.md) | a ledger node jumped to the other chain of a fork before it halted | mended |
 | [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
+| [735](bugs/bug-735-a-repeat-undid-a-later-decision.md) | a repeated command undid a later decision | mended |
+| [736](bugs/bug-736-undecided-looked-like-refused.md) | "undecided" had the exit status of a refusal | mended |
+| [738](bugs/bug-738-shared-cash-named-no-client.md) | with shared cash, a coupon named no client | mended |
+| [741](bugs/bug-741-replace-key-kept-a-thiefs-trades.md) | `replace-key` left a thief's trades waiting | mended |
+| [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | **open** |
@@ -747,7 +754,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [702](bugs/bug-702-a-repeated-link-was-dropped.md) | of two `--after`, the first was dropped in silence | mended |
 | [705](bugs/bug-705-passed-over-relays-stayed-in-line.md) | TypeScript kept asking the relays that it passes over | mended |
 | [707](bugs/bug-707-replace-key-beside-an-observer.md) | an operator's `replace-key` failed at a desk with an observer | mended |
-| [715](bugs/bug-715-respelt-while-undecided.md) | a respelt ref pays again while its first spelling is undecided | **open** |
+| [715](bugs/bug-715-respelt-while-undecided.md) | a respelt ref pays again while its first spelling is undecided | mended |
 | [719](bugs/bug-719-an-observer-cut-off-with-a-relay.md) | an observer that is cut off together with a relay gives old positions | **open** |
 | [720](bugs/bug-720-void-of-two-refs.md) | `void` of two refs voided only the second | mended |
 | [723](bugs/bug-723-spellings-in-an-old-history.md) | a respelt ref paid again through a node that was cut off | mended |

@@ -1,5 +1,7 @@
 # Bug 715: a respelt ref pays again while its first spelling is undecided
 
+**Mended** by [refusing such refs](../exact-refs.md), which replaces all that follows. Its test is `TestAFileWhoseRefsWereRespeltIsNotPaidAgain`.
+
 **Found by** an independent model-run test of the second fix of [bug 647](bug-647-respelt-ref-pays-again.md).
 
 **How it showed.** In a stall, a file with `0042` stayed undecided. Saved as `42`, it was sent too, and both settled.

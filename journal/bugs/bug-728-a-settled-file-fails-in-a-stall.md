@@ -1,5 +1,7 @@
 # Bug 728: in a stall, a settled file with numeric refs gets no receipts
 
+**Mended** by [refusing such refs](../exact-refs.md), which replaces all that follows. Its test is `TestASettledFileWithNumericRefsGetsItsReceiptsInAStall`.
+
 **Found by** an independent model-run test of the fix of bug 723.
 
 **How it shows.** `submit` of a file that has wholly settled says "nothing was sent", with status 1. Also, a line that was rejected stays noted, and blocks another numeric ref with its terms.

@@ -1,5 +1,7 @@
 # Bug 731: two spellings that are submitted at once both settle
 
+**Mended** by [refusing such refs](../exact-refs.md), which replaces all that follows. Its test is `TestEveryColumnWithARefIsCheckedAsTheFileIsRead`.
+
 **Found by** an independent model-run test of the fix of bug 715.
 
 **How it shows.** In a stall of 5 s, a file and its respelt copy were submitted 3 s apart on one machine. Both settled, in 5 turns of 12.
