@@ -135,7 +135,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	office.expect("sese.024", "SALE-1", "AckdAccptd", "CMIS")
 
 	f.run("statement --from today --to today", "HOUSE-1", "A-4")
-	f.run(pay+"--from 2/1 --amount 1 --ref R-1", fails, "has the role read")
+	f.run(pay+"--from 2/1 --amount 1 --ref R-1", isUndecided, "has the role read")
 }
 
 func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
