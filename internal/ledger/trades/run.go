@@ -11,7 +11,7 @@ import (
 //
 // The decision is a function of the copy alone, and counts its steps. The register keeps the copy, and how many steps the
 // blocks have paid for. So all nodes have the decision in the same block, also one that has undone blocks, or has loaded a
-// checkpoint and must take those steps again. journal/checked-netting.md says why.
+// checkpoint and must take those steps again. journal/one-run.md says why.
 
 // A stage is how far a run has got.
 type stage uint8

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -45,7 +44,7 @@ func (x *Run) bookSlice(slice []decided) bool {
 			return false
 		}
 	}
-	sums := tally{Update: x.Update, indexes: hashtable.New(3 * len(slice)), lines: make([]line, 0, 2*len(slice))}
+	sums := tally{Update: x.Update, figures: newFigureList(2 * len(slice)), lines: make([]line, 0, 2*len(slice))}
 	for i, t := range x.warmed(&trades, x.resolveTrade, x.reachTrade) {
 		if t.held != 0 || t.due > x.Now || !x.isLive(t) || slice[i].part != 0 && !t.partial {
 			return false
@@ -71,8 +70,7 @@ func (x *Run) bookSlice(slice []decided) bool {
 // A tally adds up what some legs do to their positions.
 type tally struct {
 	*state.Update
-	// indexes has each line's index plus one, by its figure.
-	indexes hashtable.Table
+	figures figureList
 	lines   []line
 	// isNetted says that the legs could not have moved one by one.
 	isNetted bool
@@ -100,14 +98,13 @@ func (t *tally) add(leg movement) {
 // lineOf returns a line that is good until the next call.
 func (t *tally) lineOf(key state.PositionKey) *line {
 	at := t.PlaceOf(key)
-	if known := t.indexes.Get(uint64(at.Figure())); known != 0 {
-		return &t.lines[known-1]
+	index, isNew := t.figures.add(at.Figure())
+	if isNew {
+		held := t.Read(&at)
+		usable := t.Usable(at, held)
+		t.lines = append(t.lines, line{at, held, held - usable, state.Supply{Low: usable}})
 	}
-	held := t.Read(&at)
-	usable := t.Usable(at, held)
-	t.lines = append(t.lines, line{at, held, held - usable, state.Supply{Low: usable}})
-	t.indexes.Set(uint64(at.Figure()), uint64(len(t.lines)))
-	return &t.lines[len(t.lines)-1]
+	return &t.lines[index]
 }
 
 // write changes the positions, unless that would overdraw or overflow one. It reports whether it did.

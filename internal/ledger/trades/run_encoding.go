@@ -44,6 +44,9 @@ func (d *registerDecoder) run() *nettingRun {
 		}
 		n.slices = append(n.slices, slice)
 	}
+	if n.stage == copying && len(n.input.figures.figures) != len(n.input.positions) {
+		d.Fail("bad netting run")
+	}
 	return n
 }
 
@@ -103,17 +106,16 @@ func (in *input) encode(e codec.Encoder) {
 		}
 	}
 	e.Numbers(in.next[:]...)
-	e.Number(in.entries.Len())
-	for figure, entry := range in.entries.All() {
-		e.Numbers(figure[0], uint64(entry.index), codec.PackFlags(entry.isStarted))
-	}
-	e.Number(in.starting.Len())
-	for member, count := range in.starting.All() {
-		e.Numbers(member[0], uint64(count))
+	for _, figures := range [...][]state.Figure{in.figures.figures, in.started.figures} {
+		e.Number(len(figures))
+		for _, f := range figures {
+			e.Numbers(uint64(f))
+		}
 	}
 }
 
 func (d *registerDecoder) input(in *input) {
+	*in = newInput(0)
 	for range d.list {
 		in.positions = append(in.positions, netting.Position{Held: d.quantity(), Most: state.MaxPosition - d.quantity(), Asset: uint32(d.Number())})
 	}
@@ -127,12 +129,10 @@ func (d *registerDecoder) input(in *input) {
 	}
 	d.Words(in.next[:])
 	for range d.list {
-		figure, e := d.Number(), entry{index: int32(d.below(uint64(len(in.positions))))}
-		d.Flags(&e.isStarted)
-		in.entries.Put([1]uint64{figure}, e)
+		in.figures.add(state.Figure(d.Number()))
 	}
 	for range d.list {
-		in.starting.Put([1]uint64{d.Number()}, int(d.Number()))
+		in.start(state.Figure(d.below(uint64(len(d.books)) << (state.AccountBits + state.AssetBits))))
 	}
 }
 

@@ -20,24 +20,24 @@ type input struct {
 
 	// The rest is needed only until the copy is complete. next is where it goes on in the roster.
 	next precedence
-	// entries is by figure.
-	entries btree.Tree[[1]uint64, entry]
-	// starting counts, by member, the empty positions that the units credit. Any of them may come to count towards its quota.
-	starting btree.Tree[[1]uint64, int]
-}
-
-// An entry is where the input has a position. isStarted says that it counts in starting.
-type entry struct {
-	index     int32
-	isStarted bool
+	// figures has those of the positions. started has the empty ones that the units credit, and starting counts those by
+	// member: any of them may come to count towards its quota.
+	figures, started figureList
+	starting         []int
 }
 
 // keptFigure marks the figure of a position that stands for what must stay in another.
 const keptFigure = 1 << 63
 
 func (in input) fork() input {
-	in.grouped, in.entries, in.starting = in.grouped.Fork(), in.entries.Fork(), in.starting.Fork()
+	in.grouped, in.starting = in.grouped.Fork(), slices.Clone(in.starting)
 	return in
+}
+
+// newInput has room for so many units.
+func newInput(units int) input {
+	return input{units: make([]netting.Unit, 0, units), numbers: make([]uint64, 0, units), positions: make([]netting.Position, 0, 2*units),
+		figures: newFigureList(2 * units), started: newFigureList(units)}
 }
 
 func (in *input) seal() {
@@ -47,8 +47,8 @@ func (in *input) seal() {
 // copyNext copies the roster's next few units, and reports false if there are none.
 func (x *Run) copyNext(n *nettingRun) bool {
 	in, count := &n.input, 0
-	if in.units == nil {
-		in.units, in.numbers = make([]netting.Unit, 0, n.roster.units.Len()), make([]uint64, 0, n.roster.units.Len())
+	if in.next == (precedence{}) {
+		*in = newInput(n.roster.units.Len())
 	}
 	var ranks [listedAtOnce]uint32
 	x.some = x.some[:0]
@@ -76,7 +76,7 @@ func (x *Run) copyTrade(n *nettingRun, t *trade, rank uint32) {
 	if !isReady {
 		return
 	}
-	if met, isAdmitted := x.mayEnterRun(n, []*trade{t}); !isAdmitted {
+	if met, isAdmitted := x.enterRun(n, []*trade{t}); !isAdmitted {
 		x.noteLeftOut(t, met)
 		return
 	}
@@ -97,7 +97,7 @@ func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
 		return
 	}
 	x.Charge((len(group) - 1) * state.CopyWork)
-	if _, isAdmitted := x.mayEnterRun(n, group); !isAdmitted {
+	if _, isAdmitted := x.enterRun(n, group); !isAdmitted {
 		return
 	}
 	in, unit, numbers := &n.input, netting.Unit{Rank: rank, Member: first.sides[0].Sender}, make([]uint64, 0, len(group))
@@ -109,9 +109,9 @@ func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
 	in.units, in.numbers = append(in.units, unit), append(in.numbers, first.number)
 }
 
-// mayEnterRun reports whether nothing but a shortage could keep a unit from settling, and otherwise any obstacle that it has met. It
-// assumes that every earlier unit will settle, so the quotas hold whichever of them do.
-func (x *Run) mayEnterRun(n *nettingRun, unit []*trade) (met obstruction, isAdmitted bool) {
+// enterRun reports whether nothing but a shortage could keep a unit from settling, and otherwise any obstacle that it has met. It
+// assumes that every unit which enters will settle, so the quotas hold whichever of them do.
+func (x *Run) enterRun(n *nettingRun, unit []*trade) (met obstruction, isAdmitted bool) {
 	for _, t := range unit {
 		if n.isStruckOut(t.members[0]) || n.isStruckOut(t.members[1]) {
 			return 0, false
@@ -137,7 +137,7 @@ func (x *Run) mayEnterRun(n *nettingRun, unit []*trade) (met obstruction, isAdmi
 			if held > 0 || leg.from == leg.to {
 				continue
 			}
-			if !n.input.entries.Get([1]uint64{uint64(to.Figure())}).isStarted && !slices.Contains(started, to) {
+			if _, isStarted := n.input.started.find(to.Figure()); !isStarted && !slices.Contains(started, to) {
 				started = append(started, to)
 			}
 			if growth := n.input.growthOf(to.Member, started); !x.HasRoom(to.Member, growth) || unsolicited && !x.HasRoomForUnsolicited(to.Member, growth) {
@@ -145,12 +145,24 @@ func (x *Run) mayEnterRun(n *nettingRun, unit []*trade) (met obstruction, isAdmi
 			}
 		}
 	}
+	for _, at := range started {
+		n.input.start(at.Figure())
+	}
 	return 0, true
 }
 
+func (in *input) start(f state.Figure) {
+	member := int(f.Place().Member)
+	in.started.add(f)
+	in.starting = append(in.starting, make([]int, max(member+1-len(in.starting), 0))...)
+	in.starting[member]++
+}
+
 // growthOf returns how many positions a member may gain by the units so far, and by one that starts some more.
-func (in *input) growthOf(member uint32, more []state.Place) int {
-	growth := in.starting.Get([1]uint64{uint64(member)})
+func (in *input) growthOf(member uint32, more []state.Place) (growth int) {
+	if int(member) < len(in.starting) {
+		growth = in.starting[member]
+	}
 	for _, at := range more {
 		if at.Member == member {
 			growth++
@@ -169,43 +181,28 @@ func (x *Run) copyOwnLeg(n *nettingRun, leg movement) netting.Leg {
 	if position := x.positionAt(n, at); uint64(position.Held) >= leg.quantity {
 		return netting.Leg{}
 	}
-	from, key := x.indexOf(n, at, false), [1]uint64{keptFigure | uint64(at.Figure())}
-	kept, found := n.input.entries.Find(key)
-	if !found {
-		kept = n.input.add(netting.Position{Most: state.MaxPosition, Asset: at.Asset})
-		n.input.entries.Put(key, kept)
+	from := x.indexOf(n, at)
+	kept, isNew := n.input.figures.add(keptFigure | at.Figure())
+	if isNew {
+		n.input.positions = append(withRoom(n.input.positions), netting.Position{Most: state.MaxPosition, Asset: at.Asset})
 	}
-	return netting.Leg{From: from, To: kept.index, Quantity: int64(leg.quantity)}
+	return netting.Leg{From: from, To: int32(kept), Quantity: int64(leg.quantity)}
 }
 
 func (x *Run) copyLeg(n *nettingRun, leg movement) netting.Leg {
 	if leg.quantity == 0 {
 		return netting.Leg{}
 	}
-	return netting.Leg{From: x.indexOf(n, x.PlaceOf(leg.from), false), To: x.indexOf(n, x.PlaceOf(leg.to), leg.from != leg.to), Quantity: int64(leg.quantity)}
+	return netting.Leg{From: x.indexOf(n, x.PlaceOf(leg.from)), To: x.indexOf(n, x.PlaceOf(leg.to)), Quantity: int64(leg.quantity)}
 }
 
 // indexOf returns where the input has a position, which it copies at first.
-func (x *Run) indexOf(n *nettingRun, at state.Place, isCredited bool) int32 {
-	in, key := &n.input, [1]uint64{uint64(at.Figure())}
-	e, found := in.entries.Find(key)
-	if !found {
-		e = in.add(x.positionAt(n, at))
+func (x *Run) indexOf(n *nettingRun, at state.Place) int32 {
+	index, isNew := n.input.figures.add(at.Figure())
+	if isNew {
+		n.input.positions = append(withRoom(n.input.positions), x.positionAt(n, at))
 	}
-	starts := isCredited && !e.isStarted && x.Read(&at) == 0
-	if member := [1]uint64{uint64(at.Member)}; starts {
-		e.isStarted = true
-		in.starting.Put(member, in.starting.Get(member)+1)
-	}
-	if starts || !found {
-		in.entries.Put(key, e)
-	}
-	return e.index
-}
-
-func (in *input) add(position netting.Position) entry {
-	in.positions = append(withRoom(in.positions), position)
-	return entry{index: int32(len(in.positions) - 1)}
+	return int32(index)
 }
 
 // positionAt returns a position as of the clock's time. After a discarded run, instructions may have taken more than was spare.
