@@ -3,26 +3,34 @@ package netting
 // A proposer returns the units that a pass starts from, on top of a set that is all kept. It may be wrong in any way.
 type proposer func(s *set, isRanked bool) []int32
 
+// mostCirclePasses is more than one, since the check that follows a circle pass can break up circles too. More gain nothing.
+const mostCirclePasses = 3
+
 // decide is the whole decision.
 func decide(problem *Problem, m *meter) *Plan {
 	if !problem.isSound(m) {
-		return &Plan{Steps: m.total}
+		return &Plan{Steps: m.steps()}
 	}
-	s, bounds := newSet(newTable(problem, m)), patience{looks: 128, stepsPerUnit: 100}
+	s, bounds := newSet(newTable(problem, m)), patience{looks: 128, stepsPerUnit: 300}
 	if problem.Thorough {
 		bounds.spareSteps = 1 << 22
-	} else {
-		bounds.stepsPerUnit = 1000
 	}
 	if !s.takeAll() {
-		s.rankedPass(bySearch, bounds)
-		if s.circlePass(bySearch) {
-			s.rankedPass(bySearch, bounds)
-			s.lastCheck(bounds)
-		}
+		s.passes(bySearch, bounds)
 	}
 	slices := s.slice(4 * max(problem.Slice, usualSlice))
-	return &Plan{slices, m.total}
+	return &Plan{slices, m.steps()}
+}
+
+func (s *set) passes(propose proposer, bounds patience) {
+	s.rankedPass(propose, bounds)
+	circles := 0
+	for ; circles < mostCirclePasses && s.circlePass(propose); circles++ {
+		s.rankedPass(propose, bounds)
+	}
+	if circles > 0 {
+		s.lastCheck(bounds)
+	}
 }
 
 // takeAll takes every unit if they can all settle, which spares an easy night the search.

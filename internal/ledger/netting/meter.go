@@ -31,7 +31,7 @@ func Decide(problem Problem) *Decision { return &Decision{problem: &problem} }
 func (d *Decision) start() {
 	problem, limits, reports := d.problem, make(chan int), make(chan report)
 	go func() {
-		m := &meter{limits: limits, reports: reports}
+		m := &meter{weight: weightOf(problem), limits: limits, reports: reports}
 		m.awaitLimit()
 		plan := decide(problem, m)
 		reports <- report{plan.Steps, plan}
@@ -61,22 +61,33 @@ func (d *Decision) Within(steps int) *Plan {
 
 // A meter counts a decision's steps, and pauses it at a limit. A step takes about 16 ns. The nil meter counts nothing.
 type meter struct {
-	total, limit int
-	limits       <-chan int
-	reports      chan<- report
+	// total is what has been spent, of which each counts as weight steps.
+	total, weight, limit int
+	limits               <-chan int
+	reports              chan<- report
 }
+
+// weightOf allows for a problem that doesn't fit the processor's cache.
+func weightOf(problem *Problem) int {
+	if len(problem.Units) > 1<<16 {
+		return 2
+	}
+	return 1
+}
+
+func (m *meter) steps() int { return m.total * m.weight }
 
 func (m *meter) spend(steps int) {
 	if m != nil {
-		if m.total += steps; m.total > m.limit {
+		if m.total += steps; m.steps() > m.limit {
 			m.pause()
 		}
 	}
 }
 
 func (m *meter) pause() {
-	for m.total > m.limit {
-		m.reports <- report{steps: m.total}
+	for m.steps() > m.limit {
+		m.reports <- report{steps: m.steps()}
 		m.awaitLimit()
 	}
 }

@@ -1,20 +1,18 @@
-// Package netting chooses waiting trades that can settle together although they can't settle one by one.
+// Package netting decides which due trades settle, when some can settle only together and others compete for the same cover.
 //
 // If A owes B 100, B owes C 100 and C owes A 90, and A has 10, then none of them can pay first, but all three can at
-// once. A set of trades can settle if every position covers its net change. Finding the most valuable such set is
-// NP-hard, and every relay must find the same one in a fraction of a block interval. So this is a local search in whole
-// numbers, which counts its own steps:
+// once. A set of trades can settle if every position covers its net change. Finding the best such set is NP-hard, and every
+// ledger node must find the same one. So all of this is in whole numbers, and counts its own steps.
 //
-//  1. Take every trade.
-//  2. While a position is overdrawn, drop the trade that removes most overdraft for the value that is lost.
-//  3. Try each dropped trade again, repair what that overdraws, and keep the result if it is worth more.
+// Decide works in passes. In each a search only proposes a set, and a check has the last word. So a poor or exhausted search
+// costs value, and can't break a rule:
 //
-// A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses includes the rest
-// of the chain, and taking a trade again brings the rest of its chain back.
+//  1. A ranked pass passes no senior over, unless the senior's cover depends on its juniors (check.go).
+//  2. A circle pass adds only trades without which its set would overdraw a position (circles.go). A ranked pass follows it.
+//  3. The set is cut into slices, which decide nothing (slices.go).
 //
-// That is Select. Choose starts from its set, and sees to priorities and to the circles that it has missed.
-//
-// journal/netting.md compares this with simpler methods and with the linear relaxation.
+// The searches (propose.go) are shared with protocol versions 2 and 3, whose results a change to them must keep.
+// journal/checked-netting.md and journal/netting.md have what else was tried.
 package netting
 
 import (
@@ -32,7 +30,7 @@ type Leg struct {
 // A Trade settles both of its legs or neither. No position is used for both securities and cash.
 type Trade struct{ Securities, Cash Leg }
 
-// Budget is the most steps that the ledger gives Select. They take about 0.15 s, and twice as many gain at most 0.2% of value.
+// Budget is the most steps that the search by value gets for up to 100,000 trades. They take about 0.15 s, and twice as many gain at most 0.2% of value.
 const Budget = 10_000_000
 
 // maxValue is the most that one trade counts for, in minor units of any currency.
@@ -41,14 +39,15 @@ const maxValue = 1 << 44
 // value is what settling a trade is worth. A free delivery is worth the least, unless another trade needs it.
 func (t *Trade) value() int64 { return min(t.Cash.Quantity, maxValue) + 1 }
 
-// Select returns which trades to settle. Their net change leaves no balance negative, and none overflows, in whatever
-// order they are booked. Trades come in order of priority, which decides between those that do equally well. The search
-// takes about budget steps at most. Apart from the search, Select only sorts the trades and goes through them a few
-// times.
-func Select(trades []Trade, balances []int64, budget int) []bool {
-	return searchByValue(trades, nil, balances, budget, nil).taken
-}
-
+// searchByValue finds a valuable set that overdraws nothing, in about so many steps. The trades' order decides between those that do
+// equally well.
+//
+//  1. Take every trade.
+//  2. While a position is overdrawn, drop the trade that removes most overdraft for the value that is lost.
+//  3. Try each dropped trade again, repair what that overdraws, and keep the result if it is worth more.
+//
+// A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses includes the rest
+// of the chain, and taking a trade again brings the rest of its chain back.
 func searchByValue(trades []Trade, ranks []uint32, balances []int64, budget int, m *meter) *search {
 	s := newSearch(trades, balances, m)
 	s.ranks = ranks

@@ -12,6 +12,10 @@ func trade(seller, buyer int32, quantity, amount int64) Trade {
 	return Trade{Leg{2 * seller, 2 * buyer, quantity}, Leg{2*buyer + 1, 2*seller + 1, amount}}
 }
 
+func selectByValue(trades []Trade, balances []int64, budget int) []bool {
+	return searchByValue(trades, nil, balances, budget, nil).taken
+}
+
 func TestWhatIsSelected(t *testing.T) {
 	for name, c := range map[string]struct {
 		trades   []Trade
@@ -37,7 +41,7 @@ func TestWhatIsSelected(t *testing.T) {
 			[]Trade{trade(0, 1, 5, 9), trade(0, 1, 5, 9)}, []int64{10, math.MaxInt64 - 9, 0, 18}, []bool{true, false},
 		},
 	} {
-		if got := Select(c.trades, c.balances, Budget); !slices.Equal(got, c.want) {
+		if got := selectByValue(c.trades, c.balances, Budget); !slices.Equal(got, c.want) {
 			t.Errorf("%s: selected %v, want %v", name, got, c.want)
 		}
 	}
@@ -86,7 +90,7 @@ func FuzzNothingIsOverdrawnWhateverTheBudget(f *testing.F) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		trades, balances := randomDay(random, 1+random.Int32N(12), random.IntN(200), 1<<(1+random.IntN(62)))
 		budget := random.IntN(1 << random.IntN(20))
-		selected := Select(trades, balances, budget)
+		selected := selectByValue(trades, balances, budget)
 		if _, sound := settle(trades, balances, func(number int) bool { return selected[number] }); !sound {
 			t.Errorf("with %d steps, the selection overdraws or overflows a position", budget)
 		}
@@ -107,7 +111,7 @@ func TestSmallDaysComeCloseToTheBestOfAllSubsets(t *testing.T) {
 	var ours, best int64
 	for seed := range uint64(200) {
 		trades, balances := randomDay(rand.New(rand.NewPCG(seed, 0)), 4, 10, 100)
-		selected := Select(trades, balances, Budget)
+		selected := selectByValue(trades, balances, Budget)
 		value, _ := settle(trades, balances, func(number int) bool { return selected[number] })
 		ours += value
 		for subset := range 1 << len(trades) {
@@ -143,7 +147,7 @@ func TestAPositionDoesNotLookFurtherThanItsSteps(t *testing.T) {
 func BenchmarkHub(b *testing.B) {
 	trades, balances := hub(16384)
 	for b.Loop() {
-		Select(trades, balances, 1000*len(trades))
+		selectByValue(trades, balances, 1000*len(trades))
 	}
 }
 
@@ -155,7 +159,7 @@ func TestAPuzzleSpendsOnlyItsOwnSteps(t *testing.T) {
 	}
 	puzzle := len(trades)
 	trades = append(trades, trade(2, 3, 5, 12), trade(2, 4, 5, 9), trade(4, 5, 5, 9))
-	selected := Select(trades, []int64{0, 0, 0, 0, 5, 0, 0, 12, 0, 0, 0, 9}, Budget)
+	selected := selectByValue(trades, []int64{0, 0, 0, 0, 5, 0, 0, 12, 0, 0, 0, 9}, Budget)
 	if want := []bool{false, true, true}; !slices.Equal(selected[puzzle:], want) {
 		t.Errorf("beside a puzzle, selected %v, want %v", selected[puzzle:], want)
 	}

@@ -19,11 +19,12 @@ func (s *search) repairAll(budget int) {
 	}
 	unseen := s.countDebits()
 	for position := s.nextOverdrawn(&overdrawn); position != none; position = s.nextOverdrawn(&overdrawn) {
-		s.steps = allowance[position]
+		granted := min(allowance[position], Budget/2) // A drop can't pause.
+		s.steps = granted
 		number := s.cheapestDrop(position)
-		s.spent += allowance[position] - s.steps
-		s.spend(4 + allowance[position] - s.steps)
-		allowance[position] = s.steps
+		s.spent += granted - s.steps
+		s.spend(4 + granted - s.steps)
+		allowance[position] -= granted - s.steps
 		for number == none || !s.taken[number] {
 			unseen[position]--
 			number = s.positions[position].debits[unseen[position]]

@@ -2,36 +2,28 @@ package netting
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 )
 
-// Select goes by value, and by rules of thumb. So it may miss a circle, and it may spend on one trade what a trade with
-// priority could have had. Choose mends both with a search that misses nothing, unless it runs out of steps.
+// The search by value goes by rules of thumb. So it may miss a circle, and it may spend on one trade what a senior could have
+// had. The solver mends both with a search that misses nothing, unless it runs out of steps.
 //
 // A trade's rivals are the later trades that debit a position which it debits. A set passes a trade over if it has a
-// rival of that trade, but not the trade. Choose changes the set for a trade with priority only once it has found
+// rival of that trade, but not the trade. The solver changes the set for a senior only once it has found
 // another set which has that trade. So a trade that can't settle holds up nothing.
 
-// A Candidate is a trade that is offered to Choose.
+// A Candidate is a trade that is offered to the solver.
 type Candidate struct {
 	Trade
 	Standing Standing
 	// Member pays for the search for a set that has this trade.
 	Member uint32
-	// Whole is set only in a claim for one trade's part. It is what that trade has left to settle.
+	// The rest is for the claims of protocol versions 2 and 3. Whole is set only in a claim for one trade's part. It is what that trade has left to settle.
 	Whole Size
 	// Exact says that a claim stands for one trade or group, and keeps no more than that can use.
 	Exact bool
 	// PartOf is set in an exact claim whose trade is a candidate too, to that one's index plus one. The set needs only one of them.
 	PartOf int32
-}
-
-// priceOf returns the share of the cash that goes with some of the securities, rounded up.
-func (s Size) priceOf(securities int64) int64 {
-	high, low := bits.Mul64(uint64(s.Cash), uint64(min(securities, s.Securities)))
-	price, rest := bits.Div64(high, low, uint64(s.Securities))
-	return int64(price + min(rest, 1))
 }
 
 // Standing says whether a candidate may be passed over.
@@ -45,16 +37,16 @@ const (
 	// A Claim stands for the trades with priority that wait for a position, and that can't be netted or can settle in
 	// parts. It debits the least that one of them needs, as a Cash leg. A claim for one trade's part has both legs. To is ignored.
 	Claim
-	// Older candidates have normal priority, and were due on an earlier day. They are searched for like urgent ones.
+	// Older candidates are searched for like urgent ones, but nothing is held back for them. Every senior of a run is one.
 	Older
 )
 
 // mostSteps is the most that one search gets.
 const mostSteps = 1 << 19
 
-// An Effort is the steps that Choose may spend.
+// An Effort is the steps that the solver may spend.
 type Effort struct {
-	// Value is for Select. All the searches for trades that are passed over share Priority, and each round of searches for
+	// Value is for the search by value. All the searches for trades that are passed over share Priority, and each round of searches for
 	// further trades shares Further.
 	Value, Priority, Further int
 }
@@ -70,37 +62,7 @@ func EffortFor(trades int, thorough bool) Effort {
 	return Effort{min(paid, Budget), min(paid, prioritySteps), min(paid, furtherSteps)}
 }
 
-// A Choice says, for each candidate, whether it is to settle, and whether it was put off for the sake of those with
-// priority. A claim is neither.
-type Choice struct {
-	Taken, PutOff []bool
-	// Steps is how many were spent.
-	Steps int
-}
-
-// mostChosen is how many candidates Choose considers.
-const mostChosen = 1 << 17
-
-// Choose decides which candidates to settle. They come in order of precedence.
-func Choose(candidates []Candidate, balances []int64, effort Effort) Choice {
-	s := newSolver(candidates, balances, mostChosen, nil)
-	s.effort = effort
-	s.takeByValue(balances, nil)
-	s.takeFurther()
-	putOff := slices.Clone(s.taken)
-	undecided, changed := s.protect()
-	if changed {
-		s.takeFurther()
-	}
-	s.holdBack(undecided)
-	for number, candidate := range candidates {
-		s.taken[number] = s.taken[number] && candidate.Standing != Claim
-		putOff[number] = putOff[number] && !s.taken[number]
-	}
-	return Choice{s.taken, putOff, s.spent}
-}
-
-// withinReach returns the admissible trades, without those that exceed all that their position could get. Otherwise Select
+// withinReach returns the admissible trades, without those that exceed all that their position could get. Otherwise the search by value
 // might drop a circle's payment in order to keep a larger one, which only that circle would have paid for in part.
 func withinReach(trades []Trade, balances []int64, m *meter) []int32 {
 	admitted, most := admissible(trades, balances, m), slices.Clone(balances)
