@@ -278,6 +278,11 @@ func (s search) read(ctx context.Context, wanted map[instruction.RefKey][]*inqui
 					q.consider(outcome.Receipt)
 				}
 			}
+			if own := in.RefOf(s.signer.Member); own != "" && in.Sender() != s.signer.Member {
+				for _, q := range wanted[instruction.KeyOfRef(s.signer.Member, own)] {
+					q.consider(outcome.Receipt)
+				}
+			}
 		}
 		if enough(page.Complete) {
 			return errEnough

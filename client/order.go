@@ -18,7 +18,7 @@ type order struct {
 	class           class
 	// signers are the keys that the caller gave.
 	signers []instruction.Signer
-	// fixed says that the instruction bears a signature whose key the client lacks, so that it can't be signed again.
+	// fixed says that the instruction bears a signature whose key the client lacks, or one under a cosigner's ref, so that it can't be signed again.
 	fixed bool
 	// gathered says that it was submitted with SignWith.
 	gathered bool
@@ -63,7 +63,7 @@ func (o *order) reader(in *instruction.Instruction) (instruction.Signer, bool) {
 func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruction) (unsigned []instruction.Signer, _ error) {
 	o.fixed = len(o.signers) == 0 || slices.ContainsFunc(in.Signatures, func(s instruction.Signature) bool {
 		_, has := o.signerOf(s.Member)
-		return !has
+		return !has || s.Ref != "" // To sign that afresh would take it out of its Void's reach.
 	})
 	if !o.fixed {
 		if in.Expiry == 0 {

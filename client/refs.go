@@ -66,8 +66,9 @@ func MadeUpAt(ref string) uint64 {
 	return height
 }
 
-// Void forces an answer for one of the signer's refs. It returns the receipt of whatever used the ref first. If that is
-// of the kind Void, nothing has settled under the ref, and nothing ever will. A trade that is open stays open: cancel it.
+// Void forces an answer for one of the signer's refs, which may be one under which it has cosigned. It returns the receipt
+// of whatever used the ref first. If that is of the kind Void, nothing has settled under the ref, and nothing ever will.
+// A trade that is open stays open: cancel it.
 //
 // For an instruction that awaits approval, Void sends that Cancel itself, and returns the instruction's receipt after it.
 func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
@@ -84,7 +85,10 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 	if err != nil || r.Outcome != instruction.AwaitingApproval {
 		return r, err
 	}
-	cancel := instruction.Instruction{Kind: instruction.Cancel, By: signer.Member, Target: ref}
+	cancel := instruction.Instruction{Kind: instruction.Cancel, By: signer.Member, Target: r.Instruction.Ref}
+	if sender := r.Instruction.Sender(); sender != signer.Member {
+		cancel.TargetSender = &sender
+	}
 	if cancel.Ref, err = c.NewRef(ctx); err != nil {
 		return nil, err
 	}
@@ -117,12 +121,42 @@ func (c *Client) Reserve(ctx context.Context, signer instruction.Signer, in *ins
 	} else if r.Outcome != instruction.Settled {
 		return fmt.Errorf("the reservation was refused: %v", r.Outcome)
 	}
-	if in.Checked = MadeUpAt(in.Ref); reserve.TargetSender != nil || !c.refs.needsHistory(ctx, signer, in) {
+	return c.vouchFor(ctx, signer, in)
+}
+
+// vouchFor sets the Checked that the ledger needs for an instruction's ref, as far as the signer can know it.
+func (c *Client) vouchFor(ctx context.Context, signer instruction.Signer, in *instruction.Instruction) error {
+	if in.Checked = MadeUpAt(in.Ref); in.Sender() != signer.Member || !c.refs.needsHistory(ctx, signer, in) {
 		return nil
 	}
 	use, err := c.LookUp(ctx, signer, in.Ref)
 	in.Checked = max(in.Checked, use.Checked)
 	return err
+}
+
+// Cosigner returns the signer with which to cosign another member's instruction, under one of the signer's own refs. Void of
+// that ref then withdraws the signature. If the ref has been used for other terms, it fails with a *RefUsedError.
+//
+// With reserve, the signature lasts as an instruction does after Reserve. That takes a block, so leave it out if the
+// instruction is about to be submitted. Offline, use signer.Under(ref, MadeUpAt(ref)).
+func (c *Client) Cosigner(ctx context.Context, signer instruction.Signer, ref string, in *instruction.Instruction, reserve bool) (_ instruction.Signer, err error) {
+	if fault := instruction.CheckCosignerRef(ref); fault != nil {
+		return signer, rejected(fault)
+	}
+	own := instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref, Expiry: in.Expiry}
+	status, err := c.Status(ctx, signer, ref)
+	switch first := status.Receipt; {
+	case err != nil:
+	case first != nil && !first.Instruction.SameTerms(in):
+		err = refUsed(first, in)
+	case first != nil: // This is a repeat, which gets the first receipt.
+		own.Checked = MadeUpAt(ref)
+	case reserve:
+		err = c.Reserve(ctx, signer, &own)
+	default:
+		err = c.vouchFor(ctx, signer, &own)
+	}
+	return signer.Under(ref, own.Checked), err
 }
 
 // A Use is what a member's proven history says of a ref.

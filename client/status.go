@@ -305,7 +305,7 @@ func (n *Connection) receiptOfRef(ctx context.Context, proof []byte, sender uint
 	return r, err
 }
 
-// isOfRef reports whether a receipt is of the instruction that used a sender's ref.
-func (c *Client) isOfRef(r *receipt.Receipt, sender uint64, ref string) bool {
-	return r.Instruction.Sender() == sender && r.Instruction.Ref == ref && c.refs.usedRef(r)
+// isOfRef reports whether a receipt is of the instruction that used a member's ref.
+func (c *Client) isOfRef(r *receipt.Receipt, member uint64, ref string) bool {
+	return ref != "" && r.Instruction.RefOf(member) == ref && c.refs.usedRef(r)
 }

@@ -45,12 +45,15 @@ type consent struct {
 	// the root of their tree.
 	count   int
 	subject []byte
+	// ref and checked are a cosigner's own in the first of those instructions.
+	ref     string
+	checked uint64
 }
 
 func (c *consent) appendMessage(b []byte, chainID [32]byte) []byte {
 	domain, signer := envelopeDomain, c.signature()
 	if c.count == 1 {
-		domain = signingDomain
+		domain, signer.Ref, signer.Checked = signingDomain, c.ref, c.checked
 	}
 	return signer.appendMessage(b, domain, chainID, c.subject)
 }
@@ -81,7 +84,8 @@ func (s *signers) add(index int, in *Instruction, body []byte) error {
 			signer, known = s.addCosigner(index, in.Signatures[i].signing())
 		}
 		if !known {
-			s.consents = append(s.consents, consent{signing: in.Signatures[i].signing(), ownKey: in.ownKey(), subject: in.signedIn(body)})
+			first := &in.Signatures[i]
+			s.consents = append(s.consents, consent{signing: first.signing(), ownKey: in.ownKey(), subject: in.signedIn(body), ref: first.Ref, checked: first.Checked})
 		}
 		s.consents[signer].count++
 	}

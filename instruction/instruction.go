@@ -66,7 +66,10 @@ type Signature struct {
 	// SignedAt is the time by the signer's own clock, in Unix milliseconds, or 0 if the signer gave none. It keeps a block
 	// that is dated long before from carrying the instruction out.
 	SignedAt int64
-	Bytes    [ed25519.SignatureSize]byte
+	// Ref is a cosigner's own ref, if it has signed under one, and Checked its claim about that: see Signer.Under.
+	Ref     string
+	Checked uint64
+	Bytes   [ed25519.SignatureSize]byte
 	// Path is empty, unless the instruction was taken out of an envelope: see Envelope.Extract.
 	Path Path
 }
@@ -191,7 +194,7 @@ func (in *Instruction) IsSignedWith(member, keyVersion uint64) bool {
 	return slices.ContainsFunc(in.Signatures, func(s Signature) bool { return s.Member == member && s.KeyVersion == keyVersion })
 }
 
-// Concerns reports whether member is a party to the instruction.
+// Concerns reports whether member is a party to the instruction. Whoever has cosigned under a ref of its own is one.
 func (in *Instruction) Concerns(member uint64) bool {
 	if in.Kind.IsProceeds() {
 		taker, pledged := in.Taker()
@@ -200,7 +203,8 @@ func (in *Instruction) Concerns(member uint64) bool {
 	return in.Sender() == member ||
 		in.Kind.HasFrom() && in.From.Member == member ||
 		in.Kind.HasTo() && in.To.Member == member ||
-		in.Kind.HasSubject() && in.Subject == member
+		in.Kind.HasSubject() && in.Subject == member ||
+		in.cosignerRefOf(member) != ""
 }
 
 // MayRead reports whether whoever presents this signed instruction may see the receipt of executed, which has the same

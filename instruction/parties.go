@@ -9,12 +9,14 @@ import (
 // ParseParties reads just enough of a valid body for Kind, Ref, Subject, Sender and Concerns, which is several times as
 // fast as ParseBody. Other fields keep whatever they held. The strings point into body.
 func (in *Instruction) ParseParties(body []byte) {
-	if in.readParties(wire.NewReader(body)); in.Kind.HasSubject() {
+	if in.readParties(wire.NewReader(body)); in.Kind.fields()&(hasSubject|byOperators) != 0 {
 		in.readBody(wire.NewReader(body))
+	} else {
+		in.Signatures = in.Signatures[:0] // Any cosigner of the other kinds is a party by its account.
 	}
 }
 
-// AppendParties appends the members that the instruction Concerns, each once. There are at most four.
+// AppendParties appends the members that the instruction Concerns, each once. There are at most four, besides operators.
 func (in *Instruction) AppendParties(parties []uint64) []uint64 {
 	if in.Kind.IsProceeds() {
 		if taker, pledged := in.Taker(); pledged {
@@ -32,5 +34,10 @@ func (in *Instruction) AppendParties(parties []uint64) []uint64 {
 	add(hasFrom, in.From.Member)
 	add(hasTo, in.To.Member)
 	add(hasSubject, in.Subject)
+	for i := 1; i < len(in.Signatures); i++ {
+		if s := &in.Signatures[i]; s.Ref != "" && !slices.Contains(parties[start:], s.Member) {
+			parties = append(parties, s.Member)
+		}
+	}
 	return parties
 }

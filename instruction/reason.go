@@ -28,6 +28,8 @@ const (
 	AmendmentInvalid
 	// AmendmentOvertaken means that another amendment has followed the one that this one names as its predecessor.
 	AmendmentOvertaken
+	// CosignAgain means that a cosigner's signature can't count: it has voided its ref, for one.
+	CosignAgain
 )
 
 var reasonNames = [...]string{
@@ -43,6 +45,7 @@ var reasonNames = [...]string{
 	SignedAhead:        "SIGNED_AHEAD",
 	AmendmentInvalid:   "AMENDMENT_INVALID",
 	AmendmentOvertaken: "AMENDMENT_OVERTAKEN",
+	CosignAgain:        "COSIGN_AGAIN",
 }
 
 func (r Reason) String() string {

@@ -25,6 +25,9 @@ type Signer struct {
 	Secret crypto.Signer
 
 	signedAt int64
+	// ref and checked are those of Under.
+	ref     string
+	checked uint64
 	// permit is as a dispatch has it: see WithPermit.
 	permit string
 }
@@ -64,7 +67,7 @@ func (s Signer) At(now time.Time) Signer {
 
 // unsigned returns the signer's Signature, without its bytes.
 func (s Signer) unsigned() Signature {
-	return Signature{Member: s.Member, KeyVersion: s.KeyVersion, SignedAt: s.signedAt}
+	return Signature{Member: s.Member, KeyVersion: s.KeyVersion, SignedAt: s.signedAt, Ref: s.ref, Checked: s.checked}
 }
 
 // Sign adds signer's signature for the chain with that id, in place of any
@@ -126,7 +129,11 @@ func (in *Instruction) appendSigned(b []byte) []byte {
 
 // appendMessage appends what one signer signs. The subject is an instruction's terms and expiry, or the root of a tree.
 func (s *Signature) appendMessage(b []byte, domain string, chainID [32]byte, subject []byte) []byte {
-	return s.appendSigner(append(append(append(b, domain...), chainID[:]...), subject...))
+	b = s.appendSigner(append(append(append(b, domain...), chainID[:]...), subject...))
+	if domain == signingDomain { // A root covers whole bodies, with their refs.
+		b = s.appendRef(b)
+	}
+	return b
 }
 
 // appendMessageFor appends the message against which one of an instruction's signatures must be verified.

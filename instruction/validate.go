@@ -188,6 +188,9 @@ func (in *Instruction) validateSigners() error {
 	if err := in.validatePaths(); err != nil {
 		return err
 	}
+	if err := in.validateCosignerRefs(); err != nil {
+		return err
+	}
 	for i := range in.Signatures {
 		if at := in.Signatures[i].SignedAt; at < 0 || at > MaxTime {
 			return invalid("signatures", "each must be made at a time from 1970 to 9999")

@@ -16,7 +16,7 @@ func (x *execution) forgetRefs() {
 }
 
 // execute gives an instruction its outcome. It gets none, and leaves its ref as it was, if it is malformed, is not
-// signed by those who may speak for its sender, was signed well after the block's time, can't use its ref, or awaitsTable.
+// signed by those who may speak for its sender, was signed well after the block's time, can't use all its refs, or awaitsTable.
 func (x *execution) execute(p *state.Prepared, index int) {
 	if p.Malformed || p.ClosingLeg && x.Protocol < 3 || x.authorise(&p.Instruction) != nil {
 		return
@@ -27,10 +27,14 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	if x.checkRef(p.Name(), x.checkedOf(&p.Instruction), x.Height) != nil {
 		return
 	}
+	if len(p.Signatures) > 1 && x.checkCosigners(&p.Instruction, x.Protocol, x.block.Time, x.Height) != nil {
+		return
+	}
 	if x.present().awaitsTable(&p.Instruction, x.amending.Pending, &x.ledger.Limits, x.block.Time) {
 		return
 	}
 	x.refs.Use(p.Name())
+	x.useCosignerRefs(&p.Instruction)
 	if p.Kind == instruction.Approve {
 		x.vetting.NoteUse(&p.Instruction)
 	}
@@ -53,6 +57,14 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	if leaf.Outcome != state.Reported {
 		x.Emit(leaf, p.OwnKey)
 		x.trading.NoteEnding(p.OwnKey, false)
+	}
+}
+
+func (x *execution) useCosignerRefs(in *instruction.Instruction) {
+	for i := 1; i < len(in.Signatures); i++ {
+		if s := &in.Signatures[i]; s.Ref != "" {
+			x.refs.Use(refs.NameOf(s.Member, s.Ref))
+		}
 	}
 }
 

@@ -32,6 +32,28 @@ func (r *registry) checkRef(name refs.Name, checked, height uint64) error {
 	return nil
 }
 
+// checkCosigners is checkRef for an instruction's cosigners. now is the block's time.
+func (r *registry) checkCosigners(in *instruction.Instruction, protocol uint32, now int64, height uint64) error {
+	if err := in.CheckCosigners(protocol, now); err != nil {
+		return err
+	}
+	for i := 1; i < len(in.Signatures); i++ {
+		s := &in.Signatures[i]
+		if s.Ref == "" {
+			continue
+		}
+		switch r.checkRef(refs.NameOf(s.Member, s.Ref), s.Checked, height) {
+		case ErrCheckedAhead:
+			return ErrCheckedAhead
+		case ErrUsed:
+			return instruction.CosignAgain.At("signatures", "member %d has voided or used %q, the ref under which it cosigned", s.Member, s.Ref)
+		case ErrCheckHistory:
+			return instruction.CosignAgain.At("signatures", "the ledger may have forgotten a use of member %d's ref %q, so it must cosign again, online", s.Member, s.Ref)
+		}
+	}
+	return nil
+}
+
 func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
 	if r.users.VouchesFor(in) {
 		return max(in.Checked, r.refs.Horizon(in.By))
@@ -70,6 +92,14 @@ const CheckedLead = 4
 // Check is the admission check of a ref. It returns nil, ErrCheckedAhead, ErrUsed or ErrCheckHistory.
 func (f FinalRefs) Check(name refs.Name, checked uint64) error {
 	return f.state.checkRef(name, checked, f.Height+CheckedLead+1)
+}
+
+// CheckCosigners is the admission check of an instruction's cosignatures and their refs.
+func (f FinalRefs) CheckCosigners(in *instruction.Instruction) error {
+	if len(in.Signatures) < 2 {
+		return nil
+	}
+	return f.state.checkCosigners(in, f.state.amendments.Epoch.Version, f.state.Time, f.Height+CheckedLead+1)
 }
 
 // CheckedOf returns the Checked by which to judge an instruction: its own, or a higher one that the ledger vouches for.

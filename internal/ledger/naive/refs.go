@@ -145,7 +145,15 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 	if in.IsAheadOf(now, parameters.ClockTolerance.Duration()) || in.Checked >= n.refs.height || n.isUsed(nameOf(in)) || in.Checked < n.refs.bar(nameOf(in)) && n.voucherFor(in) == nil {
 		return
 	}
+	if slices.ContainsFunc(in.Signatures[1:], func(s instruction.Signature) bool { return !n.countsAsCosignature(s, in, now) }) {
+		return
+	}
 	n.refs.use(nameOf(in), parameters)
+	for _, s := range in.Signatures {
+		if s.Ref != "" {
+			n.refs.use(name{s.Member, s.Ref}, parameters)
+		}
+	}
 	if w := n.voucherFor(in); w != nil {
 		w.tried = append(slices.Clip(w.tried), signersOf(in)[0])
 	}
@@ -162,6 +170,14 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 		return
 	}
 	n.giveNotice(in, false)
+}
+
+func (n *Ledger) countsAsCosignature(s instruction.Signature, in instruction.Instruction, now int64) bool {
+	if own := (name{s.Member, s.Ref}); s.Ref != "" {
+		return n.protocol >= 4 && s.Checked < n.refs.height && !n.isUsed(own) && s.Checked >= n.refs.bar(own)
+	}
+	isTogether, isRecent := s.SignedAt == in.Signatures[0].SignedAt, s.SignedAt == 0 || now <= s.SignedAt+24*60*60*1000
+	return n.protocol < 4 || now > in.Expiry || isTogether && isRecent
 }
 
 func (n *Ledger) reserveRef(in instruction.Instruction, now int64) instruction.Outcome {

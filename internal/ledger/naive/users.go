@@ -93,6 +93,11 @@ func (n *Ledger) maySign(in instruction.Instruction) bool {
 	if slices.ContainsFunc(signersOf(in), func(k keyName) bool { return !n.hasRoleFor(k, in) }) {
 		return false
 	}
+	for i, k := range signersOf(in) {
+		if own := in.Signatures[i].Ref; own != "" && !strings.HasPrefix(own, n.users[k].Prefix) && !k.hasMadeUp(own) {
+			return false
+		}
+	}
 	if in.Kind == instruction.Approve {
 		return strings.HasSuffix(in.Ref, approvalHash(in))
 	}

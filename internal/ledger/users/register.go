@@ -130,6 +130,8 @@ func (r *Register) Authorise(in *instruction.Instruction, now int64) error {
 			return fault(instruction.SignerNotPermitted, s.Member, s.KeyVersion, fmt.Sprintf("has the role %v, which may not sign this %v", rights.Role, in.Kind))
 		case i == 0 && in.Kind != instruction.Approve && !mayUse(in, in.Ref, rights):
 			return instruction.SignerNotPermitted.At("ref", "this user's refs must begin with %q", rights.Prefix)
+		case s.Ref != "" && !strings.HasPrefix(s.Ref, rights.Prefix) && !isMadeUpBy(s, s.Ref):
+			return instruction.SignerNotPermitted.At("cosigner_ref", "this user's refs must begin with %q", rights.Prefix)
 		case i == 0 && !mayLink(in, rights):
 			return instruction.SignerNotPermitted.At("schedule", "this user may link only to its own refs, which begin with %q, and link_colleague takes all accounts", rights.Prefix)
 		}
@@ -151,11 +153,11 @@ func mayLink(in *instruction.Instruction, rights *instruction.Rights) bool {
 }
 
 func mayUse(in *instruction.Instruction, ref string, rights *instruction.Rights) bool {
-	return strings.HasPrefix(ref, rights.Prefix) || isMadeUpBySender(in, ref)
+	return strings.HasPrefix(ref, rights.Prefix) || isMadeUpBy(&in.Signatures[0], ref)
 }
 
-func isMadeUpBySender(in *instruction.Instruction, ref string) bool {
-	return strings.HasPrefix(ref, "~") && ref == instruction.Signer{KeyVersion: in.Signatures[0].KeyVersion}.OwnRef(ref)
+func isMadeUpBy(signer *instruction.Signature, ref string) bool {
+	return strings.HasPrefix(ref, "~") && ref == instruction.Signer{KeyVersion: signer.KeyVersion}.OwnRef(ref)
 }
 
 // leastRole returns the role that it takes to be one of an instruction's signers. A kind that is not named here takes the
@@ -175,7 +177,7 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	case instruction.Approve:
 		return instruction.Approver
 	case instruction.RevokeUser:
-		if in.Version == in.Signatures[0].KeyVersion && isMadeUpBySender(in, in.Ref) {
+		if in.Version == in.Signatures[0].KeyVersion && isMadeUpBy(&in.Signatures[0], in.Ref) {
 			return instruction.Reader
 		}
 		return instruction.Root

@@ -32,6 +32,7 @@ type Leaf struct {
 	Body    []byte
 	Outcome instruction.Outcome
 	// UsesRef says that this is the outcome with which the instruction used its ref, and Key is then that ref's.
+	// It has used its cosigners' refs too.
 	UsesRef bool
 	Key     history.Key
 	// Hash is that of the whole leaf, with its salt and progress.
@@ -151,6 +152,12 @@ func (c *Cutter) deal(in *instruction.Instruction, leaf *Leaf, place int) {
 		h.places, h.hashes, h.bytes = append(h.places, place), append(h.hashes, leaf.Hash), h.bytes+len(leaf.Body)
 		if leaf.UsesRef && party == in.Sender() {
 			h.keys = append(h.keys, leaf.Key)
+		} else if leaf.UsesRef {
+			for _, cosigner := range instruction.CosignersWithRefs(leaf.Body) {
+				if cosigner.Member == party {
+					h.keys = append(h.keys, instruction.KeyOfRef(party, cosigner.Ref))
+				}
+			}
 		}
 		if len(h.places) == history.MaxEntryOutcomes || h.bytes >= fullEntryBytes {
 			c.cut(member)

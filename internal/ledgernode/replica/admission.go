@@ -58,7 +58,8 @@ func (r *Replica) CheckSignatures(envelopes []*instruction.Envelope) []error {
 // It is quick whatever the instruction, so it may be called before the signatures are checked.
 func (r *Replica) IsPlainlyNew(in *instruction.Instruction) bool {
 	view := r.view.Load()
-	return in.Amendment == "" && view.members.CheckParties(in) == nil && view.refs.Check(nameOf(in), view.refs.CheckedOf(in)) == nil
+	return in.Amendment == "" && view.members.CheckParties(in) == nil && view.refs.Check(nameOf(in), view.refs.CheckedOf(in)) == nil &&
+		view.refs.CheckCosigners(in) == nil
 }
 
 // CheckParties rejects an instruction that names a stranger, lacks authority, or has an amendment that would be refused.
@@ -82,7 +83,7 @@ func (r *Replica) CheckParties(in *instruction.Instruction) error {
 type Verdict struct {
 	// Answered says that the instruction is a retry, and that its signers may read the outcome.
 	Answered bool
-	// Rejection is, for any other instruction, why it can't use the ref: see ledger.FinalRefs.Check.
+	// Rejection is, for any other instruction, why it can't use the ref, or a cosigner's: see ledger.FinalRefs.Check.
 	Rejection error
 	// Place is that of the newest leaf of the instruction that has used the ref, if this node knows it.
 	Place Place
@@ -93,7 +94,7 @@ func (r *Replica) CheckRef(in *instruction.Instruction) Verdict {
 	view, name := r.view.Load(), nameOf(in)
 	verdict := Verdict{Rejection: view.refs.Check(name, view.refs.CheckedOf(in))}
 	if verdict.Rejection == nil {
-		return verdict
+		return Verdict{Rejection: view.refs.CheckCosigners(in)}
 	}
 	terms := in.AppendTerms(nil) // No encoding of terms is the start of another.
 	for place, body := range r.newestLeaves(view, name, true) {
@@ -119,6 +120,9 @@ func (r *Replica) Recall(in *instruction.Instruction) (Place, bool) {
 func (r *Replica) IsDoneWith(in *instruction.Instruction) bool {
 	view := r.view.Load()
 	if fault := view.members.Authorise(in); fault != nil && !errors.Is(fault, instruction.ErrUnknownKey) {
+		return true
+	}
+	if fault, is := errors.AsType[*instruction.FieldError](view.refs.CheckCosigners(in)); is && fault.Reason == instruction.CosignAgain {
 		return true
 	}
 	return view.refs.Check(nameOf(in), min(view.refs.CheckedOf(in), view.final.Height)) != nil

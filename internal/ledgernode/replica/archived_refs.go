@@ -206,7 +206,7 @@ func (r *Replica) refsAt(height uint64) ([]ledger.Ref, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.noteRead(refsIn(outcomes)), nil
+	return r.noteRead(indexedRefs(outcomes)), nil
 }
 
 // noteRead counts an old block by its refs. Empty heights cost next to nothing, and a migration skips a thousand or more.

@@ -150,7 +150,7 @@ func ContentsOf(block store.WholeBlock) (Contents, error) {
 	}
 	summary, _ := splitRecord(block.Outcomes)
 	refs := refsIn(outcomes)
-	return Contents{outcomes.forCutter(&block.Final.Header, summary.roots.clockBefore, refs), outcomes.seed[:len(instruction.Salt{})], outcomes.AppendLeaf, refs}, nil
+	return Contents{outcomes.forCutter(&block.Final.Header, summary.roots.clockBefore, refs), outcomes.seed[:len(instruction.Salt{})], outcomes.AppendLeaf, withCosignerRefs(outcomes, refs)}, nil
 }
 
 // InheritedContents is ContentsOf for a height from before a migration.

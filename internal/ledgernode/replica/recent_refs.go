@@ -45,7 +45,7 @@ func (r *Replica) recallSomeRefs() error {
 			return err
 		case err != nil && !r.recallingDue(): // The read has just found it damaged.
 			return nil
-		case err == nil && recent.AddEarlier(refsIn(outcomes)):
+		case err == nil && recent.AddEarlier(indexedRefs(outcomes)):
 			recent.unread.Store(height - 1)
 			added += outcomes.Len()
 		default:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -76,7 +77,11 @@ func (r *Replica) newestLeaves(view *view, name refs.Name, askBucket bool) iter.
 			return
 		}
 		for place, leaf := range r.indexedLeaves(view, name, askBucket && step.Height == 0) {
-			if !leaf.Outcome.Ended() {
+			if !leaf.Outcome.Ended() { // An open instruction is kept under its sender's ref, and this may be a cosigner's.
+				key := instruction.KeyOfRef(instruction.NameOf(leaf.Body))
+				if body, step := view.refs.Open(key); key != name.Key && bytes.Equal(body, leaf.Body) && !yield(Place{step.Height, int(step.Leaf), true}, body) {
+					return
+				}
 				continue
 			}
 			if !yield(place, leaf.Body) || r.store.Offloaded() > 0 { // A second use is too rare to ask the bucket for.
@@ -94,12 +99,17 @@ func (r *Replica) indexedLeaves(view *view, name refs.Name, askBucket bool) iter
 			if err != nil {
 				continue
 			}
-			leaf := excerpt.leaf(place.Index)
-			if sender, ref := instruction.NameOf(leaf.Body); sender == name.Sender && ref == name.Ref && !yield(place, leaf) {
+			if leaf := excerpt.leaf(place.Index); usesRef(leaf.Body, name) && !yield(place, leaf) {
 				return
 			}
 		}
 	}
+}
+
+func usesRef(body []byte, name refs.Name) bool {
+	sender, ref := instruction.NameOf(body)
+	return sender == name.Sender && ref == name.Ref ||
+		slices.ContainsFunc(instruction.CosignersWithRefs(body), func(s instruction.Signature) bool { return s.Member == name.Sender && s.Ref == name.Ref })
 }
 
 // allPlaces yields a ref's places, newest first: those in memory, then those in an archive's index, and then those in its
@@ -156,6 +166,25 @@ func refsIn(outcomes *Outcomes) (found []ledger.Ref) {
 		}
 	}
 	return found
+}
+
+// indexedRefs returns all the refs by which a block's leaves are to be found, in the leaves' order.
+func indexedRefs(outcomes *Outcomes) []ledger.Ref { return withCosignerRefs(outcomes, refsIn(outcomes)) }
+
+// withCosignerRefs adds to each sender's ref those of its cosigners. Nearly every block has none, and then it copies nothing.
+func withCosignerRefs(outcomes *Outcomes, senders []ledger.Ref) []ledger.Ref {
+	var all []ledger.Ref
+	copied := 0
+	for i, ref := range senders {
+		for _, cosigner := range instruction.CosignersWithRefs(outcomes.leaf(int(ref.Leaf)).Body) {
+			ref.Key = instruction.KeyOfRef(cosigner.Member, cosigner.Ref)
+			all, copied = append(append(all, senders[copied:i+1]...), ref), i+1
+		}
+	}
+	if all == nil {
+		return senders
+	}
+	return append(all, senders[copied:]...)
 }
 
 // Executed returns the block that uses a ref, if that block has been

@@ -357,9 +357,10 @@ func (r *Replica) save(finals []chain.FinalBlock) error {
 }
 
 func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) error {
-	r.places.Add(e.outcomes.refs)
+	indexed := indexedRefs(e.outcomes)
+	r.places.Add(indexed)
 	if r.store.IsArchive() {
-		r.archived.queue.add(final.Height, e.outcomes.refs)
+		r.archived.queue.add(final.Height, indexed)
 	}
 	r.ledger.Commit()
 	e.outcomes.Final = final

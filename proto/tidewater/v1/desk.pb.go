@@ -124,6 +124,8 @@ const (
 	Reason_REASON_AMENDMENT_INVALID Reason = 11
 	// Another amendment has followed the one that this one names as the one before it.
 	Reason_REASON_AMENDMENT_OVERTAKEN Reason = 12
+	// A cosigner's signature can't count. It has voided or used its own ref, or has signed under none.
+	Reason_REASON_COSIGN_AGAIN Reason = 13
 )
 
 // Enum value maps for Reason.
@@ -142,6 +144,7 @@ var (
 		10: "REASON_SIGNED_AHEAD",
 		11: "REASON_AMENDMENT_INVALID",
 		12: "REASON_AMENDMENT_OVERTAKEN",
+		13: "REASON_COSIGN_AGAIN",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -157,6 +160,7 @@ var (
 		"REASON_SIGNED_AHEAD":        10,
 		"REASON_AMENDMENT_INVALID":   11,
 		"REASON_AMENDMENT_OVERTAKEN": 12,
+		"REASON_COSIGN_AGAIN":        13,
 	}
 )
 
@@ -4584,7 +4588,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0eSTAGE_ATTESTED\x10\x04\x12\x0f\n" +
 	"\vSTAGE_FINAL\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STAGE_OPEN\x10\a\"\x04\b\x06\x10\x06*\xd3\x02\n" +
+	"STAGE_OPEN\x10\a\"\x04\b\x06\x10\x06*\xec\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -4599,7 +4603,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x13REASON_SIGNED_AHEAD\x10\n" +
 	"\x12\x1c\n" +
 	"\x18REASON_AMENDMENT_INVALID\x10\v\x12\x1e\n" +
-	"\x1aREASON_AMENDMENT_OVERTAKEN\x10\f*L\n" +
+	"\x1aREASON_AMENDMENT_OVERTAKEN\x10\f\x12\x17\n" +
+	"\x13REASON_COSIGN_AGAIN\x10\r*L\n" +
 	"\x05Sides\x12\x15\n" +
 	"\x11SIDES_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
