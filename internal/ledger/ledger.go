@@ -48,6 +48,7 @@ type Ledger struct {
 	// snapshot or a listing needs them.
 	layers []*layer
 	final  int
+	listed listedRegistries
 	ahead  lookahead
 }
 
@@ -158,6 +159,7 @@ func (l *Ledger) Commit() {
 	l.final++
 	l.layers[l.final].tradeLog = trades.UndoLog{}
 	l.publishMembership(l.layers[l.final])
+	l.listed.expire(l.layers[l.final].Height)
 	l.trim()
 }
 

@@ -19,7 +19,7 @@ import (
 // heights, and later pages are read as of that layer. Nothing is kept for any one caller, so a thousand listings cost
 // no more memory than one.
 
-// listingLife is for how many heights a listing can be continued: about half a minute.
+// listingLife is for how many heights a listing can be continued: about a minute. Open trades count from their last page.
 const listingLife = 32
 
 var (
@@ -36,6 +36,8 @@ type Listing struct {
 	Account string
 	// Only, if not nil, is the one counterparty whose instructions to list.
 	Only *uint64
+	// Refs, if there are any, are those of the only instructions to list, whoever has sent them.
+	Refs []string
 	// Token is empty for the first page, and otherwise the Next of the page before.
 	Token []byte
 	Limit int
@@ -56,6 +58,20 @@ type bookmark struct {
 	number uint64
 }
 
+func (b *bookmark) token(height uint64) []byte {
+	return binary.AppendUvarint(binary.BigEndian.AppendUint32(wire.AppendUvarints(nil, height, b.from.Account), b.from.Asset), b.number)
+}
+
+func readToken(token []byte) (height uint64, start bookmark, _ error) {
+	r := wire.NewReader(token)
+	height = r.Uvarint()
+	start = bookmark{state.Position{Account: r.Uvarint(), Asset: r.Uint32()}, r.Uvarint()}
+	if r.Finish() != nil {
+		return 0, start, errBadToken
+	}
+	return height, start, nil
+}
+
 // resume returns the layer that a listing reads, and the place where the page starts. The layer is kept until finish is
 // called.
 func (l *Ledger) resume(token []byte) (at *layer, start bookmark, err error) {
@@ -63,11 +79,9 @@ func (l *Ledger) resume(token []byte) (at *layer, start bookmark, err error) {
 	defer l.mutex.Unlock()
 	at = l.layers[l.final]
 	if len(token) > 0 {
-		r := wire.NewReader(token)
-		height := r.Uvarint()
-		start = bookmark{state.Position{Account: r.Uvarint(), Asset: r.Uint32()}, r.Uvarint()}
-		if r.Finish() != nil {
-			return nil, start, errBadToken
+		var height uint64
+		if height, start, err = readToken(token); err != nil {
+			return nil, start, err
 		}
 		index := slices.IndexFunc(l.layers, func(old *layer) bool { return old.Height == height && l.isListed(old) })
 		if index < 0 {
@@ -84,9 +98,7 @@ func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if next != nil {
-		at.listed = true
-		token = binary.AppendUvarint(binary.AppendUvarint(nil, at.Height), next.from.Account)
-		token = binary.AppendUvarint(binary.BigEndian.AppendUint32(token, next.from.Asset), next.number)
+		at.listed, token = true, next.token(at.Height)
 	}
 	at.snapshots--
 	l.trim()

@@ -2,17 +2,44 @@ package ledger
 
 import (
 	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // ListOpenTrades lists the open trades that a member is a party to, oldest first, then its payouts, and then what it
 // has signed that awaits approval. Of a matched trade it gives the member's own instruction. A page covers at most Limit instructions, or one trade.
+// With Refs there is only one page.
 func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
-	at, start, err := l.resume(listing.Token)
+	at, start, err := l.resumeTrades(listing.Member, listing.Token)
 	if err != nil {
 		return Page[OpenTrade]{}, err
 	}
+	if len(listing.Refs) > 0 {
+		return Page[OpenTrade]{Height: at.Height, Items: at.listNamed(listing)}, nil
+	}
 	items, next := at.listOpen(nil, listing, start)
-	return Page[OpenTrade]{at.Height, items, l.finish(at, next)}, nil
+	if next == nil {
+		return Page[OpenTrade]{Height: at.Height, Items: items}, nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.listed.keep(at, listing.Member, l.layers[l.final].Height)
+	return Page[OpenTrade]{at.Height, items, next.token(at.Height)}, nil
+}
+
+func (l *Ledger) resumeTrades(member uint64, token []byte) (*registry, bookmark, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(token) == 0 {
+		return new(l.layers[l.final].registry), bookmark{}, nil
+	}
+	height, start, err := readToken(token)
+	at := l.listed.find(member, height)
+	if err == nil && at == nil {
+		err = ErrListingExpired
+	}
+	return at, start, err
 }
 
 // afterTrades is added to a payout's number in a bookmark, since a member's payouts follow its trades.
@@ -25,22 +52,47 @@ func (l *Ledger) OpenTrades(member uint64) (uint64, []OpenTrade) {
 	return page.Height, page.Items
 }
 
+func (r *registry) wants(listing Listing) func(other uint32) bool {
+	return func(other uint32) bool { return listing.Only == nil || *listing.Only == r.Members.List[other].ID }
+}
+
 // listOpen uses the memory of room, which may be nil.
-func (at *layer) listOpen(room []OpenTrade, listing Listing, start bookmark) ([]OpenTrade, *bookmark) {
-	member, _ := at.Members.Index(listing.Member)
-	isWanted := func(other uint32) bool { return listing.Only == nil || *listing.Only == at.Members.List[other].ID }
-	items, next, left := at.register.List(room[:0], member, start.number, listing.Limit, isWanted)
+func (r *registry) listOpen(room []OpenTrade, listing Listing, start bookmark) ([]OpenTrade, *bookmark) {
+	member, _ := r.Members.Index(listing.Member)
+	items, next, left := r.register.List(room[:0], member, start.number, listing.Limit, r.wants(listing))
 	if next != 0 {
 		return items, &bookmark{number: next}
 	}
 	if listing.Only == nil {
 		trades := len(items)
-		if items, next = at.payouts.AppendListed(items, member, max(start.number, afterTrades)-afterTrades, left); next != 0 {
+		if items, next = r.payouts.AppendListed(items, member, max(start.number, afterTrades)-afterTrades, left); next != 0 {
 			return items, &bookmark{number: afterTrades + next}
 		}
-		if items, next = at.users.AppendListed(items, listing.Member, max(start.number, afterPayouts)-afterPayouts, left-(len(items)-trades)); next != 0 {
+		if items, next = r.users.AppendListed(items, listing.Member, max(start.number, afterPayouts)-afterPayouts, left-(len(items)-trades)); next != 0 {
 			return items, &bookmark{number: afterPayouts + next}
 		}
 	}
 	return items, nil
+}
+
+// listNamed tries each ref under each sender, so its time doesn't depend on the size of the member's book.
+func (r *registry) listNamed(listing Listing) (items []OpenTrade) {
+	member, _ := r.Members.Index(listing.Member)
+	var keys []instruction.RefKey
+	for _, ref := range listing.Refs {
+		for i := range r.Members.List {
+			if key := instruction.KeyOfRef(r.Members.List[i].ID, ref); r.openUnder(key) != nil {
+				keys = append(keys, key)
+			}
+		}
+	}
+	items = r.register.ListNamed(member, keys, r.wants(listing))
+	if listing.Only == nil { // A member has few of these.
+		items, _ = r.payouts.AppendListed(items, member, 0, math.MaxInt)
+		items, _ = r.users.AppendListed(items, listing.Member, 0, math.MaxInt)
+	}
+	return slices.DeleteFunc(items, func(item OpenTrade) bool {
+		_, ref := instruction.NameOf(item.Body)
+		return !slices.Contains(listing.Refs, ref)
+	})
 }

@@ -1,6 +1,9 @@
 package trades
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -37,4 +40,19 @@ func (r *Register) List(items []state.OpenTrade, member uint32, first uint64, li
 		}
 	}
 	return items, 0, left
+}
+
+// ListNamed is List for the trades of some open instructions. It may list their other sides too.
+func (r *Register) ListNamed(member uint32, keys []instruction.RefKey, isWanted func(other uint32) bool) (items []state.OpenTrade) {
+	var named []*trade
+	for _, key := range keys {
+		if t, _ := r.find(key); t != nil && slices.Contains(t.members[:], member) && isWanted(t.members[0]^t.members[1]^member) {
+			named = append(named, t)
+		}
+	}
+	slices.SortFunc(named, func(a, b *trade) int { return cmp.Compare(a.number, b.number) })
+	for _, t := range slices.Compact(named) {
+		items = t.appendListed(items, member)
+	}
+	return items
 }

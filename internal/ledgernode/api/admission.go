@@ -170,7 +170,11 @@ func (s *Server) postSentinel(sent *submission, a *arrival, opened uint64) {
 	for index := a.first; index < a.first+len(a.sealed.Bodies); index++ {
 		if sent.wants(index) && isPending(sent.verdicts[index]) {
 			in := sent.parse(index)
-			s.sentinels.add(sentinel{sent.session, sent.number, nameOf(&in).keyed(), s.backend.Ledger.FinalRefs().CheckedOf(&in), opened})
+			next := sentinel{sent.session, sent.number, nameOf(&in).keyed(), s.backend.Ledger.FinalRefs().CheckedOf(&in), opened, nil}
+			if in.HasCosignerRefs() {
+				next.body = sent.bodies[index]
+			}
+			s.sentinels.add(next)
 			return
 		}
 	}

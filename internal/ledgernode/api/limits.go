@@ -165,6 +165,9 @@ const (
 	evidencePerPage  = 256
 	blocksPerPage    = 256
 	handoversPerPage = 256
+	// A page of open trades that is larger on request ends once its bodies have maxTradesBytes, or tradesPerPage have been
+	// looked through maxTradesReads times.
+	maxTradesBytes, maxTradesReads = 1536 << 10, 64
 	// maxPageBytes ends a page of blocks or handovers early, since one proof can have megabytes.
 	maxPageBytes = 512 << 10
 	// receiptsPerMessage splits a block's receipts into messages. So a desk can verify the first receipts while the

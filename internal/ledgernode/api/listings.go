@@ -81,28 +81,6 @@ func (s *Server) listPledged(ctx context.Context, request *v1.ListPositionsReque
 	})
 }
 
-// ListOpenTrades implements the schema.
-func (s *Server) ListOpenTrades(ctx context.Context, request *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {
-	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListOpenTradesResponse, error) {
-		page, err := s.backend.Ledger.ListOpenTrades(ledger.Listing{Member: member, Only: request.Counterparty, Token: request.PageToken, Limit: tradesPerPage})
-		response := &v1.ListOpenTradesResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
-		for _, open := range page.Items {
-			if !view.ShowsBody(open.Body) {
-				continue
-			}
-			var seller instruction.Instruction
-			if open.SellersBody != nil {
-				_ = seller.ParseBody(open.SellersBody) // The ledger has parsed it before.
-			}
-			response.Trades = append(response.Trades, &v1.OpenTrade{
-				Body: open.Body, SellersAmount: seller.Amount, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
-				HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse, Closing: open.Progress.Closing,
-			})
-		}
-		return response, err
-	})
-}
-
 // ListEvidence implements the schema.
 func (s *Server) ListEvidence(ctx context.Context, request *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
 	all := s.backend.Evidence()

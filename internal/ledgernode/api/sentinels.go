@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 )
@@ -23,6 +24,8 @@ type sentinel struct {
 	name       refs.Name
 	// since is the final height when it was taken.
 	checked, since uint64
+	// body is nil unless it has cosigners' refs.
+	body []byte
 }
 
 // maxSentinels is over 10 s of envelopes. A desk whose envelope finds no room learns of a loss a few blocks later.
@@ -36,14 +39,21 @@ func (s *sentinels) add(next sentinel) {
 	}
 }
 
+// hasLostCosigner reports whether an instruction that was taken can no longer use a cosigner's ref, as after its Void.
+func hasLostCosigner(final ledger.FinalRefs, body []byte) bool {
+	var in instruction.Instruction
+	return len(instruction.CosignersWithRefs(body)) > 0 && in.ParseValidBody(body) == nil && final.CheckCosigners(&in) != nil
+}
+
 func (s *sentinels) review(final ledger.FinalRefs) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.all = slices.DeleteFunc(s.all, func(one sentinel) bool {
 		err := final.Check(one.name, one.checked)
-		if errors.Is(err, ledger.ErrCheckHistory) {
+		isBarred := errors.Is(err, ledger.ErrCheckHistory) || err == nil && hasLostCosigner(final, one.body)
+		if isBarred {
 			one.session.notify(notice{submission: one.submission, askAgain: true})
 		}
-		return err != nil || final.Height >= one.since+watchLife || one.session.ctx.Err() != nil
+		return err != nil || isBarred || final.Height >= one.since+watchLife || one.session.ctx.Err() != nil
 	})
 }

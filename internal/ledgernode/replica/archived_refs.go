@@ -221,8 +221,9 @@ func (r *Replica) noteRead(refs []ledger.Ref) []ledger.Ref {
 // appendEntries appends the refs that come after a place.
 func appendEntries(entries []refindex.Entry, refs []ledger.Ref, after Place) []refindex.Entry {
 	entries = slices.Grow(entries, len(refs))
-	for _, ref := range refs {
-		if placeOf(ref).compare(after) > 0 {
+	for i, ref := range refs {
+		isCosigners := i > 0 && refs[i-1].Leaf == ref.Leaf // A crash may have come between two refs of one leaf.
+		if order := placeOf(ref).compare(after); order > 0 || order == 0 && isCosigners {
 			entries = append(entries, refindex.Entry{Key: ref.Key, Height: ref.Height, Leaf: ref.Leaf})
 		}
 	}

@@ -2894,8 +2894,16 @@ type ListOpenTradesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only trades with this member.
 	Counterparty *uint64 `protobuf:"varint,1,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
-	// As in ListPositionsRequest.
+	// As in ListPositionsRequest. Every page must be asked for with the same filters.
 	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// If there are any, only trades whose instruction has one of these refs, whoever has sent it. At most 256.
+	Refs []string `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	// If there are any, only unmatched sides with a leg that is due on one of these dates, in days since 1970. At most 4,096.
+	UnmatchedDueOn []uint32 `protobuf:"varint,4,rep,packed,name=unmatched_due_on,json=unmatchedDueOn,proto3" json:"unmatched_due_on,omitempty"`
+	// The most trades on a page, up to 16,384. 0 means 2,048.
+	PageSize uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Asks for the page's digest in place of its trades, to compare with another node's page.
+	DigestOnly bool `protobuf:"varint,6,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
 	// As in GetStatusRequest.
 	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2946,6 +2954,34 @@ func (x *ListOpenTradesRequest) GetPageToken() []byte {
 	return nil
 }
 
+func (x *ListOpenTradesRequest) GetRefs() []string {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *ListOpenTradesRequest) GetUnmatchedDueOn() []uint32 {
+	if x != nil {
+		return x.UnmatchedDueOn
+	}
+	return nil
+}
+
+func (x *ListOpenTradesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListOpenTradesRequest) GetDigestOnly() bool {
+	if x != nil {
+		return x.DigestOnly
+	}
+	return false
+}
+
 func (x *ListOpenTradesRequest) GetAllowStale() bool {
 	if x != nil {
 		return x.AllowStale
@@ -2959,10 +2995,12 @@ type ListOpenTradesResponse struct {
 	Stage Stage `protobuf:"varint,1,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
 	// They were open after this block. It is the same on every page.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// Oldest first, at most 2,048. Of a matched trade, the member's own side.
+	// Oldest first. Of a matched trade, the member's own side.
 	Trades []*OpenTrade `protobuf:"bytes,3,rep,name=trades,proto3" json:"trades,omitempty"`
 	// Empty on the last page. Any page may be short, even empty.
 	NextPageToken []byte `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Only with digest_only: see docs/specification/api.md.
+	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The time of the block at that height, as in GetStatusResponse.
 	FinalTimeMs   int64 `protobuf:"varint,14,opt,name=final_time_ms,json=finalTimeMs,proto3" json:"final_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3023,6 +3061,13 @@ func (x *ListOpenTradesResponse) GetTrades() []*OpenTrade {
 func (x *ListOpenTradesResponse) GetNextPageToken() []byte {
 	if x != nil {
 		return x.NextPageToken
+	}
+	return nil
+}
+
+func (x *ListOpenTradesResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -4472,19 +4517,25 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2\x1e.tidewater.v1.User.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x02\n" +
 	"\x15ListOpenTradesRequest\x12'\n" +
 	"\fcounterparty\x18\x01 \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1f\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x12\n" +
+	"\x04refs\x18\x03 \x03(\tR\x04refs\x12(\n" +
+	"\x10unmatched_due_on\x18\x04 \x03(\rR\x0eunmatchedDueOn\x12\x1b\n" +
+	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1f\n" +
+	"\vdigest_only\x18\x06 \x01(\bR\n" +
+	"digestOnly\x12\x1f\n" +
 	"\vallow_stale\x18\x0e \x01(\bR\n" +
 	"allowStaleB\x0f\n" +
-	"\r_counterparty\"\xd8\x01\n" +
+	"\r_counterparty\"\xf0\x01\n" +
 	"\x16ListOpenTradesResponse\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12/\n" +
 	"\x06trades\x18\x03 \x03(\v2\x17.tidewater.v1.OpenTradeR\x06trades\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x12\"\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\"\n" +
 	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xd8\x03\n" +
 	"\tOpenTrade\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x12\n" +
