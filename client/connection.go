@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/tradepage"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
@@ -33,6 +34,8 @@ const (
 	// maxAnswerFields bounds the fields of one message. A page of positions has the most, 32,768. With their decoded
 	// copies, which only a caller of Service gets, a page of trades may have maxWholeFields.
 	maxAnswerFields, maxWholeFields = 1 << 16, 1 << 19
+	// maxTradeFields is for the largest page of open trades, which the client takes from one node at a time.
+	maxTradeFields = 11 * tradepage.MaxPageSize
 )
 
 // A Connection talks to one node, with no failover. It connects when first
@@ -42,11 +45,13 @@ type Connection struct {
 	// Each of these is made when first needed, since that takes longer than a call that is refused.
 	settle  func() *connect.Client[v1.SettleRequest, v1.SettleResponse]
 	service func() tidewaterv1connect.DeskServiceClient
-	bulk    func() tidewaterv1connect.DeskServiceClient // like service, but a message may have maxBulkBytes
-	whole   func() tidewaterv1connect.DeskServiceClient // like bulk, but receipts come with their decoded fields too
-	ctx     context.Context
-	close   context.CancelFunc
-	tokens  sync.Map // of madeToken, by tokenName
+	// tradePages is like service, but a message may have maxTradeFields.
+	tradePages func() tidewaterv1connect.DeskServiceClient
+	bulk       func() tidewaterv1connect.DeskServiceClient // like service, but a message may have maxBulkBytes
+	whole      func() tidewaterv1connect.DeskServiceClient // like bulk, but receipts come with their decoded fields too
+	ctx        context.Context
+	close      context.CancelFunc
+	tokens     sync.Map // of madeToken, by tokenName
 
 	mutex      sync.Mutex
 	identified bool
@@ -87,6 +92,7 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 			base+tidewaterv1connect.DeskServiceSettleProcedure, frugal.Options(maxAnswerBytes, maxAnswerFields))
 	}
 	n.whole = over(transport, maxBulkBytes, maxWholeFields)
+	n.tradePages = over(bytesOnly{transport}, 2*maxAnswerBytes, maxTradeFields)
 	n.service, n.bulk = over(bytesOnly{transport}, maxAnswerBytes, maxAnswerFields), over(bytesOnly{transport}, maxBulkBytes, maxAnswerFields)
 }
 

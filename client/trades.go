@@ -3,10 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"reflect"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/tradepage"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -31,38 +32,63 @@ type OpenTrade struct {
 	SellersAmount uint64
 }
 
+// A TradeFilter chooses among a member's open trades. The zero value takes all.
+type TradeFilter struct {
+	// Counterparty, unless it is nil, takes only the trades with that member.
+	Counterparty *uint64
+	// Refs, if there are any, take only the instructions that have one of them, whoever has sent those. Nodes find them
+	// without reading the book. There may be MaxFilterRefs.
+	Refs []string
+	// UnmatchedDueOn, if there are any, take only the unmatched sides with a leg that is due on one of these dates.
+	UnmatchedDueOn []instruction.Date
+}
+
+// MaxFilterRefs bounds a TradeFilter's Refs.
+const MaxFilterRefs = tradepage.MaxRefs
+
 // OpenTrades returns the open trades that the signer is a party to, including those that it is
 // asked to match: all of them, or if counterparty is not nil, those with that member.
 // They are never older than a block that this client has already seen final.
+//
+// Each takes about 700 bytes, and other members can add to them. For a book of any size use ReadOpenTrades.
 func (c *Client) OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (OpenTrades, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) (OpenTrades, uint64, error) {
-		open, err := n.openTrades(ctx, signer, counterparty, allowance)
-		return open, open.Height, err
-	}, func(a, b OpenTrades) bool { return reflect.DeepEqual(a, b) })
-	return found.answer, err
+	return c.FindOpenTrades(ctx, signer, TradeFilter{Counterparty: counterparty})
 }
 
-func (n *Connection) openTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64, allowance int) (OpenTrades, error) {
-	ctx, err := n.as(ctx, signer)
-	if err != nil {
-		return OpenTrades{}, err
-	}
-	var trades []OpenTrade
-	height, err := readPages(allowance, func(token []byte) (page, int, error) {
-		response, err := n.service().ListOpenTrades(ctx, &v1.ListOpenTradesRequest{Counterparty: counterparty, PageToken: token})
-		for _, listed := range response.GetTrades() {
-			trade, err := readOpenTrade(listed, signer.Member)
-			if err != nil {
-				return nil, 0, err
-			}
-			trades = append(trades, trade)
+// FindOpenTrades is OpenTrades for any filter.
+func (c *Client) FindOpenTrades(ctx context.Context, signer instruction.Signer, filter TradeFilter) (OpenTrades, error) {
+	for {
+		var all OpenTrades
+		err := c.ReadOpenTrades(ctx, signer, filter, func(page OpenTrades) error {
+			all = OpenTrades{page.Height, append(all.Trades, page.Trades...)}
+			return nil
+		})
+		if err == nil {
+			return all, nil
+		} else if !errors.Is(err, ErrListingLost) {
+			return OpenTrades{}, err
 		}
-		return response, len(trades), err
-	})
-	if err != nil {
-		return OpenTrades{}, err
 	}
-	return OpenTrades{height, trades}, nil
+}
+
+// ErrListingLost means that too few of the nodes that began a listing can go on with it. Start it again.
+var ErrListingLost = errors.New("the listing broke off")
+
+// ReadOpenTrades is FindOpenTrades a page at a time, in bounded memory. It calls each at least once, and always with the same
+// Height. Credible nodes agree on each page before it is passed on. A page may be empty.
+func (c *Client) ReadOpenTrades(ctx context.Context, signer instruction.Signer, filter TradeFilter, each func(OpenTrades) error) error {
+	if len(filter.Refs) > MaxFilterRefs || len(filter.UnmatchedDueOn) > tradepage.MaxDates {
+		return &RejectedError{"filter", fmt.Sprintf("may have at most %d refs and %d dates", MaxFilterRefs, tradepage.MaxDates)}
+	}
+	return (&tradeListing{client: c, signer: signer, filter: filter}).read(ctx, func(height uint64, listed []*v1.OpenTrade) (err error) {
+		page := OpenTrades{Height: height, Trades: slices.Grow([]OpenTrade(nil), len(listed))[:len(listed)]}
+		for i := range listed {
+			if page.Trades[i], err = readOpenTrade(listed[i], signer.Member); err != nil {
+				return err
+			}
+		}
+		return each(page)
+	})
 }
 
 var allSteps = slices.DeleteFunc(instruction.Outcomes(), instruction.Outcome.Ended)

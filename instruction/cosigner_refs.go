@@ -43,7 +43,7 @@ func (s Signer) Under(ref string, checked uint64) Signer {
 }
 
 // Ref returns what Under was given, or nothing.
-func (s Signer) Ref() string { return s.ref }
+func (s Signer) Ref() (ref string, checked uint64) { return s.ref, s.checked }
 
 // HasCosignerRefs reports whether any cosigner has signed under a ref of its own.
 func (in *Instruction) HasCosignerRefs() bool {

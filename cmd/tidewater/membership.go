@@ -22,7 +22,7 @@ func newAdmitCommand() *cobra.Command {
 		Short: "Admit a member",
 		Long:  "Admit a member, with the public key that its `tidewater keygen member` printed." + operatorsHelp,
 		Example: `  tidewater admit --key operator-a.key --ref A-9 --member 9 --public-key 1ba8...aa71 --name Alder --bic ALDRGB2L --draft A-9.draft
-  tidewater cosign A-9.draft --key operator-b.key --submit`,
+  tidewater cosign A-9.draft --key operator-b.key --ref B-9 --submit`,
 	})
 	requirePublicKey(command, &in, "the new member's public `KEY`")
 	command.Flags().StringVar(&in.SubjectName, "name", "", "the firm's `NAME`, which can't be changed later")

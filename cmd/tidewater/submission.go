@@ -29,6 +29,7 @@ type submission struct {
 	life     time.Duration
 	draft    string
 	signOnly bool
+	cosigner cosignerRef
 	// makesUpRef says that --ref may be left out. Each run is then a new instruction, so that is only for what can neither
 	// move anything nor loosen anything: a repeated release would lift a later hold.
 	makesUpRef bool
@@ -51,6 +52,8 @@ func (s *submission) addFlags(command *cobra.Command) {
 	flags.StringVar(&s.ref, "ref", "", refUsage)
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "if it reaches no block by then it is expired, and without dates or waiting it lapses then")
 	flags.StringVar(&s.draft, "draft", "", "only reserve the ref, and write this `FILE` for the others to cosign")
+	s.cosigner.flag = "--cosigner-ref"
+	flags.StringVar(&s.cosigner.ref, "cosigner-ref", "", "with --draft or --sign-only, the new `REF` of its own under which each member but the sender signs here")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl; if you keep it, send it with the header Tidewater-Sent-At")
 	s.addNoWait(command)
 	s.delivery.addFlags(command)
@@ -88,7 +91,9 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 	}
-	s.noteCosignatures(command, cosignaturesOf(&in, signers))
+	if err := s.putUnderOwnRefs(command, &in, signers); err != nil {
+		return fmt.Errorf("nothing was signed: %w", err)
+	}
 	if s.draft == "" && !s.signOnly {
 		if in.Kind == instruction.RestoreKey {
 			return s.restore(command, in, signers, proposal{keys: s.keys})
@@ -113,6 +118,28 @@ func (s *submission) check(in instruction.Instruction, signers []instruction.Sig
 	draft, err := s.signDraft(in, s.signedSince(), signers)
 	if err == nil && s.draft == "" && draft.Lacks() != "" {
 		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
+	}
+	return err
+}
+
+// putUnderOwnRefs gives each cosigner its ref. Keys that sign together as they send need none.
+func (s *submission) putUnderOwnRefs(command *cobra.Command, in *instruction.Instruction, signers []instruction.Signer) error {
+	isKept := s.draft != "" || s.signOnly
+	if !slices.ContainsFunc(signers, func(signer instruction.Signer) bool { return isCosigner(signer, in) }) && s.cosigner.ref != "" {
+		return errors.New("--cosigner-ref has no place, since only the sender signs here")
+	} else if !isKept && s.cosigner.ref == "" {
+		return nil
+	}
+	history, err := s.loadHistory()
+	for i := 0; i < len(signers) && err == nil; i++ {
+		if !isCosigner(signers[i], in) {
+			continue
+		}
+		if err = s.cosigner.check(signers[i], history.Latest().Version); err == nil && s.signOnly {
+			signers[i] = signers[i].Under(s.cosigner.ref, client.MadeUpAt(s.cosigner.ref))
+		} else if err == nil {
+			signers[i], err = s.cosigner.under(command, &s.desk, signers[i], in, isKept)
+		}
 	}
 	return err
 }

@@ -145,11 +145,6 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if err := meetEarlierSides(ctx, c, f.signer, lines); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		var cosigned []drafts.Cosignature
-		for i := range lines {
-			cosigned = append(cosigned, cosignaturesOf(&lines[i].Instruction, lines[i].Signers())...)
-		}
-		f.noteCosignatures(command, cosigned)
 		var voids []bulk.Answer
 		err := bulk.Send(command.Context(), c, lines, f.options, func(answer bulk.Answer) error {
 			if lines[answer.Index].Instruction.Kind == instruction.Void {
@@ -245,11 +240,15 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 	return f.keep(line, r)
 }
 
-// noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add namesakes.
+// noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add cosigned trades.
 func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, answers []bulk.Answer) (err error) {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
-	j, t := newJudge(ctx, command, c, f.signer), &f.tally
+	refs := make([]string, len(answers))
+	for i, answer := range answers {
+		refs[i] = f.tally.Lines[answer.Index].Ref
+	}
+	j, t := newJudge(ctx, c, f.signer, refs...), &f.tally
 	for _, answer := range answers {
 		if answer.Err != nil {
 			err = cmp.Or(err, f.note(answer))

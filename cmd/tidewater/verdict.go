@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
@@ -19,17 +17,34 @@ import (
 
 // Most commands have worked exactly if their own receipt says "settled". A void's never does, and nor does that of a
 // request whose work an earlier run has done under another made-up ref. A judge decides those cases, for commands and
-// for files alike. It goes by the receipt of what was to be stopped or released, and finds for the command only if no
-// namesake can have been meant.
+// for files alike. It goes by the receipt of what was to be stopped or released.
 type judge struct {
-	client    *client.Client
-	signer    instruction.Signer
-	namesakes func() (map[string][]namesake, error)
+	client *client.Client
+	signer instruction.Signer
+	// cosigned returns the open trades that the member has cosigned, and that have one of the judged refs as their sender's.
+	cosigned func() (map[string]client.OpenTrade, error)
+	// olderCosignatures is checkNoOlderCosignatures.
+	olderCosignatures func() error
 }
 
-// newJudge returns one that looks for namesakes once, within ctx.
-func newJudge(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) judge {
-	return judge{c, signer, sync.OnceValues(func() (map[string][]namesake, error) { return findNamesakes(ctx, command, c, signer) })}
+// newJudge returns a judge of some refs. It asks about them all at once, within ctx.
+func newJudge(ctx context.Context, c *client.Client, signer instruction.Signer, refs ...string) judge {
+	cosigned := sync.OnceValues(func() (map[string]client.OpenTrade, error) {
+		found := map[string]client.OpenTrade{}
+		for some := range slices.Chunk(refs, client.MaxFilterRefs) {
+			open, err := c.FindOpenTrades(ctx, signer, client.TradeFilter{Refs: some})
+			if err != nil {
+				return nil, err
+			}
+			for _, t := range open.Trades {
+				if in := &t.Instruction; in.Sender() != signer.Member && in.IsSignedBy(signer.Member) && in.RefOf(signer.Member) != in.Ref {
+					found[in.Ref] = t
+				}
+			}
+		}
+		return found, nil
+	})
+	return judge{c, signer, cosigned, sync.OnceValue(func() error { return checkNoOlderCosignatures(ctx, c) })}
 }
 
 var errNotVoided = errors.New("not voided")
@@ -38,15 +53,22 @@ var errNotVoided = errors.New("not voided")
 func (j judge) void(ctx context.Context, r *receipt.Receipt) error {
 	in := &r.Instruction
 	switch serial, isDraft := epoch.SerialOfDraft(in.Ref); {
-	case isDraft:
+	case isDraft && in.Sender() == j.signer.Member:
 		return j.withdrawal(ctx, serial, r)
 	case r.Progress.Closing:
 		return fmt.Errorf("%w: a repo has opened under the ref, and its closing leg is %q", errNotVoided, r.Outcome.String())
+	case in.Sender() != j.signer.Member && !r.Outcome.Ended():
+		return fmt.Errorf("%w: the %v that you cosigned under the ref is %q. To cancel or hold it, give --target %s --target-sender %d",
+			errNotVoided, in.Kind, r.Outcome.String(), printable(in.Ref), in.Sender())
 	case in.Kind != instruction.Void && (r.Outcome != instruction.Cancelled || mayHaveMoved(r)):
 		return fmt.Errorf("%w: a %v has used the ref, and is %q%s", errNotVoided, in.Kind, r.Outcome.String(), settledPart(r))
 	}
-	if err := j.checkNoNamesake(ctx, in.Ref, instruction.Cancel); err != nil {
-		return fmt.Errorf("only your own ref is void: %w", err)
+	err := j.checkNotCosigned(in.RefOf(j.signer.Member))
+	if err == nil {
+		err = j.olderCosignatures()
+	}
+	if err != nil {
+		return fmt.Errorf("your own ref is void, but %w", err)
 	}
 	return nil
 }
@@ -55,23 +77,15 @@ func mayHaveMoved(r *receipt.Receipt) bool {
 	return r.Outcome == instruction.Settled || r.Progress.Closing || r.Progress.Total != (instruction.Movement{}) || mayHaveSwept(r)
 }
 
-// checkNoNamesake fails unless each namesake of a ref is proven to have ended as a Cancel or a Release wants it to.
-func (j judge) checkNoNamesake(ctx context.Context, ref string, request instruction.Kind) error {
-	all, err := j.namesakes()
+// checkNotCosigned fails if the member may mean another's open trade by a ref. Each member has its own refs.
+func (j judge) checkNotCosigned(ref string) error {
+	all, err := j.cosigned()
 	if err != nil {
-		return fmt.Errorf("it is not known whether you have cosigned another member's trade of that ref. To find out takes a key that is in force, and credible nodes: %w", err)
+		return fmt.Errorf("it is not known whether you have cosigned another member's open trade of that ref. To find out takes a key that is in force, and credible nodes: %w", err)
 	}
-	for _, other := range all[ref] {
-		if other.open != nil {
-			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is still %q. To cancel, hold or release it, give --target-sender %[1]d",
-				other.sender, other.open.Instruction.Kind, other.open.Step.String())
-		}
-		switch r, err := newestReceipt(ctx, j.client, j.signer, other.sender, ref); {
-		case err != nil:
-			return fmt.Errorf("you have cosigned member %d's draft of that ref, which only that member can void, and no ending of it was found (%s)", other.sender, printable(err.Error()))
-		case !r.Outcome.Ended(), request == instruction.Cancel && mayHaveMoved(r), request == instruction.Release && r.Outcome != instruction.Settled:
-			return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is %q%s", other.sender, r.Instruction.Kind, r.Outcome.String(), settledPart(r))
-		}
+	if t, found := all[ref]; found {
+		return fmt.Errorf("member %d's %v of that ref, which you have cosigned, is still %q. To cancel, hold or release it, give --target-sender %[1]d",
+			t.Instruction.Sender(), t.Instruction.Kind, t.Step.String())
 	}
 	return nil
 }
@@ -87,13 +101,16 @@ func (j judge) repeat(ctx context.Context, refusal *receipt.Receipt) (*receipt.R
 	request := &refusal.Instruction
 	sender, ref := request.TargetName()
 	if request.TargetSender == nil {
-		if err := j.checkNoNamesake(ctx, ref, request.Kind); err != nil {
+		if err := j.checkNotCosigned(ref); err != nil {
 			return nil, fmt.Errorf("%w. If you mean your own, status shows what became of that", err)
 		}
 	}
 	target, err := newestReceipt(ctx, j.client, j.signer, sender, ref)
 	if err != nil {
 		return nil, err
+	}
+	if in := &target.Instruction; in.Sender() != sender && !instruction.IsClaimRef(ref) && !target.Outcome.Ended() {
+		return nil, fmt.Errorf("you have cosigned member %d's %v under that ref. To cancel it, give --target %s --target-sender %[1]d", in.Sender(), in.Kind, printable(in.Ref))
 	}
 	done, err := fulfilment(request, target)
 	if awaitsOtherSide(target) && refusal.Outcome != instruction.AlreadyRequested { // Only that says which side has asked.

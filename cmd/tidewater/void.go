@@ -14,7 +14,6 @@ import (
 type voiding struct {
 	delivery
 	key, ref string
-	sender   uint64
 }
 
 func newVoidCommand() *cobra.Command {
@@ -31,17 +30,14 @@ receipt can't show. It also ends an instruction that awaits approval.
 To stop a trade that is open, use cancel. For the draft of an amendment, it withdraws your approval
 of that draft, and of any earlier one.
 
-A trade that you have only cosigned has its sender's ref, and not yours. Only the sender can void
-that. So this fails if such a trade is open, has settled among your recent outcomes, or was
-cosigned on this machine and may settle. It can't know of a draft that was cosigned elsewhere, so
-have a script say whose ref it means, with --sender.`,
+To withdraw your signature from another member's draft, void the ref that you gave to cosign. Before
+protocol version 4 a cosigner has no ref, so until a day after that upgrade this says so, and fails.`,
 		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return v.void(command) },
 	}
 	command.Flags().StringVar(&v.key, "key", "", "your key `FILE`")
 	command.Flags().StringVar(&v.ref, "ref", "", "the `REF` to void")
-	command.Flags().Uint64Var(&v.sender, "sender", 0, "the `MEMBER` whose ref you mean; it fails unless that is you")
 	v.addFlags(command)
 	cli.Require(command, "key", "ref")
 	return command
@@ -52,9 +48,6 @@ func (v *voiding) void(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if command.Flags().Changed("sender") && v.sender != signer.Member {
-		return fmt.Errorf("nothing was sent: only member %d can void its refs, and this key is member %d's. To stop its open trade, use cancel --target-sender %[1]d", v.sender, signer.Member)
-	}
 	return v.run(command, func(ctx context.Context, c *client.Client) error {
 		r, err := c.Void(ctx, signer, v.ref)
 		if client.IsUndecided(err) {
@@ -62,7 +55,7 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
-		verdict := newJudge(ctx, command, c, signer).void(ctx, r)
+		verdict := newJudge(ctx, c, signer, v.ref).void(ctx, r)
 		if verdict != nil && !errors.Is(verdict, errNotVoided) { // Its "cancelled" would mislead.
 			return verdict
 		}

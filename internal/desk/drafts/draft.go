@@ -44,6 +44,9 @@ type draftSignature struct {
 	SignedAt  int64       `json:"signed_at,string"`
 	Signature string      `json:"signature"`
 	Key       genesis.Key `json:"key,omitzero"`
+	// Ref and Checked are a cosigner's own.
+	Ref     string `json:"ref,omitzero"`
+	Checked uint64 `json:"checked,string,omitzero"`
 }
 
 // ParseDraft reads a draft's file, which must be for this network.
@@ -62,7 +65,7 @@ func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 	in.Checked = file.Checked
 	keys := map[keyName]instruction.Key{}
 	for _, listed := range file.Signatures {
-		signature := instruction.Signature{Member: listed.Member, KeyVersion: listed.KeyVersion, SignedAt: listed.SignedAt}
+		signature := instruction.Signature{Member: listed.Member, KeyVersion: listed.KeyVersion, SignedAt: listed.SignedAt, Ref: listed.Ref, Checked: listed.Checked}
 		if wire.FromHex(signature.Bytes[:], []byte(listed.Signature)) != nil {
 			return nil, fmt.Errorf("signatures: that of member %d is malformed", listed.Member)
 		}
@@ -82,7 +85,7 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 	}
 	for _, signature := range d.Signatures {
 		key := genesis.Key(d.keys[keyName{signature.Member, signature.KeyVersion}])
-		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, signature.SignedAt, hex.EncodeToString(signature.Bytes[:]), key})
+		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, signature.SignedAt, hex.EncodeToString(signature.Bytes[:]), key, signature.Ref, signature.Checked})
 	}
 	return json.Marshal(file)
 }
@@ -108,7 +111,7 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	switch {
 	case d.SendLater && signer.Member == d.Sender():
 		return d.Instruction.Sign(d.Epoch.Chain, signer.SendingLater())
-	case !d.HasSignatureOf(signer):
+	case !d.HasSignatureOf(signer) || d.lacksRefOf(signer):
 		return d.Instruction.Sign(d.Epoch.Chain, signer.At(time.Now()))
 	}
 	return nil
@@ -119,7 +122,15 @@ func (d *Draft) HasSignatureOf(signer instruction.Signer) bool {
 	return slices.ContainsFunc(d.Signatures, func(listed instruction.Signature) bool {
 		again := d.Instruction
 		again.Signatures = nil
-		return again.Sign(d.Epoch.Chain, signer.At(time.UnixMilli(listed.SignedAt))) == nil && again.Signatures[0] == listed
+		return again.Sign(d.Epoch.Chain, signer.At(time.UnixMilli(listed.SignedAt)).Under(listed.Ref, listed.Checked)) == nil && again.Signatures[0] == listed
+	})
+}
+
+// lacksRefOf reports whether a cosigner now gives another ref than it has signed under, or has checked that further.
+func (d *Draft) lacksRefOf(signer instruction.Signer) bool {
+	ref, checked := signer.Ref()
+	return ref != "" && !slices.ContainsFunc(d.Signatures, func(s instruction.Signature) bool {
+		return s.Member == signer.Member && s.Ref == ref && s.Checked >= checked
 	})
 }
 
