@@ -200,6 +200,7 @@ func (a *Authorisation) Fields() []Field {
 func (a *Authorisation) describeSigner(name string, i int) []Field {
 	signer := a.Signed.Signatures[i]
 	fields := fieldList{{name, decimal(signer.Member)}, {name + "_key_version", decimal(signer.KeyVersion)}, {name + "_key", hex.EncodeToString(a.Keys[i][:])}}
+	fields.add(signer.Ref != "", name+"_ref", signer.Ref)
 	fields.add(a.Names[i] != "", name+"_name", a.Names[i])
 	return fields
 }

@@ -60,6 +60,7 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array, isApproval = fal
     file[`signer_${i + 1}`] = String(signer.member);
     file[`signer_${i + 1}_key_version`] = String(signer.keyVersion);
     file[`signer_${i + 1}_key`] = toHex(keys[i].key);
+    if (signer.own) file[`signer_${i + 1}_ref`] = signer.own.ref;
     if (keys[i].rights) file[`signer_${i + 1}_name`] = keys[i].rights.name;
   });
   const approvals = parts.approvals ? verifyApprovals(verifier, receipt, parts.approvals) : [];

@@ -7,16 +7,16 @@ import { Desk } from "./desk.js";
 import { RefUsed, Undecided } from "./errors.js";
 import { type Cursor, type FeedOutcome, type FeedPage, checkKept } from "./feed.js";
 import type { Genesis } from "./genesis.js";
-import { type Draft, type Instruction, type Signer, type Terms, checkDraft, complete, inSigningOrder, outlivesGiveUp, sender, validate } from "./instruction.js";
+import { type Draft, type Instruction, type Signer, type Terms, checkDraft, complete, inSigningOrder, madeUpAt, outlivesGiveUp, refOf, signingOf, under, validate } from "./instruction.js";
+import { Listing, type OpenTradePage, type TradeFilter } from "./listing.js";
 import { learnNewestBlock } from "./newest.js";
-import { type Archive, Behind, type Connections, Nodes, answered, lagMs, restMs, sleep, waitMs } from "./nodes.js";
+import { type Archive, type Connections, Nodes, restMs, sleep, waitMs } from "./nodes.js";
 import { Order } from "./order.js";
 import { type Ending, type Receipt, type Step, Verifier, usedItsRef } from "./receipt.js";
 import { type Asset, type Member, parseAsset, parseMember } from "./register.js";
 import { type FeedOptions, FeedReader } from "./sources.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
-import { type OpenTrade, parseOpenTrade } from "./trades.js";
-import { type Speaker, unconfirmed } from "./trust.js";
+import type { OpenTrade } from "./trades.js";
 import { check, checkNames, checkRecord, fromBase64, toBase64URL } from "./wire.js";
 
 /** Give a verifier that has your handovers, such as loadVerifier's. With only a genesis, each run starts from there. */
@@ -32,13 +32,8 @@ export interface TransferOptions {
   onStep?: (step: Step) => void;
 }
 
-/** A Listing is a node's open trades as JSON, which takes less memory than its objects. It is "" if they are over the allowance. */
-interface Listing { speaker: Speaker; answer: string }
-
 const maxRegistered = 1 << 20;
 const defaultWaitMs = 60_000;
-/** A node whose list is older than what the client has verified is asked this often. */
-const staleTries = 4;
 /** Enough for two checkpoints, with the default parameters. */
 const statementWaitMs = 150_000;
 /** For all the pages of a statement. The longest has 1,024, and is read twice. */
@@ -89,11 +84,11 @@ export class Client {
     checkNames(options, "options", ["signal", "onStep"]);
     const signers = given.filter(({ member }, i) => i === given.findIndex((each) => each.member === member));
     const keyOf = (member: bigint) => signers.find((each) => each.member === member);
-    const fixed = draft.signatures?.some(({ member }) => !keyOf(member)) ?? false;
+    const fixed = draft.signatures?.some(({ member, own }) => own !== undefined || !keyOf(member)) ?? false;
     const signatures = fixed ? draft.signatures!.filter(({ member, keyVersion }) => keyVersion === (keyOf(member)?.keyVersion ?? keyVersion)) : [];
     const instruction = complete({ terms: draft.terms, checked: fixed ? draft.checked : undefined, expiry: draft.expiry, signatures });
     const { terms, expiry } = instruction;
-    const toSign = signers.filter(({ member }) => !signatures.some((each) => each.member === member)).map(({ member, keyVersion }) => ({ member, keyVersion, signedAt: 0n }));
+    const toSign = signers.filter(({ member }) => !signatures.some((each) => each.member === member)).map((signer) => signingOf(signer, 0n));
     validate({ ...instruction, signatures: toSign.length > 0 ? inSigningOrder(terms, [...signatures, ...toSign]) : signatures });
     check(!outlivesGiveUp(instruction), "expiry is after the give-up time, so this copy could settle after that: have it signed again with no later expiry");
     if (expiry < Date.now() && !(await this.nodes.awaitTime(expiry, signal))) {
@@ -111,7 +106,7 @@ export class Client {
     return this.transfer(instruction, [], { signal, onStep });
   }
 
-  /** void gives the receipt of whatever has used one of the signer's refs. If that is of the kind VOID, nothing has settled under the ref, and nothing ever will. */
+  /** void gives the receipt of whatever has used one of the signer's refs, as its sender or a cosigner. If that is of the kind VOID, nothing has settled under the ref, and nothing ever will. */
   async void(signer: Signer, ref: string, signal?: AbortSignal): Promise<Receipt> {
     try {
       return await this.transfer({ kind: "VOID", ref, by: signer.member }, signer, { signal });
@@ -119,6 +114,12 @@ export class Client {
       if (error instanceof RefUsed) return error.first;
       throw error;
     }
+  }
+
+  /** cosigner is `under` for a ref that doesn't rise. It looks for the ref in the signer's history, and vouches for what that proves. */
+  async cosigner(signer: Signer, ref: string, signal = AbortSignal.timeout(defaultWaitMs)): Promise<Signer> {
+    const checked = await this.desk.checkedOf(signer, ref, signal);
+    return under(signer, ref, checked > madeUpAt(ref) ? checked : madeUpAt(ref));
   }
 
   /** newRef makes up a ref that needs no older history: ~, a final height, a dot and 22 random characters. Keep it until you have its answer.
@@ -176,8 +177,7 @@ export class Client {
     const answer = await this.nodes.call(archive.node, "GetAuthorisation", { sender: String(of.sender), ref: of.ref }, signal, token);
     const proof = await this.nodes.proven(archive.node, signal, () => verifyAuthorisation(this.verifier, fromBase64(answer.authorisation)));
     const { receipt } = proof;
-    const { terms } = receipt.instruction;
-    check(sender(terms) === of.sender && terms.ref === of.ref && usedItsRef(this.verifier.genesis, receipt), "the authorisation is of another instruction");
+    check(refOf(receipt.instruction, of.sender) === of.ref && usedItsRef(this.verifier.genesis, receipt), "the authorisation is of another instruction");
     return proof;
   }
 
@@ -217,49 +217,15 @@ export class Client {
    * of your own, or relays with a third of stake between them. If they list different trades, as they may just after a block, it throws Undecided.
    * The list is never older than a block that the client has verified.
    */
-  async openTrades(at: Archive | Archive[], signer: Signer, counterparty?: bigint, signal = AbortSignal.timeout(3 * waitMs)): Promise<OpenTrade[]> {
-    const checkFresh = this.nodes.freshness();
-    for (let allowance = firstAllowance; ; allowance *= 4) {
-      const trades = await this.agreedTrades([at].flat(), signal, (node, abort) => this.openTradesAt(node, signer, counterparty, allowance, checkFresh, abort));
-      if (trades) return JSON.parse(trades).map(parseOpenTrade);
-    }
+  async openTrades(at: Archive | Archive[], signer: Signer, counterparty?: bigint, signal?: AbortSignal): Promise<OpenTrade[]> {
+    const pages: OpenTrade[][] = [];
+    for await (const { trades } of this.openTradePages(at, signer, { counterparty }, signal)) pages.push(trades);
+    return pages.flat();
   }
 
-  private async agreedTrades(nodes: Archive[], signal: AbortSignal, list: (node: Archive, signal: AbortSignal) => Promise<Listing>): Promise<string> {
-    const said: Listing[] = [];
-    const others = new AbortController();
-    const ask = (node: Archive, tries = 1): Promise<Listing> =>
-      list(node, AbortSignal.any([signal, others.signal])).catch((error) => {
-        if (!(error instanceof Behind) || tries === staleTries) throw error;
-        return sleep(lagMs).then(() => ask(node, tries + 1));
-      });
-    const hear = async (node: Archive) => {
-      said.push(await ask(node));
-      const trades = this.nodes.trust.agreed(said, (listed) => listed);
-      if (trades === undefined) throw new Error(`${said.length} answered`);
-      return trades;
-    };
-    const trades = await Promise.any(nodes.map(hear)).catch((failure: AggregateError) => {
-      throw new Undecided(`${unconfirmed} (${failure.errors.join("; ")})`);
-    });
-    others.abort(answered);
-    return trades;
-  }
-
-  private async openTradesAt(at: Archive, signer: Signer, counterparty: bigint | undefined, allowance: number, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<Listing> {
-    const token = await this.nodes.token(signer, at.validator);
-    const speaker: Speaker = { node: at.node };
-    const identified = (key: string) => check((speaker.key ??= key) === key, "another node answers for a later page");
-    let listed = "";
-    let pageToken: string | undefined;
-    do {
-      signal.throwIfAborted();
-      if (listed.length > allowance) return { speaker, answer: "" };
-      const page = await this.nodes.call(at.node, "ListOpenTrades", { counterparty: counterparty?.toString(), pageToken }, signal, token, identified);
-      checkFresh(page.height);
-      if (page.trades?.length) listed += (listed && ",") + JSON.stringify(page.trades).slice(1, -1);
-      pageToken = page.nextPageToken;
-    } while (pageToken);
-    return { speaker, answer: `[${listed}]` };
+  /** openTradePages is openTrades a page at a time, for a book of any size. Other members can add to it. */
+  openTradePages(at: Archive | Archive[], signer: Signer, filter: TradeFilter = {}, signal?: AbortSignal): AsyncGenerator<OpenTradePage> {
+    checkNames(filter, "a filter", ["counterparty", "refs"]);
+    return new Listing(this.nodes, [at].flat(), signer, filter, signal).pages();
   }
 }

@@ -6,15 +6,16 @@
 
 import { copyAlone } from "./calls.js";
 import type { Reason } from "./errors.js";
-import { madeUpAt, sender } from "./instruction.js";
+import { type Signer, madeUpAt, sender } from "./instruction.js";
 import { type Nodes, answered, graceMs } from "./nodes.js";
-import { type Order, nameOf } from "./order.js";
+import { type Order, nameOf, namesOf } from "./order.js";
 import { Outbox } from "./outbox.js";
 import { Polling } from "./polling.js";
 import { type Ending, type Receipt, isInherited, usedItsRef } from "./receipt.js";
 import { Scans, type Watch } from "./scans.js";
 import { signOrders } from "./signing.js";
 import { type Referee, Submission } from "./submission.js";
+import { unlessAborted } from "./transport.js";
 import type { Speaker } from "./trust.js";
 import { UsedRefs } from "./used.js";
 import { check, fromBase64 } from "./wire.js";
@@ -162,7 +163,7 @@ export class Desk implements Referee {
       await nodes.proven(node, signal, () => orders.forEach((order, i) => {
         const proof = statuses[i].receipt || statuses[i].stepReceipt;
         const first = proof && nodes.verifier.verify(fromBase64(proof));
-        if (first && usedItsRef(nodes.verifier.genesis, first) && nameOf(first.instruction.terms) === nameOf(order.instruction.terms)) this.judge(order, first, { node });
+        if (first && usedItsRef(nodes.verifier.genesis, first) && namesOf(first.instruction).includes(nameOf(order.instruction.terms))) this.judge(order, first, { node });
       }));
     } catch {
       // The history has them too.
@@ -192,11 +193,24 @@ export class Desk implements Referee {
   }
 
   private async lookUp(order: Order): Promise<{ uses: bigint[]; checked: bigint }> {
-    const signer = order.sender!;
+    return this.findUses(order.sender!, order.instruction.terms.ref, () => !order.ended && !order.step);
+  }
+
+  private async findUses(signer: Signer, ref: string, wanted: () => boolean): Promise<{ uses: bigint[]; checked: bigint }> {
     const used = this.used.get(signer.member) ?? new UsedRefs(this.nodes, signer.member);
     this.used.set(signer.member, used);
-    await used.catchUp(signer, this.reading.signal, () => !order.ended && !order.step);
-    return used.find(order.instruction.terms.ref);
+    await used.catchUp(signer, this.reading.signal, wanted);
+    return used.find(ref);
+  }
+
+  /** checkedOf gives the height up to which the signer's history proves one of its refs unused. */
+  async checkedOf(signer: Signer, ref: string, signal: AbortSignal): Promise<bigint> {
+    this.orders++;
+    try {
+      return (await unlessAborted(this.findUses(signer, ref, () => !signal.aborted), signal)).checked;
+    } finally {
+      if (--this.orders === 0) this.stopReading();
+    }
   }
 
   /** takeAbsence has an order signed again, now that its ref is proven unused up to a height. If that gains nothing, the node was ahead of us, or lied. */

@@ -10,7 +10,7 @@ export class Undecided extends Error {
 
 const reasons = [
   "MALFORMED", "BAD_SIGNATURE", "UNKNOWN_KEY", "KEY_REPLACED", "SIGNERS_MISSING", "NOT_PERMITTED", "CHECKED_AHEAD", "CHECK_HISTORY",
-  "USED", "SIGNED_AHEAD", "AMENDMENT_INVALID", "AMENDMENT_OVERTAKEN", "UNSPECIFIED",
+  "USED", "SIGNED_AHEAD", "AMENDMENT_INVALID", "AMENDMENT_OVERTAKEN", "COSIGN_AGAIN", "UNSPECIFIED",
 ] as const;
 
 /** A Reason is the code for why a node did not take an instruction: docs/specification/encoding.md. */

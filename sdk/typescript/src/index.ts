@@ -14,9 +14,10 @@ export { type Genesis, parseGenesis } from "./genesis.js";
 export { History, MissingHandover } from "./history.js";
 export {
   type Account, type Body, type Cash, type Draft, type Instruction, type Kind, type Securities, type Signature, type Signer, type Terms,
-  decodeInstruction, encodeInstruction, sameTerms, sender, sign, validate,
+  decodeInstruction, encodeInstruction, sameTerms, sender, sign, under, validate,
 } from "./instruction.js";
 export { openKeyFile, signerFromFile, signerFromSeed } from "./keyfile.js";
+export type { OpenTradePage, TradeFilter } from "./listing.js";
 export type { Archive } from "./nodes.js";
 export type { Detail } from "./page.js";
 export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier, moved } from "./receipt.js";

@@ -138,11 +138,16 @@ const extras = { REPAY: "otherOperators", ADMIT: "name", REGISTER: "bondTerms" }
 const extraOf = (kind: Kind): keyof Fields | undefined => extras[kind as keyof typeof extras];
 const hasExtra = (terms: Terms): boolean => fieldsOf(terms)[extraOf(terms.kind)!] !== undefined;
 
+/** An OwnRef is a cosigner's. Its `checked` is as a Body's. */
+export interface OwnRef { ref: string; checked: bigint }
+
 export interface Signature {
   member: bigint;
   keyVersion: bigint;
   /** By the signer's clock. No block that is dated well before this time carries the instruction out. */
   signedAt: bigint;
+  /** A cosigner's own ref, if it has signed under one. */
+  own?: OwnRef;
   signature: Uint8Array;
   /** In an authorisation, it has a path if its member signed a whole envelope. */
   path?: Uint8Array;
@@ -164,6 +169,8 @@ export interface Instruction extends Body { signatures: Signature[] }
 export interface Signer {
   member: bigint;
   keyVersion: bigint;
+  /** See `under`. */
+  own?: OwnRef;
   /** Plain Ed25519. */
   sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
@@ -173,6 +180,8 @@ const scheduled = 0x80;
 /** Set in the kind's byte when its extra field follows. */
 const extended = 0x40;
 const maxSigners = 16;
+/** Added to the count of signers when their own refs follow them, and the byte that then ends the body. */
+const [hasOwnRefs, ownRefsEnd] = [32n, 0x80];
 const maxAmendmentSize = 60 << 10;
 /** An instruction that expires has used its ref, so this outlasts an outage. */
 const defaultLifeMs = 86_400_000;
@@ -364,9 +373,33 @@ export const encodeSigned = ({ terms, checked, expiry }: Omit<Body, "signatures"
 
 export const encodeSigner = (by: Body["signatures"][number]): Uint8Array => join([varint(by.member), varint(by.keyVersion), varint(by.signedAt)]);
 
+const encodeOwnRef = ({ own }: Body["signatures"][number]): Uint8Array[] => (own ? [sized(own.ref), varint(own.checked)] : []);
+
+/**
+ * under gives the same signer, which cosigns under a new ref of its own member's. To void that ref withdraws the signature.
+ * A cosigner needs one unless it signs in the same call as the sender. For a ref that doesn't rise, use Client.cosigner.
+ */
+export function under(signer: Signer, ref: string, checked = madeUpAt(ref)): Signer {
+  checkOwnRef(ref);
+  return { member: signer.member, keyVersion: signer.keyVersion, own: { ref, checked }, sign: (message) => signer.sign(message) };
+}
+
+function checkOwnRef(ref: string): void {
+  checkRef(ref, "a cosigner's ref");
+  check(!isApprovalRef(ref) && !ref.startsWith("~claim-"), "a cosigner's ref must not have the form of an approval's or a market claim's");
+}
+
+/** signingOf gives a signer as a body names it. */
+export const signingOf = ({ member, keyVersion, own }: Pick<Signer, "member" | "keyVersion" | "own">, signedAt: bigint): Body["signatures"][number] =>
+  ({ member, keyVersion, signedAt, ...(own && { own: { ref: own.ref, checked: own.checked } }) });
+
+/** refOf gives the ref of a member's that an instruction uses, as its sender or as a cosigner. */
+export const refOf = ({ terms, signatures }: Body, member: bigint): string | undefined =>
+  (member === sender(terms) ? terms.ref : signatures.find((each) => each.member === member)?.own?.ref);
+
 /** messageOf gives what a signer signs, for an instruction's signed bytes or an envelope's root. */
 export const messageOf = (chainId: Uint8Array, what: "instruction" | "envelope", contents: Uint8Array, by: Body["signatures"][number]): Uint8Array =>
-  join([`tidewater ${what} 2\0`, chainId, contents, encodeSigner(by)]);
+  join([`tidewater ${what} 2\0`, chainId, contents, encodeSigner(by), ...(what === "instruction" ? encodeOwnRef(by) : [])]);
 
 /** madeUpAt gives the height in a ref that a client has made up, and 0 for any other. No block up to that height can have used it. */
 export function madeUpAt(ref: string): bigint {
@@ -387,8 +420,8 @@ function copyOf(terms: Terms): Terms {
   return copy;
 }
 
-const copyOfSignature = ({ member, keyVersion, signedAt, signature, path }: Signature): Signature =>
-  ({ member, keyVersion, signedAt, signature: new Uint8Array(signature), ...(path && { path: new Uint8Array(path) }) });
+const copyOfSignature = (by: Signature): Signature =>
+  ({ ...signingOf(by, by.signedAt), signature: new Uint8Array(by.signature), ...(by.path && { path: new Uint8Array(by.path) }) });
 
 /**
  * complete fills in what a draft leaves out, in a copy, so that the caller may use its objects again at once.
@@ -401,7 +434,7 @@ export function complete(draft: Draft): Instruction {
   return { terms, checked, expiry: signatures.length === 0 && outlivesGiveUp({ terms, expiry }) ? terms.schedule!.giveUp! : expiry, signatures };
 }
 
-/** sign adds signatures. Members may sign in any order, each on its own machine. */
+/** sign adds signatures. Members may sign in any order, each on its own machine, and a cosigner then signs `under` a ref of its own. */
 export async function sign(chainId: Uint8Array, draft: Draft, ...signers: Signer[]): Promise<Instruction> {
   checkDraft(draft);
   const instruction = complete(draft);
@@ -417,7 +450,7 @@ export async function addSignatures(chainId: Uint8Array, { terms, checked, expir
   const signed = encodeSigned({ terms, checked, expiry });
   const byMember = new Map(signatures.map((signature) => [signature.member, signature]));
   for (const signer of signers) {
-    const by = { member: signer.member, keyVersion: signer.keyVersion, signedAt };
+    const by = signingOf(signer, signedAt);
     byMember.set(by.member, { ...by, signature: await signer.sign(messageOf(chainId, "instruction", signed, by)) });
   }
   return { terms, checked, expiry, signatures: inSigningOrder(terms, [...byMember.values()]) };
@@ -436,6 +469,8 @@ export function validate({ terms, expiry, signatures }: Body): void {
   checkTerms(terms);
   check(expiry >= 1n && expiry < 2n ** 63n, "expiry must be from 1 to 2^63 - 1");
   check(signatures.every(({ signedAt }) => signedAt <= maxTime), "each signature must be made at a time from 1970 to 9999");
+  check(!signatures[0]?.own, "the sender signs under the instruction's ref, and under no other");
+  for (const { own } of signatures) if (own) checkOwnRef(own.ref);
   const required = requiredSigners(terms);
   const members = signatures.map((signature) => signature.member);
   for (const member of required) check(members.includes(member), `member ${member} must sign`);
@@ -446,7 +481,12 @@ export function validate({ terms, expiry, signatures }: Body): void {
   check(first === required[0] && ordered, "the signatures are out of order");
 }
 
-export const encodeBody = (body: Body): Uint8Array => join([encodeSigned(body), list(body.signatures, (each) => [encodeSigner(each)])]);
+export function encodeBody(body: Body): Uint8Array {
+  const { signatures } = body;
+  if (!signatures.some(({ own }) => own)) return join([encodeSigned(body), list(signatures, (each) => [encodeSigner(each)])]);
+  const ownRefs = signatures.filter(({ member }) => member !== sender(body.terms)).flatMap((each) => (each.own ? encodeOwnRef(each) : [u8(0)]));
+  return join([encodeSigned(body), varint(BigInt(signatures.length) + hasOwnRefs), ...signatures.map(encodeSigner), ...ownRefs, u8(ownRefsEnd)]);
+}
 
 export function encodeInstruction(instruction: Instruction): Uint8Array {
   const { signatures } = instruction;
@@ -473,11 +513,24 @@ export function decodeInstruction(bytes: Uint8Array): Instruction {
 
 export const decodeBody = (bytes: Uint8Array): Body => Reader.whole(bytes, "the instruction", readBody);
 
-export const readBody = (reader: Reader): Body =>
-  ({ terms: readTerms(reader), checked: reader.varint(), expiry: reader.varint(), signatures: readSigners(reader, () => reader.varint()) });
+/** readBody takes a draft too, whose first signer may be a cosigner. */
+export function readBody(reader: Reader): Body {
+  const [terms, checked, expiry, count] = [readTerms(reader), reader.varint(), reader.varint(), reader.varint()];
+  check((count & ~hasOwnRefs) <= maxSigners, `the instruction has more than ${maxSigners} signers`);
+  const signatures = Array.from({ length: Number(count & ~hasOwnRefs) }, () => readSigner(reader, () => reader.varint()));
+  if (count & hasOwnRefs) {
+    for (const each of signatures.filter(({ member }) => member !== sender(terms))) {
+      const ref = reader.text();
+      if (ref) each.own = { ref, checked: reader.varint() };
+    }
+    check(reader.u8() === ownRefsEnd && signatures.some(({ own }) => own), "the cosigners' refs are malformed");
+  }
+  return { terms, checked, expiry, signatures };
+}
 
-export const readSigners = (reader: Reader, readTime: () => bigint): Body["signatures"] =>
-  reader.list(maxSigners, () => ({ member: reader.varint(), keyVersion: reader.varint(), signedAt: readTime() }));
+const readSigner = (reader: Reader, readTime: () => bigint): Body["signatures"][number] => ({ member: reader.varint(), keyVersion: reader.varint(), signedAt: readTime() });
+
+export const readSigners = (reader: Reader, readTime: () => bigint): Body["signatures"] => reader.list(maxSigners, () => readSigner(reader, readTime));
 
 /** readTerms calls afterRef where format 1 had one more field. */
 export function readTerms(reader: Reader, afterRef?: () => void): Terms {

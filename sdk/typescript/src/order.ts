@@ -1,12 +1,15 @@
 // One instruction, from when the client is given it until its ending.
 
 import { RefUsed, Undecided } from "./errors.js";
-import { type Instruction, type Signer, type Terms, encodeTerms, fieldsOf, sender } from "./instruction.js";
+import { type Body, type Instruction, type Signer, type Terms, encodeTerms, fieldsOf, sender } from "./instruction.js";
 import type { Ending, Receipt, Step } from "./receipt.js";
 import { equal } from "./wire.js";
 
 /** nameOf gives what an instruction is known by: its sender and its ref. */
 export const nameOf = (terms: Terms): string => `${sender(terms)} ${terms.ref}`;
+
+/** namesOf gives the names of all the refs that an instruction uses: its sender's, and its cosigners' own. */
+export const namesOf = ({ terms, signatures }: Body): string[] => [nameOf(terms), ...signatures.flatMap(({ member, own }) => (own ? [`${member} ${own.ref}`] : []))];
 
 /** keyOf gives the first key of the first of some members that has one. */
 const keyOf = (keys: Signer[], members: (bigint | undefined)[]): Signer | undefined => members.map((wanted) => keys.find(({ member }) => member === wanted)).find(Boolean);

@@ -7,7 +7,7 @@ import { NotCarriedOut } from "./errors.js";
 import type { Cursor, FeedPage } from "./feed.js";
 import type { Signer } from "./instruction.js";
 import type { Nodes } from "./nodes.js";
-import { type Order, nameOf } from "./order.js";
+import { type Order, nameOf, namesOf } from "./order.js";
 import { type Receipt, usedItsRef } from "./receipt.js";
 import { FeedReader } from "./sources.js";
 
@@ -99,7 +99,7 @@ export class Scans {
     for await (const page of new FeedReader(this.nodes, this.signer, options).pages()) {
       if (page.complete.height < from.height! - 1n) continue; // The node has yet to reach the start.
       for (const { receipt } of page.outcomes) {
-        for (const watch of scan.watches.get(nameOf(receipt.instruction.terms)) ?? []) this.consider(watch, receipt);
+        for (const watch of namesOf(receipt.instruction).flatMap((name) => scan.watches.get(name) ?? [])) this.consider(watch, receipt);
       }
       for (const [name, watches] of scan.watches) {
         const left = watches.filter((watch) => !conclude(watch, page));

@@ -2,7 +2,7 @@
 
 import { type Copy, copyAlone } from "./calls.js";
 import { seal } from "./envelope.js";
-import { type Signer, addSignatures, inSigningOrder } from "./instruction.js";
+import { type Signer, addSignatures, inSigningOrder, signingOf } from "./instruction.js";
 import type { Order } from "./order.js";
 import { toBase64 } from "./wire.js";
 
@@ -37,7 +37,7 @@ async function sealInParts(chainId: Uint8Array, orders: Order[]): Promise<Copy[]
 /** sealOrders gives the time at which the last was submitted. A later one would keep a desk with a fast clock waiting afresh for each copy. */
 async function sealOrders(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
   const [keys, signedAt] = [keysOf(orders[0]), BigInt(Math.max(...orders.map(({ submittedAtMs }) => submittedAtMs)))];
-  const signatures = keys.map(({ member, keyVersion }) => ({ member, keyVersion, signedAt }));
+  const signatures = keys.map((key) => signingOf(key, signedAt));
   let next = 0;
   return (await seal(chainId, orders.map(({ instruction }) => ({ ...instruction, signatures })), keys)).flatMap(({ bytes, count }) => {
     const envelope = { encoded: toBase64(bytes), count, sentAtMs: signedAt };

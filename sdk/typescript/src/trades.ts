@@ -1,9 +1,10 @@
 // The listing of open trades: docs/api.md.
 
+import { sha256 } from "@noble/hashes/sha2.js";
 import { type Body, decodeBody } from "./instruction.js";
 import type { StepName } from "./receipt.js";
 import type { Movement, Sides } from "./schedule.js";
-import { fromBase64 } from "./wire.js";
+import { fromBase64, join, sized, toBase64, u8, varint } from "./wire.js";
 
 /** An OpenTrade is an instruction that has had a step and no ending. Of a matched trade, it is the member's own side. */
 export interface OpenTrade {
@@ -33,3 +34,14 @@ export const parseOpenTrade = (listed: Record<string, any>): OpenTrade => ({
   lapseMs: BigInt(listed.lapseMs),
   ...(listed.sellersAmount > 0 && { sellersAmount: BigInt(listed.sellersAmount) }),
 });
+
+/** digestOf gives what a node sends in place of these trades, if it is asked for only a digest. */
+export function digestOf(listed: Record<string, any>[]): string {
+  const sum = sha256.create();
+  const sides = (name?: string) => ["neither", "from", "to", "both"].indexOf(sidesOf(name));
+  for (const each of listed) {
+    const numbers = [each.settledQuantity, each.settledAmount, sides(each.heldBy), sides(each.cancellationRequestedBy), each.lapseMs, each.sellersAmount];
+    sum.update(join([sized(fromBase64(each.body ?? "")), sized(each.step ?? ""), ...numbers.map((number) => varint(BigInt(number ?? 0))), u8(each.closing ? 1 : 0)]));
+  }
+  return toBase64(sum.digest());
+}

@@ -124,19 +124,23 @@ test("lets no small node make up the list of open trades", async () => {
   assert.deepEqual(await client.openTrades(relays, signer), []);
 });
 
-test("keeps a long list of open trades only if credible nodes say that it is so long", async () => {
-  const page = { trades: [{ body: "", step: "x".repeat(4 << 20) }] };
-  const asked = new Map<string, number>();
-  const post = async (url: string, body: string) => {
-    const [{ host }, read] = [new URL(url), Number(JSON.parse(body).pageToken ?? 0) + 1];
-    asked.set(host, (asked.get(host) ?? 0) + 1);
-    return JSON.stringify(host === "own" && read === 10 ? {} : { ...page, nextPageToken: read < 100 ? String(read) : "" });
+test("takes a long list of open trades from one node, and only its digests from the others", async () => {
+  const trade = (lapseMs: number) => ({ body: toBase64(encodeBody(ours.instruction)), step: "unmatched", lapseMs: String(lapseMs) });
+  const sent: number[] = [];
+  let liar: number | undefined;
+  const post: Post = async (url, body, _signal, _headers, identified) => {
+    const [validator, { pageToken = "0", digestOnly }] = [Number(new URL(url).pathname.split("/")[1]), JSON.parse(body)];
+    identified?.(keys[validator]);
+    const [number, isWhole] = [Number(pageToken), pageToken !== "0" && !digestOnly];
+    if (isWhole) sent.push(validator);
+    if (isWhole && number === 3) liar ??= validator;
+    const trades = [trade(isWhole && validator === liar ? 99 : number)];
+    return JSON.stringify({ height: "7", nextPageToken: number < 9 ? String(number + 1) : "", ...(digestOnly ? { digest: digestOf(trades) } : { trades }) });
   };
-  const client = new Client({ genesis, nodes: ["https://own"], own: ["https://own"], post });
-  await assert.rejects(client.openTrades({ node: "https://liar", validator: 0 }, signer), Undecided);
-  assert.equal(asked.get("liar"), 8);
-  await assert.rejects(client.openTrades({ node: "https://own", validator: 0 }, signer), Invalid); // It has read them all, and they are no trades.
-  assert.equal(asked.get("own"), 8 + 10);
+  const relays = keys.map((_, validator) => ({ node: `https://node/${validator}`, validator }));
+  const listed = await new Client({ genesis, nodes: ["https://node"], post }).openTrades(relays, signer);
+  assert.deepEqual(listed.map(({ lapseMs }) => Number(lapseMs)), [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
+  assert.ok(liar !== undefined && sent.length <= 9 + 2, `${sent.length} pages were sent whole`);
 });
 
 test("hashes all of a list of positions, and keeps no more than its allowance", async () => {
