@@ -304,7 +304,7 @@ func TestASenderSignsAnothersCheckedOnlyIfItsHistoryBearsThatOut(t *testing.T) {
 			checked uint64
 			signs   bool
 		}{{"old", 2, false}, {"new", 1 << 40, false}, {"~99999.AAAAAAAAAAAAAAAAAAAAAA", 0, false}, {"new", 2, true}} {
-			_, err := c.Transfer(testContext(t), signedBy(chain, sale(chain, test.ref, test.checked), buyer), payer)
+			_, err := c.Transfer(testContext(t), signedBy(chain, sale(chain, test.ref, test.checked), buyer.Under("B", 0)), payer)
 			if (err == nil) != test.signs || errors.As(err, new(*RejectedError)) == test.signs {
 				t.Errorf("%+v: %v", test, err)
 			}

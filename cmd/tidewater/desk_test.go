@@ -148,7 +148,7 @@ func TestSupplyAndStatements(t *testing.T) {
 	expect("redeem --key 3.key --ref C --from 2/0"+bond+"4", "", "member 2 must sign too")
 	expect("redeem --key 3.key --ref C --draft C --from 2/0"+bond+"4", "yet_to_sign member 2", "")
 	expect("cosign C --key 1.key", "", "for member 3 to send")
-	expect("cosign C --key 2.key --submit", "outcome settled", "")
+	expect("cosign C --key 2.key --ref own-C --submit", "outcome settled", "")
 	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 1", "outcome settled", "")
 	expect("withdraw --key 2.key --ref W --from 2/0 --currency USD --amount 0.3", "outcome settled", "")
 
@@ -167,7 +167,7 @@ func TestMembership(t *testing.T) {
 	expect(admit+" --key 1.key", "", "1 more of the operators")
 	expect(admit+" --key 1.key --draft A", "signed_by 1", "")
 	expect("cosign A --submit", "", "nothing was sent")
-	expect("cosign A --key 0.key --json", `"yet_to_sign": "nobody"`, "")
+	expect("cosign A --key 0.key --ref own-A --json", `"yet_to_sign": "nobody"`, "")
 	signed, _ := os.ReadFile("A")
 	os.WriteFile("altered", bytes.Replace(signed, []byte(`"subject": "9"`), []byte(`"subject": "8"`), 1), 0o600)
 	expect("cosign altered --submit", "", "wrong signature")

@@ -318,7 +318,7 @@ func (s *sequence) signOnly() {
 // cosign has the buyer write a draft, and the sender sign it.
 func (s *sequence) cosign() {
 	path := filepath.Join(s.newPath(), "draft")
-	if _, ok := s.run(s.transfer() + " --currency USD --amount 0.01 --key " + s.dir + "/2.key --draft " + path); !ok {
+	if _, ok := s.run(s.transfer() + " --currency USD --amount 0.01 --key " + s.dir + "/2.key --cosigner-ref " + fmt.Sprintf("C-%d", time.Now().UnixNano()) + " --draft " + path); !ok {
 		return
 	}
 	if _, ok := s.run("cosign " + path + s.asSender()); ok {

@@ -43,9 +43,9 @@ func TestARepaymentGathersTheOperatorsSignatures(t *testing.T) {
 	_, expect := openDesk(t)
 	const terms = " --from 1/0 --currency EUR --amount 0.01 --per 1 --isin " + apitest.Bond
 	expect("repay --ref R --operator 3 --operator 0 --key 1.key --draft R.draft"+terms, "subject 3 other_operators 0", "")
-	expect("cosign R.draft --key 3.key", "yet_to_sign member 0", "")
+	expect("cosign R.draft --key 3.key --ref own-R", "yet_to_sign member 0", "")
 	expect("cosign R.draft --submit", "", "must still sign")
-	expect("cosign R.draft --key 0.key --submit", "short of cash", "refused")
+	expect("cosign R.draft --key 0.key --ref own-R --submit", "short of cash", "refused")
 
 	clitest.WriteText(t, ".", "repay.csv", "ref,kind,from_member,from_account,isin,quantity,currency,amount,subject,other_operators\nS,REPAY,1,0,"+apitest.Bond+",1,EUR,0.01,3,0\n")
 	expect("submit repay.csv --key 1.key --key 2.key --key 3.key --key 0.key", "short of cash", "did not settle")

@@ -72,14 +72,14 @@ func TestADraftLastsUntilItsExpiry(t *testing.T) {
 	for _, ref := range []string{"N", "O"} {
 		expect("transfer --ref "+ref+" "+fiveOfTheBond, "outcome settled", "")
 	}
-	expect("cosign A.draft --key 2.key --submit", "outcome settled", "")
+	expect("cosign A.draft --key 2.key --ref B --submit", "outcome settled", "")
 }
 
 func TestADraftIsWrittenAndCosignedOffline(t *testing.T) {
 	chain, expect := openDesk(t)
 	chain.Nodes[1].Fail(apitest.Killed)
 	offline := " --timeout 200ms --node " + chain.Nodes[1].Address
-	expect("transfer --key 2.key --ref A --draft A.draft"+trade+offline, "yet_to_sign member 1", "")
+	expect("transfer --key 2.key --ref A --cosigner-ref B --draft A.draft"+trade+offline, "yet_to_sign member 1", "")
 	expect("cosign A.draft --key 1.key"+offline, "yet_to_sign nobody", "")
 	expect("cosign A.draft --submit", "outcome short of cash", "refused")
 }
@@ -93,11 +93,11 @@ func TestADraftThatIsToBeSentLaterNeedsAKeyToSendIt(t *testing.T) {
 
 func TestASenderIsNotTrickedIntoUsingItsRefTwice(t *testing.T) {
 	chain, expect := openForgetfulDesk(t)
-	expect("transfer --key 2.key --ref M --draft M.draft"+trade, "checked 0", "")
+	expect("transfer --key 2.key --ref M --cosigner-ref B --draft M.draft"+trade, "checked 0", "")
 	claim := fmt.Appendf(nil, `"checked": "%d"`, chain.Nodes[0].Ledger().Final().Height)
 	unsigned, _, _ := bytes.Cut(must.Get(os.ReadFile("M.draft")), []byte(`"signatures"`))
 	must.Do(os.WriteFile("M.draft", append(bytes.Replace(unsigned, []byte(`"checked": "0"`), claim, 1), `"signatures": []}`...), 0o600))
-	expect("cosign M.draft --key 2.key", "signed_by 2", "")
+	expect("cosign M.draft --key 2.key --ref B", "signed_by 2", "")
 	expect("cosign M.draft --key 1.key", "", "nothing was signed")
 	expect("cosign M.draft", "yet_to_sign member 1", "")
 }

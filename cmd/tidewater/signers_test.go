@@ -90,10 +90,10 @@ func TestAFreshCopyOfADraftGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *t
 	succeed("governance --wait")
 	succeed("suspend --ref S --member 4 --key members/1.key --draft S.draft")
 	must.Succeed(t, os.WriteFile(dir+"/copy.draft", must.Get(os.ReadFile(dir+"/S.draft")), 0o600))
-	succeed("cosign S.draft --submit --key members/2.key")
+	succeed("cosign S.draft --submit --key members/2.key --ref S")
 	succeed("set-operators --ref G-12 --threshold 1 --key members/1.key" + operatorIn(dir, 1))
 	succeed("governance --wait")
-	succeed("cosign copy.draft --submit --key members/2.key")
+	succeed("cosign copy.draft --submit --key members/2.key --ref S")
 }
 
 // This chain has no consensus, so the list waits.

@@ -49,7 +49,7 @@ func TestCosignCountsNoSignatureOfOtherTerms(t *testing.T) {
 		expect("transfer --key "+seller+".key --draft "+seller+" "+smallSale+" --ref T-"+seller+"-1", "yet_to_sign member 2", "")
 		must.Succeed(t, os.WriteFile("edited", []byte(strings.Replace(string(must.Get(os.ReadFile(seller))), `"99000"`, `"90000"`, 1)), 0o600))
 		expect("cosign edited --key 2.key", "", "wrong signature by member 1")
-		expect("cosign "+seller+" --key 2.key", "yet_to_sign nobody", "")
+		expect("cosign "+seller+" --key 2.key --ref B-"+seller, "yet_to_sign nobody", "")
 	}
 }
 
@@ -61,11 +61,11 @@ func TestAFormerOperatorsSignatureSpoilsNoDraft(t *testing.T) {
 	two := "set-operators --key members/1.key --threshold 2" + operatorIn(dir, 1) + operatorIn(dir, 2)
 	succeed(two + operatorIn(dir, 3) + " --ref G-1")
 	succeed("governance --wait")
-	succeed("admit --key members/1.key --key members/3.key --ref A --member 99 --draft admit --public-key " + succeed("keygen member --plain --member 99 --out 99.key"))
+	succeed("admit --key members/1.key --key members/3.key --ref A --member 99 --cosigner-ref A --draft admit --public-key " + succeed("keygen member --plain --member 99 --out 99.key"))
 	succeed("upgrade --ref G-11 --parameter observers=false --key members/3.key --draft upgrade")
 	succeed(two + " --key members/2.key --ref G-3")
 	succeed("governance --wait")
-	succeed("cosign admit --key members/2.key --submit")
+	succeed("cosign admit --key members/2.key --ref A --submit")
 	succeed("cosign upgrade --key members/1.key")
 	succeed("cosign upgrade --key members/2.key --submit")
 }
@@ -132,16 +132,6 @@ func TestRestoringAgainBringsNoReplacedKeyBack(t *testing.T) {
 	expect("restore-key --ref K"+restoring, "outcome settled", "")
 }
 
-func TestACosignersVoidDoesNotPassForTheEndOfADraft(t *testing.T) {
-	_, expect := openDesk(t)
-	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 990", "outcome settled", "")
-	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")
-	_, notVoided := runLine(t.Context(), "void --key 2.key --ref T-1")
-	if _, notSettled := runLine(t.Context(), "cosign sale --submit"); notVoided == nil && notSettled == nil {
-		t.Error("the draft has settled after its cosigner's void succeeded")
-	}
-}
-
 // startFirstChange stands in for the validators, once the ledger proposes a change.
 func startFirstChange(t *testing.T, chain *apitest.Chain) {
 	var watching sync.WaitGroup
@@ -156,10 +146,10 @@ func startFirstChange(t *testing.T, chain *apitest.Chain) {
 func TestTheDraftOfAnOperatorsRestorationWaitsForTheTable(t *testing.T) {
 	expect, restoring := announceOperatorsKey(t)
 	expect("restore-key --ref K --draft K"+restoring, "", "")
-	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
+	expect("cosign K --key 1.key --ref K --submit", "", "Its draft is K.operators")
 	expect("status K --key 0.key", "status unknown", "")
 	expect("cosign K.operators --key 0.key", "yet_to_sign nobody", "")
-	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
+	expect("cosign K --key 1.key --ref K --submit", "", "Its draft is K.operators")
 	expect("cosign K.operators --submit", "outcome settled", "")
 	expect("cosign K --submit", "outcome settled", "")
 	expect("set-stake --ref G-11 1=90 --key 0.key --key new.key", "outcome settled", "")
@@ -170,7 +160,7 @@ func TestARestorationThatIsRefusedTakesNoSeat(t *testing.T) {
 	expect("void --key 0.key --ref K", "", "")
 	expect("restore-key --ref K"+restoring+" --key 1.key", "", "it was voided")
 	expect("restore-key --ref K --draft K"+restoring, "", "")
-	expect("cosign K --key 1.key --submit", "", "ref")
+	expect("cosign K --key 1.key --ref K --submit", "", "ref")
 	if _, err := os.Stat("K.operators"); err == nil {
 		t.Error("a list is drafted for a restoration that was voided")
 	}
@@ -181,7 +171,7 @@ func TestARestorationThatIsRefusedTakesNoSeat(t *testing.T) {
 func TestARestorationThatIsRefusedAfterItsListSaysWhatIsLeft(t *testing.T) {
 	expect, restoring := announceOperatorsKey(t)
 	expect("restore-key --ref K --draft K"+restoring, "", "")
-	expect("cosign K --key 1.key --submit", "", "Its draft is K.operators")
+	expect("cosign K --key 1.key --ref K --submit", "", "Its draft is K.operators")
 	expect("cosign K.operators --key 0.key --submit", "outcome settled", "")
 	expect("void --key 0.key --ref K", "", "")
 	expect("cosign K --key 0.key --submit", "", "a list of operators waits for that key")

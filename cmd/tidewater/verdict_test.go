@@ -8,43 +8,26 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-func TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned(t *testing.T) {
+func TestNoCommandTakesAMembersOwnRefForAnOpenTradeThatItHasCosigned(t *testing.T) {
 	_, expect := openDesk(t)
-	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
-	const both = "transfer --key 1.key --key 2.key " + smallSale + " --ref "
-	for theirs, cosign := range map[string]func(ref string){
-		"open": func(ref string) {
-			expect(both+ref+" --hold --no-wait", "on hold", "")
-			t.Setenv("XDG_CACHE_HOME", t.TempDir()) // As on another machine.
-		},
-		"settled": func(ref string) { expect(both+ref, "outcome settled", "") },
-		"draft": func(ref string) {
-			expect("transfer --key 1.key --draft "+ref+" "+smallSale+" --ref "+ref, "", "")
-			expect("cosign --key 2.key "+ref, "yet_to_sign nobody", "")
-		},
-	} {
-		for _, own := range []string{"unused", "cancelled", "settled"} {
-			ref := theirs + "-" + own
-			switch pay := "pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --ref " + ref; own {
-			case "cancelled":
-				expect(pay+" --hold --no-wait", "on hold", "")
-				expect("cancel --key 2.key --target "+ref, "is cancelled", "")
-			case "settled":
-				expect(pay, "outcome settled", "")
-			}
-			cosign(ref)
-			why := "cosigned"
-			if own == "settled" {
-				why = "has used the ref"
-			}
-			clitest.WriteText(t, ".", "void.csv", fmt.Sprintf("ref,kind\n%s,VOID\n", ref))
-			expect("submit void.csv --key 2.key", why, "may have stopped nothing")
-			expect("void --key 2.key --ref "+ref, "", why)
-			expect("cancel --key 2.key --target "+ref, "", "cosigned")
+	expect(fundBuyer, "outcome settled", "")
+	for _, ref := range []string{"unused", "cancelled", "settled"} {
+		why := "cosigned"
+		switch pay := "pay --key 2.key --from 2/0 --to 1/0 --currency USD --amount 1 --ref " + ref; ref {
+		case "cancelled":
+			expect(pay+" --hold --no-wait", "on hold", "")
+			expect("cancel --key 2.key --target "+ref, "is cancelled", "")
+		case "settled":
+			expect(pay, "outcome settled", "")
+			why = "has used the ref"
 		}
+		expect("transfer --key 1.key --key 2.key --hold --no-wait "+smallSale+" --ref "+ref, "on hold", "")
+		clitest.WriteText(t, ".", "void.csv", fmt.Sprintf("ref,kind\n%s,VOID\n", ref))
+		expect("submit void.csv --key 2.key", why, "may have stopped nothing")
+		expect("void --key 2.key --ref "+ref, "", why)
+		expect("cancel --key 2.key --target "+ref, "", "cosigned")
 	}
 }
 
@@ -78,34 +61,6 @@ func TestACancelThatIsRunAgainAnswersAsTheFirstWould(t *testing.T) {
 	must.Succeed(t, <-waited)
 }
 
-func TestVoidKnowsOfASettledTradeThatWasCosignedOnAnotherMachine(t *testing.T) {
-	_, expect := openDesk(t)
-	expect("fund --key 2.key --ref F --to 2/0 --currency USD --amount 99000", "outcome settled", "")
-	expect("user add --ref UA-11 --key 2.key --name ben --role instruct --accounts 0 --prefix T --public-key "+expect("keygen user --plain --member 2 --out ben.key", "", ""), "settled", "")
-	expect("transfer --key 1.key --key 2.key "+smallSale, "outcome settled", "")
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	for _, key := range []string{"2.key", "ben.key"} {
-		expect("void --ref T-1 --key "+key, "", `which you have cosigned, is "settled"`)
-	}
-}
-
-func TestVoidKnowsOfADraftThatWasCosignedOnAnotherMachine(t *testing.T) {
-	if openbug.Fails(t, 556, `want "cosigned"`) {
-		return
-	}
-	_, expect := openDesk(t)
-	expect("transfer --key 1.key --key 2.key --draft sale "+smallSale, "yet_to_sign nobody", "")
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	t.Setenv("HOME", t.TempDir())
-	expect("void --key 2.key --ref T-1", "", "cosigned")
-}
-
-func TestVoidFailsIfItIsToldThatAnotherMembersRefIsMeant(t *testing.T) {
-	_, expect := openDesk(t)
-	expect("void --key 2.key --ref T-1 --sender 1", "", "only member 1 can void")
-	expect("void --key 1.key --ref T-1 --sender 1", "outcome cancelled", "")
-}
-
 // openPruningDesk has no archive. Member 2 has bought under member 1's ref T-1, elsewhere, and that block is pruned.
 // So are those of any further commands.
 func openPruningDesk(t *testing.T, commands ...string) func(line, printed, failure string) string {
@@ -125,11 +80,4 @@ func openPruningDesk(t *testing.T, commands ...string) func(line, printed, failu
 
 func TestVoidNeedsNoArchive(t *testing.T) {
 	openPruningDesk(t)("void --key 2.key --ref T-2", "outcome cancelled", "")
-}
-
-func TestVoidKnowsOfACosignedTradeWhoseBlockIsPruned(t *testing.T) {
-	if openbug.Fails(t, 556, `want "cosigned"`) {
-		return
-	}
-	openPruningDesk(t)("void --key 2.key --ref T-1", "", "cosigned")
 }

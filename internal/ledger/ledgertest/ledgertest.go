@@ -89,6 +89,8 @@ type Source struct {
 	Crowded bool
 	// Unordered adds refs that don't rise, and Void and Reserve.
 	Unordered bool
+	// CosignerRefs has cosigners sign under refs of their own, or at other times than their senders. It needs Unordered.
+	CosignerRefs bool
 	// Staff, if not nil, adds users. Set it afresh for each block, and Height too.
 	Staff *Staff
 	// Height, if not 0, is that of the block. Unordered then draws values of Checked near it, true or not.
@@ -141,6 +143,9 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 			bodies = append(bodies, Body(in, nil, others...))
 		default:
 			bodies = append(bodies, Body(in, signers, others...))
+		}
+		if last := &bodies[len(bodies)-1]; s.CosignerRefs {
+			*last = s.withCosignerRefs(*last, now)
 		}
 	}
 	return bodies

@@ -25,6 +25,22 @@ func (s *Source) unordered(in instruction.Instruction, now int64) instruction.In
 	return in
 }
 
+func (s *Source) withCosignerRefs(body []byte, now int64) []byte {
+	in, err := instruction.DecodeBody(body)
+	if err != nil || len(in.Signatures) < 2 {
+		return body
+	}
+	const day = 24 * 60 * 60 * 1000
+	signedAt := max(now-pick(s, []int64{0, 0, day, day + 1}), 2)
+	for i := range in.Signatures {
+		signature := &in.Signatures[i]
+		if signature.SignedAt = signedAt - s.Int64N(8)/7; i > 0 && s.IntN(3) > 0 {
+			signature.Ref, signature.Checked = s.oddRef(), s.Height-s.Uint64N(min(s.Height, 8)+1)
+		}
+	}
+	return in.AppendBody(nil)
+}
+
 // oddRef draws from few refs, so that they come again. They have more stems than get a series each.
 func (s *Source) oddRef() string {
 	if s.IntN(2) == 0 {

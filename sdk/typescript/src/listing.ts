@@ -35,8 +35,7 @@ export class Listing {
   async *pages(): AsyncGenerator<OpenTradePage> {
     let page = (await this.agree(undefined))[0];
     for (;;) {
-      const trades = page.trades.map(parseOpenTrade).filter(({ instruction }) => !this.filter.refs?.length || this.filter.refs.includes(instruction.terms.ref)); // An older node lists all.
-      yield { height: BigInt(page.height), trades };
+      yield { height: BigInt(page.height), trades: page.trades.map(parseOpenTrade) };
       if (!page.next) return;
       page = await this.after(page);
     }

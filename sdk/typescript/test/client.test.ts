@@ -6,9 +6,11 @@ import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { Client, Invalid, Rejected, Undecided, Verifier, encodeInstruction, relayNodes, signerFromSeed } from "../src/index.js";
+import { Client, type Post, Rejected, Undecided, Verifier, encodeInstruction, relayNodes, signerFromSeed } from "../src/index.js";
+import { encodeBody } from "../src/instruction.js";
 import { readList } from "../src/statement.js";
 import { makeTable } from "../src/table.js";
+import { digestOf } from "../src/trades.js";
 import { hash, join, sized, toBase64, toHex, u64, u8 } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
 

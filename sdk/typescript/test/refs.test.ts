@@ -92,10 +92,25 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
   await t.test("a sender signs another's checked only if its history bears that out", async () => {
     const client = devnet.client();
     const { block: { height: checked } } = await client.transfer(payment("T-7"), desk);
-    const [old, fresh] = await Promise.all(["T-1", uuid()].map((ref) => sign(genesis.chainId, { terms: trade(ref, 1n), checked }, buyer)));
+    const [old, fresh] = await Promise.all(["T-1", uuid()].map((ref) => sign(genesis.chainId, { terms: trade(ref, 1n), checked }, under(buyer, `~${checked}.${ref.padEnd(22, "x").slice(0, 22)}`))));
     await assert.rejects(sign(genesis.chainId, old, desk), /could make you pay twice/);
     await assert.rejects(client.transfer(old, desk), /your history shows that only up to/);
     assert.equal((await client.transfer(fresh, desk)).outcome, "settled");
+  });
+
+  await t.test("a cosigner's void ends its signature, and its ref answers for a trade that has settled", async () => {
+    const client = devnet.client();
+    const cosigned = async (ref: string, own: string) => {
+      const half = await sign(genesis.chainId, { terms: trade(ref, 1n) }, await client.cosigner(buyer, own));
+      return sign(genesis.chainId, decodeInstruction(encodeInstruction(half)), desk);
+    };
+    const [withdrawn, kept] = [uuid(), uuid()];
+    const draft = await cosigned("U-1", withdrawn);
+    assert.equal((await devnet.client().void(buyer, withdrawn)).instruction.terms.kind, "VOID");
+    await assert.rejects(client.submit(draft), { reason: "COSIGN_AGAIN" });
+    const ending = await client.submit(await cosigned("U-2", kept));
+    devnet.verify(ending.file);
+    assert.deepEqual((await devnet.client().void(buyer, kept)).instruction, ending.instruction);
   });
 
   await t.test("a cosigner learns from its own history that a trade was not carried out", async () => {
