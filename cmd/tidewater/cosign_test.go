@@ -53,7 +53,7 @@ func TestACosignersRefAnswersForItsTrade(t *testing.T) {
 	expect("status B-1 --key 2.key", "on hold", "")
 	expect("void --key 2.key --ref B-1", "on hold", "--target T-1 --target-sender 1")
 	expect("cancel --key 2.key --target B-1", "", "--target T-1 --target-sender 1")
-	expect("release --key 1.key --ref R --target T-1", "outcome settled", "")
+	expect("release --key 1.key --ref R --target T-1", "has been released", "")
 	expect("status B-1 --key 2.key --wait", "outcome settled", "")
 	expect("void --key 2.key --ref B-1", "outcome settled kind DVP", "not voided")
 	expect("pay --key 2.key --ref B-1 --from 2/0 --to 1/0 --currency USD --amount 1", "ref already used", "DVP")

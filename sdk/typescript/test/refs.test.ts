@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { Client, type Ending, NotCarriedOut, type Post, RefUsed, type Stream, type Terms, decodeInstruction, sign, signerFromSeed, userNumber } from "../src/index.js";
+import { Client, type Ending, NotCarriedOut, type Post, RefUsed, type Stream, type Terms, decodeInstruction, encodeInstruction, under, sign, signerFromSeed, userNumber } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
 import { Reader, fromBase64 } from "../src/wire.js";
 import { Devnet, trade } from "./devnet.js";
