@@ -71,7 +71,7 @@ func TestALineAndTheSameFlagsSignTheSameTerms(t *testing.T) {
 	calendars := drafts.Calendars{Calendar: chain.Genesis.Calendar()}
 	const accounts, cash = " --from 1/0 --to 2/0", " --currency USD --amount 0.70"
 	for kind, command := range map[string]string{
-		"FOP": "transfer --key 1.key" + accounts + bonds + "5", "DVP": "transfer --key 1.key --key 2.key" + trade, "PAY": "pay --key 1.key" + accounts + cash,
+		"FOP": "transfer --key 1.key" + accounts + bonds + "5", "DVP": "transfer --key 1.key --key 2.key --cosigner-ref B" + trade, "PAY": "pay --key 1.key" + accounts + cash,
 		"DELIVER": "deliver --key 1.key" + trade, "DELIVER_FREE": "deliver --free --key 1.key" + accounts + bonds + "5",
 		"RECEIVE": "receive --key 2.key" + trade, "RECEIVE_FREE": "receive --free --key 2.key" + accounts + bonds + "5",
 	} {
