@@ -192,7 +192,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
 	for name, allowed := range map[string][]string{
 		"receipt":                      formats,
-		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal", "internal/storage/filelock"}, formats...),
+		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal", "internal/protocol/tradepage", "internal/storage/filelock"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/devnet/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/clocks", "internal/validator/waits", "internal/machine/timer", "internal/link/condition", "internal/link/forest", "internal/link"}, formats...),
 		"internal/ledger":              formats,
