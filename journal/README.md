@@ -80,6 +80,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [deep-return](deep-return.md) | Where a return to 20 million positions spends its time; packing pieces |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return (superseded) |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
+| [cosigners-refs](cosigners-refs.md) | Why a cosigner signs under a ref of its own |
 | [exact-refs](exact-refs.md) | Refusing a file's refs that a spreadsheet could respell, in place of searching for them |
 | [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
 | [bucket](bucket.md) | Old history in an object store: volumes, their index, and whether it holds at 4 billion |
@@ -645,7 +646,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [564](bugs/bug-564-carried-trade-could-settle-twice.md) | after `--refs-since`, an open trade's ref was in no history | mended |
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
-| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | **open** |
+| [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | mended |
 | [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | **open** |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |

@@ -10,4 +10,4 @@
 
 **Cost.** One listing of open trades for each such command or file. If a member's own ref has such a namesake, a repeated request succeeds only if both runs have the same `--ref`.
 
-**Test.** `TestNoCommandTakesAMembersOwnRefForOneThatItHasCosigned` crosses the four commands with three states of each trade. `TestACancelThatIsRunAgainAnswersAsTheFirstWould`.
+**Test.** `TestNoCommandTakesAMembersOwnRefForAnOpenTradeThatItHasCosigned`. Since [cosigners have refs](../cosigners-refs.md), only open trades are looked for. `TestACancelThatIsRunAgainAnswersAsTheFirstWould`.
