@@ -169,7 +169,9 @@ func refsIn(outcomes *Outcomes) (found []ledger.Ref) {
 }
 
 // indexedRefs returns all the refs by which a block's leaves are to be found, in the leaves' order.
-func indexedRefs(outcomes *Outcomes) []ledger.Ref { return withCosignerRefs(outcomes, refsIn(outcomes)) }
+func indexedRefs(outcomes *Outcomes) []ledger.Ref {
+	return withCosignerRefs(outcomes, refsIn(outcomes))
+}
 
 // withCosignerRefs adds to each sender's ref those of its cosigners. Nearly every block has none, and then it copies nothing.
 func withCosignerRefs(outcomes *Outcomes, senders []ledger.Ref) []ledger.Ref {
