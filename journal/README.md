@@ -460,7 +460,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [657](bugs/bug-657-audit-called-a-true-refusal-wrong.md) | the audit called a true refusal wrong | mended |
 | [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
 | [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | **open** |
-| [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | mended |
+| [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | **open** |
 | [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | mended |
 | [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | mended |
 | [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | **open** |
@@ -612,7 +612,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [641](bugs/bug-641-the-audit-did-not-know-turns.md) | the audit called a transfer that awaited its turn a broken promise | mended |
 | [517](bugs/bug-517-version-without-ledger-nodes.md) | a version started though remote ledger nodes could not run it | mended |
 | [674](bugs/bug-674-new-relays-that-cannot-link.md) | a change started though its new relays could not reach each other | mended |
-| [681](bugs/bug-681-slow-new-relays.md) | a change waits only 26 s for its new relays | **open** |
+| [681](bugs/bug-681-slow-new-relays.md) | a change waits only 26 s for its new relays | mended |
 | [682](bugs/bug-682-a-hung-remote-ledger-node.md) | a hung ledger node on another machine is not replaced | **open** |
 | [683](bugs/bug-683-large-envelopes-need-a-dispatch.md) | a large envelope with no dispatch is rejected | **open** |
 | [684](bugs/bug-684-the-zone-is-fixed.md) | a network's zone can't change | **open** |
@@ -710,7 +710,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [648](bugs/bug-648-relays-beside-an-observer.md) | a desk with an observer takes relays' receipts | mended |
 | [649](bugs/bug-649-two-operators-both-needed.md) | by default, two operators are both needed | mended |
 | [650](bugs/bug-650-account-named-like-a-pledge.md) | an account that was named like a pledge stopped a migration | mended |
-| [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | **open** |
+| [655](bugs/bug-655-restoring-an-operators-key.md) | a refused restoration took an operator's seat, and some operators could not be restored | mended |
 | [676](bugs/bug-676-a-promise-was-signed-as-no-schedule.md) | TypeScript signed a promise as no schedule, and an empty `--node` meant every relay | mended |
 | [677](bugs/bug-677-one-relay-kept-half-silent-connections-alive.md) | one relay that answered kept half-silent connections alive | **open** |
 | [678](bugs/bug-678-a-file-never-passed-a-narrow-uplink.md) | a file never got through a narrow uplink | mended |
@@ -726,7 +726,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | **open** |
 | [721](bugs/bug-721-old-backups-undid-receipts.md) | the manual's way on from backups undid later receipts | mended |
 | [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
-| [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | **open** |
+| [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | mended |
 | [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
 | [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | mended |
 | [729](bugs/bug-729-rotation-advice-in-a-circle.md) | the advice after two rotations went in a circle | mended |

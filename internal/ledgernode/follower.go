@@ -82,6 +82,7 @@ func (n *Node) startFollowing() {
 
 func (n *Node) reportProgress() {
 	n.report(link.Progress{Final: n.final, Isolated: n.isIsolated(), Repairing: n.mayLackHistory()})
+	n.reportReach()
 }
 
 func (n *Node) report(report link.Report) {

@@ -366,6 +366,7 @@ func (n *Node) Link(now time.Time, other stake.Index, up bool) {
 	if n.config.Remote && n.isIsolated() != wasIsolated { // A standby may do better, and in a stall no block would prompt a report.
 		n.reportProgress()
 	}
+	n.reportReach()
 	n.health.LinkChanged(other, up, now)
 	n.pool.Link(now, other, up && n.relay && other != n.self)
 	n.catchUp.Link(now, other, up)

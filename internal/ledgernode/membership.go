@@ -81,6 +81,7 @@ func (n *Node) takeTable(now time.Time, table link.Table) {
 		}
 		n.applyRoster(now)
 		n.retryUnproven()
+		n.reportReach()
 		n.news = true // A proof of finality may have been waiting for a handover.
 	}
 }
@@ -142,6 +143,20 @@ func (n *Node) isIsolated() bool {
 		}
 	}
 	return n.relay && n.isMeshed() && !canVouch(n.electorate(), linked)
+}
+
+// reportReach tells the validator, which signs Ready for a change only if its ledger node could serve under that.
+func (n *Node) reportReach() {
+	if n.roster.Proposed == nil || n.standsBy() {
+		return
+	}
+	linked := stake.SetOf(n.self)
+	for _, relay := range n.roster.Relays {
+		if isDown, wasCalled := n.unlinked[relay]; wasCalled && !isDown {
+			linked.Add(relay)
+		}
+	}
+	n.report(link.Reach{Relays: linked})
 }
 
 func canVouch(voters *chain.Network, relays stake.Set) bool {

@@ -45,6 +45,7 @@ const (
 	correctionKind
 	listeningKind
 	recalledKind
+	reachKind
 )
 
 // These are far more than any reason or address takes.
@@ -141,6 +142,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return binary.AppendUvarint(wire.AppendBool(out, r.Full), r.NeededTime)
 	case Want:
 		return binary.AppendUvarint(append(append(out, wantKind), r.Block[:]...), r.Ancestors)
+	case Reach:
+		return r.Relays.Append(append(out, reachKind))
 	case Recalled:
 		return r.Block.Append(append(out, recalledKind))
 	case Pong:
@@ -169,6 +172,8 @@ func ReadReport(r *wire.Reader) Report {
 		return Selection{Parent: chain.ReadHash(r), Batches: chain.ReadHashes(r, genesis.MaxBlockBatchesLimit), Full: r.Bool(), NeededTime: r.Uvarint()}
 	case wantKind:
 		return Want{Block: chain.ReadHash(r), Ancestors: r.Uvarint()}
+	case reachKind:
+		return Reach{Relays: stake.ReadSet(r)}
 	case recalledKind:
 		return Recalled{Block: chain.ReadBlock(r)}
 	case pongKind:

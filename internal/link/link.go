@@ -26,6 +26,7 @@ package link
 import (
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -82,6 +83,9 @@ type Progress struct {
 	// Repairing means that it is an archive, and may lack some blocks or desks' signatures.
 	Repairing bool
 }
+
+// Reach names the relays whose ledger nodes this one has links to, itself included. It is sent while a change is proposed.
+type Reach struct{ Relays stake.Set }
 
 // Executed gives what executing a block did.
 type Executed struct {
@@ -161,7 +165,18 @@ func (Verdict) report()       {}
 func (Selection) report()     {}
 func (Want) report()          {}
 func (Recalled) report()      {}
+func (Reach) report()         {}
 func (Pong) report()          {}
 func (Forked) report()        {}
 func (ObserverNonce) report() {}
 func (Listening) report()     {}
+
+// IsKnownIn reports whether a validator knows a report, if its build supports a protocol version and no later one. It
+// would end the link at one that it doesn't know.
+func IsKnownIn(version uint32, report Report) bool {
+	switch report.(type) {
+	case Reach, Recalled:
+		return version >= genesis.Version4
+	}
+	return true
+}

@@ -6,8 +6,10 @@
 
 **Cause.** [Two promises can't both hold](../limit-slow-new-relays.md). But only the 10 s are the brief's. That a change takes effect with 70% connected is our own, so this is a choice.
 
-**Fix.** None. Waiting for ever would mend it, but then one faulty new relay could block a conviction, or the retiring of a leaked key, until the operators acted.
+**At first** we left it. Waiting for ever would mend it, but then one faulty new relay could block a conviction, or the retiring of a leaked key, until the operators acted.
 
 **Tried.** We had relays and proposers wait for ever, but only for new relays with over 3.3% of stake. The test below then passed. But the stories `change-not-ready` and `sleeper` failed: their changes never started. Waiting so only in the operators' changes would still break the promise that a change takes effect with 70% connected, and we kept that.
 
-**Test.** `TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger` is expected to fail.
+**Fix.** We gave that promise up, since the brief's 10 s outrank it. A change of stakes or parameters waits without limit for new relays with over 3.3% of stake, and the operators can retract it. A conviction still waits only 26 s. Relays only withhold a Check, so no signing rule changes.
+
+**Test.** `TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger`. It replaces a test that showed the stall. The two stories of the 26 s now promote their relay by a conviction.

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -95,13 +94,17 @@ func floodWithPetitions(w *world, p *process) {
 	flood()
 }
 
-// The operators ask for one more relay. The validator that it would be, with 5% of stake, is away. A change of stakes
+// The operators ask for one more relay. The validator that it would be, with 5% of stake, is away at first. A change of stakes
 // that can never be ready waits too.
 func TestAChangeThatIsNotReadyHoldsUpNoUpgrade(t *testing.T) {
 	w := amendable(t, withRelays(5))
-	w.drop(stake.SetOf(5), true)
+	bringBack := w.drop(stake.SetOf(5), true)
 	w.operators.addPhantom()
 	w.operators.amend(w.operators.approve(&epoch.Upgrade{Version: chain.FirstVersion, Parameters: withRelays(6)}))
+	if w.run(2 * time.Minute); w.judge.handovers > 0 {
+		t.Fatal("the upgrade has not waited for its new relay")
+	}
+	bringBack()
 	expect(t, w, 2*time.Minute, "the upgrade is in force", func() bool { return w.operators.epoch().Parameters.MinimumRelays == 6 })
 }
 
@@ -130,9 +133,6 @@ func promoteUnlinkedLeaves(t *testing.T, each uint64) {
 }
 
 func TestAChangeWaitsUntilItsNewLedgerNodesReachEachOther(t *testing.T) {
-	if openbug.Fails(t, 724, "not within 10s: a transfer is confirmed") {
-		return
-	}
 	w := amendable(t, withRelays(4))
 	var stakes []epoch.Stake
 	for _, m := range w.machines[6:] {
@@ -140,6 +140,15 @@ func TestAChangeWaitsUntilItsNewLedgerNodesReachEachOther(t *testing.T) {
 	}
 	w.operators.amend(w.operators.approve(&epoch.SetStakes{Stakes: stakes}))
 	w.run(time.Minute)
+	expectTransfer(t, w, promisedWait)
+	for _, m := range w.machines[6:] {
+		if m.unseenByLedger = nil; !saysItLacksLinks(m) {
+			t.Errorf("%v says only %q", m, m.reason())
+		}
+	}
+	expect(t, w, time.Minute, "the change is in force", func() bool { return w.judge.handovers > 0 })
+	w.run(promisedWait) // The old table retires.
+	w.drop(stake.SetOf(0, 1, 2, 3), true)
 	expectTransfer(t, w, promisedWait)
 }
 

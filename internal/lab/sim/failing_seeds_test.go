@@ -8,9 +8,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
+// A seed goes another way whenever the nodes send other messages, so these two may no longer reach their bugs.
+
 func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, 733, "has no receipt for") {
+	if openbug.MayFail(t, 733, "has no receipt for") {
 		return
 	}
 	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Changes: true, Forgetful: true}.Run(796136001393)
@@ -19,7 +21,7 @@ func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
 
 func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, 734, "over its budget of signature checks") {
+	if openbug.MayFail(t, 734, "over its budget of signature checks") {
 		return
 	}
 	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Rivals: true}.Run(796136003911)

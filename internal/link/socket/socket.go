@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/gate"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -52,6 +53,8 @@ type End[Out, In any] struct {
 	maxFrame    uint32
 	write       func([]byte, Out) []byte
 	read        func(*wire.Reader) In
+	// isUnknown, unless it is nil, picks the messages that the other end's build can't read. They are not sent.
+	isUnknown func(Out) bool
 
 	// ctx ends with the link, and its cause says why.
 	ctx context.Context
@@ -78,6 +81,10 @@ func LedgerEnd(ctx context.Context, stream net.Conn, chainID chain.Hash, now fun
 		maxFrame: maxNoticeFrame, write: link.AppendReport,
 		read: func(r *wire.Reader) link.Notice { return link.ReadNotice(r, now()) },
 	}
+	if _, isRemote := stream.(*gate.Conn); isRemote {
+		shared := SharedVersion(stream)
+		e.isUnknown = func(report link.Report) bool { return !link.IsKnownIn(shared, report) }
+	}
 	e.start(ctx, stream, chainID)
 	return e
 }
@@ -93,6 +100,9 @@ func (e *End[Out, In]) start(ctx context.Context, stream net.Conn, chainID chain
 
 // Send queues a message, and never waits. Nothing in the message may be modified afterwards.
 func (e *End[Out, In]) Send(message Out) {
+	if e.isUnknown != nil && e.isUnknown(message) {
+		return
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if len(e.queue) == maxQueued {

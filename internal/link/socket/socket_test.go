@@ -131,3 +131,22 @@ func (s countedSocket) Close() error {
 	s.uncount()
 	return s.Conn.Close()
 }
+
+func TestAValidatorOfAnOlderBuildIsSentNoReportThatItCannotRead(t *testing.T) {
+	for version, count := range map[uint32]int{3: 1, 4: 2} {
+		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		listener := must.Get(Listen(t.Context(), "127.0.0.1:0"))
+		accepted := Accept(t.Context(), listener, key, 2, 3, 4)
+		validator := ValidatorEnd(t.Context(), must.Get(Dial(t.Context(), listener.Addr().String(), key, version)), chain.Hash{}, time.Now)
+		ledger := LedgerEnd(t.Context(), <-accepted, chain.Hash{}, time.Now)
+		ledger.Send(link.Reach{})
+		ledger.Send(link.Pong{})
+		var got []link.Report
+		for len(got) == 0 || got[len(got)-1] != link.Report(link.Pong{}) {
+			got = append(got, must.Get(validator.Receive())...)
+		}
+		if len(got) != count {
+			t.Errorf("in version %d it gets %v", version, got)
+		}
+	}
+}

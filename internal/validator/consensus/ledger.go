@@ -41,13 +41,15 @@ func (c *Core) Hear(report link.Report) {
 		c.learnFinal(report.Final)
 		if report.Fresh {
 			l.link(c.source)
-			c.proposer.selecting = selecting{}
+			c.proposer.selecting, c.changes.proposal.reached = selecting{}, nil
 			for _, block := range slices.Concat(c.height.candidates, c.height.validated) {
 				block.asked = false
 			}
 		}
 	case link.Executed:
 		l.noteExecuted(report)
+	case link.Reach:
+		c.changes.proposal.reached = report.Relays
 	case link.Verdict:
 		c.height.judge(report)
 	case link.Selection:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A relay may have two ledger nodes, either of which will do. Peers keep one link for each validator, and a relay has
@@ -52,6 +53,7 @@ type seats interface {
 	Ping() (unanswered bool)
 	ledgerState() ledgerState
 	isRelay() bool
+	proposedRelays() stake.Set
 	attachStandby(now time.Time, to LedgerLink, follows string)
 	detachStandby()
 }
@@ -75,6 +77,14 @@ func (e *Engine) ledgerState() ledgerState {
 }
 
 func (e *Engine) isRelay() bool { return e.roster.IsRelay(e.self) }
+
+// proposedRelays returns those of both tables while a change is proposed, and otherwise nil.
+func (e *Engine) proposedRelays() stake.Set {
+	if e.roster.Proposed == nil {
+		return nil
+	}
+	return stake.SetOf(e.roster.Relays...)
+}
 
 // Twins says which of a validator's ledger nodes, of which there are at most two, is the active one. Only the engine's
 // loop may call it.
@@ -191,6 +201,11 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 		return twin.takesOver
 	})
 	if twin == t.active {
+		if _, isRemote := t.versions[twin.Name]; isRemote && !link.IsKnownIn(twin.Version, link.Reach{}) {
+			if all := t.seats.proposedRelays(); all != nil { // Its build can't say, so only the validator's links count.
+				reports = append(reports, link.Reach{Relays: all})
+			}
+		}
 		t.seats.Hear(now, reports...)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -20,6 +21,7 @@ func (namedLink) Send(link.Notice) {}
 
 // testTwins plays the engine for two ledger nodes, of which the first is active.
 type testTwins struct {
+	proposed                         stake.Set
 	twins                            *Twins
 	first, second                    *Twin
 	now                              time.Time
@@ -32,6 +34,7 @@ type testTwins struct {
 }
 
 func (t *testTwins) ledgerState() ledgerState                                { return t.state }
+func (t *testTwins) proposedRelays() stake.Set                               { return t.proposed }
 func (t *testTwins) isRelay() bool                                           { return !t.isLeaf }
 func (t *testTwins) Attach(_ time.Time, to LedgerLink)                       { t.attached = to.(namedLink).name }
 func (t *testTwins) Detach(time.Time)                                        { t.attached = "" }
@@ -411,5 +414,16 @@ func TestAHungRemoteLedgerNodeIsGivenUpThoughItHasNoStandby(t *testing.T) {
 	}
 	if pair.attached != "" {
 		t.Error("it still counts as linked")
+	}
+}
+
+func TestBesideALedgerNodeOfAnOlderBuildOnlyTheValidatorsLinksCount(t *testing.T) {
+	for version, count := range map[uint32]int{3: 2, 4: 1} {
+		pair := twinsAt(10, 10)
+		pair.proposed, pair.first.Version = stake.SetOf(0, 1), version
+		pair.twins.Hear(pair.now, pair.first, link.Listening{Address: "first:1"})
+		if pair.twins.Hear(pair.now, pair.first, progress(11, false)); len(pair.heard) != count {
+			t.Errorf("in version %d the engine hears %v", version, pair.heard)
+		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
@@ -56,6 +55,14 @@ func (c *cluster) proposeChange(s step) {
 	if names, rotates := s.options["rotate"]; rotates {
 		for validator := range c.group(names).All() {
 			amendments = append(amendments, c.Rotate(validator, nameOf(validator)+strconv.Itoa(len(c.changes))))
+		}
+	}
+	if name, convicts := s.options["convict"]; convicts {
+		for culprit := range c.group(name).All() {
+			vote := func(block byte) chain.Vote {
+				return c.Vote(chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{block}}, culprit)
+			}
+			amendments = append(amendments, must.Get(epoch.NewConvict(c.Network.Network, chain.Evidence{First: vote(1), Second: vote(2)})))
 		}
 	}
 	if slices.Contains(s.words, "upgrade") {
@@ -281,34 +288,16 @@ func TestAFalseReadyDoesNotStallTheChain(t *testing.T) {
 		await abc settles the transfer`)
 }
 
-// The change makes a relay of e, which is slow to fetch the ledger. The faulty a and f say that they are ready, and fall
-// silent once the others have stopped waiting for e. See journal/limit-slow-new-relays.md.
-func TestAfterAFalseReadyTheChainWaitsOnlyUntilANewRelayHasTheLedger(t *testing.T) {
-	testkit.Slow(t)
-	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
-		slow e
-		change a=24 b=19 c=19 d=12 e=20 f=6
-		run 20s
-		refute all joint
-		await abcd in epoch 1 within=20s
-		stop af
-		transfer
-		run 10s
-		refute bcd settles the transfer
-		quick e
-		await bcd settles the transfer`)
-}
-
+// The change makes a relay of e, which is slow to fetch the ledger. The faulty a and f say that they are ready, and fall silent.
 func TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.Fails(t, 681, "await bcd settles the transfer") {
-		return
-	}
 	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
 		slow e
 		change a=24 b=19 c=19 d=12 e=20 f=6
 		run 40s
 		stop af
 		transfer
-		await bcd settles the transfer within=10s`)
+		await bcd settles the transfer within=10s
+		quick e
+		await bcde in epoch 1 within=60s`)
 }

@@ -15,13 +15,14 @@ const farBehind = 16
 // A ledgerNode is the far end of a relay's link. It has no batches, and executing a block takes it no time.
 type ledgerNode struct {
 	*validator
-	forest    *forest.Forest
-	results   map[chain.Hash]chain.Results
-	favourite *chain.Block
-	checks    []*chain.Block
-	selectFor chain.Hash
-	want      link.Want
-	reports   []link.Report
+	reachedFor chain.Hash
+	forest     *forest.Forest
+	results    map[chain.Hash]chain.Results
+	favourite  *chain.Block
+	checks     []*chain.Block
+	selectFor  chain.Hash
+	want       link.Want
+	reports    []link.Report
 }
 
 // followRole starts or stops the ledger node as the table asks. One that is new has the ledger at once.
@@ -79,6 +80,9 @@ func (l *ledgerNode) work() {
 	}
 	if path.Whole {
 		l.follow(path.Blocks)
+	}
+	if proposed := l.router.core.Changes().Proposed(); proposed != l.reachedFor || len(l.reports) > 0 {
+		l.reachedFor, l.reports = proposed, append(l.reports, link.Reach{Relays: l.group("all")})
 	}
 	if reports := l.reports; len(reports) > 0 {
 		l.reports = nil
