@@ -43,6 +43,7 @@ type bucketHome struct {
 	dir, recoveryKey string
 	// ledger is the directory of its ledger.
 	ledger string
+	home   config.Home
 	config.Bucket
 	store   objects.Store
 	network *chain.Network
@@ -51,8 +52,8 @@ type bucketHome struct {
 func newBucketCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bucket",
-		Short: "Prepare and check the bucket that has an archive's history, and recover or rotate its key",
-		Long:  "These commands use the section [bucket] of a node's config.toml. The node may be running. docs/bucket.md has the steps.",
+		Short: "Prepare and check the bucket that has an archive's history, recover or rotate its key, or restore a ledger from it",
+		Long:  "These commands use the section [bucket] of a node's config.toml. The node may be running, except for restore. docs/bucket.md has the steps.",
 	}
 	h := new(bucketHome)
 	var recipients []string
@@ -65,14 +66,15 @@ func newBucketCommand() *cobra.Command {
 	reencrypt := h.command("reencrypt", "Encrypt the objects from before a rotation again, so that the old key opens none", h.reencrypt)
 	check := h.command("check", "Read the whole bucket, and check it against the chain's proofs", func(command *cobra.Command) error { return h.check(command, from) })
 	check.Flags().Uint64Var(&from, "from", 0, "the first `VOLUME`, to go on with a check that was cut short")
-	restore := h.command("recover", "Get the bucket's key back from the bucket, with the recovery key", h.restore)
+	restore := h.command("restore", "Bring a stopped node's ledger to the bucket's newest block, with no peer", h.restoreLedger)
+	regain := h.command("recover", "Get the bucket's key back from the bucket, with the recovery key", h.regainKey)
 	rehearse := h.command("rehearse", "Recover the key in memory and read history with it, changing nothing", h.rehearse)
-	for _, each := range []*cobra.Command{create, rotate, restore, rehearse} {
+	for _, each := range []*cobra.Command{create, rotate, regain, rehearse} {
 		each.Use += " --recovery-key FILE"
 		each.Flags().StringVar(&h.recoveryKey, "recovery-key", "", "the `FILE` of the recovery key, which is an age identity")
 		cli.Require(each, "recovery-key")
 	}
-	command.AddCommand(create, rehearse, restore, check, rotate, reencrypt)
+	command.AddCommand(create, rehearse, regain, check, rotate, reencrypt, restore)
 	return command
 }
 
@@ -91,7 +93,7 @@ func (h *bucketHome) load(ctx context.Context) error {
 	home, err := config.Load(h.dir)
 	if err != nil {
 		return err
-	} else if h.Bucket = home.Bucket; !h.IsSet() {
+	} else if h.home, h.Bucket = home, home.Bucket; !h.IsSet() {
 		return fmt.Errorf("%s names no bucket: set endpoint and name in [bucket]", filepath.Join(h.dir, config.FileName))
 	}
 	if h.ledger = home.Ledger.Data; home.IsObserver() {
@@ -305,7 +307,7 @@ func (h *bucketHome) recoverKey(ctx context.Context) (vault.Key, error) {
 	return key, nil
 }
 
-func (h *bucketHome) restore(command *cobra.Command) error {
+func (h *bucketHome) regainKey(command *cobra.Command) error {
 	key, err := h.recoverKey(command.Context())
 	if err != nil {
 		return err

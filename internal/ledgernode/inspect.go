@@ -30,9 +30,8 @@ func Inspect(config Config, heights int) (held Holdings, err error) {
 	if !store.Exists(config.Files, config.Data) {
 		return held, nil
 	}
-	config.Store.Archive = config.Store.Archive || config.ArchiveByStake && custody.IsMarked(config.Files, config.Data)
-	n := &Node{config: config, network: config.History.First()}
-	if err := n.openStore(); err != nil {
+	n, err := openStopped(config)
+	if err != nil {
 		return held, err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
@@ -50,4 +49,17 @@ func Inspect(config Config, heights int) (held Holdings, err error) {
 	}
 	slices.Reverse(held.Headers)
 	return held, nil
+}
+
+// OpenStore opens the store of a node that is stopped, just as a start would.
+func OpenStore(config Config) (*store.Store, error) {
+	n, err := openStopped(config)
+	return n.store, err
+}
+
+func openStopped(config Config) (*Node, error) {
+	config.Store.Archive = config.Store.Archive || config.ArchiveByStake && custody.IsMarked(config.Files, config.Data)
+	n := &Node{config: config, network: config.History.First()}
+	err := n.openStore()
+	return n, err
 }

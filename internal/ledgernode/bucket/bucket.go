@@ -10,6 +10,7 @@
 //	refs-L/N       the refs of 16^L volumes, merged: see refs.go
 //	books/HEIGHT   a day's books. The history from before a migration is in folders like it: see files.go
 //	checkpoints/   with pieces/, what a new observer starts from: see checkpoints.go
+//	recent/        with handovers/, the blocks that are in no volume yet: see recent.go and restore.go
 //
 // Package vault encrypts them, and notices any change that was made without the key. A holder of the key is not trusted
 // either: all that is read is checked against the chain.

@@ -19,8 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 )
 
-// The bucket has the newest few checkpoints, for a new observer. Each is a manifest, and pieces that it shares with its
-// neighbours, so it costs what has changed. These are the only objects that are ever removed. A new relay has no use for
+// The bucket has the newest few checkpoints, for a new observer and for Restore. Each is a manifest, and pieces that it shares with its
+// neighbours, so it costs what has changed. A new relay has no use for
 // them, since its peers have a newer checkpoint.
 const (
 	manifestFolder, pieceFolder = "checkpoints", "pieces"
@@ -84,6 +84,8 @@ func (k *Keeper) giveCheckpoint() (worked bool, _ error) {
 	manifest, err := replica.CheckManifest(k.network, offer)
 	if err != nil { // It has just been replaced, or is being mended.
 		return false, nil
+	} else if witness := replica.ManifestProofs(offer)[1].Header(); witness.Height > k.recent.height.Load() {
+		return false, nil // A ledger that is restored from it needs that block, to offer the checkpoint to its peers.
 	}
 	pieces, err := k.vault.Names(pieceFolder)
 	if err == nil {
@@ -184,14 +186,19 @@ func isSurelyDamaged(err error) bool {
 
 // FetchCheckpoint puts the pieces of the bucket's newest sound checkpoint in a store, as wanted ones, and returns its
 // manifest. That is nil if the bucket has none.
-func (b *Bucket) FetchCheckpoint(into *store.Store) (_ *replica.Manifest, failures error) {
+func (b *Bucket) FetchCheckpoint(into *store.Store) (*replica.Manifest, error) {
+	return b.fetchCheckpoint(into, false)
+}
+
+// fetchCheckpoint takes one that retired keys have sealed only if the later blocks will be checked against it at once.
+func (b *Bucket) fetchCheckpoint(into *store.Store, takesRetired bool) (_ *replica.Manifest, failures error) {
 	heights, err := b.manifests()
 	if err != nil {
 		return nil, err
 	}
 	for _, height := range heights[:min(len(heights), 2*keptManifests)] {
 		manifest, proofs, err := b.readManifest(height)
-		if err == nil && slices.ContainsFunc(proofs, func(proof *chain.Finality) bool { return b.network.HasRetired(proof.Seal.Electorate) }) {
+		if err == nil && !takesRetired && slices.ContainsFunc(proofs, func(proof *chain.Finality) bool { return b.network.HasRetired(proof.Seal.Electorate) }) {
 			err = fmt.Errorf("checkpoint %d is sealed by keys that have retired", height)
 		}
 		if err == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
@@ -22,6 +23,8 @@ type Inspector struct {
 	reader   *reader
 	settings settings
 	counts   counts
+	// run is one that an archive has added, or zero.
+	run run
 }
 
 // Inspect finds out what the bucket has.
@@ -61,11 +64,12 @@ func (i *Inspector) Expect(files disk.FS, directory string) (bool, error) {
 	for level, count := range read.Counts {
 		i.counts[level] = max(i.counts[level], count)
 	}
+	i.run, _ = parseRun(read.Run)
 	return true, nil
 }
 
-// CheckRest checks all that is in no volume: the key's copy, the history from before a migration, and the books up to a
-// height. It tells of each that is damaged or missing.
+// CheckRest checks all that is in no volume: the key's copy, the recent blocks, the history from before a migration, and the
+// books up to a height. It tells of each that is damaged or missing.
 func (i *Inspector) CheckRest(height uint64, tell func(damage error)) error {
 	note := func(what any, err error) error {
 		if isFalse(err) {
@@ -83,6 +87,8 @@ func (i *Inspector) CheckRest(height uint64, tell func(damage error)) error {
 	}
 	if err := note("the key's copy", i.reader.checkEscrow(i.settings)); err != nil {
 		return err
+	} else if err := i.checkRuns(func(err error) error { return note("the recent blocks", err) }); err != nil {
+		return err
 	} else if err := i.checkInherited(check); err != nil || height <= i.reader.network.Origin.Height {
 		return err
 	}
@@ -94,6 +100,48 @@ func (i *Inspector) CheckRest(height uint64, tell func(damage error)) error {
 		}
 	}
 	return err
+}
+
+// checkRuns lists them before it asks where the volumes end, since an archive may replace runs by a volume at any time.
+func (i *Inspector) checkRuns(note func(error) error) error {
+	runs, err := i.reader.runs()
+	if err != nil {
+		return err
+	} else if i.run != (run{}) && !slices.Contains(runs, i.run) {
+		runs = append(runs, i.run)
+	}
+	failures := make([]error, len(runs))
+	for index, each := range runs {
+		_, failures[index] = i.reader.readRun(each)
+	}
+	reached, err := i.volumesEnd()
+	if err != nil || len(runs) == 0 {
+		return ignoreFalse(err)
+	}
+	reached = max(reached, max(runs[len(runs)-1].last, maxRunHeights)-maxRunHeights)
+	for index, each := range runs {
+		if each.last <= reached || errors.Is(failures[index], chain.ErrGivenUp) {
+			continue
+		} else if each.first > reached+1 {
+			failures[index] = fmt.Errorf("what has heights %d to %d is %w", reached+1, each.first-1, vault.ErrMissing)
+		}
+		if reached = each.last; note(failures[index]) != nil {
+			return failures[index]
+		}
+	}
+	return nil
+}
+
+func (i *Inspector) volumesEnd() (uint64, error) {
+	count, err := i.reader.vault.Count(folderOf(0), i.counts[0])
+	if err != nil || count == 0 {
+		return i.reader.network.Origin.Height, err
+	}
+	last, err := i.reader.openVolume(count - 1)
+	if err != nil {
+		return 0, err
+	}
+	return max(last.last, i.reader.network.Origin.Height), nil
 }
 
 func (i *Inspector) checkInherited(check func(replica.File, func(record.Source) error) error) error {

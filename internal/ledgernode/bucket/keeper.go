@@ -35,6 +35,11 @@ type Keeper struct {
 	// limits are zero until the bucket's settings have been read.
 	limits Limits
 	duties []*duty
+	// uploading is the duty of recent, and is not among the others.
+	uploading *duty
+	recent    *uploader
+	// tidiedTo is the height up to which the bucket has no run left.
+	tidiedTo uint64
 	// packing is the next volume, until it is made. made is that volume, until the bucket has it.
 	packing *packing
 	made    *madeVolume
@@ -66,7 +71,7 @@ type duty struct {
 	pause time.Duration
 
 	dueAt   time.Time
-	failure error
+	failure error // guarded by the keeper's mutex, if the duty is uploading
 }
 
 const retryPause = 3 * time.Second
@@ -86,11 +91,14 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 		{name: "dropping blocks", step: k.offload, pause: 2 * time.Second},
 		{name: "merging refs", step: k.mergeRefs, pause: time.Second},
 		{name: "adding a checkpoint", step: k.giveCheckpoint, pause: time.Second},
+		{name: "removing recent blocks", step: k.tidyRuns, pause: relistPause},
 		{name: "mending", step: k.mend, pause: 2 * time.Second},
 		{name: "checking damaged books", step: k.recheckBooks, pause: scrubPause},
 		{name: "scrubbing", step: k.scrub, pause: time.Second},
 		{name: "reading what it has taken over", step: k.readUnread, pause: time.Second},
 	}
+	k.recent = &uploader{Bucket: b, config: config, floor: k.recentFloor}
+	k.uploading = &duty{name: "adding recent blocks", step: k.recent.step, pause: lookPause}
 	k.scrubAt = config.Now().Add(scrubPause)
 	if err := k.loadNotes(); err != nil {
 		return nil, err
@@ -102,6 +110,14 @@ func (b *Bucket) Keep(config Config) (*Keeper, error) {
 
 // Run works until the bucket's context ends.
 func (k *Keeper) Run() {
+	var uploading sync.WaitGroup
+	defer uploading.Wait()
+	uploading.Go(func() {
+		for k.ctx.Err() == nil {
+			k.upload()
+			k.sleep(time.Until(k.uploading.dueAt))
+		}
+	})
 	for k.ctx.Err() == nil {
 		wakeAt := time.Now().Add(time.Second)
 		for _, d := range k.duties {
@@ -120,7 +136,10 @@ func (k *Keeper) Run() {
 // It leaves out the last duty, which reads the whole bucket, and which no answer waits for.
 func (k *Keeper) Settle() (failures error) {
 	for worked := true; worked; {
-		worked, failures = false, nil
+		k.recent.uploadAt, k.recent.relistAt = time.Time{}, time.Time{}
+		for worked = false; k.upload(); k.recent.uploadAt = (time.Time{}) {
+		}
+		failures = k.uploading.failure
 		for _, d := range k.duties[:len(k.duties)-1] {
 			worked = k.do(d) || worked
 			failures = errors.Join(failures, d.failure)
@@ -135,6 +154,17 @@ func (k *Keeper) do(d *duty) (worked bool) {
 		worked, err = d.step()
 		err = cmp.Or(err, k.saveNotes())
 	}
+	defer k.publish()
+	return k.conclude(d, worked, err)
+}
+
+func (k *Keeper) upload() (worked bool) {
+	worked, err := k.uploading.step()
+	return k.conclude(k.uploading, worked, err)
+}
+
+// conclude says when a duty is next due, and reports whether its step has worked.
+func (k *Keeper) conclude(d *duty, worked bool, err error) bool {
 	switch d.dueAt = time.Now(); {
 	case k.ctx.Err() != nil:
 		return false
@@ -148,8 +178,9 @@ func (k *Keeper) do(d *duty) (worked bool) {
 	if d.failure != nil && err == nil {
 		k.config.Log.Info("the bucket works again", "at", d.name)
 	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
 	d.failure = err
-	k.publish()
 	return worked && err == nil
 }
 
@@ -268,8 +299,10 @@ func (k *Keeper) putShard(s shard) error {
 
 // Status is what a keeper knows of its bucket.
 type Status struct {
-	// Height is the last that the bucket has, in so many Volumes. Offloaded is the last that has left the disk.
+	// Height is the last that the bucket has in its Volumes. Offloaded is the last that has left the disk.
 	Height, Volumes, Offloaded uint64
+	// Newest is the height of the newest block that it has.
+	Newest uint64
 	// Scrubbed is how many volumes the present scrub has checked, and Damaged how many objects are yet to be mended.
 	Scrubbed, Damaged uint64
 	// FirstDamaged names one of those.
@@ -293,6 +326,9 @@ func (k *Keeper) Status() Status {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	status := k.status
+	if status.Newest = k.recent.height.Load(); status.Failure == "" && k.uploading.failure != nil {
+		status.Failure = k.uploading.failure.Error()
+	}
 	damaged := k.books.nameDamaged()
 	for _, s := range k.damage.list() {
 		damaged = append(damaged, s.name())

@@ -26,6 +26,8 @@ type notes struct {
 	Damaged      []shard
 	// Confirmed are the files on disk that the bucket has been seen to have too.
 	Confirmed []replica.File
+	// Run names some recent blocks that it has added.
+	Run string `json:",omitempty"`
 
 	shelf store.Shelf
 	saved []byte

@@ -87,6 +87,7 @@ func (r *Replica) scheduleCheckpoint(e *execution, final chain.FinalBlock, repla
 	switch c := r.unsaved; {
 	case c == nil:
 	case replayed && c.height < r.scheduled+maxUnsavedIntervals*e.checkpointInterval():
+	case replayed && e.commitment.vouched.height != c.height: // If the chain stops here, it must be one that can be offered.
 	case !replayed && !r.isTurnToSave(c, final.Height, e.checkpointInterval()):
 	default:
 		r.unsaved, r.scheduled = nil, c.height

@@ -1,0 +1,65 @@
+package bucket
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
+)
+
+// No block can be checked without the handovers before it, so the bucket has those too.
+
+const handoverFolder = "handovers"
+
+func handoverName(of *epoch.Handover) string {
+	return fmt.Sprintf("%010d-%s", of.Change.Number, shortHash(of.Change.Hash()))
+}
+
+// giveHandovers adds those that the bucket lacks.
+func (u *uploader) giveHandovers() error {
+	history := epoch.HistoryOf(u.network)
+	latest := history.Latest()
+	if latest.Number == 0 || latest.ID == u.epoch {
+		return nil
+	}
+	listed, err := u.vault.Names(handoverFolder)
+	if err != nil {
+		return err
+	}
+	for _, handover := range history.Handovers(0, math.MaxInt) {
+		name := handoverName(handover)
+		if _, found := slices.BinarySearch(listed, name); found {
+			continue
+		}
+		if err := ignoreRewritten(u.vault.Put(u.vault.Draft(handoverFolder + "/" + name).Finish(handover.Append(nil)))); err != nil {
+			return err
+		}
+	}
+	u.epoch = latest.ID
+	return nil
+}
+
+// LearnHandovers extends the chain's history with the bucket's handovers. It passes over any that is damaged or doesn't fit, and
+// the blocks that need that one then show it.
+func (b *Bucket) LearnHandovers() error {
+	names, err := b.vault.Names(handoverFolder)
+	if err != nil {
+		return err
+	}
+	history := epoch.HistoryOf(b.network)
+	for _, name := range names {
+		object, err := b.vault.Fetch(handoverFolder + "/" + name)
+		if errors.Is(err, vault.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if handover, err := epoch.DecodeHandover(object.Label); err == nil {
+			_ = history.Extend(handover)
+		}
+	}
+	return nil
+}
