@@ -46,14 +46,16 @@ func (n *Node) raiseAlarm(cause error) {
 	n.reportFork()
 }
 
-// recallAlarm halts a node that raised the alarm in an earlier run, unless it was for a fork that the handovers which are
-// now known show that retired keys could have forged.
+// recallAlarm halts a node that raised the alarm in an earlier run, unless it was for a fork that a restart has settled, or
+// that the handovers which are now known show that retired keys could have forged.
 func (n *Node) recallAlarm() error {
 	c := &n.config
 	reason, fork, err := datadir.ReadAlarm(c.Files, c.Data)
-	if fork != nil && errors.Is(fork.Verify(n.network), chain.ErrRetiredKeys) {
-		c.Log.Warn("the alarm is withdrawn", "reason", chain.ErrRetiredKeys)
-		return datadir.SetAlarmAside(c.Files, c.Data)
+	if fork != nil {
+		if doubt := fork.Verify(n.network); errors.Is(doubt, chain.ErrRetiredKeys) || errors.Is(doubt, chain.ErrForkResolved) {
+			c.Log.Warn("the alarm is withdrawn", "reason", doubt)
+			return datadir.SetAlarmAside(c.Files, c.Data)
+		}
 	}
 	n.alarm, n.fork = reason, fork
 	return err

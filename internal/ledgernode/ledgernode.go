@@ -198,8 +198,10 @@ func (n *Node) openStore() (err error) {
 	c := &n.config
 	c.Store.Archive = c.Store.Archive || custody.HasHadBucket(c.Files, c.Data)
 	c.Store.Seed, c.Store.Origin, c.Store.MirrorPieces = n.seedFor("store"), n.network.Origin.Height, c.Observer
-	n.store, err = store.Open(c.Files, c.Data, c.Store)
-	return err
+	if n.store, err = store.Open(c.Files, c.Data, c.Store); err != nil {
+		return err
+	}
+	return n.leaveGivenUpChain()
 }
 
 func (n *Node) openLedger(replayAll bool) (err error) {

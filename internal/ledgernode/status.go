@@ -41,7 +41,6 @@ type Status struct {
 	gap, unsigned, lacking                    store.Gap
 	doubtsBucket, doubtsFiles, becomesArchive bool
 	seated, lacksInherited, standsBy          bool
-	mayBeAbandoned                            bool
 	unreached                                 unreached
 }
 
@@ -112,7 +111,6 @@ func (n *Node) assess() Status {
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
-	status.mayBeAbandoned = n.catchUp.MayBeAbandoned()
 	status.becomesArchive, status.doubtsFiles = n.becomesArchive, n.catchUp.MayLackFiles()
 	status.lacksInherited, status.doubtsBucket = n.replica.LacksInherited(), n.replica.DoubtsBucket()
 	switch {
@@ -230,8 +228,6 @@ func (s Status) Reason() string {
 		return "no more than a third of stake has shown that it keeps the whole history, so old blocks and their receipts may be lost for good"
 	case s.Condition != condition.CatchingUp || s.Observer && theirs != "":
 		return theirs
-	case s.Validator.Final > s.Final.Height && s.mayBeAbandoned:
-		return fmt.Sprintf("its ledger is from before a fork was resolved, so it waits for block %d: if no peer has that, move its directory aside", s.Final.Height+1)
 	case s.Validator.Final > s.Final.Height:
 		return fmt.Sprintf("fetching the chain: at height %d of %d", s.Final.Height, s.Validator.Final)
 	case !s.seated:

@@ -49,7 +49,7 @@ func (b *Bucket) LearnHandovers() error {
 	if err != nil {
 		return err
 	}
-	history := epoch.HistoryOf(b.network)
+	var all []*epoch.Handover
 	for _, name := range names {
 		object, err := b.vault.Fetch(handoverFolder + "/" + name)
 		if errors.Is(err, vault.ErrDamaged) {
@@ -58,8 +58,30 @@ func (b *Bucket) LearnHandovers() error {
 			return err
 		}
 		if handover, err := epoch.DecodeHandover(object.Label); err == nil {
+			all = append(all, handover)
+		}
+	}
+	history := epoch.HistoryOf(b.network)
+	for _, handover := range all {
+		if handover.Change.Restart == nil {
 			_ = history.Extend(handover)
+		} else if line := lineTo(handover, all); isSoundRestart(history.FindRestart(line)) {
+			_ = history.TakeRestart(line)
 		}
 	}
 	return nil
+}
+
+func isSoundRestart(found *epoch.Handover, err error) bool { return found != nil && err == nil }
+
+// lineTo returns a handover after those that lead to it, from a list that is in order and may have rivals.
+func lineTo(last *epoch.Handover, all []*epoch.Handover) []*epoch.Handover {
+	line := []*epoch.Handover{last}
+	for _, earlier := range slices.Backward(all) {
+		if earlier.Change.Hash() == line[len(line)-1].Change.Base {
+			line = append(line, earlier)
+		}
+	}
+	slices.Reverse(line)
+	return line
 }

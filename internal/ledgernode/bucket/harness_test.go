@@ -48,6 +48,8 @@ type world struct {
 	// plain is an archive without a bucket, which has made the blocks.
 	plain  *archive
 	blocks []block
+	// closesBlocks makes each even block the true closing block of its parent, as a restart needs.
+	closesBlocks bool
 }
 
 type block struct {
@@ -76,7 +78,9 @@ func foundWorld(t testing.TB, opens func(hold func(instruction.Account, string, 
 
 // newWorld has a volume for every few heights, and a day for every 24.
 func newWorld(t testing.TB, in objects.Store, heights uint64) *world {
-	w := foundWorld(t, ledgertest.NewMarket(smallMarket).Holdings, in, Limits{Heights: heights, Bytes: 12 << 10}, func(file *genesis.File) { file.Parameters.CheckpointInterval = 4 })
+	w := foundWorld(t, ledgertest.NewMarket(smallMarket).Holdings, in, Limits{Heights: heights, Bytes: 12 << 10}, func(file *genesis.File) {
+		file.Parameters.CheckpointInterval, file.Roles.Operators, file.Roles.OperatorThreshold = 4, []uint64{0}, 1
+	})
 	w.plain = w.newArchive(nil)
 	return w
 }
@@ -108,6 +112,10 @@ func (a *archive) start() {
 		a.options.Bucket = IDOf(a.key)
 	}
 	a.store = must.Get(store.Open(a.files, a.directory, a.options))
+	if retreat, isNeeded, err := replica.RetreatFor(a.store, a.Network.Network); isNeeded || err != nil {
+		must.Do(errors.Join(err, a.store.GoBack(retreat)))
+		a.store = must.Get(store.Open(a.files, a.directory, a.options))
+	}
 	opening := io.NewSectionReader(bytes.NewReader(a.opening), 0, int64(len(a.opening)))
 	a.Replica = must.Get(replica.Open(replica.Config{Store: a.store, Network: a.Network.Network, Opening: opening, Beside: func(work func()) { go work() }}))
 	if a.link != nil {
@@ -166,8 +174,10 @@ func (a *archive) make(after time.Duration, batches []*mempool.Batch) block {
 		next.Batches = append(next.Batches, batch.Digest)
 	}
 	next.Header = chain.Header{Height: parent.Height + 1, Parent: parent.Hash(), Time: parent.Time + uint64(after.Milliseconds()), Contents: chain.ContentsHash(next.Batches), Results: a.Results()}
+	next.Electorate = a.ElectorateAfter(&parent.Header)
+	next.Next = next.Electorate
 	next.Validation = a.Certify(a.ValidationFor(&next.Header), 0)
-	child := chain.Header{Height: next.Height + 1, Parent: next.Hash(), Time: next.Time, Results: must.Get(a.Execute(next, batches))}
+	child := chain.Header{Height: next.Height + 1, Parent: next.Hash(), Time: next.Time, Contents: chain.ContentsHash(nil), Electorate: next.Next, Next: next.Next, Results: must.Get(a.Execute(next, batches))}
 	final := chain.FinalBlock{Block: next, Finality: &chain.Finality{Headers: []chain.Header{next.Header, child}, Validation: next.Validation, Seal: a.Certify(child.Statement(chain.Seal), 0)}}
 	must.Do(a.Replica.Finalize(final))
 	a.upkeep()
@@ -177,6 +187,13 @@ func (a *archive) make(after time.Duration, batches []*mempool.Batch) block {
 // grow extends the chain, and has some archives follow it. Each but the first has proofs with other signers.
 func (w *world) grow(heights int, followers ...*archive) {
 	for range heights {
+		if isClosing := chain.IsClosing(uint64(len(w.blocks) + 1)); w.closesBlocks && isClosing {
+			w.blocks = append(w.blocks, w.plain.make(0, nil))
+			continue
+		} else if w.closesBlocks {
+			w.blocks = append(w.blocks, w.plain.make(2*time.Hour, batchesOf(w.market.Block(1+w.market.IntN(30)))))
+			continue
+		}
 		size := len(w.blocks) % 2 * (1 + w.market.IntN(30))
 		w.blocks = append(w.blocks, w.plain.make(time.Hour, batchesOf(w.market.Block(size))))
 	}

@@ -38,10 +38,11 @@ func (a *archive) inspect() (found error) {
 }
 
 // lastOfEachKind returns a name for each folder. Checkpoints are left out, since they are no part of the history.
+// So are recent blocks, which last only until the next volume: see recent_test.go.
 func (w *world) lastOfEachKind() map[string]string {
 	last, prefix := map[string]string{}, prefixOf(w.Network.Network)
 	for _, name := range must.Get(w.bucket.List(w.Context(), prefix, "", 1<<20)) {
-		if kind, _, _ := strings.Cut(name[len(prefix):], "/"); kind != manifestFolder && kind != pieceFolder {
+		if kind, _, _ := strings.Cut(name[len(prefix):], "/"); kind != manifestFolder && kind != pieceFolder && kind != recentFolder {
 			last[kind] = name[len(prefix):]
 		}
 	}

@@ -26,6 +26,8 @@ type notes struct {
 	Damaged      []shard
 	// Confirmed are the files on disk that the bucket has been seen to have too.
 	Confirmed []replica.File
+	// Restart is the epoch of the last restart that the bucket has been cleared for.
+	Restart uint32 `json:",omitempty"`
 	// Run names some recent blocks that it has added.
 	Run string `json:",omitempty"`
 
@@ -45,7 +47,7 @@ func (k *Keeper) loadNotes() error {
 		return err
 	}
 	now := extent{counts: read.Counts}
-	if now.ending, err = decodeEnding(read.Ending); err != nil || read.Bucket != k.id {
+	if now.ending, err = decodeEnding(read.Ending); err != nil || read.Bucket != k.id || k.mayBeGivenUp(now.ending, read.Restart) {
 		read, now = notes{Bucket: k.id}, extent{ending: k.firstEnding()}
 	}
 	k.notes, k.notes.shelf = read, shelf

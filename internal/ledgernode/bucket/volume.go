@@ -109,6 +109,8 @@ func (v *volume) framesOf(height uint64, count int) ([][]byte, error) {
 func (v *volume) blame(err error) error {
 	if err == nil || errors.Is(err, chain.ErrUnknownElectorate) { // That only says that this node is behind.
 		return err
+	} else if errors.Is(err, chain.ErrGivenUp) {
+		return fmt.Errorf("%s is %w, until an archive has the blocks to replace it: %w", v.Name(), vault.ErrDamaged, err)
 	}
 	return falseIn(v.Name(), err)
 }

@@ -13,7 +13,7 @@ import (
 type descentCheck struct {
 	request *request
 	askedAt time.Time
-	// isForked says that the child has another parent, and that the alarm is about to be raised.
+	// isForked says that the node is about to stop, since its ledger is or may be of another chain.
 	isForked bool
 }
 
@@ -29,12 +29,12 @@ func (s *syncSession) checkDescent(now time.Time) (maySkip bool) {
 	switch r := check.request; {
 	case check.isForked:
 		return false
-	case r == nil || r.ended:
+	case r != nil && r.ended:
 		return true
-	case r.checking > 0 || r.doubt != nil:
+	case r != nil && (r.checking > 0 || r.doubt != nil):
 		return false
 	}
-	return !isHeld || now.Sub(check.askedAt) >= descentPatience
+	return (!isHeld || now.Sub(check.askedAt) >= descentPatience) && !s.disownIfUnproven()
 }
 
 func (s *syncSession) childRequest(own chain.FinalBlock) *request {
@@ -49,7 +49,7 @@ func (s *syncSession) childRequest(own chain.FinalBlock) *request {
 }
 
 func (s *syncSession) compareChild(own, child chain.FinalBlock) {
-	if fork := chain.FindFork(own.Lineage(), child.Lineage()); child.Parent != own.Hash() && fork != nil && s.Network.AreCredible(fork.Lower, fork.Higher) {
+	if fork := chain.FindFork(own.Lineage(), child.Lineage()); child.Parent != own.Hash() && !s.disownIfUnproven() && fork != nil && s.Network.AreCredible(fork.Lower, fork.Higher) {
 		s.descent.isForked = true
 		s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error { return fork }})
 	}

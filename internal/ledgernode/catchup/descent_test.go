@@ -36,3 +36,20 @@ func TestAPeerThatOnlyClaimsToHaveTheNextBlockDoesNotStopASnapshotSync(t *testin
 	c, behind := farBehind(t, 0, time.Hour)
 	must.Succeed(t, c.catchUp(behind))
 }
+
+func TestALedgerFromBeforeAForkThatWasResolvedTheOldWayIsKeptOnlyIfABlockFollowsIt(t *testing.T) {
+	for _, each := range []struct {
+		forked  int
+		busyFor time.Duration
+	}{{0, time.Second}, {4, time.Second}, {0, time.Hour}, {4, time.Hour}} {
+		c, restored := farBehind(t, each.forked, each.busyFor)
+		c.network.History.ResolveForks(17)
+		restored.restart()
+		opened, isProven := restored.height(), each.forked == 0 && each.busyFor < time.Hour
+		if err := c.catchUp(restored); isProven && err != nil || !isProven && (restored.height() != opened || !errors.Is(err, errMayBeGivenUp)) {
+			t.Errorf("%+v: it has gone from height %d to %d: %v", each, opened, restored.height(), err)
+		} else if restored.Store.IsDisowned() == isProven {
+			t.Errorf("%+v: its next start does the wrong thing", each)
+		}
+	}
+}

@@ -117,17 +117,10 @@ func (s *syncSession) considerSnapshotSync(now time.Time, stuck bool) {
 		newest = s.height() + 1 // The checkpoint that is offered was taken under another interval.
 	}
 	worthWeighing := newest > s.weighed && (newest >= s.height()+interval || s.nextBlockIsGone())
-	if newest > s.height() && (stuck || worthWeighing) && !s.MayBeAbandoned() {
+	if newest > s.height() && (stuck || worthWeighing) {
 		s.weighed, s.snapshot = newest, &snapshotSync{askedAt: now, forced: stuck}
 		s.requestManifest(newest)
 	}
-}
-
-// MayBeAbandoned reports whether the ledger could be of a chain that was given up, as a backup's may. It must not skip to a
-// checkpoint then, or it would serve that chain's blocks. One block that follows its own ends the doubt.
-func (s *Service) MayBeAbandoned() bool {
-	forks := s.Network.Directory
-	return forks != nil && s.height() == s.opened && s.Network.Origin.Height < s.opened && s.opened <= forks.ResolvedTo()
 }
 
 // nextBlockIsGone reports whether replaying is impossible: peers offer a checkpoint but not the next

@@ -63,7 +63,7 @@ type BooksShelf struct {
 
 // OpenBooksShelf lists the files. It reads none of them.
 func OpenBooksShelf(in *store.Store) (*BooksShelf, error) {
-	shelf, names, err := in.OpenShelf("books")
+	shelf, names, err := in.OpenShelf(booksShelf)
 	s := &BooksShelf{shelf: shelf}
 	for _, name := range names {
 		if height, err := strconv.ParseUint(name, 10, 64); err == nil && name == booksName(height) {

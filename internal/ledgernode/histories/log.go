@@ -67,7 +67,7 @@ type segment struct {
 
 // Open lists the segments. It reads none of them.
 func Open(config Config) (*Log, error) {
-	shelf, names, err := config.Store.OpenShelf("histories")
+	shelf, names, err := config.Store.OpenShelf(logShelf)
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +81,16 @@ func Open(config Config) (*Log, error) {
 		}
 	}
 	return l, nil
+}
+
+const logShelf, booksShelf = "histories", "books"
+
+// FilesAbove is for store.Retreat: it tells the files that have something from above a height.
+func FilesAbove(height uint64) map[string]func(name string) bool {
+	return map[string]func(string) bool{booksShelf: store.IsAbove(height), logShelf: func(name string) bool {
+		s, valid := parseName(name)
+		return valid && s.last > height
+	}}
 }
 
 // end returns the last height of the last segment.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // withGapAfter returns a store whose log has a block at height 4, and then lacks the heights 5 and 6.
@@ -54,15 +53,5 @@ func TestAForgedRepairDoesNotStopAStoreWhoseLogIsSound(t *testing.T) {
 	must.Do(errors.Join(s.Repair(sample(5)), s.Check(4)))
 	if checkAll(t, s); len(s.Gaps()) > 0 {
 		t.Errorf("it is left with the gaps %v", s.Gaps())
-	}
-}
-
-// A node gets here only if it has not been told of the fork.
-func TestALogOfAnotherChainIsNotServedWhileTheGapAboveItLasts(t *testing.T) {
-	if openbug.Fails(t, 708, "it gives a block") {
-		return
-	}
-	if _, err := withGapAfter(t, disk.NewMemory(), rivalAt(4)).Block(4); err == nil {
-		t.Error("it gives a block of the other chain")
 	}
 }

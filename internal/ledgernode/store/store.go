@@ -198,7 +198,7 @@ func (s *Store) ReopenArchivedRefs() error {
 }
 
 func (s *Store) openArchivedRefs() error {
-	index, err := s.openIndex("archived-refs")
+	index, err := s.openIndex(string(archivedRefsFolder))
 	if err == nil {
 		s.archivedRefs.Store(index)
 	}
@@ -264,10 +264,11 @@ func (s *Store) fail(err error) error {
 type folder string
 
 const (
-	segmentFolder    folder = "chain"
-	checkpointFolder folder = "checkpoints"
-	repairedFolder   folder = "repaired"
-	pieceFolder      folder = "pieces"
+	segmentFolder      folder = "chain"
+	checkpointFolder   folder = "checkpoints"
+	repairedFolder     folder = "repaired"
+	pieceFolder        folder = "pieces"
+	archivedRefsFolder folder = "archived-refs"
 
 	numberFormat = "%016d"
 )
