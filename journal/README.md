@@ -84,6 +84,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [exact-refs](exact-refs.md) | Refusing a file's refs that a spreadsheet could respell, in place of searching for them |
 | [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
 | [bucket](bucket.md) | Old history in an object store: volumes, their index, and whether it holds at 4 billion |
+| [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
+| [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
 | [histories](histories.md) | Proving that a member has missed nothing |
 | [migration](migration.md) | Why format 2 starts from a new genesis |
 | [performance](performance.md) | The measurements of format 1, with [earlier ones](performance/earlier.md), [CometBFT](performance/one-machine.md) and [the fault trials](performance/faults.md) |
@@ -722,7 +724,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [700](bugs/bug-700-root-locked-a-migrated-node-out.md) | `migrate` as root left directories that the node couldn't open | mended |
 | [703](bugs/bug-703-a-restored-network-stalled.md) | a network that was restored from its backups stalled for good | mended |
 | [706](bugs/bug-706-unlisted-pieces-kept-the-old-key.md) | `bucket reencrypt` left pieces under the old key | mended |
-| [708](bugs/bug-708-a-backup-of-an-abandoned-chain.md) | an archive that was restored from an abandoned chain confirmed its transfers | **open** |
+| [708](bugs/bug-708-a-backup-of-an-abandoned-chain.md) | an archive that was restored from an abandoned chain confirmed its transfers | mended |
 | [714](bugs/bug-714-a-crowded-archive-repairs-slowly.md) | a crowded archive stays `repairing` for long | **open** |
 | [721](bugs/bug-721-old-backups-undid-receipts.md) | the manual's way on from backups undid later receipts | mended |
 | [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
@@ -733,6 +735,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [731](bugs/bug-731-two-spellings-at-once.md) | two spellings that are submitted at once both settle | mended |
 | [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
 | [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
+| [758](bugs/bug-758-stores-that-differ.md) | with 759 and 760: the bucket's commands on stores that differ | mended |
 | [810](bugs/bug-810-a-ledger-jumped-to-the-other-chain.md) | a ledger node jumped to the other chain of a fork before it halted | mended |
 | [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
 | [735](bugs/bug-735-a-repeat-undid-a-later-decision.md) | a repeated command undid a later decision | mended |
@@ -742,7 +745,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
-| [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | **open** |
+| [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |
 | [643](bugs/bug-643-split-block-reported-again.md) | a gateway that stopped within a block reports it again after `migrate` | mended |

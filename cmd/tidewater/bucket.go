@@ -113,7 +113,7 @@ func (h *bucketHome) load(ctx context.Context) error {
 	if _, err := objects.ReadCredentials(h.Credentials); err != nil {
 		return err
 	}
-	h.store, err = objects.NewS3(h.Settings)
+	h.store, err = objects.NewPatientS3(h.Settings)
 	return err
 }
 

@@ -72,15 +72,3 @@ func TestAnObserversCopyGetsTheChainGoingWhenEveryLedgerIsLost(t *testing.T) {
 		t.Error("a retry was answered from another block")
 	}
 }
-
-func TestANewObserverTellsItsDesksOfAForkThatRelaysHaveResolved(t *testing.T) {
-	n := startNetwork(t, 1)
-	v := n.validators[0]
-	v.stop()
-	v.home.History.ForksResolvedTo = 2
-	v.start()
-	observer, _ := n.startObserver()
-	if told := observer.await("answering", func(*v1.GetNetworkResponse) bool { return true }).ForksResolvedTo; told != 2 {
-		t.Errorf("it says that forks are resolved to height %d", told)
-	}
-}

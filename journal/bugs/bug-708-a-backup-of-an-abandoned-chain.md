@@ -4,10 +4,10 @@
 
 **The cause.** Only the next block shows that a ledger is of this chain, and a skip didn't wait for that. Later, a repaired block was compared with its parent only if that was a repaired one too.
 
-**The fix.** A ledger that opens at or below `forks_resolved_to` skips nothing until one block has followed it. And the block below a gap is now always compared with its child. If that child is certain and disowns it, the store fails, and doesn't open again. A child that may be forged only keeps it a gap.
+**What failed.** A ledger that opened at or below `forks_resolved_to` skipped nothing until one block had followed it. That made [sound backups wait](bug-725-an-archive-waits-beside-its-bucket.md), and did nothing for a node without the setting. It served the other chain's blocks until the gap above them was filled. To withhold all blocks below any gap would have hidden what may be the only copies. The node lacked a fact: which blocks were kept.
 
-**The cost.** Such a ledger waits for as long as no peer has its next block, even if it is of the kept chain. See [bug 725](bug-725-an-archive-waits-beside-its-bucket.md).
+**The fix.** A restart says that, and every node has it with the handovers. Before a ledger is opened, the last block before each gap and every checkpoint are compared with it, and [whatever is given up is set aside](../going-back.md). A store still compares the block below a gap with its child, and fails if that disowns it.
 
-**What remains.** A node without that setting serves the other chain's blocks until its gap is filled, while an archive says `repairing`. To withhold all blocks below any gap would hide what may be the only copies, for good if the gap can't be filled. `TestALogOfAnotherChainIsNotServedWhileTheGapAboveItLasts` is expected to fail. Nor is a gap looked at again that an earlier build has closed.
+**What remains.** A node that has yet to hear of the restart can't know. It answers nothing until its validator has reached a peer, so that takes a peer which is as ignorant.
 
-`TestALedgerFromBeforeAResolvedForkSkipsNothingUntilABlockHasFollowedIt`, `TestALogOfAnotherChainStopsTheStoreForGood`, `TestAForgedRepairDoesNotStopAStoreWhoseLogIsSound`.
+`TestAnArchiveOfAChainThatWasGivenUpEndsWithTheKeptOneAlone`, `TestBlocksThatWereGivenUpAreNotServedFromBelowAGap`. The second replaces a test that asked a store to refuse such a block with nothing to go by.

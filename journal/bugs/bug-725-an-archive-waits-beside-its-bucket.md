@@ -4,10 +4,8 @@
 
 **The cause.** Catching up asks only peers, and neither the node's bucket nor its `ledger/backup`.
 
-**The fix.** `/health` now says why it waits, and to move the directory aside. It then starts from its bucket as a new archive does.
+**The fix.** The wait is gone with the setting, since a restart says which blocks are kept. A network that has resolved a fork the old way still has the setting, and nothing to say which. There, a ledger from below it that has to skip without having seen its next block stops, and its next start sets all its blocks aside. It then starts as a new node does, from its bucket if it has one.
 
-**What remains.** The wait. To let an archive with a bucket skip would bring bug 708's false receipts back for it, so we kept the rule. Reading that block from the bucket was not built.
+**The cost.** A sound backup from before such a fork is set aside too, if no peer has its next block.
 
-**The cost.** None.
-
-`TestALedgerFromBeforeAResolvedForkTakesItsNextBlockFromItsOwnCopy` shows the wait with `ledger/backup`, and is expected to fail.
+`TestALedgerFromBeforeAForkThatWasResolvedTheOldWayIsKeptOnlyIfABlockFollowsIt`.

@@ -100,7 +100,11 @@ func Create(ctx context.Context, in objects.Store, network *chain.Network, key v
 	} else if err := vault.New(ctx, in, prefixOf(network), key).PutEscrow(escrow); err != nil {
 		return err
 	}
-	return Open(ctx, in, network, key).writeSettings(limits, escrow)
+	b := Open(ctx, in, network, key)
+	if err := b.writeSettings(limits, escrow); err != nil {
+		return err
+	}
+	return b.vault.TryListing()
 }
 
 // Recover returns the key of a chain's bucket. If key.age gives none that opens the settings, a rotation's own copy may.

@@ -122,10 +122,8 @@ type History struct {
 	// ArchiveByStake does the same once the validator has been among the largest: see package custody.
 	ArchiveByStake bool   `toml:"archive_by_stake"`
 	KeepBlocks     uint64 `toml:"keep_blocks"`
-	// ForksResolvedTo is as in epoch.History.ResolveForks.
-	// It lets a node that a fork has halted run again, which is no gain to measure. It is off, at 0, because proofs of
-	// a fork up to that height are then ignored. Set it only once the operators have agreed on one chain. See
-	// journal/bugs/bug-8-old-disks-forked-the-chain.md.
+	// ForksResolvedTo is how release 0.2 resolved a fork, which a restart does now. It is read so that such a fork stays
+	// resolved: see epoch.History.ResolveForks.
 	ForksResolvedTo uint64 `toml:"forks_resolved_to"`
 }
 

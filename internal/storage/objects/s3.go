@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -55,8 +56,15 @@ type S3 struct {
 	bucket *string
 }
 
-// NewS3 makes no request. The credentials are read for each one, so they can be replaced without a restart.
-func NewS3(settings Settings) (*S3, error) {
+// NewS3 makes no request. The credentials are read for each one, so they can be replaced without a restart. A request that
+// fails is tried once more at once, since a node has desks waiting, and comes back to its own work by itself.
+func NewS3(settings Settings) (*S3, error) { return newS3(settings, 2, 50*time.Millisecond) }
+
+// NewPatientS3 is NewS3 for a command. It backs off and tries again for some seconds, as a busy store asks.
+func NewPatientS3(settings Settings) (*S3, error) { return newS3(settings, 7, 100*time.Millisecond) }
+
+// newS3 waits up to firstPause before the second attempt at a request, and twice as long before each later one.
+func newS3(settings Settings, attempts int, firstPause time.Duration) (*S3, error) {
 	if err := settings.Check(); err != nil {
 		return nil, err
 	}
@@ -72,7 +80,11 @@ func NewS3(settings Settings) (*S3, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
-			o.MaxAttempts, o.MaxBackoff, o.RateLimiter = 2, 50*time.Millisecond, ratelimit.None
+			o.MaxAttempts, o.RateLimiter = attempts, ratelimit.None
+			o.Backoff = retry.BackoffDelayerFunc(func(failed int, _ error) (time.Duration, error) {
+				half := firstPause << failed / 4
+				return half + rand.N(half), nil
+			})
 		}),
 		// Not every store knows the newer checksums, and the caller checks more than they do.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
@@ -113,13 +125,18 @@ func (s *S3) List(ctx context.Context, prefix, after string, limit int) (names [
 	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: &prefix, StartAfter: &after, MaxKeys: new(int32(limit))})
 	for len(names) < limit && pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
-		if err != nil {
+		if codeOf(err) == "NoSuchKey" {
+			return nil, fmt.Errorf("the store takes a listing of %s for a request for an object: leave the bucket's name out of the endpoint", *s.bucket)
+		} else if err != nil {
 			return nil, s.explain(err)
 		}
 		for _, object := range page.Contents {
-			if name := aws.ToString(object.Key); name != after { // SeaweedFS lists that too, in a bucket with versions.
+			if name := aws.ToString(object.Key); name > after { // Not every store heeds start-after.
 				names = append(names, name)
 			}
+		}
+		if len(names) < limit && aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
+			return nil, errors.New("the store cuts a listing short, and gives no token to go on with: it must support ListObjectsV2")
 		}
 	}
 	return names[:min(limit, len(names))], nil

@@ -2,6 +2,7 @@ package objects_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -104,4 +105,41 @@ func TestCredentialsAreReadAsPeopleSaveThem(t *testing.T) {
 	if _, err := objects.ReadCredentials(writeFile(t, "[a]\naws_access_key_id=1\n[b]\naws_access_key_id=2\n")); err == nil || !strings.Contains(err.Error(), "one profile") {
 		t.Errorf("two profiles give %v", err)
 	}
+}
+
+// mock returns the settings of a store that answers as it is told.
+func mock(t *testing.T, answer http.HandlerFunc) objects.Settings {
+	server := httptest.NewServer(answer)
+	t.Cleanup(server.Close)
+	return objects.Settings{Endpoint: server.URL, Name: "history", Credentials: writeFile(t, "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=b")}
+}
+
+func TestAStoreThatListsFromTheStartGivesTheRightNamesOrAClearError(t *testing.T) {
+	for truncated, want := range map[bool]string{false: "[b] <nil>", true: "ListObjectsV2"} {
+		store := must.Get(objects.NewS3(mock(t, func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%t</IsTruncated><Contents><Key>a</Key></Contents><Contents><Key>b</Key></Contents></ListBucketResult>", truncated)
+		})))
+		if got := fmt.Sprintln(store.List(t.Context(), "", "ab", 2)); !strings.Contains(got, want) {
+			t.Errorf("got %s, and not %s", got, want)
+		}
+	}
+}
+
+func TestAnEndpointThatEndsInTheBucketsNameIsNamedAsTheCause(t *testing.T) {
+	store := must.Get(objects.NewS3(mock(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	})))
+	if _, err := store.List(t.Context(), "", "", 1); errors.Is(err, objects.ErrNotFound) || !strings.Contains(fmt.Sprint(err), "endpoint") {
+		t.Errorf("it says %v", err)
+	}
+}
+
+func TestACommandOutlastsAStoreThatAsksItToSlowDown(t *testing.T) {
+	var requests atomic.Int64
+	store := must.Get(objects.NewPatientS3(mock(t, func(w http.ResponseWriter, _ *http.Request) {
+		if requests.Add(1) <= 3 {
+			http.Error(w, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+		}
+	})))
+	must.Succeed(t, store.Put(t.Context(), "a", []byte("a")))
 }

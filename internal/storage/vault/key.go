@@ -83,6 +83,12 @@ func (k Key) Secrets() int { return len(k.secrets) / secretSize }
 // PutEscrow writes what Key.Escrow returned, as Put does. It is a bucket's first object, for which a store may have to make room.
 func (v *Vault) PutEscrow(encrypted []byte) error { return v.put(EscrowName, encrypted, 30) }
 
+// TryListing fails for a store that can't list from a name on. That would otherwise show only once it has many objects.
+func (v *Vault) TryListing() error {
+	_, err := v.list("", EscrowName, 1)
+	return err
+}
+
 // Escrow reads what PutEscrow wrote.
 func (v *Vault) Escrow() ([]byte, error) { return v.get(EscrowName, 0, maxEscrowSize) }
 
