@@ -76,6 +76,8 @@ type uploader struct {
 	maxBytes int
 	// held are the bucket's runs of this node's chain.
 	held []run
+	// volumes is a number that the bucket is known to have at least.
+	volumes uint64
 	// epoch is the newest whose handover the bucket has.
 	epoch chain.Hash
 	// next is the lowest height that it has not come to since the last listing.
@@ -122,13 +124,35 @@ func (u *uploader) relist() error {
 	if err != nil {
 		return err
 	}
-	known, floor := map[run]bool{}, u.floor()
+	volumesEnd, err := u.provenEnd()
+	if err != nil {
+		return err
+	}
+	known, floor := map[run]bool{}, max(u.floor(), volumesEnd)
 	for _, r := range u.held {
 		known[r] = true
 	}
 	u.held = slices.DeleteFunc(listed, func(r run) bool { return r.last <= floor || !known[r] && !u.isOwn(r) })
-	u.maxBytes, u.next, u.epoch = settings.Bytes, 0, chain.Hash{}
+	u.maxBytes, u.next, u.epoch = settings.Bytes, floor+1, chain.Hash{}
 	return nil
+}
+
+// provenEnd returns where the volumes end, since another archive may be ahead of this one. It is 0 if the last is not sound.
+func (u *uploader) provenEnd() (uint64, error) {
+	count, err := u.vault.Count(folderOf(0), u.volumes)
+	if err != nil || count == 0 {
+		return 0, err
+	}
+	u.volumes = count - 1
+	last, err := u.openVolume(count - 1)
+	if err == nil && last.last > u.network.Origin.Height {
+		_, err = last.final(u.network, last.last)
+	}
+	if err != nil { // The keeper deals with whatever is wrong.
+		u.volumes = 0
+		return 0, nil
+	}
+	return last.last, nil
 }
 
 func (u *uploader) isOwn(r run) bool {

@@ -28,10 +28,11 @@ func TestAReplaySavesNoCheckpointUntilItIsLongOrOver(t *testing.T) {
 			t.Fatalf("at height %d the checkpoints are %v", last, v.store.Checkpoints())
 		}
 	}
-	replay(1, long-1)
-	replay(long-5, long+1, long)
+	const vouched = long + testInterval/2
+	replay(1, vouched-1)
+	replay(vouched-5, vouched+1, long)
 	v.losePower()
-	replay(long+2, long+2*testInterval-2, long)
+	replay(vouched+2, long+2*testInterval-2, long)
 	v.follow(links)
 	if !slices.Equal(v.store.Checkpoints(), []uint64{long, long + testInterval}) {
 		t.Fatalf("the checkpoints are %v", v.store.Checkpoints())
