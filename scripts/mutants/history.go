@@ -115,7 +115,7 @@ var historyMutants = []mutant{
 	{"history: an observer tries every silent relay", "internal/ledgernode/observer/sources.go",
 		`o.relays.noteEnding(source, why)`, ``, []string{"internal/ledgernode/observer"}},
 	{"history: a listing has the name that it starts after", "internal/storage/objects/s3.go",
-		`; name != after {`, `; true {`, []string{"internal/storage/objects"}},
+		`; name > after {`, `; name >= after {`, []string{"internal/storage/objects"}},
 	{"history: a validator stays an archive by the founders' table", "internal/node/archive.go",
 		` && v.Home.Ledger.IsRemote() ||`, ` ||`, []string{"internal/node"}},
 	{"history: a permit replaces any file", "cmd/tidewater/permit.go",

@@ -135,10 +135,10 @@ func (k *Keeper) Run() {
 // Settle is for use in place of Run. It works without a pause until nothing is left that it can do, and returns what fails.
 // It leaves out the last duty, which reads the whole bucket, and which no answer waits for.
 func (k *Keeper) Settle() (failures error) {
+	k.recent.relistAt = time.Time{}
 	for worked := true; worked; {
-		k.recent.uploadAt, k.recent.relistAt = time.Time{}, time.Time{}
-		for worked = false; k.upload(); k.recent.uploadAt = (time.Time{}) {
-		}
+		k.recent.uploadAt = time.Time{}
+		worked = k.upload()
 		failures = k.uploading.failure
 		for _, d := range k.duties[:len(k.duties)-1] {
 			worked = k.do(d) || worked
