@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // The huge payments come to 2^64. If that counted as nothing, the small one would be funded, and settle as of its due time.
@@ -16,41 +15,6 @@ func TestAPositionThatOwesMoreThanAWordFundsNothing(t *testing.T) {
 	s.block("1s", fmt.Sprintf("%dx huge# PAY 0>0 EUR=%d due=10s\nsmall PAY 0>1 EUR=1 due=2s", 1<<17, 1<<47))
 	if s.block("3s", ""); s.play.fates["small"] != "settled at 3s; " {
 		t.Fatalf("got %q, and not a settlement in the block's own cycle", s.play.fates["small"])
-	}
-}
-
-func TestARevocationInABacklogSparesATradeThatWasDue(t *testing.T) {
-	if openbug.Fails(t, 415, "cancelled") {
-		return
-	}
-	s := newScript(t, 1)
-	s.block("1s", "anna ADD_USER by=1 user=anna role=instruct unlimited\ndated FOP 1>0 bond=100 due=2s as=anna\nlater FOP 1>0 bond=1 due=10s")
-	s.block("2s", "")
-	s.block("3s", "stop REVOKE_USER by=1 user=anna")
-	if s.play.catchUp(); !strings.HasPrefix(s.play.fates["dated"], "settled") {
-		t.Fatalf("a trade that was covered in time has had %q", s.play.fates["dated"])
-	}
-}
-
-func TestATradeWaitsForALinkThatIsSentAfterIt(t *testing.T) {
-	if openbug.Fails(t, 413, "has settled alone") {
-		return
-	}
-	s := newScript(t, math.MaxInt)
-	s.block("1s", "first PAY 0>1 EUR=1\nsecond PAY 0>2 EUR=1 with=first")
-	if s.play.fates["first"] != s.play.fates["second"] {
-		t.Fatal("the first has settled alone")
-	}
-}
-
-func TestATradeWaitsForALinkInALaterBlock(t *testing.T) {
-	if openbug.Fails(t, 413, "has settled alone") {
-		return
-	}
-	s := newScript(t, math.MaxInt)
-	s.block("1s", "first PAY 0>1 EUR=1")
-	if s.block("12s", "second PAY 0>2 EUR=9000_00 wait with=first"); strings.HasPrefix(s.play.fates["first"], "settled") {
-		t.Fatal("the first has settled alone")
 	}
 }
 

@@ -144,7 +144,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		n.remove(other)
 	} else {
 		t.inSpareRoom = n.fitsSpareRoom(t)
-		hasRoom = t.inSpareRoom || n.fits(t, false, n.limits.Open, n.limits.Unagreed)
+		hasRoom = n.mayBearClaims(t) && (t.inSpareRoom || n.fits(t, false, n.limits.Open, n.limits.Unagreed))
 	}
 	if !hasRoom && (t.hasLinks() || t.isOpening()) {
 		return instruction.TooManyOpen

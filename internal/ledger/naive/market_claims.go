@@ -58,6 +58,27 @@ func (n *Ledger) owingAtOnce(p *payout) (owing []*trade, areTooMany bool) {
 	return owing, false
 }
 
+func (n *Ledger) comesTooSoon(coupon instruction.Instruction) bool {
+	all := n.where((*trade).isClaim)
+	var dates []instruction.Date
+	for _, t := range all {
+		if t.terms().ISIN == coupon.ISIN && !slices.Contains(dates, t.day) {
+			dates = append(dates, t.day)
+		}
+	}
+	recordDate := n.file.Calendar().DateAt(max(coupon.Record, n.now)) - 1
+	return n.protocol >= 4 && len(all) >= 8*n.limits.Open && len(dates) >= 16 && recordDate < slices.Max(dates)+25
+}
+
+func (n *Ledger) mayBearClaims(t *trade) bool {
+	owesTooMany := func(member uint64) bool {
+		owed := n.where(func(c *trade) bool { return c.isClaim() && !c.inSpareRoom && c.terms().Sender() == member })
+		return len(owed) >= 8*n.limits.Open+n.limits.Borrowed
+	}
+	from, to := partiesOf(t.terms())
+	return n.protocol < 4 || t.transfer().ISIN == "" || !owesTooMany(from) && !owesTooMany(to)
+}
+
 func (n *Ledger) raiseClaim(of *trade, coupon *payout) {
 	if claim, isOwed := n.claimFor(of, coupon); isOwed {
 		par, _ := instruction.ParseAmount(claim.Currency, "1")

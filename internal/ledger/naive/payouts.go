@@ -140,7 +140,8 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 		return refusal
 	case in.Kind == instruction.Repay && count(func(p *payout) bool { return p.ISIN == in.ISIN && p.Kind == instruction.Repay }) > 0:
 		return instruction.BeingRepaid
-	case count(func(p *payout) bool { return p.ISIN == in.ISIN }) >= 4, count(func(p *payout) bool { return p.Sender() == in.Sender() }) >= n.limits.Payouts:
+	case count(func(p *payout) bool { return p.ISIN == in.ISIN }) >= 4, count(func(p *payout) bool { return p.Sender() == in.Sender() }) >= n.limits.Payouts,
+		in.Kind == instruction.Coupon && n.comesTooSoon(in):
 		return instruction.TooManyOpen
 	}
 	p.lapse = min(cmp.Or(in.Schedule.GiveUp, math.MaxInt64), calendar.Start(calendar.AddBusinessDays(calendar.DateAt(max(p.due, n.now)), 60)+1)-1)

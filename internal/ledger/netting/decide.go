@@ -11,7 +11,11 @@ func decide(problem *Problem, m *meter) *Plan {
 	if !problem.isSound(m) {
 		return &Plan{Steps: m.steps()}
 	}
-	s, bounds := newSet(newTable(problem, m)), patience{looks: 128, stepsPerUnit: 300}
+	t := newTable(problem, m)
+	if len(t.open) == 0 {
+		return &Plan{Steps: m.steps()}
+	}
+	s, bounds := newSet(t), patience{looks: 128, stepsPerUnit: 300}
 	if problem.Thorough {
 		bounds.spareSteps = 1 << 22
 	}

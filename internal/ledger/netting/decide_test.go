@@ -163,6 +163,10 @@ func (p pass) comesBack(i int) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(reached)), func(at int32) bool { return own.at(at).Sign() < 0 })
 }
 
+func hasVastLeg(u Unit) bool {
+	return slices.ContainsFunc(slices.Concat(u.Group, []Trade{u.Trade}), func(t Trade) bool { return max(t.Securities.Quantity, t.Cash.Quantity) > ordinaryLeg })
+}
+
 func proposing(r *rand.Rand, inTwo int) proposer {
 	return func(s *set, _ bool) []int32 {
 		return slices.DeleteFunc(slices.Clone(s.open), func(int32) bool { return r.IntN(2) >= inTwo })
@@ -178,6 +182,7 @@ func TestThePassesKeepTheirRulesWhateverIsProposed(t *testing.T) {
 	for seed := range *problems {
 		r := rand.New(rand.NewPCG(seed, 0))
 		problem := drawProblem(r)
+		isVast := slices.ContainsFunc(problem.Positions, func(at Position) bool { return at.Held > ordinaryLeg }) || slices.ContainsFunc(problem.Units, hasVastLeg)
 		bounds := patience{looks: [...]uint8{1, 10, 128}[seed%3], spareSteps: [...]int{0, 200, 1 << 22}[seed/3%3]}
 		s, propose := newTestSet(&problem), [...]proposer{bySearch, proposing(r, 0), proposing(r, 1), proposing(r, 2)}[seed/9%4]
 		for _, isRanked := range []bool{true, false, true} {
@@ -190,9 +195,9 @@ func TestThePassesKeepTheirRulesWhateverIsProposed(t *testing.T) {
 			if closing := p.closing(); closing.overdraws() || closing.overflows() {
 				t.Fatalf("seed %d leaves %v", seed, closing)
 			}
-			for _, number := range s.open {
-				i := int(number)
+			for i := range p.Units {
 				switch {
+				case isVast && !slices.Contains(s.open, int32(i)): // It might have overflowed a position.
 				case !isRanked && p.after[i] != p.before[i] && !p.closing().add(&p.Units[i], p.after[i], -1).add(&p.Units[i], p.before[i], 1).overdraws():
 					t.Fatalf("seed %d: the circle pass could do without unit %d", seed, i)
 				case !isRanked || !p.isPassedOver(i):

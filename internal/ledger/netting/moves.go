@@ -48,6 +48,7 @@ func newTable(problem *Problem, m *meter) *table {
 		}
 		t.first = append(t.first, int32(len(t.moves)))
 	}
+	t.leaveOutHopeless()
 	t.leaveOutOverflows()
 	return t
 }
@@ -89,6 +90,41 @@ func (t *table) addMoves(u *Unit) bool {
 		}
 	}
 	return true
+}
+
+// leaveOutHopeless leaves out the units that exceed all that a position could get, for as long as that finds many. Most of
+// a deep book is so, and then costs the passes nothing.
+func (t *table) leaveOutHopeless() {
+	most := make([]sum, len(t.Positions))
+	for at, position := range t.Positions {
+		t.spend(1)
+		most[at] = sumOf(position.Held)
+	}
+	bring := func(number int32, isAdded bool) {
+		for _, m := range t.movesOf(number) {
+			most[m.at] = most[m.at].plus(signed(max(m.by, 0), isAdded))
+		}
+	}
+	for _, number := range t.open {
+		t.spend(len(t.movesOf(number)))
+		bring(number, true)
+	}
+	for before := 2 * len(t.open); 8*len(t.open) < 7*before; {
+		before = len(t.open)
+		t.open = slices.DeleteFunc(t.open, func(number int32) bool {
+			u := &t.Units[number]
+			t.spend(len(t.movesOf(number)))
+			least := u.whole()
+			if u.Parts != nil && u.Securities.moves() {
+				least = Size{Securities: min(max(u.Parts.Least, 1), least.Securities)}
+			}
+			isHopeless := slices.ContainsFunc(t.movesOf(number), func(m move) bool { return most[m.at].plus(m.of(least)).isNegative() })
+			if isHopeless {
+				bring(number, false)
+			}
+			return isHopeless
+		})
+	}
 }
 
 // leaveOutOverflows makes sure that no set takes a position beyond its most. None can, unless the positions of its asset hold more

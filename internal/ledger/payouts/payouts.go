@@ -177,6 +177,10 @@ func (x *Run) countOlder(p *payout) (count int) {
 
 // tryFirst is advancePayout at a payout's own place in the chain, where a coupon without a record time begins its claims.
 func (x *Run) tryFirst(p *payout) {
+	if !p.deferred && p.terms.Kind == instruction.Coupon && x.Protocol >= 4 && x.CreditWatcher.ComesTooSoon(&p.terms) {
+		x.reportPayout(p, instruction.TooManyOpen, instruction.Progress{})
+		return
+	}
 	if p.deferred || !p.isUndatedCoupon() || x.Protocol < 3 {
 		x.advancePayout(p)
 		return

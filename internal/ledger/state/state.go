@@ -105,6 +105,8 @@ type creditWatcher interface {
 	Lift(kind Obstacle, subject uint64)
 	// NoteEnding is told of each ending that the open trades don't write themselves.
 	NoteEnding(key instruction.RefKey, settled bool)
+	// ComesTooSoon reports whether a coupon must be refused, since its bond has too many open claims.
+	ComesTooSoon(coupon *instruction.Instruction) bool
 	// These raise the market claims of a coupon without a record time.
 	WeighClaims(coupon *instruction.Instruction)
 	AdmitsClaims(coupon *instruction.Instruction) bool

@@ -51,7 +51,8 @@ type Queues struct {
 	// rests has the resting trades, by when they wake.
 	rests btree.Set[alarmKey]
 	// heirs has the claims that have inherited a hold.
-	heirs btree.Set[heirKey]
+	heirs  btree.Set[heirKey]
+	claims claimCounts
 	// obstructed has the trades that have met an obstacle.
 	obstructed btree.Set[obstructedKey]
 }
@@ -198,6 +199,7 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 		q.obstructed.Add(key)
 	}
 	q.links.replace(old.trade, next.trade)
+	q.claims.replace(old.trade, next.trade)
 	q.count(old.trade, was.short, -1)
 	q.count(next.trade, is.short, 1)
 	if old.trade != nil && old.step == instruction.Unmatched {

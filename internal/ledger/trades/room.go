@@ -14,6 +14,9 @@ import (
 // findRoom reports whether a trade's sender has room for it, if it matches nothing and stays open. The trade takes spare
 // room if it may, so that a member's night leaves it its whole share for the day.
 func (x *Run) findRoom(t *trade) bool {
+	if !x.mayBearClaims(t) {
+		return false
+	}
 	limits, sender, own := x.Limits, state.Figure(t.sides[0].Sender), x.register.shareOf(t.sides[0].Sender)
 	earlier, allEarlier := 0, 0
 	if x.Overtaking && x.hasRoomAside(t) {
