@@ -113,7 +113,7 @@ var mutants = []mutant{
 	{"a possible duplicate of a release is acted on", gateway + "/requests.go",
 		`&& t.mayHaveBeenReleased`, `&& false`, []string{gateway}},
 	{"a repeated TxId is a new instruction", gateway + "/messages.go",
-		`g.Entries.rows[a.TransactionID()]`, `g.Entries.rows[""]`, []string{gateway}},
+		`g.entry(a.TransactionID())`, `g.entry("")`, []string{gateway}},
 	{"a gateway that has lost its journal starts afresh", gateway + "/gateway.go",
 		`err = g.folders.checkCounts(g.Progress)`, `err = nil`, []string{gateway}},
 	{"a hold waits behind a message about another trade", gateway + "/requests.go",

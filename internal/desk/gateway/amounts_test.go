@@ -93,6 +93,6 @@ func TestABuyerMayCancelWithTheSellersAmountBeforeTheMatchIsReported(t *testing.
 
 type noListings struct{ *network }
 
-func (noListings) OpenTrades(context.Context, instruction.Signer, *uint64) (client.OpenTrades, error) {
-	return client.OpenTrades{}, errDown
+func (noListings) ReadOpenTrades(context.Context, instruction.Signer, client.TradeFilter, func(client.OpenTrades) error) error {
+	return errDown
 }

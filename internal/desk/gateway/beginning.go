@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/book"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -42,30 +46,33 @@ func (g *Gateway) prepareReplay() error {
 // begin has a gateway without a state learn what is open. Unless it replays, it goes on from there, and so waits for a block
 // that is recent: even the member's own node may be far behind, and what an earlier gateway has confirmed would be
 // confirmed again.
-func (g *Gateway) begin(ctx context.Context) (trouble error) {
+func (g *Gateway) begin(ctx context.Context) (trouble, err error) {
 	p, dated := &g.Progress, int64(g.final.Time)
 	isNew := p.Cursor == receipt.Cursor{}
 	switch {
 	case !isNew && (p.ReplayedFrom == 0 || p.ReplayEnd != 0):
-		return nil
+		return nil, nil
 	case isNew && dated < g.opened.UnixMilli()-startIntervals*int64(g.Network.Parameters().BlockInterval):
-		return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339))
+		return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339)), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
-	defer cancel()
-	open, err := g.Network.OpenTrades(ctx, g.Signer, nil)
-	if err != nil {
-		return fmt.Errorf("listing the open trades: %w", err)
+	open, trouble := book.Read(ctx, g.Network, g.Signer, client.TradeFilter{}, listingPatience)
+	if trouble != nil {
+		return fmt.Errorf("listing the open trades: %w", trouble), nil
 	}
-	for _, trade := range open.Trades {
-		g.adopt(stepOf(trade, &receipt.Block{Height: open.Height, Time: g.final.Time}), trade.SellersAmount, isNew)
+	defer open.Close()
+	listed := &receipt.Block{Height: open.Height, Time: g.final.Time}
+	if err := open.Each(func(trade *client.OpenTrade) error {
+		g.adopt(stepOf(*trade, listed), trade.SellersAmount, isNew)
+		return nil
+	}); err != nil {
+		return nil, err
 	}
 	if g.desk.Unmatched = g.indexUnmatched(); isNew {
 		p.Cursor.Height, p.PeriodStart = open.Height+1, dated
 	} else {
 		p.ReplayEnd = open.Height + 1
 	}
-	return nil
+	return nil, nil
 }
 
 // adopt notes a trade that is listed as open. A replay gives notice only of the allegements that it comes to.
@@ -73,14 +80,34 @@ func (g *Gateway) adopt(step *receipt.Receipt, sellersAmount uint64, isNew bool)
 	switch in := &step.Instruction; {
 	case g.isOwn(in):
 		e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil), SellersAmount: sellersAmount, Listed: true}
-		g.setEntry(in.Ref, e)
+		name, first := strings.Clone(in.Ref), g.Progress.HalfMatched
+		g.setEntry(name, e)
 		g.advance(e, step.Outcome, step.Progress)
+		g.rest(first)
+		g.rest(name)
 	case step.Outcome == instruction.Unmatched:
-		if g.Alleged.set(fullName(in), &allegement{in.AppendBody(nil), !isNew}); isNew {
-			g.reply("", g.desk.Allege(step))
+		name := fullName(in)
+		if g.Alleged.load(name, &allegement{Body: bytes.Clone(in.AppendBody(nil)), Unannounced: !isNew, Owed: isNew, Held: step.Progress.Held}); isNew {
+			g.owed = append(g.owed, name)
 		}
 	case isNew && g.hasCosigned(in):
-		g.Cosigned.set(fullName(in), new(step.Outcome))
+		g.Cosigned.load(fullName(in), new(step.Outcome))
+	}
+}
+
+// announceOwed gives notice of some more of the allegements that a new gateway has found. Other members can make those a
+// million, so the inbox doesn't wait for them.
+func (g *Gateway) announceOwed() {
+	some := g.owed[:min(len(g.owed), turnSize)]
+	for _, name := range some {
+		if alleged := g.Alleged.rows[name]; alleged != nil && alleged.Owed {
+			in, _ := instruction.DecodeBody(alleged.Body) // It was valid when it was listed.
+			g.Alleged.set(name, &allegement{Body: alleged.Body})
+			g.reply("", g.desk.Allege(&receipt.Receipt{Block: g.final, Instruction: in, Outcome: instruction.Unmatched, Progress: instruction.Progress{Held: alleged.Held}}))
+		}
+	}
+	if g.owed = g.owed[len(some):]; len(g.owed) == 0 {
+		g.owed = nil
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // needsStandIn reports whether an entry is a cancellation that would end its trade if it were sent now. Nothing lifts the hold,
 // and the trade's entry may be far behind the ledger. So the nodes are asked too.
 func (g *Gateway) needsStandIn(e *entry) bool {
-	in, trade := e.instruction(), g.Entries.rows[e.Target]
+	in, trade := e.instruction(), g.entry(e.Target)
 	if in.Kind != instruction.Cancel || e.HasStandIn || trade != nil && trade.answered() && !wouldEnd(in, trade.instruction(), trade.Standing, trade.Cancelling) {
 		return false
 	}
@@ -67,11 +67,11 @@ type fixedSide struct {
 }
 
 func (g *Gateway) permissionFor(e *entry, fixed func() map[side][]fixedSide) permission {
-	trade := g.Entries.rows[e.Target]
+	trade := g.entry(e.Target)
 	if trade == nil || e.instruction().Kind != instruction.Cancel || !e.Unsent || !isTwoSided(trade.instruction()) {
 		return granted
 	}
-	if other := g.Entries.rows[g.nameOf(trade.MatchedWith)]; other != nil && other.isFixed() {
+	if other := g.entry(g.nameOf(trade.MatchedWith)); other != nil && other.isFixed() {
 		return forbidden
 	}
 	if isMatched(trade.Outcome) && e.Target != g.Progress.HalfMatched {
@@ -101,7 +101,7 @@ func (g *Gateway) fixedSides() map[side][]fixedSide {
 		}
 	}
 	for _, q := range g.queue {
-		if q.fixed != nil && g.Entries.rows[q.fixed.Ref] == nil {
+		if q.fixed != nil && g.entry(q.fixed.Ref) == nil {
 			add(fixedSide{q.fixed, q.number, 0})
 		} else if q.mayBeFixed && all[side{}] == nil {
 			all[side{}] = []fixedSide{{number: q.number}}

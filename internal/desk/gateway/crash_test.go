@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -133,10 +134,10 @@ func TestDamageToTheJournalIsNeverTakenForATornEnd(t *testing.T) {
 	o.send("a", o.sale("S"))
 	o.settle()
 	whole := must.Get(disk.ReadFile(memory, "gateway/state/journal"))
-	want := must.Get(replay(whole)).Progress
+	want := must.Get(replayBytes(whole)).Progress
 	for offset := range whole {
 		whole[offset] ^= 1
-		if s, err := replay(whole); err == nil && s.Progress != want {
+		if s, err := replayBytes(whole); err == nil && s.Progress != want {
 			t.Fatalf("damage at %d of %d bytes set the gateway back to %+v", offset, len(whole), s.Progress)
 		}
 		whole[offset] ^= 1
@@ -146,9 +147,9 @@ func TestDamageToTheJournalIsNeverTakenForATornEnd(t *testing.T) {
 func FuzzReplay(f *testing.F) {
 	f.Add([]byte(`{"Progress":{"Read":1},"Entries":{"a":{"Serial":1},"b":null}}`))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		_, _ = replay(record)
-		if s, err := replay(checked(record)); err == nil {
-			must.Get(replay(must.Get(new(journal).nextLine(s))))
+		_, _ = replayBytes(record)
+		if s, err := replayBytes(checked(record)); err == nil {
+			must.Get(replayBytes(must.Get(new(journal).nextLine(s))))
 		}
 	})
 }
@@ -173,3 +174,5 @@ func TestAGatewayWhoseJournalIsLostOrSetBackDoesNotStart(t *testing.T) {
 		}
 	}
 }
+
+func replayBytes(journal []byte) (*state, error) { return replay(bytes.NewReader(journal)) }

@@ -127,7 +127,7 @@ func (r *reading) isBetweenSides() bool {
 func (g *Gateway) nextToBeAnswered() (entries []*entry) {
 	outcomes := cmp.Or(g.reading.page, new(receipt.FeedPage)).Outcomes
 	for _, next := range outcomes[:min(len(outcomes), turnSize)] {
-		if e := g.Entries.rows[next.Instruction.Ref]; e != nil && g.isOwn(&next.Instruction) && !slices.Contains(entries, e) {
+		if e := g.entry(next.Instruction.Ref); e != nil && g.isOwn(&next.Instruction) && !slices.Contains(entries, e) {
 			entries = append(entries, e)
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/book"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -37,8 +38,8 @@ const (
 	turnPatience = 500 * time.Millisecond
 	// networkTimeout bounds one question to the network.
 	networkTimeout = 10 * time.Second
-	// listingTimeout bounds the first listing of the member's open trades, which may be very many.
-	listingTimeout = 2 * time.Minute
+	// listingPatience bounds each page of the first listing of the member's open trades, which may be very many.
+	listingPatience = 2 * time.Minute
 	// retryPause comes before an undecided instruction is sent again, or a feed that has failed is read again.
 	retryPause = time.Second
 	// receiptPatience is how long requests wait for their trade's receipt, before the nodes are asked whether it is open.
@@ -81,7 +82,7 @@ type Network interface {
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
 	Status(ctx context.Context, signer instruction.Signer, ref string) (client.Status, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
-	OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (client.OpenTrades, error)
+	book.Source
 	Calendar(context.Context) (genesis.Calendar, error)
 	Parameters() genesis.Parameters
 	ProtocolVersion() uint32
@@ -133,7 +134,7 @@ type Gateway struct {
 	// statuses are asked for instructions, targets for requests, and standings for stand-ins, so that none crowds out another.
 	statuses, targets, standings statuses
 	admissions                   questions[iso20022.Party, *receipt.Receipt]
-	sellersAmounts               questions[uint64, map[string]uint64]
+	sellersAmounts               questions[string, map[string]uint64]
 	cashAccounts                 facts[string, string]
 	hours                        hours
 
@@ -159,7 +160,7 @@ func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}
 
 func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err error) {
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now, lookout: new(lookout)}
-	g.start, g.sellersAmounts = g.workers.Go, questions[uint64, map[string]uint64]{}
+	g.start, g.sellersAmounts = g.workers.Go, questions[string, map[string]uint64]{}
 	g.statuses, g.targets, g.standings, g.admissions = statuses{}, statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
 	g.cashAccounts, g.hours.facts = newFacts[string, string](), newFacts[struct{}, genesis.Calendar]()
 	if g.lock, err = g.folders.prepare(); err != nil {
@@ -284,9 +285,10 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	if trouble := g.introduce(); trouble != nil {
 		return trouble, nil
 	}
-	if trouble := g.begin(ctx); trouble != nil {
-		return trouble, nil
+	if trouble, err := g.begin(ctx); trouble != nil || err != nil {
+		return trouble, err
 	}
+	g.announceOwed()
 	trouble = cmp.Or(g.follow(ctx), g.collectAnswers())
 	g.writeStatements()
 	// Messages don't wait for the outcomes that are still to be read: another member can add to those without end.

@@ -25,7 +25,7 @@ type condition struct {
 // noteCondition publishes how the gateway is, and logs when it becomes unhealthy or recovers.
 func (g *Gateway) noteCondition(trouble error) {
 	c := &condition{at: g.now(), trouble: trouble, progress: g.Progress, rejections: g.rejections,
-		waiting: len(g.queue) + len(g.listed), unanswered: g.withoutReceipt(), entries: len(g.Entries.rows)}
+		waiting: len(g.queue) + len(g.listed), unanswered: g.withoutReceipt(), entries: len(g.Entries.rows) + len(g.Resting.rows)}
 	if g.final != nil {
 		c.heightsBehind = max(0, int(g.final.Height+1)-int(g.Progress.Cursor.Height))
 		if age := c.at.Sub(time.UnixMilli(int64(g.final.Time))); age > maxSilence+g.Network.Parameters().BlockInterval.Duration() {

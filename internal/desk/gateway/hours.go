@@ -61,12 +61,16 @@ func (t *intake) checkHolidays(in *instruction.Instruction, q *queued) (iso20022
 		return faults, nil
 	}
 	if t.unmatched == nil {
-		t.unmatched = t.unmatchedSides()
+		t.unmatched = map[legsDue]map[side][]*instruction.Instruction{}
 	}
-	others := slices.DeleteFunc(slices.Clone(t.unmatched[sideOf(in).other()]), func(other *instruction.Instruction) bool { return !t.desk.Unmatched.Agree(in, other) })
+	if t.unmatched[dueOf(in)] == nil {
+		t.unmatched[dueOf(in)] = t.unmatchedSides(dueOf(in))
+	}
+	unmatched := t.unmatched[dueOf(in)]
+	others := slices.DeleteFunc(slices.Clone(unmatched[sideOf(in).other()]), func(other *instruction.Instruction) bool { return !t.desk.Unmatched.Agree(in, other) })
 	rivals := t.rivalsFor(others)
 	switch q.soughtAt = cmp.Or(q.soughtAt, t.final.Height); {
-	case len(others) > rivals, t.unmatched[side{}] != nil:
+	case len(others) > rivals, unmatched[side{}] != nil:
 		return nil, nil
 	case t.Progress.Cursor.Height <= q.soughtAt, rivals > 0, t.rivalsFor([]*instruction.Instruction{in}) > 0:
 		return nil, errWait
@@ -88,10 +92,22 @@ func (t *intake) rivalsFor(others []*instruction.Instruction) (count int) {
 	return count
 }
 
-// unmatchedSides has the member's own, and those alleged against it. Format 1 kept no terms of those, so they have the zero side.
-func (s *state) unmatchedSides() map[side][]*instruction.Instruction {
+// legsDue is when an instruction's legs are due. Sides match only if that is equal.
+type legsDue struct{ opening, closing int64 }
+
+func dueOf(in *instruction.Instruction) legsDue {
+	return legsDue{in.Schedule.Due, in.Schedule.Repo.Due}
+}
+
+// unmatchedSides has those with some dates: the member's own, and those alleged against it. Format 1 kept no terms of
+// those, so they have the zero side.
+func (s *state) unmatchedSides(due legsDue) map[side][]*instruction.Instruction {
 	all := map[side][]*instruction.Instruction{}
-	add := func(in *instruction.Instruction) { all[sideOf(in)] = append(all[sideOf(in)], in) }
+	add := func(in *instruction.Instruction) {
+		if dueOf(in) == due || in.Kind == 0 {
+			all[sideOf(in)] = append(all[sideOf(in)], in)
+		}
+	}
 	for _, e := range s.Entries.rows {
 		if e.answered() && !isMatched(e.Outcome) && isTwoSided(e.instruction()) {
 			add(e.instruction())

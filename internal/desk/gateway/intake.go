@@ -26,8 +26,8 @@ type intake struct {
 	firstAbout earliest[string]
 	firstWith  earliest[side]
 	indexed    int
-	// unmatched has the sides that an instruction might match, once one has needed them.
-	unmatched map[side][]*instruction.Instruction
+	// unmatched has the sides that an instruction might match, for each pair of dates that has needed them.
+	unmatched map[legsDue]map[side][]*instruction.Instruction
 	// failing counts the messages that the network has failed, and unknownStops how many more may be tried that stop a trade
 	// which has no entry.
 	failing, unknownStops int
@@ -99,8 +99,8 @@ func (t *intake) mayTry(q *queued) bool {
 	isOfKnownTrade := false
 	for _, s := range t.untaken(q) {
 		if !t.heldUp[s.txID] { // An instruction is urgent only as a repeat, which stands between an open trade and its hold.
-			isFree, c.isUrgent = true, c.isUrgent || t.stopped[s.txID] && (!q.isInstruction || t.Entries.rows[s.txID] != nil)
-			isOfKnownTrade = isOfKnownTrade || t.Entries.rows[s.txID] != nil
+			isFree, c.isUrgent = true, c.isUrgent || t.stopped[s.txID] && (!q.isInstruction || t.entry(s.txID) != nil)
+			isOfKnownTrade = isOfKnownTrade || t.entry(s.txID) != nil
 		}
 	}
 	switch {
@@ -152,7 +152,7 @@ func (e earliest[Key]) isBefore(key Key, number uint64) bool {
 // isUndecided reports whether a message before some number has had no outcome yet, and is about a trade, its other side, or
 // one that it is linked to.
 func (t *intake) isUndecided(id string, before uint64) bool {
-	trade := t.Entries.rows[id]
+	trade := t.entry(id)
 	if trade == nil || t.heldUp[id] {
 		return t.heldUp[id]
 	}

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -42,12 +44,20 @@ type journal struct {
 // openJournal reads the state from the journal, and then writes the journal afresh. That drops any torn line, and makes
 // sure that the other lines are on the disk.
 func openJournal(fileSystem disk.FS, path string) (*journal, *state, error) {
-	data, err := disk.ReadFile(fileSystem, path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var records io.Reader = new(bytes.Buffer)
+	file, err := fileSystem.Open(path)
+	if err == nil {
+		records = io.NewSectionReader(file, 0, file.Size())
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
-	s, err := replay(data)
-	if err != nil {
+	s, err := replay(records)
+	if file != nil {
+		file.Close()
+	}
+	if errors.As(err, new(unreadable)) {
+		return nil, nil, err
+	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s is damaged, so remove its directory and start with --replay-from: %w", path, err)
 	}
 	if s.Progress.Owner != "" && s.Progress.Format != format {
@@ -78,31 +88,44 @@ func (j *journal) checkIsOriginal(original disk.Identity) error {
 		"If the gateway has not run since it was copied, make the empty file %s", directory, filepath.Join(directory, movedFile))
 }
 
-func replay(data []byte) (*state, error) {
-	s, err := readRecords[state](data)
+func replay(records io.Reader) (*state, error) {
+	s := new(state)
+	err := readRecords(records, s, s.markSaved)
 	if err == nil {
 		s.indexEntries()
 	}
 	return s, err
 }
 
-// readRecords reads each of a journal's records into one value.
-func readRecords[State any](data []byte) (*State, error) {
-	s := new(State)
-	for number := 1; len(data) > 0; number++ {
-		var line []byte
-		line, data, _ = bytes.Cut(data, []byte("\n"))
+// unreadable is a failure of the disk, and says nothing of what the journal has.
+type unreadable struct{ error }
+
+func (u unreadable) Unwrap() error { return u.error }
+
+// readRecords reads each of a journal's records into one value, and calls done after each.
+func readRecords(records io.Reader, into any, done func()) error {
+	lines := bufio.NewReaderSize(records, 1<<16)
+	for number, isLast := 1, false; !isLast; number++ {
+		line, err := lines.ReadBytes('\n')
+		if err == nil {
+			_, err = lines.Peek(1)
+		}
+		if isLast = err == io.EOF; err != nil && !isLast {
+			return unreadable{err}
+		}
+		line = bytes.TrimSuffix(line, []byte("\n"))
 		_, record, _ := bytes.Cut(line, []byte(" "))
 		switch {
 		case len(line) > 1 && bytes.Equal(line, checked(record)):
-			if err := json.Unmarshal(record, s); err != nil {
-				return nil, fmt.Errorf("line %d: %w", number, err)
+			if err := json.Unmarshal(record, into); err != nil {
+				return fmt.Errorf("line %d: %w", number, err)
 			}
-		case len(line) > len(seal) && len(data) > 0:
-			return nil, fmt.Errorf("line %d has the wrong checksum", number)
+			done()
+		case len(line) > len(seal) && !isLast:
+			return fmt.Errorf("line %d has the wrong checksum", number)
 		}
 	}
-	return s, nil
+	return nil
 }
 
 func checked(record []byte) []byte {
@@ -111,26 +134,20 @@ func checked(record []byte) []byte {
 
 func (j *journal) nextLine(s *state) ([]byte, error) {
 	record, err := json.Marshal(s)
-	for _, table := range s.tables() {
-		table.markSaved()
-	}
+	s.markSaved()
 	j.saved = s.Progress
 	return append(checked(record), '\n'), err
 }
 
 func (j *journal) rewrite(s *state) error {
-	for _, table := range s.tables() {
-		table.markAllChanged()
-	}
 	s.Progress.File = disk.Identity{} // The new file has none yet.
-	line, err := j.nextLine(s)
-	if err := errors.Join(err, j.close()); err != nil {
+	err := j.close()
+	if err == nil {
+		err = disk.Replace(j.fs, j.path, func(to io.Writer) error { return j.writeWhole(to, s) })
+	}
+	if err != nil {
 		return err
 	}
-	if err := disk.WriteFile(j.fs, j.path, append(line, seal...)); err != nil {
-		return err
-	}
-	j.whole = int64(len(line))
 	if j.file, err = j.fs.Open(j.path); err != nil {
 		return err
 	}
@@ -140,9 +157,34 @@ func (j *journal) rewrite(s *state) error {
 	return j.save(s)
 }
 
+// writeWhole writes the state in lines of bounded length. The file's renaming makes them one commit.
+func (j *journal) writeWhole(to io.Writer, s *state) (err error) {
+	j.whole = 0
+	writeLine := func() bool {
+		var line []byte
+		if line, err = j.nextLine(s); err == nil {
+			j.whole += int64(len(line))
+			_, err = to.Write(line)
+		}
+		return err == nil
+	}
+	s.markSaved()
+	for _, table := range s.tables() {
+		if table.inParts(writeLine); err != nil {
+			return err
+		}
+	}
+	if writeLine() {
+		_, err = io.WriteString(to, seal)
+	}
+	return err
+}
+
 // save makes the state's changes durable.
 func (j *journal) save(s *state) error {
 	switch {
+	case slices.ContainsFunc(s.tables(), changeLog.isLoaded):
+		return j.rewrite(s)
 	case j.canSkip(s):
 		return nil
 	case j.file.Size() > 2*j.whole+slack:

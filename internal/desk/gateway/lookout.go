@@ -67,7 +67,7 @@ func (l *lookout) promote(listed []string, s *state, queue []*queued) []string {
 		}
 	}
 	mustWait := func(about subject) bool {
-		trade := s.Entries.rows[about.txID]
+		trade := s.entry(about.txID)
 		return trade == nil || about.kind == instruction.Cancel && (linked.mayHave(about.txID) || isTwoSided(trade.instruction()))
 	}
 	var first, others []string

@@ -46,7 +46,7 @@ func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
 // takeInstruction enters a trade with its TxId as its ref. It need not know whether that is new: the ledger uses a ref
 // only once, and answers a repeat with the first one's receipt.
 func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble error) {
-	if earlier := g.Entries.rows[a.TransactionID()]; earlier != nil {
+	if earlier := g.entry(a.TransactionID()); earlier != nil {
 		g.reject(a, 0, repeatsTxID(earlier.Standing))
 		return nil
 	}
@@ -137,13 +137,23 @@ func (g *Gateway) lookUpClaim(ctx context.Context, ref string) (status client.St
 
 // amongOpenTrades returns the step of one of the member's trades, without a proof, or nil if it is not open.
 func (g *Gateway) amongOpenTrades(ctx context.Context, ref string) (*receipt.Receipt, error) {
-	open, err := g.Network.OpenTrades(ctx, g.Signer, nil)
-	for _, trade := range open.Trades {
-		if trade.Instruction.Ref == ref && g.isOwn(&trade.Instruction) {
-			return stepOf(trade, &receipt.Block{Height: open.Height}), nil
+	var step *receipt.Receipt
+	err := g.eachOpenTrade(ctx, ref, func(trade client.OpenTrade, height uint64) {
+		if g.isOwn(&trade.Instruction) {
+			step = stepOf(trade, &receipt.Block{Height: height})
 		}
-	}
-	return nil, err
+	})
+	return step, err
+}
+
+// eachOpenTrade visits the member's open trades that have a ref, whoever has sent them.
+func (g *Gateway) eachOpenTrade(ctx context.Context, ref string, visit func(_ client.OpenTrade, height uint64)) error {
+	return g.Network.ReadOpenTrades(ctx, g.Signer, client.TradeFilter{Refs: []string{ref}}, func(page client.OpenTrades) error {
+		for _, trade := range page.Trades {
+			visit(trade, page.Height)
+		}
+		return nil
+	})
 }
 
 func stepOf(trade client.OpenTrade, listed *receipt.Block) *receipt.Receipt {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -61,7 +62,8 @@ func migrate(f folders, kept string) (done Migration, _ error) {
 	if err != nil {
 		return done, err
 	}
-	old, err := readRecords[oldState](data)
+	old := new(oldState)
+	err = readRecords(bytes.NewReader(data), old, func() {})
 	if err != nil || old.Progress.Format != 0 || old.Progress.Owner == "" {
 		return done, err
 	}

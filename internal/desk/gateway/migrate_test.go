@@ -23,7 +23,7 @@ func TestAMigrationThatLosesItsPowerAtAnyWriteKeepsTheOldJournalAndCanBeRunAgain
 		memory.FailAfter(0, nil)
 		memory.CutPowerUntidily(rand.New(rand.NewPCG(1, uint64(changes))))
 		must.Get(migrate(f, "kept"))
-		s := must.Get(replay(must.Get(disk.ReadFile(memory, f.path(journalFile)))))
+		s := must.Get(replayBytes(must.Get(disk.ReadFile(memory, f.path(journalFile)))))
 		kept := must.Get(disk.ReadFile(memory, "gateway/state/kept/journal"))
 		if !slices.Equal(kept, old) || s.Progress.Written != 7 || s.Entries.rows["ISO-OPEN"].instruction().Quantity != 500 {
 			t.Fatalf("after %d changes it has %+v and %v", changes, s.Progress, s.Entries.keys())

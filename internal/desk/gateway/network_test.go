@@ -196,10 +196,10 @@ func (n *network) Status(_ context.Context, signer instruction.Signer, ref strin
 	return client.Status{Receipt: n.useOf(signer.Member, ref)}, nil
 }
 
-func (n *network) OpenTrades(_ context.Context, signer instruction.Signer, _ *uint64) (open client.OpenTrades, _ error) {
-	open.Height = uint64(len(n.blocks))
+func (n *network) ReadOpenTrades(_ context.Context, signer instruction.Signer, filter client.TradeFilter, each func(client.OpenTrades) error) error {
+	open := client.OpenTrades{Height: uint64(len(n.blocks))}
 	for _, trade := range n.ledger.OpenTrades(signer.Member) {
-		if in := must.Get(instruction.DecodeBody(trade.Body)); !slices.Contains(n.unlisted, in.Ref) {
+		if in := must.Get(instruction.DecodeBody(trade.Body)); !slices.Contains(n.unlisted, in.Ref) && (filter.Refs == nil || slices.Contains(filter.Refs, in.Ref)) {
 			r := n.useOf(in.Sender(), in.Ref)
 			listed := receipt.OpenInstruction{Instruction: in, Step: r.Outcome, Progress: r.Progress}
 			if r.Order > 0 {
@@ -209,7 +209,7 @@ func (n *network) OpenTrades(_ context.Context, signer instruction.Signer, _ *ui
 			open.Trades = append(open.Trades, client.OpenTrade{Instruction: in, Step: trade.Step, Progress: r.Progress, SellersAmount: listed.SellersAmount})
 		}
 	}
-	return open, nil
+	return each(open)
 }
 
 func (n *network) Statement(_ context.Context, signer instruction.Signer, _ uint64) (*receipt.Statement, error) {

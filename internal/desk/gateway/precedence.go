@@ -85,7 +85,7 @@ func newPrecedence(s *state) *precedence {
 }
 
 func (p *precedence) pairingOf(id string) pairing {
-	switch trade, terms := p.state.Entries.rows[id], p.queued[id]; {
+	switch trade, terms := p.state.entry(id), p.queued[id]; {
 	case trade == nil:
 		return pairing{isOpen: terms.from.Member == terms.to.Member, side: terms}
 	case trade.Outcome.Ended():
@@ -122,7 +122,7 @@ func (p *precedence) add(s subject, mayBePassed bool) {
 	if p.hasUnreadLinks = p.hasUnreadLinks || s.hasUnreadLinks; s.side != (side{}) {
 		p.queued[s.txID] = s.side
 	}
-	if s.kind == 0 && p.state.Entries.rows[s.txID] == nil { // A repeat's links never count.
+	if s.kind == 0 && p.state.entry(s.txID) == nil { // A repeat's links never count.
 		p.link(s.txID, s.links)
 	}
 	if p.busy[s.txID] = true; !mayBePassed {

@@ -34,7 +34,7 @@ func (g *Gateway) note(outcome receipt.FeedOutcome) {
 	source := e.source()
 	switch {
 	case source.Kind != "" && !isTrade:
-		g.reply(e.Label, source.Answer(e.Request, r.Outcome, cmp.Or(g.Entries.rows[e.Target], new(entry)).Standing))
+		g.reply(e.Label, source.Answer(e.Request, r.Outcome, cmp.Or(g.entry(e.Target), new(entry)).Standing))
 	case !isTrade:
 	case !own && in.Kind.OneSided():
 		g.noteAllegement(r)
@@ -89,7 +89,7 @@ func (g *Gateway) underTxID(r *receipt.Receipt) *receipt.Receipt {
 // the instruction was sent without the gateway, it makes one.
 func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 	in, name := &r.Instruction, g.nameOf(g.presentRef(&r.Instruction))
-	e := g.Entries.rows[name]
+	e := g.entry(name)
 	switch {
 	case e != nil && e.Body != nil && e.instruction().SameTerms(in):
 	case e != nil && e.Target != "" && e.instruction().Ref != in.Ref && !e.answered() && !r.Outcome.Refused():
@@ -178,7 +178,7 @@ func (g *Gateway) noteAllegement(r *receipt.Receipt) {
 	switch known := g.Alleged.rows[name]; {
 	case r.Outcome != instruction.Unmatched:
 		g.Alleged.set(name, nil)
-	case known == nil || known.Unannounced:
+	case known == nil || known.Unannounced || known.Owed:
 		g.Alleged.set(name, &allegement{Body: r.Instruction.AppendBody(nil)})
 		g.reply("", g.desk.Allege(r))
 		g.adviseOfNearMiss(r)
@@ -191,7 +191,7 @@ func (g *Gateway) adviseOfNearMiss(alleged *receipt.Receipt) {
 	if miss == nil {
 		return
 	}
-	if e := g.Entries.rows[g.nameOf(miss.Ref)]; e != nil && !(e.Listed && alleged.Height < g.Progress.ReplayEnd) {
+	if e := g.entry(g.nameOf(miss.Ref)); e != nil && !(e.Listed && alleged.Height < g.Progress.ReplayEnd) {
 		own := &receipt.Receipt{Block: alleged.Block, Instruction: *miss.Instruction, Outcome: instruction.Unmatched, Progress: instruction.Progress{Held: e.Held}}
 		g.reply(e.Label, g.desk.Report(g.underTxID(own), e.source(), iso20022.Background{Previous: e.Outcome, Modified: e.Modified})...)
 	}
@@ -201,6 +201,11 @@ func (g *Gateway) indexUnmatched() *nearmiss.Index {
 	index := nearmiss.NewIndex(g.Genesis.Settlement)
 	for _, e := range g.Entries.rows {
 		if e.Outcome == instruction.Unmatched {
+			index.Add(e.instruction())
+		}
+	}
+	for _, packed := range g.Resting.rows {
+		if e := unpack(*packed); e.Outcome == instruction.Unmatched {
 			index.Add(e.instruction())
 		}
 	}

@@ -65,7 +65,7 @@ func (g *Gateway) renew(e *entry) {
 // presentRef returns the ref of the entry that stands for an instruction, which for a request may have been renewed many times.
 func (g *Gateway) presentRef(in *instruction.Instruction) string {
 	mark := instruction.MarkIn(in.Ref)
-	if mark == "" || g.Entries.rows[g.nameOf(in.Ref)] != nil || g.requested[g.nameOf(in.Target)] == 0 {
+	if mark == "" || g.entry(g.nameOf(in.Ref)) != nil || g.requested[g.nameOf(in.Target)] == 0 {
 		return in.Ref
 	}
 	for _, e := range g.unanswered {
@@ -99,7 +99,7 @@ type target struct {
 // findTarget asks the nodes about a trade that has no entry. A hold goes ahead without their answer, unless it is of a market
 // claim: that is named by its payer too.
 func (g *Gateway) findTarget(request *instruction.Instruction) (_ target, trouble error) {
-	if e := g.Entries.rows[request.Target]; e != nil && e.Outcome.Ended() {
+	if e := g.entry(request.Target); e != nil && e.Outcome.Ended() {
 		return target{standing: e.Standing}, nil
 	} else if e != nil {
 		return target{e.instruction(), e.source(), e.Standing, e.Released || e.Message == nil}, nil
@@ -163,7 +163,7 @@ func (g *Gateway) checkRequest(request *iso20022.Request, delaysHold bool) (t ta
 			return t, err
 		}
 	}
-	request.SellersAmount = cmp.Or(g.Entries.rows[in.Target], new(entry)).SellersAmount
+	request.SellersAmount = cmp.Or(g.entry(in.Target), new(entry)).SellersAmount
 	request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
 	if request.Faults != nil && request.GivesAmount() && t.terms.Kind == instruction.Receive && request.SellersAmount == 0 {
 		var err error
@@ -180,15 +180,9 @@ var amountIsUnknown = faultOf("OTHR", "The nodes have yet to say which amount th
 
 // sellersAmountOf asks the nodes, since a purchase's entry may have yet to hear of its match.
 func (g *Gateway) sellersAmountOf(purchase *instruction.Instruction) (uint64, error) {
-	amounts, err := g.sellersAmounts.answer(g, purchase.From.Member, func(ctx context.Context, seller uint64) (map[string]uint64, error) {
-		open, err := g.Network.OpenTrades(ctx, g.Signer, &seller)
+	amounts, err := g.sellersAmounts.answer(g, purchase.Ref, func(ctx context.Context, ref string) (map[string]uint64, error) {
 		amounts := map[string]uint64{}
-		for _, trade := range open.Trades {
-			if trade.SellersAmount != 0 {
-				amounts[fullName(&trade.Instruction)] = trade.SellersAmount
-			}
-		}
-		return amounts, err
+		return amounts, g.eachOpenTrade(ctx, ref, func(trade client.OpenTrade, _ uint64) { amounts[fullName(&trade.Instruction)] = trade.SellersAmount })
 	})
 	return amounts[fullName(purchase)], err
 }
@@ -200,7 +194,7 @@ func (g *Gateway) mustDropLeg(in *instruction.Instruction) bool {
 
 func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target) {
 	in, id := request.Instruction, request.Instruction.Target
-	in.Target = cmp.Or(cmp.Or(g.Entries.rows[id], new(entry)).Ref, id)
+	in.Target = cmp.Or(cmp.Or(g.entry(id), new(entry)).Ref, id)
 	if t.terms != nil && t.terms.Sender() != in.By {
 		in.TargetSender = new(t.terms.Sender())
 	}
@@ -217,7 +211,7 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 		g.reject(a, index, request.Faults)
 	case malformed != nil:
 		g.reject(a, index, malformed)
-	case slices.ContainsFunc(a.Names(), isKnown), slices.Contains(g.requestsAbout(id), instruction.MarkIn(in.Ref)), g.Entries.rows[in.Ref] != nil:
+	case slices.ContainsFunc(a.Names(), isKnown), slices.Contains(g.requestsAbout(id), instruction.MarkIn(in.Ref)), g.entry(in.Ref) != nil:
 		g.reject(a, index, repeatsRequest)
 	case t.standing.Outcome.Ended(), t.terms == nil && in.Kind != instruction.Hold:
 		g.reply(a.label, a.Answer(index, instruction.NotOpen, t.standing))
@@ -234,7 +228,7 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 // noteRequest remembers, for as long as its trade has an entry, a request that is on its way or has taken effect.
 func (s *state) noteRequest(request *instruction.Instruction) {
 	id, mark := s.nameOf(request.Target), instruction.MarkIn(request.Ref)
-	if trade := s.Entries.rows[id]; trade != nil && request.TargetSender == nil {
+	if trade := s.entry(id); trade != nil && request.TargetSender == nil {
 		if !slices.Contains(trade.Requests, mark) {
 			trade.Requests = append(trade.Requests, mark)
 		}
@@ -246,13 +240,13 @@ func (s *state) noteRequest(request *instruction.Instruction) {
 
 // forgetNameless lets a trade have another release without an id, after the ledger has denied the first.
 func (s *state) forgetNameless(denied *instruction.Instruction) {
-	id, nameless := s.nameOf(denied.Target), markOf("", cmp.Or(s.Entries.rows[s.nameOf(denied.Ref)], new(entry)).Request, denied.Target)
-	if trade := s.Entries.rows[id]; trade != nil && instruction.MarkIn(denied.Ref) == nameless {
+	id, nameless := s.nameOf(denied.Target), markOf("", cmp.Or(s.entry(s.nameOf(denied.Ref)), new(entry)).Request, denied.Target)
+	if trade := s.entry(id); trade != nil && instruction.MarkIn(denied.Ref) == nameless {
 		trade.Requests = slices.DeleteFunc(trade.Requests, func(mark string) bool { return mark == nameless })
 		s.Entries.set(id, trade)
 	}
 }
 
 func (s *state) requestsAbout(id string) []string {
-	return cmp.Or(s.Entries.rows[id], new(entry)).Requests
+	return cmp.Or(s.entry(id), new(entry)).Requests
 }

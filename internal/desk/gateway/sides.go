@@ -46,7 +46,7 @@ func isMatched(step instruction.Outcome) bool {
 // of a match follow each other directly, as its sides do in a list of open trades.
 func (s *state) advance(e *entry, outcome instruction.Outcome, progress instruction.Progress) {
 	in, wasMatched := e.instruction(), isMatched(e.Outcome)
-	first, firstName := s.Entries.rows[s.Progress.HalfMatched], s.Progress.HalfMatched
+	first, firstName := s.entry(s.Progress.HalfMatched), s.Progress.HalfMatched
 	e.Standing, e.Held, e.Cancelling = iso20022.StandingOf(outcome, progress), progress.Held, progress.Cancelling
 	e.parsed, s.Progress.HalfMatched = nil, ""
 	switch {

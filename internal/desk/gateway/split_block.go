@@ -75,7 +75,7 @@ func (g *Gateway) wasReportedInFormat1(o receipt.FeedOutcome) bool {
 	case !g.isOwn(in): // An allegement is never announced twice.
 		return false
 	}
-	e, key := g.Entries.rows[g.nameOf(in.Ref)], keyOfEnding(g.nameOf(in.Ref))
+	e, key := g.entry(g.nameOf(in.Ref)), keyOfEnding(g.nameOf(in.Ref))
 	if e == nil {
 		return g.OldEndings.rows[hex.EncodeToString(key[:])] != nil
 	}

@@ -19,6 +19,8 @@ type state struct {
 	Progress progress
 	// Entries are the member's instructions that have not ended. A trade's name is its TxId, and a request's is its ref.
 	Entries table[string, entry] `json:",omitzero"`
+	// Resting are further entries, packed: see resting.go. No name is in both.
+	Resting table[string, []byte] `json:",omitzero"`
 	// TxIDs maps a ref to its trade's TxId, for each entry whose Ref is set.
 	TxIDs table[string, string] `json:",omitzero"`
 	// Waiting are the numbers, up to Progress.Read, of the messages that have yet to be acted on.
@@ -40,6 +42,8 @@ type state struct {
 	requested map[string]int
 	// linked has, by TxId, the links of the entries that have any.
 	linked map[string]instruction.Links
+	// owed has the names of the allegements that are Owed, and perhaps of some that no longer are.
+	owed []string
 }
 
 // A waiting is a message that has yet to be acted on in full.
@@ -99,6 +103,9 @@ type allegement struct {
 	Body []byte `json:",omitzero"`
 	// Unannounced says that a replay has found it open, and has yet to come to it.
 	Unannounced bool `json:",omitzero"`
+	// Owed says that a new gateway has found it open, and has yet to give notice of it. Held is as it was listed.
+	Owed bool              `json:",omitzero"`
+	Held instruction.Sides `json:",omitzero"`
 }
 
 // An entry is one of the member's instructions.
@@ -178,6 +185,7 @@ func (s *state) nameOf(ref string) string {
 
 // setEntry replaces or deletes an entry, and keeps TxIDs, requested and linked in step.
 func (s *state) setEntry(name string, e *entry) {
+	s.Resting.set(name, nil)
 	if old := s.Entries.rows[name]; old != nil {
 		s.TxIDs.set(old.Ref, nil)
 		delete(s.linked, name)
@@ -205,6 +213,12 @@ func (s *state) indexEntries() {
 	for name, e := range s.Entries.rows {
 		s.index(name, e)
 	}
+	for name, alleged := range s.Alleged.rows {
+		if alleged.Owed {
+			s.owed = append(s.owed, name)
+		}
+	}
+	slices.Sort(s.owed)
 }
 
 // dropEnded forgets the instructions that have ended. A trade stays until the requests about it have ended too, since
@@ -213,7 +227,7 @@ func (s *state) dropEnded() {
 	for name, e := range maps.Clone(s.Entries.changed) {
 		for e != nil && e.Outcome.Ended() && s.requested[name] == 0 {
 			s.setEntry(name, nil)
-			name, e = e.Target, s.Entries.rows[e.Target]
+			name, e = e.Target, s.entry(e.Target)
 		}
 	}
 }
@@ -241,11 +255,18 @@ func byMessage(a, b *entry) int {
 type changeLog interface {
 	IsZero() bool
 	markSaved()
-	markAllChanged()
+	isLoaded() bool
+	inParts(yield func() bool)
 }
 
 func (s *state) tables() []changeLog {
-	return []changeLog{&s.Entries, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Cosigned, &s.Postings, &s.Queries, &s.Admitted, &s.OldEndings}
+	return []changeLog{&s.Entries, &s.Resting, &s.TxIDs, &s.Waiting, &s.Alleged, &s.Cosigned, &s.Postings, &s.Queries, &s.Admitted, &s.OldEndings}
+}
+
+func (s *state) markSaved() {
+	for _, table := range s.tables() {
+		table.markSaved()
+	}
 }
 
 // A table is a map that knows which of its rows have changed.
@@ -253,6 +274,8 @@ type table[Key cmp.Ordered, Row any] struct {
 	rows map[Key]*Row
 	// changed has nil for a row that was deleted.
 	changed map[Key]*Row
+	// loaded says that there are new rows besides those, so that all must be saved.
+	loaded bool
 }
 
 // set stores a row, or deletes it if row is nil, and marks it as changed. A caller that changes a row in place must
@@ -270,9 +293,31 @@ func (t *table[Key, Row]) set(key Key, row *Row) {
 	}
 }
 
-func (t *table[Key, Row]) keys() []Key     { return slices.Sorted(maps.Keys(t.rows)) }
-func (t *table[Key, Row]) markSaved()      { clear(t.changed) }
-func (t *table[Key, Row]) markAllChanged() { maps.Copy(t.changed, t.rows) }
+// load is set for very many rows at once. It keeps no list of them.
+func (t *table[Key, Row]) load(key Key, row *Row) {
+	t.set(key, row)
+	t.forget(key)
+}
+
+// forget takes a row off the list of changes. The whole table is then saved afresh.
+func (t *table[Key, Row]) forget(key Key) {
+	delete(t.changed, key)
+	t.loaded = true
+}
+
+func (t *table[Key, Row]) keys() []Key    { return slices.Sorted(maps.Keys(t.rows)) }
+func (t *table[Key, Row]) isLoaded() bool { return t.loaded }
+func (t *table[Key, Row]) markSaved()     { clear(t.changed); t.loaded = false }
+
+// inParts marks all rows as changed, a few at a time, and yields after each few. The caller must save those.
+func (t *table[Key, Row]) inParts(yield func() bool) {
+	const few = 4096
+	for key, row := range t.rows {
+		if t.changed[key] = row; len(t.changed) >= few && !yield() {
+			return
+		}
+	}
+}
 
 // IsZero leaves a table that has not changed out of a record.
 func (t *table[Key, Row]) IsZero() bool { return len(t.changed) == 0 }

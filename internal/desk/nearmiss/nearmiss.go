@@ -3,7 +3,6 @@
 package nearmiss
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -34,6 +33,8 @@ const (
 	maxDifferences = 2
 	// maxCompared bounds the candidates that are looked at under each key, so that a flood of like instructions costs little.
 	maxCompared = 32
+	// maxSides bounds an index, at about 2 KB a side, and maxSidesOfOne keeps one sender from filling it.
+	maxSides, maxSidesOfOne = 1 << 15, 1 << 13
 )
 
 // A Miss is an instruction that nearly matches another.
@@ -47,7 +48,11 @@ type Miss struct {
 type Index struct {
 	settlement genesis.Settlement
 	sides      map[key]map[name]*instruction.Instruction
-	most       int
+	// held has every side in it, and counts how many of those each sender has.
+	held   map[name]struct{}
+	counts map[uint64]int
+	// isWhole lifts all bounds. isPartial says that it has had no room for some side.
+	isWhole, isPartial bool
 }
 
 type key struct {
@@ -64,13 +69,13 @@ type name struct {
 
 // NewIndex takes the rules that give the tolerances.
 func NewIndex(settlement genesis.Settlement) *Index {
-	return &Index{settlement, map[key]map[name]*instruction.Instruction{}, maxCompared}
+	return &Index{settlement: settlement, sides: map[key]map[name]*instruction.Instruction{}, held: map[name]struct{}{}, counts: map[uint64]int{}}
 }
 
 // NewWholeIndex returns one that leaves out no side, however many are alike.
 func NewWholeIndex(settlement genesis.Settlement) *Index {
 	x := NewIndex(settlement)
-	x.most = math.MaxInt
+	x.isWhole = true
 	return x
 }
 
@@ -79,22 +84,39 @@ func keysOf(in *instruction.Instruction, receives bool) [3]key {
 	return [3]key{{from, to, receives, in.ISIN, in.Quantity, 0}, {from, to, receives, in.ISIN, 0, in.Amount}, {from, to, receives, "", in.Quantity, in.Amount}}
 }
 
-// Add enters a side that is unmatched.
+// IsPartial reports whether the index has left out a side because it was full.
+func (x *Index) IsPartial() bool { return x.isPartial }
+
+// Add enters a side that is unmatched, if there is room.
 func (x *Index) Add(in *instruction.Instruction) {
+	own := name{in.Sender(), in.Ref}
+	_, isHeld := x.held[own]
+	if !isHeld && !x.isWhole && (len(x.held) >= maxSides || x.counts[own.sender] >= maxSidesOfOne) {
+		x.isPartial = true
+		return
+	}
 	for _, k := range keysOf(in, in.Kind.Receives()) {
 		if x.sides[k] == nil {
 			x.sides[k] = map[name]*instruction.Instruction{}
 		}
-		if len(x.sides[k]) < x.most {
-			x.sides[k][name{in.Sender(), in.Ref}] = in
+		if len(x.sides[k]) < maxCompared || x.isWhole {
+			if x.sides[k][own] = in; !isHeld {
+				x.held[own], isHeld = struct{}{}, true
+				x.counts[own.sender]++
+			}
 		}
 	}
 }
 
 // Remove forgets a side, if it is there.
 func (x *Index) Remove(in *instruction.Instruction) {
+	own := name{in.Sender(), in.Ref}
+	if _, isHeld := x.held[own]; isHeld {
+		delete(x.held, own)
+		x.counts[own.sender]--
+	}
 	for _, k := range keysOf(in, in.Kind.Receives()) {
-		if delete(x.sides[k], name{in.Sender(), in.Ref}); len(x.sides[k]) == 0 {
+		if delete(x.sides[k], own); len(x.sides[k]) == 0 {
 			delete(x.sides, k)
 		}
 	}
