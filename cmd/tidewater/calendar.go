@@ -4,22 +4,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
-	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -58,59 +54,6 @@ func (d *desk) calendars(command *cobra.Command, file *genesis.File) drafts.Cale
 		})
 		return calendar, err
 	})}
-}
-
-// meetEarlierSides applies drafts.Leeway.Meet to the sides whose dates an added holiday has moved. A line whose ref is
-// used can match nothing more, and so must leave the waiting sides to the others.
-func meetEarlierSides(ctx context.Context, c *client.Client, signer instruction.Signer, lines []bulk.Line) error {
-	if !slices.ContainsFunc(lines, isPostponedSide) {
-		return nil
-	}
-	calendar, err := c.Calendar(ctx)
-	if err != nil {
-		return err
-	}
-	open, err := c.OpenTrades(ctx, signer, nil)
-	if connect.CodeOf(err) == connect.CodeUnauthenticated { // Such a key can only repeat what it has sent.
-		return nil
-	} else if err != nil {
-		return err
-	}
-	isClosed := func(due int64) bool { return due != 0 && !calendar.IsBusinessDay(calendar.DateAt(due)) }
-	unmatched, isOpen := nearmiss.NewWholeIndex(c.Verifier().Genesis().Settlement), map[instruction.RefKey]bool{}
-	for i, t := range open.Trades {
-		in := &open.Trades[i].Instruction
-		if isOpen[in.RefKey()] = true; t.Step == instruction.Unmatched && (isClosed(in.Schedule.Due) || isClosed(in.Schedule.Repo.Due)) {
-			unmatched.Add(in)
-		}
-	}
-	var meeting []*bulk.Line
-	var ownRefs []string
-	for i, line := range lines {
-		if !isPostponedSide(line) || isOpen[line.Instruction.RefKey()] {
-			continue
-		}
-		if met, other := line.Leeway.Meet(&line.Instruction, unmatched, calendar); other != nil {
-			if meeting = append(meeting, &lines[i]); met.Sender() == signer.Member {
-				ownRefs = append(ownRefs, met.Ref)
-			}
-		}
-	}
-	used, err := c.Used(ctx, signer, ownRefs)
-	if err != nil {
-		return err
-	}
-	for _, line := range meeting {
-		if met, other := line.Leeway.Meet(&line.Instruction, unmatched, calendar); other != nil && !(met.Sender() == signer.Member && used[met.Ref]) {
-			line.Instruction = met
-			unmatched.Remove(other)
-		}
-	}
-	return nil
-}
-
-func isPostponedSide(line bulk.Line) bool {
-	return line.Instruction.Kind.OneSided() && line.Leeway.IsPostponed(&line.Instruction)
 }
 
 // currentCalendar adds the operators' holidays to the genesis file's calendar, or warns that no node is in reach.

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,7 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/book"
 	"github.com/tidewater-clearing/tidewater/internal/desk/nearmiss"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -39,15 +42,17 @@ Check the terms against your own record before you match them.`,
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				d.warnUnlessPresent(ctx, command, c)
-				open, err := c.OpenTrades(ctx, signer, only)
+				if !command.Flags().Changed("timeout") { // The usual limit is then for each page of a large book.
+					untimed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+					defer context.AfterFunc(command.Context(), cancel)()
+					ctx = untimed
+				}
+				open, err := book.Read(ctx, c, signer, client.TradeFilter{Counterparty: only}, d.timeout)
 				if err != nil {
 					return err
 				}
-				if d.json {
-					return cli.PrintJSON(command.OutOrStdout(), describeTrades(open, nearMisses(c, open)))
-				}
-				defer nameCounterparties(command.ErrOrStderr(), c.Verifier().Genesis(), signer.Member, open)
-				return printTrades(command.OutOrStdout(), c.Verifier().Genesis().Calendar(), signer.Member, open, nearMisses(c, open))
+				defer open.Close()
+				return (&tradeList{open: open, file: c.Verifier().Genesis(), member: signer.Member}).print(command, d.json)
 			})
 		},
 	}
@@ -56,70 +61,135 @@ Check the terms against your own record before you match them.`,
 	return command
 }
 
-// nearMisses has, for each unmatched trade of the list, the other side that comes nearest to it, if any does.
-func nearMisses(c *client.Client, open client.OpenTrades) []*nearmiss.Miss {
-	index, misses := nearmiss.NewIndex(c.Verifier().Genesis().Settlement), make([]*nearmiss.Miss, len(open.Trades))
-	for i, t := range open.Trades {
-		if t.Step == instruction.Unmatched {
-			index.Add(&open.Trades[i].Instruction)
-		}
-	}
-	for i, t := range open.Trades {
-		if t.Step == instruction.Unmatched {
-			misses[i] = index.Nearest(&t.Instruction)
-		}
-	}
-	return misses
+// A tradeList prints a book a row at a time, since other members can make it a million rows long.
+type tradeList struct {
+	open   *book.Book
+	file   *genesis.File
+	member uint64
+
+	unmatched *nearmiss.Index
+	parties   map[uint64]bool
 }
 
-func describeTrades(open client.OpenTrades, misses []*nearmiss.Miss) map[string]any {
-	trades := []map[string]string{}
-	for i, t := range open.Trades {
-		standing := []receipt.Field{{Name: "step", Value: t.Step.String()}, {Name: "lapses", Value: formatTime(t.Lapse)}}
-		if t.SellersAmount > 0 {
-			standing = append(standing, receipt.Field{Name: "sellers_amount", Value: fmt.Sprint(t.SellersAmount)})
-		}
-		if miss := misses[i]; miss != nil {
-			standing = append(standing, receipt.Field{Name: "nearest", Value: miss.Ref}, receipt.Field{Name: "differs", Value: miss.Terms()})
-		}
-		trades = append(trades, asObject(slices.Concat(standing, receipt.Describe(&t.Instruction), receipt.DescribeProgress(t.Progress))))
+func (l *tradeList) print(command *cobra.Command, asJSON bool) error {
+	l.unmatched, l.parties = nearmiss.NewIndex(l.file.Settlement), map[uint64]bool{}
+	if err := l.open.Each(l.note); err != nil {
+		return err
 	}
-	return map[string]any{"final_height": open.Height, "trades": trades}
+	output, write := bufio.NewWriter(command.OutOrStdout()), l.writeTable
+	if asJSON {
+		write = l.writeJSON
+	}
+	if err := errors.Join(write(output), output.Flush()); err != nil {
+		return err
+	}
+	if !asJSON {
+		nameCounterparties(command.ErrOrStderr(), l.file, l.member, l.parties)
+	}
+	if l.unmatched.IsPartial() {
+		command.PrintErrln("note: with so many unmatched sides, only each member's oldest were searched for near matches.")
+	}
+	return nil
 }
 
-func printTrades(output io.Writer, calendar genesis.Calendar, member uint64, open client.OpenTrades, misses []*nearmiss.Miss) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d open at final height %d\n", len(open.Trades), open.Height)
-	for i, t := range open.Trades {
-		if i == 0 {
-			fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\tlapses")
-		}
-		leg := statement.AsItSettles(receipt.OpenInstruction{Instruction: t.Instruction, Progress: t.Progress, SellersAmount: t.SellersAmount})
-		t.Instruction, t.Progress = leg.Instruction, leg.Progress
-		in, quantity, amount, lapses := t.Instruction, "", "", formatTime(t.Lapse)
-		if t.Lapse >= instruction.MaxTime {
-			lapses = "never"
-		}
-		if in.Quantity > 0 {
-			quantity = fmt.Sprint(in.Quantity)
-		}
-		if in.Amount > 0 {
-			amount = instruction.FormatAmount(in.Currency, in.Amount)
-		}
-		if in.Kind.IsPayout() {
-			quantity, amount = "", amount+" per "+quantity
-		} else if in.Kind == instruction.Sweep {
-			amount = "all but " + instruction.FormatAmount(in.Currency, in.Amount)
-		}
-		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(calendar, member, t), printable(in.Ref),
-			accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, lapses)
+func (l *tradeList) note(t *client.OpenTrade) error {
+	in := &t.Instruction
+	if in.Kind.HasFrom() && in.Kind.HasTo() {
+		l.parties[in.From.Member], l.parties[in.To.Member] = true, true
 	}
-	for i, miss := range misses {
-		if in := &open.Trades[i].Instruction; miss != nil && in.Sender() == member {
-			fmt.Fprintf(table, "%s nearly matches %s, which has another %s.\n", printable(in.Ref), printable(miss.Ref), miss.Terms())
-		}
+	if t.Step == instruction.Unmatched {
+		l.unmatched.Add(in)
 	}
-	return table.Flush()
+	return nil
+}
+
+// nearMiss returns the other side that comes nearest to an unmatched trade, or nil.
+func (l *tradeList) nearMiss(t *client.OpenTrade) *nearmiss.Miss {
+	if t.Step != instruction.Unmatched {
+		return nil
+	}
+	return l.unmatched.Nearest(&t.Instruction)
+}
+
+// writeJSON writes what cli.PrintJSON would.
+func (l *tradeList) writeJSON(output io.Writer) error {
+	fmt.Fprintf(output, "{\n  \"final_height\": %d,\n  \"trades\": [", l.open.Height)
+	separator, end := "", "]"
+	err := l.open.Each(func(t *client.OpenTrade) error {
+		text, err := json.MarshalIndent(describeTrade(t, l.nearMiss(t)), "    ", "  ")
+		if err == nil {
+			_, err = fmt.Fprintf(output, "%s\n    %s", separator, text)
+		}
+		separator, end = ",", "\n  ]"
+		return err
+	})
+	if err == nil {
+		_, err = fmt.Fprintf(output, "%s\n}\n", end)
+	}
+	return err
+}
+
+func describeTrade(t *client.OpenTrade, miss *nearmiss.Miss) map[string]string {
+	standing := []receipt.Field{{Name: "step", Value: t.Step.String()}, {Name: "lapses", Value: formatTime(t.Lapse)}}
+	if t.SellersAmount > 0 {
+		standing = append(standing, receipt.Field{Name: "sellers_amount", Value: fmt.Sprint(t.SellersAmount)})
+	}
+	if miss != nil {
+		standing = append(standing, receipt.Field{Name: "nearest", Value: miss.Ref}, receipt.Field{Name: "differs", Value: miss.Terms()})
+	}
+	return asObject(slices.Concat(standing, receipt.Describe(&t.Instruction), receipt.DescribeProgress(t.Progress)))
+}
+
+// rowsAligned is how many rows are held back to align their columns.
+const rowsAligned = 10_000
+
+func (l *tradeList) writeTable(output io.Writer) error {
+	table, calendar, rows := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), l.file.Calendar(), 0
+	fmt.Fprintf(table, "%d open at final height %d\n", l.open.Len, l.open.Height)
+	if l.open.Len > 0 {
+		fmt.Fprintln(table, "waits for\tref\tfrom\tto\tisin\tquantity\tcurrency\tamount\tlapses")
+	}
+	err := l.open.Each(func(t *client.OpenTrade) error {
+		writeTrade(table, calendar, l.member, *t)
+		if rows++; rows%rowsAligned == 0 {
+			return table.Flush()
+		}
+		return nil
+	})
+	if err := errors.Join(err, table.Flush()); err != nil {
+		return err
+	}
+	return l.open.Each(func(t *client.OpenTrade) (err error) {
+		if t.Instruction.Sender() != l.member {
+			return nil
+		}
+		if miss := l.nearMiss(t); miss != nil {
+			_, err = fmt.Fprintf(output, "%s nearly matches %s, which has another %s.\n", printable(t.Instruction.Ref), printable(miss.Ref), miss.Terms())
+		}
+		return err
+	})
+}
+
+func writeTrade(table io.Writer, calendar genesis.Calendar, member uint64, t client.OpenTrade) {
+	leg := statement.AsItSettles(receipt.OpenInstruction{Instruction: t.Instruction, Progress: t.Progress, SellersAmount: t.SellersAmount})
+	t.Instruction, t.Progress = leg.Instruction, leg.Progress
+	in, quantity, amount, lapses := t.Instruction, "", "", formatTime(t.Lapse)
+	if t.Lapse >= instruction.MaxTime {
+		lapses = "never"
+	}
+	if in.Quantity > 0 {
+		quantity = fmt.Sprint(in.Quantity)
+	}
+	if in.Amount > 0 {
+		amount = instruction.FormatAmount(in.Currency, in.Amount)
+	}
+	if in.Kind.IsPayout() {
+		quantity, amount = "", amount+" per "+quantity
+	} else if in.Kind == instruction.Sweep {
+		amount = "all but " + instruction.FormatAmount(in.Currency, in.Amount)
+	}
+	fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(calendar, member, t), printable(in.Ref),
+		accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, lapses)
 }
 
 func accountIfAny(account instruction.Account) string {

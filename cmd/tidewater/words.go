@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -32,13 +31,7 @@ func fieldsForPeople(r *receipt.Receipt) []receipt.Field {
 }
 
 // nameCounterparties prints the names of the founders that a member's open trades are with.
-func nameCounterparties(output io.Writer, file *genesis.File, member uint64, open client.OpenTrades) {
-	named := map[uint64]bool{}
-	for _, t := range open.Trades {
-		if in := &t.Instruction; in.Kind.HasFrom() && in.Kind.HasTo() {
-			named[in.From.Member], named[in.To.Member] = true, true
-		}
-	}
+func nameCounterparties(output io.Writer, file *genesis.File, member uint64, named map[uint64]bool) {
 	for _, founder := range file.Members {
 		if named[founder.ID] && founder.ID != member && founder.Name != "" {
 			fmt.Fprintf(output, "Member %d is %s.\n", founder.ID, printable(founder.Name))
