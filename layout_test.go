@@ -55,6 +55,7 @@ const layers = `
 	ledgernode/custody ledgernode/histories ledgernode/mempool ledgernode/places
 	ledgernode/store
 
+	restart
 	p2p/peer p2p/peer/peertest p2p/roster
 	link link/condition link/forest link/socket link/timeline
 	p2p/gate p2p/gate/gatetest p2p/health

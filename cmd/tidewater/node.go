@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/keyfile"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
@@ -91,37 +93,26 @@ genesis and the opening positions. It needs no other key. It then waits for the 
 func newOverrideRecordCommand() *cobra.Command {
 	var directory string
 	var accepted bool
-	var keptHeight uint64
 	command := &cobra.Command{
 		Use:   "override-record",
-		Short: "Let a validator that has lost its signing record vote on a stalled chain",
-		Long: `A validator whose signing record is missing, corrupt, copied or contradicted votes again by
-itself as soon as the chain moves on. If the chain has stalled and can't move on
-without it, this command makes it vote anyway. Stop the validator first.
+		Short: "End a stall for lost signing records, on a network that has no operators",
+		Long: `A network without operators can't be restarted. If it has stalled for want of a validator whose signing
+record is lost, this command makes that validator vote anyway. Stop the validator first.
 
 It may then contradict its earlier votes. That is safe only while the stake that is
-overridden, together with all malicious stake, stays below a third.
-
---keep-chain-at is for keeping the shorter chain of a fork. It erases the validator's
-votes. Use it only as "An alarm" in docs/recovery.md says.`,
+overridden, together with all malicious stake, stays below a third.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if !accepted {
+			home, history, err := loadStoppedHome(directory)
+			switch {
+			case err != nil:
+				return err
+			case len(history.Latest().Operators) > 0: // A network that has begun without any can never get one.
+				return errors.New(`this network has operators, who can end a stall without that risk: see "tidewater restart --help"`)
+			case !accepted:
 				return errors.New("read --help, then add --accept-the-risk")
 			}
-			home, err := config.Load(directory)
-			if err != nil {
-				return err
-			}
-			if err := refuseRoot(directory); err != nil {
-				return err
-			}
-			if command.Flags().Changed("keep-chain-at") {
-				err = node.RewindRecord(home, keptHeight)
-			} else {
-				err = node.OverrideRecord(home)
-			}
-			if err != nil {
+			if err := node.OverrideRecord(home); err != nil {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "The validator will vote when it is next started.")
@@ -129,12 +120,24 @@ votes. Use it only as "An alarm" in docs/recovery.md says.`,
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
-	command.Flags().Uint64Var(&keptHeight, "keep-chain-at", 0, "after a fork, the last final `height` of the shorter chain, from which to go on")
 	// The override ends a stall that lost records have caused: in a rehearsal, 3 s later (journal/desk-commands.md). It
 	// is off by default, because the validator may then sign twice. Give the flag only if the chain can't move without
 	// this validator. See journal/limit-lost-records.md.
 	command.Flags().BoolVar(&accepted, "accept-the-risk", false, "count this validator's stake within the faulty third")
 	return command
+}
+
+// loadStoppedHome reads a home in which a command is to write. The history knows only the genesis.
+func loadStoppedHome(directory string) (config.Home, *epoch.History, error) {
+	home, err := config.Load(directory)
+	if err = cmp.Or(err, refuseRoot(directory)); err != nil {
+		return home, nil, err
+	}
+	history, err := loadOrigin(home.Paths.Genesis)
+	if err == nil {
+		history.ResolveForks(home.History.ForksResolvedTo)
+	}
+	return home, history, err
 }
 
 // refuseRoot fails if root is about to write in another user's home, since that user could not open the files.

@@ -10,3 +10,5 @@ func addNodeCommands(root *cobra.Command) {
 }
 
 func (*keyMaking) nodeCommands() []*cobra.Command { return nil }
+
+func restartNodeCommands() (before, after []*cobra.Command) { return nil, nil }

@@ -95,7 +95,7 @@ func TestANodeThatTheChainWaitsForHasThePriorityOfOneThatIsBack(t *testing.T) {
 func TestRootMakesNoRecordThatTheValidatorCouldNotRead(t *testing.T) {
 	home, _ := firstValidatorOf(t, 1)
 	must.Succeed(t, os.Chown(home, cmp.Or(os.Geteuid(), 65534), -1))
-	if _, err := runLine(t.Context(), "override-record --accept-the-risk --home "+home); (err != nil) != (os.Geteuid() == 0) {
+	if _, err := runLine(t.Context(), "restart halt --out "+filepath.Join(home, "a.halt")+" --home "+home); (err != nil) != (os.Geteuid() == 0) {
 		t.Errorf("as user %d: %v", os.Geteuid(), err)
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -55,10 +56,22 @@ func (r *registry) checkCosigners(in *instruction.Instruction, protocol uint32, 
 }
 
 func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
-	if r.users.VouchesFor(in) {
-		return max(in.Checked, r.refs.Horizon(in.By))
+	checked := in.Checked
+	// A copy that was signed before a restart may have been checked against blocks that are given up.
+	if now := r.amendments.Epoch; now.Restarted > 0 && isSignedBefore(in, int64(now.RestartedAt)+int64(now.Parameters.ClockTolerance)) {
+		checked = min(checked, now.CommonHeight)
 	}
-	return in.Checked
+	if r.users.VouchesFor(in) {
+		return max(checked, r.refs.Horizon(in.By))
+	}
+	return checked
+}
+
+// isSignedBefore reports whether an instruction may have been signed before a time. One without a time of signing is taken to
+// last for a day.
+func isSignedBefore(in *instruction.Instruction, time int64) bool {
+	const day = 24 * 60 * 60 * 1000
+	return slices.ContainsFunc(in.Signatures, func(s instruction.Signature) bool { return cmp.Or(s.SignedAt, in.Expiry-day) < time })
 }
 
 func (r *registry) isUsed(name refs.Name) bool {

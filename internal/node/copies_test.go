@@ -25,7 +25,7 @@ func TestASigningRecordThatIsPutBackFromABackupCountsAsLost(t *testing.T) {
 	for range 2 { // Starting must not make the record look sound.
 		v.start()
 		status := v.await("stalled or voting", func(status *v1.GetNetworkResponse) bool {
-			return status.Voting || status.Condition == v1.Condition_CONDITION_STALLED && strings.Contains(status.Reason, "override-record")
+			return status.Voting || status.Condition == v1.Condition_CONDITION_STALLED && strings.Contains(status.Reason, "tidewater restart")
 		})
 		if v.stop(); status.Voting {
 			t.Fatal("it votes on a copy of its record")

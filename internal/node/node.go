@@ -100,13 +100,3 @@ func Found(home config.Home) error {
 	return engine.Found(disk.OS{}, home.Paths.Data)
 }
 
-// OverrideRecord is engine.OverrideRecord for a stopped validator's home.
-func OverrideRecord(home config.Home) error { return engine.OverrideRecord(disk.OS{}, home.Paths.Data) }
-
-// RewindRecord is as in package engine.
-func RewindRecord(home config.Home, final uint64) error {
-	if home.History.ForksResolvedTo <= final {
-		return errors.New("that is only for keeping the shorter chain of a fork, and history.forks_resolved_to names no longer one")
-	}
-	return engine.RewindRecord(disk.OS{}, home.Paths.Data, final)
-}

@@ -164,7 +164,7 @@ func TestACorruptSigningRecordStopsTheSigningUntilOverridden(t *testing.T) {
 		v.start()
 		v.awaitStalled()
 		time.Sleep(time.Second)
-		if status := v.awaitStalled(); status.Voting || !strings.Contains(status.Reason, "override-record") {
+		if status := v.awaitStalled(); status.Voting || !strings.Contains(status.Reason, "tidewater restart") {
 			t.Fatalf("with a corrupt record: %v", status)
 		}
 		v.stop()

@@ -99,8 +99,10 @@ func (v *validator) identify() (err error) {
 	return nil
 }
 
-func (v *validator) readKeys() (keys []roster.Key, err error) {
-	keyring, err := config.ReadKeyring(v.Home.Paths.Key)
+func (v *validator) readKeys() ([]roster.Key, error) { return readKeys(v.Home) }
+
+func readKeys(home config.Home) (keys []roster.Key, err error) {
+	keyring, err := config.ReadKeyring(home.Paths.Key)
 	for _, key := range keyring {
 		vote := bls.NewSecretKey(key.Vote)
 		keys = append(keys, roster.Key{Vote: vote.Public(), Signer: vote, Network: key.Network.Ed25519(), Purpose: key.Purpose})

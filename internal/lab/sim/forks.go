@@ -92,7 +92,7 @@ func (j *judge) checkVote(p *process, statement chain.Statement) {
 		j.fail("%v signed %v of a block that isn't ratified", p, statement)
 	}
 	if block := j.blocks[statement.Block]; statement.Kind == chain.Ratify && block != nil {
-		if parent := j.blocks[block.Parent]; parent != nil && parent.ChildElectorate() != statement.Electorate {
+		if parent := j.blocks[block.Parent]; parent != nil && p.history.First().ElectorateAfter(&parent.Header) != statement.Electorate {
 			j.fail("%v signed %v as one of %v, which the parent doesn't name", p, statement, statement.Electorate)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
-	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
@@ -239,38 +237,6 @@ func TestAStallForWantOfASigningRecordIsBlamedOnItAndEndsWhenStakeReturns(t *tes
 	}
 }
 
-// keepSecondChain follows "An alarm" in docs/recovery.md.
-func keepSecondChain(t *testing.T, w *world, abandoned []*machine, isShorter bool) {
-	last := abandoned[0].process.engine.Status().Newest.Height
-	expectAllToHalt(t, w)
-	w.founded.ResolveForks(last + 10)
-	var kept uint64
-	for _, m := range w.machines {
-		if !slices.Contains(abandoned, m) {
-			kept = max(kept, m.ledgerNode.ledger.Status().Final.Height)
-		}
-	}
-	var releases []func()
-	for _, m := range w.machines {
-		if releases = append(releases, m.holdDown()); slices.Contains(abandoned, m) {
-			m.loseDisk(disk.NewMemory(), false)
-		}
-		for _, directory := range []string{dataDirectory, ledgerDirectory} {
-			_ = m.disk.Remove(filepath.Join(directory, datadir.AlarmFile)) // Not each has one.
-		}
-		if isShorter {
-			must.Do(engine.RewindRecord(m.disk, dataDirectory, kept))
-		}
-	}
-	for _, release := range releases {
-		release()
-	}
-	w.runRegardless(time.Minute)
-	if node := w.machines[0].ledgerNode; node == nil || node.ledger == nil || node.ledger.Status().Final.Height < last+20 || !w.machines[0].servesDesks() {
-		t.Errorf("the chain that was kept does not go on: %q", w.machines[0].reason())
-	}
-}
-
 // forkWithAHandover has the first chain change its table after a while, and the second run for as long as given.
 func forkWithAHandover(t *testing.T, beforeChange, second time.Duration) (*world, []*machine) {
 	w := must.Get(Study{Stakes: slices.Repeat([]uint64{100}, 10), Parameters: withRelays(10), Changes: true}.world(0))
@@ -288,16 +254,6 @@ func forkWithAHandover(t *testing.T, beforeChange, second time.Duration) (*world
 		t.Fatal("the first chain has not handed over")
 	}
 	return w, abandoned
-}
-
-func TestTheLongerChainOfAForkCanBeKept(t *testing.T) {
-	w, abandoned := forkWithAHandover(t, 20*time.Second, 2*time.Minute)
-	keepSecondChain(t, w, abandoned, false)
-}
-
-func TestTheShorterChainOfAForkCanBeKept(t *testing.T) {
-	w := running(t, 10, slices.Repeat([]uint64{100}, 10)...)
-	keepSecondChain(t, w, w.forkAround(func() { w.run(time.Minute) }, func() { w.runRegardless(20 * time.Second) }), true)
 }
 
 func TestAForkHaltsEveryNodeThoughItsLongerChainHasHandedOver(t *testing.T) {

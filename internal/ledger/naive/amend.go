@@ -1,6 +1,7 @@
 package naive
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -40,6 +41,7 @@ type PendingAmendments struct {
 	// starts and retires are the next block's, and checks are this one's: Anyone's, and the others'.
 	starts  uint32
 	retires bool
+	restart *epoch.Epoch
 	checks  map[bool]int
 	// voided are all the drafts that members' own keys have voided. singly gives each amendment of the track own its own change.
 	voided []voidedDraft
@@ -98,12 +100,22 @@ func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 	return &told
 }
 
+// RestartedAs returns a ledger whose next block is the first of a restart's epoch.
+func (n *Ledger) RestartedAs(next *epoch.Epoch) *Ledger {
+	told := *n
+	told.Amendments.restart = next
+	return &told
+}
+
 func (n *Ledger) followHeader(now int64) {
 	a := &n.Amendments
 	a.fullAt, a.keysFullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.keysFullAt), maps.Clone(a.replacedAt), map[bool]int{}
-	if a.retires && a.started {
-		a.replacedAt[uint64(a.Next.Number)] = now
-		a.Epoch, a.Next, a.change, a.started = a.Next, nil, nil, false
+	if a.retires && a.started || a.restart != nil {
+		if a.started {
+			a.replacedAt[uint64(a.Next.Number)] = now
+		}
+		a.Epoch, a.Next, a.change, a.started, a.restart = cmp.Or(a.restart, a.Next), nil, nil, false, nil
+		a.number = max(a.number, a.Epoch.Number)
 		n.roles.Operators, n.roles.OperatorThreshold = nil, a.Epoch.Threshold
 		for _, operator := range a.Epoch.Operators {
 			n.roles.Operators = append(n.roles.Operators, operator.Member)

@@ -77,7 +77,7 @@ func (f *Forest) TipHash() chain.Hash {
 
 // TipBlock returns the tip's block, or nil if only its certificate has arrived.
 func (f *Forest) TipBlock() *chain.Block {
-	if f.tip == nil {
+	if f.TipHash() == f.finalHash { // That is the origin, or the base of a restart.
 		return f.final.Block
 	}
 	return f.blocks[f.tip.Block]

@@ -80,8 +80,12 @@ func (r *Roster) Introduce(q Question, newest *chain.Finality) (i Introduction) 
 }
 
 // Check verifies an introduction, and extends a history with as much of it as is sound. It may take seconds. If the
-// introduction proves a fork, the error has the verified *chain.Fork.
+// introduction proves a fork, the error has the verified *chain.Fork. If it proves a restart, the error is
+// epoch.ErrRestart, and the caller is to take that.
 func (i Introduction) Check(history *epoch.History) error {
+	if restart, err := history.FindRestart(i.Handovers); restart != nil || err != nil {
+		return cmp.Or(err, epoch.ErrRestart)
+	}
 	if i.Fork != nil && i.Fork.IsResolved(history.First()) { // Its handovers may be those of the chain that was given up.
 		return errors.New("that node is still halted for a fork that has been resolved")
 	}

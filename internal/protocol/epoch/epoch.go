@@ -38,6 +38,8 @@ type Epoch struct {
 	EarliestHeight uint64
 	// Restarted is the number of the last epoch that a restart made, or 0.
 	Restarted uint32
+	// RestartedAt is that restart's time. CommonHeight is the last height that no restart has cast doubt on.
+	RestartedAt, CommonHeight uint64
 
 	Version    uint32
 	Parameters genesis.Parameters
@@ -185,34 +187,36 @@ func (e *Epoch) Append(out []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, e.Serial), e.UpgradeSerial)
 }
 
-// restartedMark goes before the flag Upgrade, with the restart's number. So an epoch that follows no restart has the same
+// restartedMark goes before the flag Upgrade, with what is kept of the restart. So an epoch that follows no restart has the same
 // bytes in every version.
 const restartedMark = 2
 
 func (e *Epoch) appendFlags(out []byte) []byte {
 	if e.Restarted > 0 {
 		out = binary.BigEndian.AppendUint32(append(out, restartedMark), e.Restarted)
+		out = wire.AppendUvarints(out, e.RestartedAt, e.CommonHeight)
 	}
 	return wire.AppendBool(out, e.Upgrade)
 }
 
-func readFlags(r *wire.Reader) (restarted uint32, upgrade bool) {
+func readFlags(r *wire.Reader) (e Epoch) {
 	flag := r.Byte()
 	if flag == restartedMark {
-		return r.Uint32(), r.Bool()
+		e.Restarted, e.RestartedAt, e.CommonHeight, flag = r.Uint32(), r.Uvarint(), r.Uvarint(), r.Byte()
 	}
-	if flag > 1 {
+	if e.Upgrade = flag == 1; flag > 1 {
 		r.Fail("bad flag")
 	}
-	return 0, flag == 1
+	return e
 }
 
 // Read reads what Epoch.Append wrote. It doesn't check that this is an epoch of the chain: the caller must know that.
 func Read(r *wire.Reader) *Epoch {
 	chainID, number, id := chain.ReadHash(r), r.Uint32(), chain.ReadHash(r)
-	restarted, upgrade := readFlags(r)
+	flags := readFlags(r)
 	e := &Epoch{
-		Chain: chainID, Number: number, ID: id, Restarted: restarted, Upgrade: upgrade, EarliestHeight: r.Uint64(),
+		Chain: chainID, Number: number, ID: id, Restarted: flags.Restarted, RestartedAt: flags.RestartedAt, CommonHeight: flags.CommonHeight,
+		Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
 		Version: r.Uint32(), Parameters: readParameters(r), Validators: readList(r, stake.MaxValidators, readValidator),
 		Operators: readList(r, math.MaxInt, func(r *wire.Reader) Operator {
 			operator := readOperatorKey(r)

@@ -28,7 +28,7 @@ type Halt struct {
 
 // Message returns the bytes that a vote key signs.
 func (h Halt) Message(chainID Hash) []byte {
-	return h.append(append([]byte("tidewater/halt"), chainID[:]...))
+	return h.Append(append([]byte("tidewater/halt"), chainID[:]...))
 }
 
 // IsCoveredBy reports whether a base is as good as the tip. If the tip is a block of transfers, its parent will do,
@@ -43,10 +43,14 @@ func (h Halt) Counts(from *Epoch, base *chain.Header) bool {
 	return from.Restarted <= h.Epoch && h.Epoch <= from.Number && h.IsCoveredBy(base)
 }
 
-func (h Halt) append(out []byte) []byte {
+// Append appends the Halt's encoding.
+func (h Halt) Append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, h.Epoch), h.Height)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(out, h.Iteration), h.ParentIteration)
 }
+
+// ReadHalt reads what Halt.Append wrote.
+func ReadHalt(r *wire.Reader) Halt { return Halt{r.Uint32(), r.Uint64(), r.Uint32(), r.Uint32()} }
 
 // Halts are the votes for one Halt, added up.
 type Halts struct {
@@ -56,11 +60,11 @@ type Halts struct {
 }
 
 func (h *Halts) append(out []byte) []byte {
-	return append(h.Signers.Append(h.Halt.append(out)), h.Sum[:]...)
+	return append(h.Signers.Append(h.Append(out)), h.Sum[:]...)
 }
 
 func readHalts(r *wire.Reader) Halts {
-	halts := Halts{Halt: Halt{r.Uint32(), r.Uint64(), r.Uint32(), r.Uint32()}, Signers: stake.ReadSet(r)}
+	halts := Halts{Halt: ReadHalt(r), Signers: stake.ReadSet(r)}
 	r.Fill(halts.Sum[:])
 	return halts
 }

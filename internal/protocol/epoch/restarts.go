@@ -150,7 +150,7 @@ func (h *History) restart(handover *Handover, verify bool) (err error) {
 	}
 	from := h.Latest()
 	if verify {
-		if err := h.verifyRestart(handover, from); err != nil {
+		if err := cmp.Or(from.VerifyApprovals(change), h.VerifyUnsigned(handover)); err != nil {
 			return err
 		}
 		scheme = h.scheme
@@ -167,11 +167,9 @@ func (h *History) restart(handover *Handover, verify bool) (err error) {
 	return nil
 }
 
-func (h *History) verifyRestart(handover *Handover, from *Epoch) error {
-	restart := handover.Change.Restart
-	if err := from.VerifyApprovals(handover.Change); err != nil {
-		return err
-	}
+// VerifyUnsigned checks the base and the Halts of a restart of the latest epoch, which the operators may have yet to sign.
+func (h *History) VerifyUnsigned(handover *Handover) error {
+	restart, from := handover.Change.Restart, h.Latest()
 	if !slices.Equal(handover.Append(nil), NewRestart(handover.Change.Number, from.ID, restart).Append(nil)) {
 		return errors.New("its header or its seal is not that of its base")
 	}

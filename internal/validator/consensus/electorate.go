@@ -65,7 +65,7 @@ func (c *Core) followElectorate() {
 // tip's own electorate. That can be wrong only if the tip is a closing block.
 func (v *view) childElectorate() chain.Electorate {
 	if tip := v.forest.TipBlock(); tip != nil {
-		return tip.ChildElectorate()
+		return v.history.First().ElectorateAfter(&tip.Header)
 	}
 	return v.forest.Tip().Electorate
 }

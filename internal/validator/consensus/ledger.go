@@ -141,7 +141,10 @@ func (l *ledgerNode) isCurrent() bool {
 func (l *ledgerNode) emptyChild(iteration uint32) (chain.Header, bool) {
 	results, executed := l.results(l.forest.TipHash())
 	if tip := l.forest.TipBlock(); tip != nil && executed {
-		return tip.Following(iteration, results), true
+		child := tip.Following(iteration, results)
+		child.Electorate = l.childElectorate()
+		child.Next = child.Electorate
+		return child, true
 	}
 	return chain.Header{}, false
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A Record is something that the core needs back after a restart. Exactly one
-// of its pointers is set.
+// of its pointers is set, except that Halted goes with a Floor.
 type Record struct {
 	// Signed is a statement that the validator has put its name to.
 	Signed *chain.Statement
@@ -28,6 +28,11 @@ type Record struct {
 	Floor *uint64
 	// Override marks a Floor that an operator has vouched for.
 	Override bool
+	// Era is the number of the last restart that was known when a Floor was set.
+	Era uint32
+	// Halted marks a Floor under which nothing may be signed, until a later era. It is zero if the record was complete, and
+	// otherwise the nonce with which it has begun afresh.
+	Halted *chain.Nonce
 }
 
 // FirstRecord starts the record of a validator that has never signed anything.
@@ -61,6 +66,8 @@ const (
 	overrideTag
 	finalTag
 	handoverTag
+	// eraTag opens a Floor that has an Era, or is Halted.
+	eraTag
 )
 
 // Append appends the record's encoding.
@@ -76,6 +83,12 @@ func (r Record) Append(out []byte) []byte {
 		return r.Final.Append(append(out, finalTag))
 	case r.Handover != nil:
 		return r.Handover.Append(append(out, handoverTag))
+	case r.Era > 0 || r.Halted != nil:
+		out = wire.AppendBool(binary.BigEndian.AppendUint32(append(out, eraTag), r.Era), r.Halted != nil)
+		if r.Halted != nil {
+			return append(out, r.Halted[:]...)
+		}
+		return binary.BigEndian.AppendUint64(out, *r.Floor)
 	case r.Override:
 		return append(out, overrideTag)
 	}
@@ -98,6 +111,13 @@ func DecodeRecord(data []byte) (record Record, err error) {
 		record.Handover = epoch.ReadHandover(r)
 	case floorTag:
 		record.Floor = new(r.Uint64())
+	case eraTag:
+		if record.Era, record.Floor = r.Uint32(), new(uint64(never)); r.Bool() {
+			record.Halted = new(chain.Nonce)
+			r.Fill(record.Halted[:])
+		} else if *record.Floor = r.Uint64(); record.Era == 0 {
+			r.Fail("a floor has no era")
+		}
 	case overrideTag:
 		record = OverrideRecord()
 	default:
@@ -124,6 +144,7 @@ func (c *Core) restore(records []Record) {
 	if final := c.forest.Final(); final.Finality != nil {
 		c.adoptFinality(final.Finality)
 	}
+	c.adoptBase()
 	for _, record := range records {
 		if record.Tip != nil {
 			c.adoptRatified(c.self, record.Tip)

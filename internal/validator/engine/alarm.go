@@ -18,7 +18,7 @@ import (
 
 // A validator raises the alarm when it has the proof of a fork. Desks may hold receipts of both chains, and no program
 // can tell which to keep. So the validator and its ledger node stop signing and answering, and the proof is saved in a
-// file that halts them again at every start, until someone has looked into the matter and removed that file.
+// file that halts them again at every start, until the operators have chosen a chain by a restart.
 //
 // Only a few nodes are placed to see a fork for themselves. So a validator that has halted stays up, and shows the proof
 // to its peers at once, and then to whoever speaks to it. Nobody's word counts, not even that of its own ledger node.
@@ -66,7 +66,7 @@ func (e *Engine) lookForFork(from stake.Index, message overlay.Message) {
 
 // checkFork raises the alarm if there is a proof, and it is true. It checks off the loop, since an old table is slow to rebuild.
 func (e *Engine) checkFork(from stake.Index, fork *chain.Fork) {
-	if fork == nil || e.alarm.tried[from] {
+	if fork == nil || e.alarm.tried[from] || fork.IsResolved(e.network) {
 		return
 	}
 	e.alarm.tried[from] = true
@@ -105,6 +105,9 @@ func (e *Engine) raiseAlarm(now time.Time, fork *chain.Fork) {
 // recallAlarm halts a validator that raised the alarm in an earlier run.
 func (e *Engine) recallAlarm() error {
 	reason, fork, err := datadir.ReadAlarm(e.config.Files, e.config.Data)
+	if fork != nil && fork.IsResolved(e.network) {
+		return datadir.SetAlarmAside(e.config.Files, e.config.Data)
+	}
 	if reason != "" {
 		e.haltFor(reason, fork)
 	}
@@ -113,7 +116,7 @@ func (e *Engine) recallAlarm() error {
 
 // haltFor is stop for an alarm. It keeps the link to the ledger node, and drops whatever waits in the outbox.
 func (e *Engine) haltFor(reason string, fork *chain.Fork) {
-	e.stopped = fmt.Errorf("%w: %s; once that is explained, remove %s", ErrAlarm, reason, e.alarmPath())
+	e.stopped = fmt.Errorf("%w: %s; %s has the proof, and the operators must choose a chain with `tidewater restart`", ErrAlarm, reason, e.alarmPath())
 	e.alarm.fork, e.outbox.saving, e.outbox.next = fork, nil, nil
 }
 

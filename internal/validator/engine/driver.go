@@ -77,6 +77,7 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 		return
 	}
 	e.lookForFork(from, message)
+	e.lookForRestart(now, from, message)
 	e.carryOut(now, e.router.Receive(now, from, message))
 	if wait := e.router.Charge(from, len(payload)); wait > 0 {
 		e.config.Transport.Pause(from, wait)

@@ -34,6 +34,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -119,6 +120,8 @@ type Engine struct {
 	caughtUp bool
 	// stopped says why the validator can't go on, or is nil.
 	stopped error
+	// restarting is set while it saves a restart, and does nothing else.
+	restarting bool
 	// roleChanges is as in Status.
 	roleChanges uint64
 	absences    absences
@@ -151,6 +154,8 @@ func (e *Engine) open(clock func() time.Time) error {
 	if err := e.openMembership(); err != nil {
 		return err
 	}
+	records = consensus.StillBinding(records, e.network)
+	e.final = newestFinal(e.network.Origin, records)
 	if e.evidence, err = openEvidence(c.Files, c.Data, c.Log); err != nil {
 		return err
 	}
@@ -178,6 +183,9 @@ func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, 
 	if e.halted() {
 		if !overlay.IsForked(payload) {
 			e.showFork(now, from)
+		}
+		if message, err := overlay.Decode(payload); err == nil && !e.isSilent() {
+			e.lookForRestart(now, from, message)
 		}
 		return
 	}
@@ -279,7 +287,7 @@ func (e *Engine) start(slow job.Job) {
 	}})
 }
 
-func (e *Engine) halted() bool { return e.stopped != nil }
+func (e *Engine) halted() bool { return e.stopped != nil || e.restarting }
 
 // isSilent reports whether the validator has halted for anything but a fork, and so has no more to do with its peers.
 func (e *Engine) isSilent() bool { return e.halted() && e.alarm.fork == nil }

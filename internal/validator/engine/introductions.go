@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -48,6 +49,8 @@ type introductions struct {
 	random *rand.Rand
 	// askAt is when the next round of questions is due. It is zero while there is no need to ask.
 	askAt time.Time
+	// ledAt is when it last asked a peer that seemed to know of a restart.
+	ledAt time.Time
 	// asked counts the rounds of questions so far, and hurried the quick rounds among them: see hurriedAsks.
 	asked, hurried int
 	// unchecked counts the answers that a job has yet to check.
@@ -153,6 +156,8 @@ func (e *Engine) Introduced(address string, answer []byte) {
 	}, Done: func(now time.Time) {
 		in.unchecked--
 		switch fork, forked := errors.AsType[*chain.Fork](err); {
+		case errors.Is(err, epoch.ErrRestart):
+			e.takeRestart(introduction.Handovers)
 		case e.alarm.fork != nil:
 			e.reviewFork()
 		case forked:

@@ -42,7 +42,7 @@ type told struct {
 }
 
 // A MovedError ends an engine whose validator turns out to have another index than it was opened with. That happens
-// to a validator that didn't know that it was in the table. It also ends an engine that has withdrawn its alarm. Open another engine, with this error's Self as
+// to a validator that didn't know that it was in the table. It also ends an engine that has withdrawn its alarm, or has learnt of a restart. Open another engine, with this error's Self as
 // Config.Self.
 type MovedError struct{ Self stake.Index }
 

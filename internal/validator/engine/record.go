@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -77,17 +76,6 @@ func Found(files disk.FS, data string) error {
 func OverrideRecord(files disk.FS, data string) error {
 	return editRecord(files, data, func(record *signingRecord, _ []consensus.Record, _ signing.Condition) error {
 		return record.save([]consensus.Record{consensus.OverrideRecord()}, 0)
-	})
-}
-
-// RewindRecord has a stopped validator go on from a final height of the shorter chain of a fork, though it may have voted on the
-// longer. It forgets its votes and certificates, and learns from ledger nodes what is final. It keeps its blocks, since no ledger
-// has the child that proves that height. It votes only above that child, so it can't replace a block that has receipts.
-func RewindRecord(files disk.FS, data string, final uint64) error {
-	return editRecord(files, data, func(record *signingRecord, records []consensus.Record, _ signing.Condition) error {
-		record.log.Clear()
-		blocks := slices.DeleteFunc(records, func(r consensus.Record) bool { return r.Block == nil })
-		return record.save(append(blocks, consensus.Record{Floor: new(final + 2)}), 0)
 	})
 }
 

@@ -86,6 +86,9 @@ func (h *handovers) checkHandovers() {
 
 func (o *offer) check(history *epoch.History) {
 	for _, handover := range o.list {
+		if handover.Change.Restart != nil { // The chain has stalled here, so the validator is asking for introductions.
+			break
+		}
 		o.err = history.Extend(handover)
 		if o.err != nil {
 			break

@@ -267,9 +267,6 @@ func (l *Log) Forget(below uint64) {
 	l.records = kept
 }
 
-// Clear lets go of every record. Unlike those that are forgotten, none is found again once a later record has been synced.
-func (l *Log) Clear() { l.records, l.forgotten = nil, maxForgottenBytes+1 }
-
 // Sync makes the appended records durable. After one failure it always fails:
 // nobody knows what a failed sync left on disk.
 func (l *Log) Sync() error {

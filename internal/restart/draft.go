@@ -1,0 +1,260 @@
+package restart
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// Options are the operators' choices.
+type Options struct {
+	// Keep names the report whose chain is to be kept. It is needed only after a fork.
+	Keep string
+	// DeclareLoss lets the restart give up blocks that may have receipts.
+	DeclareLoss bool
+	// Stakes are new stakes, by validators' names. RetireAbsent takes the stake of any other that has given no report.
+	Stakes       map[string]uint64
+	RetireAbsent bool
+	Now          time.Time
+}
+
+// Why there is no draft. The error says more.
+var (
+	ErrForked   = errors.New("the chain has forked")
+	ErrLoss     = errors.New("receipts would be lost")
+	ErrNoQuorum = errors.New("the new table could not go on")
+)
+
+// Draft returns the handovers up to a restart that no operator has signed yet, and what that gives up.
+func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []Loss, err error) {
+	if err := s.check(); err != nil {
+		return nil, nil, err
+	}
+	history, keep, err := s.chooseHistory(options.Keep)
+	if err != nil {
+		return nil, nil, err
+	}
+	base, ledgers, err := s.chooseBase(history.First(), keep)
+	if err != nil {
+		return nil, nil, err
+	}
+	terms := &epoch.Restart{Time: uint64(options.Now.UnixMilli()), Base: *base}
+	if losses, err = s.declare(terms, history.First(), options); err != nil {
+		return nil, losses, err
+	}
+	if handovers, terms.Started, err = s.handoversTo(base, history); err != nil {
+		return nil, nil, err
+	}
+	if history, err = follow(s.origin, handovers); err != nil {
+		return nil, nil, err
+	}
+	restart := epoch.NewRestart(s.nextNumber(), history.Latest().ID, terms)
+	s.addHalts(terms, history)
+	if err := s.setStakes(restart.Change, history.Latest(), options); err != nil {
+		return nil, nil, err
+	}
+	if err := cmp.Or(history.VerifyUnsigned(restart), history.Recall(restart)); err != nil {
+		return nil, nil, err
+	}
+	return append(handovers, restart), losses, s.checkTable(history, ledgers)
+}
+
+// chooseHistory returns the handovers of the chain to keep. Those of all sources must lie on one line, unless a report is named.
+func (s *Survey) chooseHistory(name string) (history *epoch.History, keep *source, err error) {
+	sources := slices.SortedStableFunc(slices.Values(s.sources), func(a, b *source) int { return cmp.Compare(b.history.Latest().Number, a.history.Latest().Number) })
+	if len(sources) == 0 {
+		return nil, nil, errors.New("there is no report")
+	}
+	if name != "" {
+		place := slices.IndexFunc(sources, func(each *source) bool { return each.name == name && len(each.Ledger) > 0 })
+		if place < 0 {
+			return nil, nil, fmt.Errorf("%s is not among the reports, or has no ledger", name)
+		}
+		keep = sources[place]
+		for _, each := range slices.Concat([]*source{keep}, sources) { // It may have lost its own handovers.
+			if len(keep.Proofs) == 0 || keep.Proofs[len(keep.Proofs)-1].Verify(each.history.First()) == nil {
+				return each.history, keep, nil
+			}
+		}
+	}
+	history = sources[0].history
+	for _, other := range sources {
+		if latest := other.history.Latest(); !history.Knows(latest.ID) && latest.Number > history.Latest().Restarted {
+			return nil, nil, fmt.Errorf("%w: %s and %s have rival handovers", ErrForked, sources[0].name, other.name)
+		}
+	}
+	return history, nil, nil
+}
+
+// declare names in a restart what its base gives up, and the blocks that tell its chain from that.
+func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options Options) ([]Loss, error) {
+	kept := line(s.ancestry(terms.Base.Hash()))
+	losses, common := s.losses(network, kept)
+	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Compare(b.Height, a.Height) })
+	if rival := slices.IndexFunc(losses, func(loss Loss) bool { return loss.IsRival }); rival >= 0 && options.Keep == "" {
+		return losses, fmt.Errorf("%w: %v, conflicts with block %v of height %d", ErrForked, losses[rival], terms.Base.Hash(), terms.Base.Height)
+	}
+	if len(losses) > 0 && !options.DeclareLoss {
+		return losses, fmt.Errorf("%w: the best block that the survivors can go on from is of height %d", ErrLoss, terms.Base.Height)
+	}
+	if lowest := kept[len(kept)-1].Height; options.Keep != "" && common < lowest && lowest > network.Origin.Height+1 && s.partsBelow(network, kept) {
+		return losses, fmt.Errorf("the chains may have parted below height %d, where the reports end: halt a relay of each again, with more --heights", lowest)
+	}
+	if terms.Base.Height-1-common > epoch.MaxKept {
+		return losses, fmt.Errorf("the chains parted over %d heights before the base", epoch.MaxKept)
+	}
+	for height := common + 1; height < terms.Base.Height; height++ {
+		hash, _ := kept.at(height)
+		terms.Kept = append(terms.Kept, hash)
+	}
+	for _, loss := range losses[:min(len(losses), epoch.MaxLost)] {
+		terms.Lost = append(terms.Lost, loss.LostBlock)
+	}
+	return losses, nil
+}
+
+// partsBelow reports whether some ledger's chain is not known to meet the line, though it reaches as low as that does.
+func (s *Survey) partsBelow(network *chain.Network, kept line) bool {
+	return slices.ContainsFunc(s.sources, func(each *source) bool {
+		if len(each.Ledger) == 0 || !network.Keeps(&each.Ledger[len(each.Ledger)-1]) {
+			return false
+		}
+		_, isKnown, differs := s.meets(kept, each.Ledger[len(each.Ledger)-1].Height, each.ledgerHash())
+		return differs && !isKnown
+	})
+}
+
+// handoversTo returns the handovers of the base's chain, and the change that is running at the base without one.
+func (s *Survey) handoversTo(base *chain.Header, history *epoch.History) (handovers []*epoch.Handover, started *epoch.Change, _ error) {
+	handovers = history.Handovers(0, math.MaxInt)
+	for len(handovers) > 0 {
+		last := handovers[len(handovers)-1]
+		if last.Change.Restart != nil || last.Header.Electorate <= base.Next && last.Header.Height <= base.Height+1 {
+			break
+		}
+		handovers, s.changes[last.Change.Hash()] = handovers[:len(handovers)-1], last.Change
+	}
+	if !base.Next.IsJoint() || len(handovers) > 0 && handovers[len(handovers)-1].Change.Number >= base.Next.Epoch() {
+		return handovers, nil, nil
+	}
+	if started = s.changes[base.Results.Change]; started == nil {
+		return nil, nil, fmt.Errorf("change %d is running at the base, and no report has it", base.Next.Epoch())
+	}
+	return handovers, started, nil
+}
+
+// Margin is the least by which the number of a drafted restart is above those of all known epochs.
+const Margin = 100
+
+// nextNumber returns the number of the restart's epoch. It is well above any that a lost part of the chain is likely to have
+// used, so that no electorate has two meanings.
+func (s *Survey) nextNumber() uint32 {
+	const step = 1000
+	var highest uint32
+	for _, each := range s.sources {
+		highest = max(highest, each.history.Latest().Number)
+	}
+	for _, change := range s.changes {
+		if slices.ContainsFunc(slices.Collect(maps.Values(s.headers)), func(header chain.Header) bool { return header.Results.Change == change.Hash() }) {
+			highest = max(highest, change.Number)
+		}
+	}
+	return ((highest+Margin)/step + 1) * step
+}
+
+// addHalts adds the Halts that count, and the nonces. The history ends with the epoch that the restart replaces.
+func (s *Survey) addHalts(terms *epoch.Restart, history *epoch.History) {
+	from, keys := history.Latest(), history.Current().Keys
+	var counted stake.Set
+	var order []epoch.Halt
+	signers, signatures := map[epoch.Halt]stake.Set{}, map[epoch.Halt][]bls.Signature{}
+	for _, each := range s.sources {
+		if each.Nonce != (chain.Nonce{}) && !slices.Contains(terms.Nonces, each.Nonce) {
+			terms.Nonces = append(terms.Nonces, each.Nonce)
+		}
+		signer, found := rowOf(from, each.Key)
+		if !found || each.Halt == nil || counted.Has(signer) || !each.Halt.Counts(from, &terms.Base) ||
+			!keys.VerifyEach([]uint32{uint32(signer)}, each.Halt.Message(from.Chain), []bls.Signature{each.Signature}) {
+			continue
+		}
+		group := signers[*each.Halt]
+		if group == nil {
+			order = append(order, *each.Halt)
+		}
+		counted.Add(signer)
+		group.Add(signer)
+		signers[*each.Halt], signatures[*each.Halt] = group, append(signatures[*each.Halt], each.Signature)
+	}
+	for _, halt := range order {
+		sum, _ := keys.Add(signatures[halt]) // Each has been verified.
+		terms.Halts = append(terms.Halts, epoch.Halts{Halt: halt, Signers: signers[halt], Sum: sum})
+	}
+}
+
+func rowOf(table *epoch.Epoch, key bls.PublicKey) (stake.Index, bool) {
+	index := slices.IndexFunc(table.Validators, func(row epoch.Validator) bool { return row.VoteKey == key || row.Had(key) })
+	return stake.Index(index), index >= 0
+}
+
+// reporters returns the validators of a table that are among some sources.
+func reporters(table *epoch.Epoch, sources []*source) (present stake.Set) {
+	for _, each := range sources {
+		if index, found := rowOf(table, each.Key); found && !each.isReceipt {
+			present.Add(index)
+		}
+	}
+	return present
+}
+
+func (s *Survey) setStakes(change *epoch.Change, from *epoch.Epoch, options Options) error {
+	table, _, err := from.Restart(nil, change)
+	if err != nil {
+		return err
+	}
+	present, unknown := reporters(table, s.sources), maps.Clone(options.Stakes)
+	for index, row := range table.Validators {
+		amount, isNamed := options.Stakes[row.Name]
+		if delete(unknown, row.Name); !isNamed && (!options.RetireAbsent || present.Has(stake.Index(index))) {
+			amount = row.Stake
+		}
+		if amount != row.Stake {
+			change.Restart.Stakes = append(change.Restart.Stakes, epoch.Stake{Validator: stake.Index(index), Amount: amount})
+		}
+	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("no validator is called %s", strings.Join(slices.Sorted(maps.Keys(unknown)), ", or "))
+	}
+	return nil
+}
+
+// checkTable makes sure that those who have reported can go on by themselves. The history has the restart.
+func (s *Survey) checkTable(history *epoch.History, ledgers []*source) error {
+	table, network := history.Latest(), history.Current()
+	present := reporters(table, s.sources)
+	var relays stake.Set
+	for relay := range present.Shared(stake.SetOf(network.Relays()...)) {
+		relays.Add(relay)
+	}
+	share := func(of stake.Set) float64 {
+		return 100 * float64(stake.Weigh(network.Table, of).New) / float64(network.Table.Total())
+	}
+	switch {
+	case !network.Certifies(chain.Statement{Kind: chain.Seal, Electorate: network.Electorate}, present):
+		return fmt.Errorf("%w: those who have reported would hold %.1f%% of its stake, and need over two-thirds", ErrNoQuorum, share(present))
+	case !network.Certifies(chain.Statement{Kind: chain.Check, Electorate: network.Electorate}, relays):
+		return fmt.Errorf("%w: the relays that have reported would hold %.1f%% of its stake, which is too little to vouch for a block", ErrNoQuorum, share(relays))
+	case !slices.ContainsFunc(slices.Collect(reporters(table, ledgers).All()), network.IsRelay):
+		return fmt.Errorf("%w: %s has the best ledger, and would not be a relay: give it more stake, or copy its ledger to a relay", ErrNoQuorum, ledgers[0].name)
+	}
+	return nil
+}

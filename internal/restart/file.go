@@ -1,0 +1,119 @@
+package restart
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
+)
+
+// A File is a restart as it goes from operator to operator, and then to the nodes.
+type File struct {
+	// Handovers lead from the genesis to the restart, which is the last.
+	Handovers []*epoch.Handover
+	// SignAfter is when the desks' time to show receipts ends.
+	SignAfter time.Time
+}
+
+const fileFormat = "tidewater restart 1"
+
+type restartFile struct {
+	Format    string          `json:"format"`
+	ChainID   genesis.Hash    `json:"chain_id"`
+	SignAfter int64           `json:"sign_after_ms"`
+	Handovers []genesis.Bytes `json:"handovers"`
+}
+
+// Restart returns the last handover.
+func (f *File) Restart() *epoch.Handover { return f.Handovers[len(f.Handovers)-1] }
+
+// Marshal returns the file's text.
+func (f *File) Marshal(chainID chain.Hash) []byte {
+	file := restartFile{Format: fileFormat, ChainID: chainID, SignAfter: f.SignAfter.UnixMilli()}
+	for _, handover := range f.Handovers {
+		file.Handovers = append(file.Handovers, handover.Append(nil))
+	}
+	return marshal(file)
+}
+
+// ParseFile reads what Marshal wrote. It checks no signature.
+func ParseFile(text []byte, chainID chain.Hash) (*File, error) {
+	var file restartFile
+	if err := strictjson.Unmarshal(text, &file); err != nil || file.Format != fileFormat {
+		return nil, errors.Join(errors.New(`not a file that "tidewater restart draft" has written`), err)
+	}
+	if file.ChainID != chainID {
+		return nil, fmt.Errorf("it is of another chain than %v", chainID)
+	}
+	parsed := &File{SignAfter: time.UnixMilli(file.SignAfter)}
+	for i, encoded := range file.Handovers {
+		handover, err := epoch.DecodeHandover(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("handovers[%d]: %w", i, err)
+		}
+		parsed.Handovers = append(parsed.Handovers, handover)
+	}
+	if len(parsed.Handovers) == 0 || parsed.Restart().Change.Restart == nil {
+		return nil, errors.New("its last handover is no restart")
+	}
+	return parsed, nil
+}
+
+// Check verifies all of the file but the operators' signatures. It returns the epoch that the restart replaces, and the one
+// that it makes. origin must know only the genesis, and stays so.
+func (f *File) Check(origin *epoch.History) (from, next *epoch.Epoch, err error) {
+	history, err := follow(origin, f.Handovers[:len(f.Handovers)-1])
+	if err != nil {
+		return nil, nil, err
+	}
+	from = history.Latest()
+	if next, _, err = from.Restart(history.Scheme(), f.Restart().Change); err != nil {
+		return nil, nil, err
+	}
+	return from, next, history.VerifyUnsigned(f.Restart())
+}
+
+// follow returns a history that has gone from the origin through a list of handovers.
+func follow(origin *epoch.History, handovers []*epoch.Handover) (*epoch.History, error) {
+	history := origin.Fork()
+	for _, handover := range handovers {
+		if err := extend(history, handover); err != nil {
+			return nil, err
+		}
+	}
+	return history, nil
+}
+
+func extend(history *epoch.History, handover *epoch.Handover) error {
+	if handover.Change.Restart != nil {
+		return history.TakeRestart([]*epoch.Handover{handover})
+	}
+	return history.Extend(handover)
+}
+
+// Describe says all that a restart does, a line for each thing. It is what operators read before they sign.
+func Describe(restart *epoch.Handover, from, next *epoch.Epoch) (lines []string) {
+	say := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
+	terms, base := restart.Change.Restart, &restart.Header
+	say("Restart %v replaces epoch %d with epoch %d.", next.ID, from.Number, next.Number)
+	say("It goes on from block %v of height %d, dated %s.", base.Hash(), base.Height, time.UnixMilli(int64(base.Time)).UTC().Format(time.RFC3339))
+	if len(terms.Kept) > 0 {
+		say("It gives up any other chain that has parted from this one after height %d.", terms.Common())
+	}
+	for _, lost := range terms.Lost {
+		say("It declares block %v of height %d lost, with its receipts.", lost.Block, lost.Height)
+	}
+	for _, step := range restart.Change.Steps() {
+		for _, line := range step.Describe(from) {
+			say("It will %s.", line)
+		}
+	}
+	if count := len(terms.Nonces); count > 0 {
+		say("Validators that have lost their signing records, and will vote again: %d.", count)
+	}
+	return append(lines, from.TrustIn(terms).String())
+}

@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/restart"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/signing"
+)
+
+// lookForRestart asks a peer for an introduction if its epoch is so much later that a restart may lie between. Otherwise the
+// news would spread only by the slow rounds of questions in a stall.
+func (e *Engine) lookForRestart(now time.Time, from stake.Index, message overlay.Message) {
+	in := &e.introductions
+	sync, isSync := message.(*overlay.Sync)
+	if !isSync || sync.Epoch < e.roster.Latest.Number+restart.Margin || now.Before(in.ledAt.Add(hurriedAskPause)) {
+		return
+	}
+	if addresses := e.roster.Addresses(from); len(addresses) > 0 {
+		in.ledAt = now
+		e.ask(addresses[0].Peer)
+	}
+}
+
+// takeRestart follows a restart that an introduction has proved. The validator stops, saves it, and is opened again, since
+// every part may hold something that is now given up.
+func (e *Engine) takeRestart(handovers []*epoch.Handover) {
+	if e.restarting {
+		return
+	}
+	c := &e.config
+	e.restarting, e.outbox.next = true, nil
+	e.closeLedgerLink()
+	c.Jobs.Start(job.Job{Lane: job.Record, Cost: forkCost, Work: func() error {
+		return errors.Join(c.History.TakeRestart(handovers), e.handovers.Save())
+	}, Done: func(time.Time) {
+		taken := c.History.LastRestart()
+		c.Log.Warn("the operators have restarted the network", "restart", taken.Change.Hash(), "base", taken.Header.Height, "trust", c.History.Trust(taken))
+		e.alarm.fork, e.stopped = nil, &MovedError{e.self}
+		e.publish()
+	}})
+}
+
+// Halt keeps a stopped validator from signing until there is a restart, and returns what it knows, apart from its ledger. It
+// extends the history, which need know only the genesis. nonce must be new and random. It may be called again.
+func Halt(files disk.FS, data string, history *epoch.History, keys []roster.Key, nonce chain.Nonce) (*restart.Report, error) {
+	report := new(restart.Report)
+	return report, editRecord(files, data, func(record *signingRecord, records []consensus.Record, _ signing.Condition) error {
+		if _, err := roster.OpenHandovers(files, data, history, slog.New(slog.DiscardHandler)); err != nil {
+			return err
+		}
+		_, fork, err := datadir.ReadAlarm(files, data)
+		if err != nil {
+			return err
+		}
+		records = consensus.StillBinding(records, history.First())
+		halted, tip, halt := consensus.Halt(records, history, nonce)
+		if err := record.save([]consensus.Record{halted}, 0); err != nil {
+			return fmt.Errorf("nothing was signed: %w", err)
+		}
+		report.Handovers = history.Handovers(0, math.MaxInt)
+		report.Nonce, report.Tip, report.Fork = *halted.Halted, tip, fork
+		if final := newestFinal(history.First().Origin, records); final.Finality != nil {
+			report.Proofs = append(report.Proofs, final.Finality)
+		}
+		for _, record := range records {
+			if record.Block != nil {
+				report.Blocks = append(report.Blocks, record.Block)
+			}
+		}
+		signHalt(report, history.Latest(), keys, halt)
+		return nil
+	})
+}
+
+// signHalt names the validator by its key of the latest table, and signs the Halt with that, if there is one. A validator
+// that has lost its handovers may have no key there.
+func signHalt(report *restart.Report, latest *epoch.Epoch, keys []roster.Key, halt *epoch.Halt) {
+	report.Key = keys[len(keys)-1].Vote
+	self, found := roster.Epochs{Latest: latest}.Identify(keys)
+	for _, key := range keys {
+		if found && halt != nil && key.Vote == latest.Validators[self].VoteKey {
+			report.Key, report.Halt, report.Signature = key.Vote, halt, key.Signer.Sign(halt.Message(latest.Chain))
+		}
+	}
+}
+
+// Install gives a stopped validator or observer the handovers up to a restart, whichever operators have signed that. The
+// history need know only the genesis.
+func Install(files disk.FS, data string, history *epoch.History, handovers []*epoch.Handover) error {
+	lock, err := datadir.Lock(files, data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	saved, err := roster.OpenHandovers(files, data, history, slog.New(slog.DiscardHandler))
+	for last := handovers[len(handovers)-1].Change.Hash(); err == nil && !history.Knows(last); {
+		err = history.TakeRestart(handovers)
+	}
+	if err != nil {
+		return err
+	}
+	return saved.Save()
+}
