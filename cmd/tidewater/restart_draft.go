@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -151,10 +152,10 @@ func (d *drafting) addReceipts(survey *restart.Survey) error {
 	if err != nil {
 		return err
 	}
-	handovers := verifier.History().Handovers(0, math.MaxInt)
-	return forEachFile(d.receipts, func(path string, text []byte) error {
+	handovers, seen := verifier.History().Handovers(0, math.MaxInt), map[string]bool{}
+	return forEachReceipt(d.receipts, func(name string, text []byte) error {
 		encoded, err := receipt.UnverifiedFinality(text)
-		if err != nil {
+		if err != nil || seen[string(encoded)] {
 			return err
 		}
 		r := wire.NewReader(encoded)
@@ -162,28 +163,36 @@ func (d *drafting) addReceipts(survey *restart.Survey) error {
 		if err := r.Finish(); err != nil {
 			return err
 		}
-		survey.AddReceipt(path, proof, handovers)
+		seen[string(encoded)] = true
+		survey.AddReceipt(name, proof, handovers)
 		return nil
 	})
 }
 
-// forEachFile reads each file that is named, and each in a folder that is named.
-func forEachFile(paths []string, take func(path string, text []byte) error) error {
-	for _, root := range paths {
-		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
+// forEachReceipt reads each file that is named, and each in a folder that is named. A file may have a receipt on each line.
+func forEachReceipt(paths []string, take func(name string, text []byte) error) error {
+	visit := func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return receiptfile.Read(file, func(line int, text []byte) error {
+			name := path
+			if line > 0 {
+				name = fmt.Sprintf("line %d of %s", line, path)
 			}
-			text, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			if err := take(path, text); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
+			if err := take(name, text); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
 			}
 			return nil
 		})
-		if err != nil {
+	}
+	for _, root := range paths {
+		if err := filepath.WalkDir(root, visit); err != nil {
 			return fmt.Errorf("--receipt: %w", err)
 		}
 	}

@@ -99,4 +99,3 @@ func Found(home config.Home) error {
 	}
 	return engine.Found(disk.OS{}, home.Paths.Data)
 }
-

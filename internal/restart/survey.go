@@ -122,6 +122,9 @@ func (s *Survey) gather(from *source) error {
 	}
 	for _, proof := range from.Proofs {
 		if err := s.verify(from, proof.Verify); err != nil {
+			if errors.Is(err, chain.ErrGivenUp) { // An earlier restart has declared that.
+				continue
+			}
 			return fmt.Errorf("its proof of height %d: %w", proof.Header().Height, err)
 		}
 		s.note(proof.Headers...)
@@ -164,7 +167,10 @@ func (s *source) ledgerHash() chain.Hash {
 func (s *Survey) verify(from *source, check func(*chain.Network) error) error {
 	err, tried := check(from.history.First()), map[*epoch.History]bool{from.history: true}
 	for _, other := range s.sources {
-		if err != nil && !tried[other.history] && check(other.history.First()) == nil {
+		if err == nil || errors.Is(err, chain.ErrGivenUp) {
+			break
+		}
+		if !tried[other.history] && check(other.history.First()) == nil {
 			return nil
 		}
 		tried[other.history] = true
