@@ -21,3 +21,7 @@ The uploads have a goroutine of their own. The keeper does one duty at a time, a
 - The bucket had no handovers, so after any change of the table its blocks could not be checked.
 - A restored ledger must be able to offer a checkpoint, which takes a later block that vouches for it. So a checkpoint goes up only after that block. And a ledger that replays now saves a checkpoint only once it is vouched for. Otherwise, if the chain stopped just then, its only recent checkpoint was one that no peer could check.
 - An archive leaves only whole volumes to its bucket. The first restore lacked the blocks between a volume's start and a checkpoint within it, and asked peers for them that did not exist.
+
+## Replicated disks
+
+The bucket bounds what the loss of every disk costs. Against the loss of some, we added no signing rule, and the manual asks for synchronous replication. In a model-run study of four validators, a copy that lags by one vote, a lease, and asking peers for one's votes each allowed a fork. With 30% of stake away, one run each gave a p99 of 2.64 s, 2.63 s with 5 ms added to every sync, and 3.71 s with 80 ms. No real replication was tried.
