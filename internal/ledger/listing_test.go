@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -86,5 +87,54 @@ func TestAnAbandonedListingIsForgotten(t *testing.T) {
 	}
 	if _, err := l.ListPositions(listing); !errors.Is(err, ErrListingExpired) || len(l.layers) != 1 {
 		t.Errorf("got %v, with %d layers kept", err, len(l.layers))
+	}
+}
+
+func TestAListingByRefHasWhatTheWholeOneHasUnderThoseRefs(t *testing.T) {
+	found := 0
+	for seed := range uint64(20) {
+		c := &churn{Ledger: opened(), source: ledgertest.NewSource(seed)}
+		c.source.Schedules, c.source.Payouts, c.source.Unordered = true, true, true
+		for range 40 {
+			c.step()
+		}
+		var refs []string
+		for _, member := range ledgertest.Members {
+			_, all := c.OpenTrades(member)
+			for i := 0; i < len(all); i += 2 {
+				_, ref := instruction.NameOf(all[i].Body)
+				refs = append(refs, ref)
+			}
+		}
+		for _, member := range ledgertest.Members {
+			_, want := c.OpenTrades(member)
+			want = slices.DeleteFunc(want, func(t OpenTrade) bool { _, ref := instruction.NameOf(t.Body); return !slices.Contains(refs, ref) })
+			got := must.Get(c.ListOpenTrades(Listing{Member: member, Refs: append(refs, "none"), Limit: 1})).Items
+			if found += len(got); len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) {
+				t.Fatalf("seed %d: member %d got %d open trades, want %d", seed, member, len(got), len(want))
+			}
+		}
+	}
+	if found == 0 {
+		t.Error("nothing was ever open")
+	}
+}
+
+func TestOpenTradesAreKeptWhileTheyAreReadAndWithinBounds(t *testing.T) {
+	var listed listedRegistries
+	for height := uint64(1); height <= longestListing+2; height++ {
+		listed.keep(&registry{Version: state.Version{Height: height}}, 1, height)
+		for _, kept := range listed.byMember[1] {
+			listed.keep(kept.registry, 1, height)
+		}
+		if listed.expire(height); len(listed.byMember[1]) > longListings+listingLife+1 {
+			t.Fatalf("it keeps %d at height %d", len(listed.byMember[1]), height)
+		}
+		if isKept := listed.find(1, 1) != nil; isKept != (height <= longestListing+1) || listed.find(2, 1) != nil {
+			t.Fatalf("at height %d, the oldest is kept: %v", height, isKept)
+		}
+	}
+	if listed.expire(longestListing + listingLife + 3); len(listed.byMember) > 0 {
+		t.Error("it keeps what nobody reads")
 	}
 }

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"crypto/rand"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// openHeldTrades has the payer put so many trades on hold, under the refs T-0 and up.
+func openHeldTrades(chain *apitest.Chain, count int) {
+	var drafts []instruction.Draft
+	for i := range count {
+		in := &instruction.Instruction{Kind: instruction.FOP, Ref: fmt.Sprint("T-", i), Expiry: 1 << 50, ISIN: apitest.Bond, Quantity: 1,
+			From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "7"}, Schedule: instruction.Schedule{Hold: true}}
+		drafts = append(drafts, instruction.Draft{Instruction: in, Signers: []instruction.Signer{payer}})
+	}
+	for len(drafts) > 0 {
+		sealed := must.Get(instruction.Seal(chain.ID, rand.Reader, drafts[:min(len(drafts), 1000)]...))
+		chain.Offer(sealed.Encode())
+		chain.Step()
+		drafts = drafts[len(sealed.Bodies):]
+	}
+	chain.Step()
+}
+
+func TestALargeBookIsReadWholeThoughItTakesLongAndANodeLies(t *testing.T) {
+	testkit.Slow(t)
+	bubble.Run(t, func(t *testing.T) {
+		const count = 56_000
+		chain := startChain(t, 4)
+		openHeldTrades(chain, count)
+		var sentWhole atomic.Int32
+		c := clientThatPrefers(t, chain, startLiar(t, chain, 3, lie{any: func(answer proto.Message) {
+			if page, is := answer.(*v1.ListOpenTradesResponse); is && len(page.Trades) > 2048 {
+				page.Trades = page.Trades[1:]
+				sentWhole.Add(1)
+			}
+		}}))
+		read := 0
+		must.Succeed(t, c.ReadOpenTrades(testContext(t), buyer, TradeFilter{}, func(page OpenTrades) error {
+			for _, trade := range page.Trades {
+				if want := fmt.Sprint("T-", read); trade.Instruction.Ref != want {
+					return fmt.Errorf("got %s in place of %s", trade.Instruction.Ref, want)
+				}
+				read++
+			}
+			for range 20 { // Together that is longer than a node keeps a listing that nobody reads.
+				chain.Step()
+			}
+			return nil
+		}))
+		if read != count || sentWhole.Load() > pagesAhead+1 {
+			t.Errorf("read %d trades, and %d of the liar's pages", read, sentWhole.Load())
+		}
+	})
+}
+
+func TestARefIsFoundWithoutReadingTheBook(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 4)
+		openHeldTrades(chain, 2100)
+		var most atomic.Int64
+		c := clientThatPrefers(t, chain, startLiar(t, chain, 3, lie{any: func(answer proto.Message) {
+			if page, is := answer.(*v1.ListOpenTradesResponse); is {
+				most.Store(max(most.Load(), int64(len(page.Trades))))
+			}
+		}}))
+		found := must.Get(c.FindOpenTrades(testContext(t), buyer, TradeFilter{Refs: []string{"T-2099", "none"}})).Trades
+		if len(found) != 1 || found[0].Instruction.Ref != "T-2099" || most.Load() != 1 {
+			t.Errorf("found %d trades, and a node sent %d", len(found), most.Load())
+		}
+	})
+}
