@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
@@ -37,7 +39,7 @@ func TestALargeBookIsReadWholeThoughItTakesLongAndANodeLies(t *testing.T) {
 	testkit.Slow(t)
 	bubble.Run(t, func(t *testing.T) {
 		const count = 56_000
-		chain := startChain(t, 4)
+		chain := startChain(t, 4, func(file *genesis.File) { file.Settlement.MaxOpen = 1 << 20 })
 		openHeldTrades(chain, count)
 		var sentWhole atomic.Int32
 		c := clientThatPrefers(t, chain, startLiar(t, chain, 3, lie{any: func(answer proto.Message) {
@@ -54,12 +56,13 @@ func TestALargeBookIsReadWholeThoughItTakesLongAndANodeLies(t *testing.T) {
 				}
 				read++
 			}
+			synctest.Wait()
 			for range 20 { // Together that is longer than a node keeps a listing that nobody reads.
 				chain.Step()
 			}
 			return nil
 		}))
-		if read != count || sentWhole.Load() > pagesAhead+1 {
+		if read != count || sentWhole.Load() > pagesAhead+1 || sentWhole.Load() == 0 {
 			t.Errorf("read %d trades, and %d of the liar's pages", read, sentWhole.Load())
 		}
 	})

@@ -60,6 +60,7 @@ func (g *Gateway) begin(ctx context.Context) (trouble, err error) {
 		return fmt.Errorf("listing the open trades: %w", trouble), nil
 	}
 	defer open.Close()
+	collectSoonerFor(open.Len)
 	listed := &receipt.Block{Height: open.Height, Time: g.final.Time}
 	if err := open.Each(func(trade *client.OpenTrade) error {
 		g.adopt(stepOf(*trade, listed), trade.SellersAmount, isNew)

@@ -90,7 +90,10 @@ func (j *journal) checkIsOriginal(original disk.Identity) error {
 
 func replay(records io.Reader) (*state, error) {
 	s := new(state)
-	err := readRecords(records, s, s.markSaved)
+	err := readRecords(records, s, func() {
+		s.markSaved()
+		collectSoonerFor(len(s.Resting.rows) + len(s.Alleged.rows))
+	})
 	if err == nil {
 		s.indexEntries()
 	}
