@@ -20,10 +20,13 @@ type agreement[Answer any] struct {
 // block, so honest nodes differ if a block becomes final between their answers. More nodes are then asked, or the same
 // nodes again.
 //
-// The listing is never older than a block that the client has seen final. ask is given an allowance (see pages.go),
+// The listing is fresh, and never older than a block that the client has seen final. ask is given an allowance (see pages.go),
 // which grows only when credible nodes have gone over it.
 func agreed[Listing any](ctx context.Context, c *Client, ask func(_ context.Context, _ *Connection, allowance int) (_ Listing, height uint64, _ error),
 	same func(a, b Listing) bool) (agreement[Listing], error) {
+	if err := c.awaitFresh(ctx); err != nil {
+		return agreement[Listing]{}, err
+	}
 	allowance := firstAllowance
 	return untilAnswered(ctx, func() (found agreement[Listing], _ error) {
 		seen, err := c.knownFinal(ctx)

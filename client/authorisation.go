@@ -13,8 +13,10 @@ import (
 // must be a party to that instruction. Only an archive is sure to have the proof: if the client's usual nodes lack it,
 // ask an archive through Connect.
 func (c *Client) Authorisation(ctx context.Context, signer instruction.Signer, sender uint64, ref string) (*receipt.Authorisation, error) {
-	return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*receipt.Authorisation, error) {
-		return n.Authorisation(ctx, signer, sender, ref)
+	return provenOrFresh(ctx, c, func(*receipt.Authorisation) bool { return true }, func(ctx context.Context) (*receipt.Authorisation, error) {
+		return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*receipt.Authorisation, error) {
+			return n.Authorisation(ctx, signer, sender, ref)
+		})
 	})
 }
 

@@ -97,12 +97,17 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 }
 
 // bytesOnly asks a node to leave out the decoded copies of receipts that it adds for other callers.
-// The client reads only the bytes that it can verify.
+// The client reads only the bytes that it can verify. It judges their freshness itself too, so the node need not.
 type bytesOnly struct{ http.RoundTripper }
+
+// nodeJudgesKey marks the context of a call to one node, which the client has no block to judge by. Its value is an access.Moment.
+type nodeJudgesKey struct{}
 
 func (b bytesOnly) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(access.BytesOnlyHeader, "1")
+	asked, _ := request.Context().Value(nodeJudgesKey{}).(access.Moment)
+	request.Header.Set(access.SentAtHeader, asked.String())
 	return b.RoundTripper.RoundTrip(request)
 }
 

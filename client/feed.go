@@ -48,28 +48,27 @@ var ErrSomeAccounts = errors.New("this key may read only some accounts, and the 
 // the client knows, to be true and to leave nothing out. So no node is trusted: Feed leaves one that lies, lags or
 // stalls, and looks for an archive if it must. It fails with ErrPruned if no node in reach goes back far enough.
 //
-// Unless it follows, it returns nil at a head that is no older than any block which the client had verified. To stop
-// sooner, return an error from each.
+// Unless it follows, it returns nil at a head that is fresh, and no older than any block which the client had verified.
+// The pages before that don't wait, so ErrStale comes after all that there are. To stop sooner, return an error from each.
 func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request FeedRequest, each func(*receipt.FeedPage) error) (err error) {
 	if old := c.options.Genesis.Predecessor; !request.AllowGivenUp && mayBeGivenUp(old, request.From) {
 		return fmt.Errorf("the history before height %d was given up in a migration: ask from that height", old.RefsSince)
 	}
-	request.Detail = cmp.Or(request.Detail, receipt.Outcomes)
+	ctx, request.Detail = begun(ctx), cmp.Or(request.Detail, receipt.Outcomes)
 	f := &feedReader{FeedRequest: request, sources: sources{client: c}, signer: signer, each: each}
 	if !request.Follow {
-		if f.floor, err = c.freshFloor(ctx); err != nil {
+		if f.floor, err = c.bestFloor(ctx); err != nil {
 			return err
 		}
 	}
-	from := func(n *Connection) (bool, error) { return f.readFrom(ctx, n) }
-	err = f.read(ctx, from)
+	err = f.readToEnd(ctx)
 	if !f.wasWithheld || !errors.Is(err, ErrSomeAccounts) && !errors.Is(err, ErrPruned) {
 		return err
 	}
 	switch isLimited := request.seeksProofs || errors.Is(err, ErrSomeAccounts) && c.believes(f.refused) || c.isListedAsLimited(ctx, signer); {
 	case isLimited && request.AllowWithheld:
 		f.sources, f.limited = sources{client: c}, true
-		return f.read(ctx, from)
+		return f.readToEnd(ctx)
 	case isLimited:
 		return ErrSomeAccounts
 	case request.AllowWithheld && errors.Is(err, ErrSomeAccounts):
@@ -80,7 +79,7 @@ func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request Fe
 
 // isListedAsLimited asks credible nodes for a user's rights, which even those know that have pruned the history.
 func (c *Client) isListedAsLimited(ctx context.Context, signer instruction.Signer) bool {
-	listed, err := c.Users(ctx, signer)
+	listed, err := c.Users(AllowStale(ctx), signer)
 	return err == nil && slices.ContainsFunc(listed.Users, func(u User) bool { return u.Key == signer.Public() && !u.HasAllAccounts() })
 }
 
@@ -89,9 +88,9 @@ func mayBeGivenUp(old *genesis.Predecessor, from receipt.Cursor) bool {
 	return old != nil && from.Number == 0 && from.Height < old.RefsSince && from.Time <= old.Time
 }
 
-// freshFloor returns the highest height that the client can learn of. Unlike knownFinal it makes do with too few nodes
+// bestFloor returns the highest height that the client can learn of. Unlike knownFinal it makes do with too few nodes
 // to be credible, since a proven answer says itself how new it is.
-func (c *Client) freshFloor(ctx context.Context) (uint64, error) {
+func (c *Client) bestFloor(ctx context.Context) (uint64, error) {
 	if _, err := c.knownFinal(ctx); err != nil && !errors.Is(err, ErrUnconfirmed) {
 		return 0, err
 	}
@@ -107,8 +106,23 @@ type feedReader struct {
 	floor uint64
 	// complete is that of the last page, so that a node which is behind can't take it back.
 	complete receipt.Completeness
+	// head is the block that proves the last page.
+	head *receipt.Block
 	// wasWithheld says that some node has withheld outcomes, and limited that the signer does read only some accounts.
 	wasWithheld, limited bool
+}
+
+// readToEnd reads on from a head that is not fresh, once there is one that is.
+func (f *feedReader) readToEnd(ctx context.Context) error {
+	from := func(n *Connection) (bool, error) { return f.readFrom(ctx, n) }
+	if err := f.read(ctx, from); err != nil || freshnessOf(ctx).accepts(f.head, f.client.network) {
+		return err
+	}
+	if err := f.client.awaitFresh(ctx); err != nil {
+		return err
+	}
+	f.floor = f.client.floorNow()
+	return f.read(ctx, from)
 }
 
 // readFrom passes on one node's pages, until the feed is over or the node has to be left.
@@ -198,7 +212,7 @@ func (f *feedReader) deliver(page *receipt.FeedPage) error {
 	if page.Next.Number > f.From.Number || page.Complete.Height > f.complete.Height {
 		f.noteProgress()
 	}
-	f.From, f.complete = page.Next, page.Complete
+	f.From, f.complete, f.head = page.Next, page.Complete, page.Head
 	return f.each(page)
 }
 

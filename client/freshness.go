@@ -1,118 +1,142 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Credible nodes include an honest one, but that one may have been cut off for an hour. What it says was true an hour
-// ago: the ref was unknown, the member not yet admitted, the key not yet in force. With liars to make up the third, a
-// desk would be told that of a payment whose receipt it holds. So every answer without a proof carries the final height
-// at which it was true, and counts only if that is at least the floor: the highest height that the client had verified
-// when it was asked.
-//
-// A client that has just started, or has been cut off, has too low a floor. It finds that out when its final height
-// leaps, and then asks again whatever it has been told meanwhile.
+// A read is fresh, or it fails. Before it asks the nodes, it waits until the client has verified a final block that
+// covers the moment at which it began: see access.Moment. That block raises the floor, so no older answer counts.
 
-// timeless is the height of an answer that has a proof, and can't go out of date.
-const timeless = math.MaxUint64
+// ErrStale is what a *StaleError is.
+var ErrStale = errors.New("stale")
 
-// floor returns the highest height that the client has verified. The mutex is held.
-func (p *nodePool) floor() uint64 { return max(p.final, p.shown) }
-
-// floorNow is the same as floor, but takes the mutex itself.
-func (c *Client) floorNow() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.floor()
+// A StaleError means that no node in reach has shown a block of the present, so any answer might be out of date. The
+// chain has stalled, the nodes are cut off, or this machine's clock is fast. AllowStale gives the old answer.
+type StaleError struct {
+	// Height and Time are those of the newest final block that the client has verified. Height is 0 if there is none.
+	Height uint64
+	Time   time.Time
+	// Age is how long before the read that was.
+	Age time.Duration
 }
 
-// noteProof raises the floor to the height of something that the client has verified.
-func (c *Client) noteProof(proof any) {
-	var block *receipt.Block
-	switch proof := proof.(type) {
-	case *receipt.Block:
-		block = proof
-	case *receipt.Receipt:
-		block = proof.Block
-	case *receipt.Authorisation:
-		block = proof.Receipt.Block
-	case *receipt.Statement:
-		block = &receipt.Block{Height: proof.Height, Electorate: c.receipts.History().Current().Electorate}
-	default:
-		return
+func (e *StaleError) Error() string {
+	newest := "the nodes show no final block"
+	if e.Height > 0 {
+		newest = fmt.Sprintf("the newest final block in reach, %d, is dated %v before the read", e.Height, e.Age.Round(time.Second))
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if block.Height > c.shown && !c.table.disowns(block) {
-		c.shown, c.shownEpoch = block.Height, block.Electorate.Epoch()
-	}
-	if c.newest != nil && block.Height == c.final+1 && block.Time == c.newest.Time { // See onlyCloses.
-		c.advance(block, c.now())
+	return "stale: " + newest + ", so the chain has stalled, the nodes are cut off, or a clock is wrong"
+}
+
+func (e *StaleError) Unwrap() error { return ErrStale }
+
+type momentKey struct{}
+
+// AllowStale returns a context whose reads answer as of the newest block in reach, however old that is. To learn how
+// old, call Newest first.
+func AllowStale(ctx context.Context) context.Context {
+	return context.WithValue(ctx, momentKey{}, access.Whenever)
+}
+
+// AsOf returns a context whose reads all count as having begun at some time, so that together they wait for at most one block.
+func AsOf(ctx context.Context, asked time.Time) context.Context {
+	return context.WithValue(ctx, momentKey{}, access.MomentOf(asked))
+}
+
+// IsFresh reports whether a verified block has all that had been confirmed at some time, within the clocks' error.
+func (c *Client) IsFresh(block *receipt.Block, asked time.Time) bool {
+	return freshness{access.MomentOf(asked)}.accepts(block, c.network)
+}
+
+// Newest returns the newest block that the client has verified, however old, once there is one. No later answer is older.
+func (c *Client) Newest(ctx context.Context) (*receipt.Block, error) {
+	for height := uint64(1); ; {
+		final, err := c.awaitFinal(ctx, height)
+		if newest := c.newestBlock(); err != nil || newest != nil {
+			return newest, err
+		}
+		height = final + 1 // A handover has disowned the newest block.
 	}
 }
 
-// withFloor runs a query with the floor for its answers. It runs it again if the client finds meanwhile that it was behind.
-func withFloor[Answer any](c *Client, query func(floor uint64) (Answer, error)) (Answer, error) {
-	for {
-		floor := c.floorNow()
-		answer, err := query(floor)
-		c.mutex.Lock()
-		wasBehind := c.leapedTo > floor
-		c.mutex.Unlock()
-		if !wasBehind {
-			return answer, err
+// begun fixes the moment of a read that takes several calls, unless its context has one.
+func begun(ctx context.Context) context.Context {
+	return context.WithValue(ctx, momentKey{}, freshnessOf(ctx).asked)
+}
+
+// freshness judges the blocks that one read may be true of.
+type freshness struct{ asked access.Moment }
+
+func freshnessOf(ctx context.Context) freshness {
+	if asked, isSet := ctx.Value(momentKey{}).(access.Moment); isSet {
+		return freshness{asked}
+	}
+	return freshness{access.MomentOf(time.Now())}
+}
+
+// accepts reports whether a verified block, which may be nil, is fresh.
+func (f freshness) accepts(block *receipt.Block, network *chain.Network) bool {
+	return f.asked == access.Whenever || block != nil && f.asked.IsCoveredBy(block.Height, block.Time, block.Electorate, network)
+}
+
+func (f freshness) refusal(newest *receipt.Block) error {
+	if newest == nil {
+		return new(StaleError)
+	}
+	dated := time.UnixMilli(int64(newest.Time))
+	return &StaleError{newest.Height, dated, time.UnixMilli(int64(f.asked)).Sub(dated)}
+}
+
+// newestBlock returns nil if the client has verified none, or a handover has disowned it.
+func (c *Client) newestBlock() *receipt.Block {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.followTable(c.now())
+	return c.newest
+}
+
+// awaitFresh returns nil once the floor is fresh for a read. It gives the nodes access.Patience.
+func (c *Client) awaitFresh(ctx context.Context) error {
+	read := freshnessOf(ctx)
+	if err := c.Ready(ctx); err != nil {
+		return err
+	}
+	for late := time.After(access.Patience); ; {
+		newest := c.newestBlock()
+		if read.accepts(newest, c.network) {
+			return nil
+		}
+		select {
+		case <-time.After(freshnessPoll):
+		case <-late:
+			return read.refusal(newest)
+		case <-ctx.Done():
+			return fmt.Errorf("%w (%w)", read.refusal(newest), ctx.Err())
+		case <-c.ctx.Done():
+			return ErrClosed
 		}
 	}
 }
 
-// notBelow makes a question fail if a node's answer is from below a floor. Honest nodes learn of a block at slightly
-// different times, so the node is first asked again for a little while.
-func notBelow[Answer any](floor uint64, ask func(context.Context, *Connection) (_ Answer, height uint64, _ error)) func(context.Context, *Connection) (Answer, error) {
-	return func(ctx context.Context, n *Connection) (none Answer, _ error) {
-		for tries := 1; ; tries++ {
-			answer, height, err := ask(ctx, n)
-			if err != nil || height >= floor {
-				return answer, err
-			}
-			if tries == staleTries {
-				return none, errBehind(n, height, floor)
-			}
-			select {
-			case <-time.After(lagMargin):
-			case <-ctx.Done():
-				return none, errBehind(n, height, floor)
-			}
-		}
+// provenOrFresh is for a read that may find an answer which no later block can change, such as a receipt. That never waits.
+func provenOrFresh[Answer any](ctx context.Context, c *Client, isProven func(Answer) bool, query func(context.Context) (Answer, error)) (none Answer, _ error) {
+	ctx = begun(ctx)
+	if err := c.Ready(ctx); err != nil {
+		return none, err
 	}
-}
-
-// refusingNotBelow is like notBelow, but for a refusal, as of a key that the node has yet to hear of. An error names no
-// height, so the node counts as being at the last block that it had sent on its link before it was asked.
-func refusingNotBelow[Answer any](floor uint64, l *link, ask func(context.Context, *Connection) (Answer, error)) func(context.Context, *Connection) (Answer, error) {
-	return func(ctx context.Context, n *Connection) (Answer, error) {
-		got, err := notBelow(floor, func(ctx context.Context, n *Connection) (got reply[Answer], height uint64, _ error) {
-			n.client.mutex.Lock()
-			height = l.height
-			n.client.mutex.Unlock()
-			if got.answer, got.err = ask(ctx, n); !isRefusal(got.err) || errors.Is(got.err, ErrPruned) {
-				height = timeless
-			}
-			return got, height, nil
-		})(ctx, n)
-		return got.answer, cmp.Or(err, got.err)
+	wasFresh := freshnessOf(ctx).accepts(c.newestBlock(), c.network)
+	if answer, err := query(AllowStale(ctx)); wasFresh || err == nil && isProven(answer) || err != nil && (ctx.Err() != nil || errors.Is(err, ErrPruned)) {
+		return answer, err
 	}
-}
-
-// staleTries is how often notBelow asks a node that is behind.
-const staleTries = 4
-
-func errBehind(n *Connection, height, floor uint64) error {
-	return fmt.Errorf("%s is at height %d, behind %d", n.name(), height, floor)
+	if err := c.awaitFresh(ctx); err != nil {
+		return none, err
+	}
+	return query(AllowStale(ctx))
 }

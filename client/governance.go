@@ -11,8 +11,7 @@ import (
 )
 
 // Governance returns what credible nodes say of the change that is under way, of who holds which role, and of the
-// members that are about to be given a new key. It is never older than a block that this client has seen final.
-// The sentences that describe the amendments are left out.
+// members that are about to be given a new key. The sentences that describe the amendments are left out.
 func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
 	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (*v1.GetGovernanceResponse, uint64, error) {
 		response, err := n.service().GetGovernance(ctx, &v1.GetGovernanceRequest{})
@@ -24,7 +23,7 @@ func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, err
 	return found.answer, err
 }
 
-// GlanceAtGovernance is like Governance, but takes one node's word. It is for a caller that polls, to learn when
+// GlanceAtGovernance is like Governance, but takes one node's word, which may be stale. It is for a caller that polls, to learn when
 // Governance is worth calling.
 func (c *Client) GlanceAtGovernance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
 	seen := c.floorNow()
@@ -68,6 +67,10 @@ func (n *Connection) evidence(ctx context.Context, validator uint32) ([]byte, er
 
 // Blocks returns some verified final blocks in order, starting at a height. It returns none if that is not final yet.
 func (c *Client) Blocks(ctx context.Context, from uint64) ([]*receipt.Block, error) {
+	return provenOrFresh(ctx, c, func(blocks []*receipt.Block) bool { return len(blocks) > 0 }, func(ctx context.Context) ([]*receipt.Block, error) { return c.blocks(ctx, from) })
+}
+
+func (c *Client) blocks(ctx context.Context, from uint64) ([]*receipt.Block, error) {
 	seen := c.floorNow()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (blocks []*receipt.Block, _ error) {
 		page, err := n.service().ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: from, Limit: blocksAtOnce})

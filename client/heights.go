@@ -16,6 +16,14 @@ var errTooFarBack = errors.New("the nodes have pruned the blocks of that time: a
 // LastHeightBefore returns the last final block whose time is before a moment, or 0 if there is none. Blocks' times
 // never fall, so it bisects, and verifies each block that it reads. If the chain has not reached the moment, that is the newest block.
 func (c *Client) LastHeightBefore(ctx context.Context, moment time.Time) (uint64, error) {
+	if err := c.Ready(ctx); err != nil {
+		return 0, err
+	}
+	if newest := c.newestBlock(); newest == nil || int64(newest.Time) < moment.UnixMilli() {
+		if err := c.awaitFresh(ctx); err != nil {
+			return 0, err
+		}
+	}
 	newest, err := c.knownFinal(ctx)
 	if err != nil {
 		return 0, err

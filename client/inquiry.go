@@ -267,7 +267,8 @@ func byKey(all []*inquiry) map[instruction.RefKey][]*inquiry {
 // read shows inquiries their outcomes from a height on, until it has read enough or has reached the head.
 func (s search) read(ctx context.Context, wanted map[instruction.RefKey][]*inquiry, request FeedRequest, enough func(receipt.Completeness) bool) error {
 	request.AllowGivenUp, request.seeksProofs = true, true
-	err := s.network.Feed(ctx, s.signer, request, func(page *receipt.FeedPage) error {
+	// What it finds has a proof, and what it doesn't is vouched for only up to a height. So it goes on in a stall.
+	err := s.network.Feed(AllowStale(ctx), s.signer, request, func(page *receipt.FeedPage) error {
 		for _, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
 				continue

@@ -32,7 +32,9 @@ func (c *Client) admission(ctx context.Context, signer instruction.Signer, reque
 	ask := func(ctx context.Context, n *Connection) (*receipt.Receipt, uint64, error) {
 		return n.admission(ctx, signer, request)
 	}
-	return withFloor(c, func(floor uint64) (*receipt.Receipt, error) { return c.canvassForAdmission(ctx, notBelow(floor, ask)) })
+	return provenOrFresh(ctx, c, func(*receipt.Receipt) bool { return true }, func(ctx context.Context) (*receipt.Receipt, error) {
+		return withFloor(c, func(floor uint64) (*receipt.Receipt, error) { return c.canvassForAdmission(ctx, notBelow(floor, ask)) })
+	})
 }
 
 func (c *Client) canvassForAdmission(ctx context.Context, ask func(context.Context, *Connection) (*receipt.Receipt, error)) (found *receipt.Receipt, _ error) {

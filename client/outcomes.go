@@ -34,7 +34,7 @@ func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from C
 // History is like Outcomes, but stops after the block at height last.
 func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
 	if from.Height == 0 {
-		known, err := untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) })
+		known, err := c.freshHeight(AllowStale(ctx)) // To start too early loses nothing.
 		if err != nil {
 			return err
 		}

@@ -122,26 +122,25 @@ func inTurn[Answer any](ctx context.Context, c *Client, timeout time.Duration, a
 	}
 }
 
-// Final returns the newest block that the client has verified, once that is as new as credible nodes have. The first
+// Final returns the newest block that the client has verified, once that is fresh, and as new as credible nodes have. The first
 // node to connect may be far behind, or may choose which block to show.
 func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
-	known, err := untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) })
+	known, err := c.freshHeight(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for height := max(known, 1); ; {
-		if _, err := c.awaitFinal(ctx, height); err != nil {
-			return nil, err
-		}
-		c.mutex.Lock()
-		c.followTable(c.now())
-		newest := c.newest
-		height = c.final + 1 // If a handover has disowned the newest block, it takes another.
-		c.mutex.Unlock()
-		if newest != nil {
-			return newest, nil
-		}
+	if _, err := c.awaitFinal(ctx, known); err != nil {
+		return nil, err
 	}
+	return c.Newest(ctx)
+}
+
+// freshHeight is knownFinal for a read of the present.
+func (c *Client) freshHeight(ctx context.Context) (uint64, error) {
+	if err := c.awaitFresh(ctx); err != nil {
+		return 0, err
+	}
+	return untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) })
 }
 
 // knownFinal returns the height of the newest block that the client has seen final. A proof doesn't show that there is
@@ -216,8 +215,8 @@ type AccountStatement struct {
 	Positions []Position `json:"positions"`
 }
 
-// Positions returns the signer's positions as credible nodes give them. They are never older than a block
-// that this client has already seen final.
+// Positions returns the signer's positions as credible nodes give them. Like every read that has no proof, it
+// is fresh or fails with ErrStale.
 func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
 	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) (AccountStatement, uint64, error) {
 		statement, err := n.positions(ctx, signer, allowance)
@@ -231,9 +230,9 @@ func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (Acco
 	return found.answer, err
 }
 
-// Positions returns the signer's positions according to this node.
+// Positions returns the signer's positions according to this node. That they are fresh is its word too.
 func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
-	return n.positions(ctx, signer, math.MaxInt)
+	return n.positions(context.WithValue(ctx, nodeJudgesKey{}, freshnessOf(ctx).asked), signer, math.MaxInt)
 }
 
 func (n *Connection) positions(ctx context.Context, signer instruction.Signer, allowance int) (AccountStatement, error) {

@@ -78,7 +78,7 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 	}
 	// An approver's prefix may keep it from sending under a colleague's ref, though it may cancel that instruction.
 	if rejection, is := errors.AsType[*UndecidedError](err); is && rejection.Reason == instruction.SignerNotPermitted {
-		if status, _ := c.Status(ctx, signer, ref); status.Receipt != nil {
+		if status, _ := c.Status(AllowStale(ctx), signer, ref); status.Receipt != nil {
 			r, err = status.Receipt, nil
 		}
 	}
@@ -100,7 +100,7 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 		ending, err := c.Await(ctx, signer, ref)
 		return ending.AsReceipt(), err
 	}
-	status, err := c.Status(ctx, signer, ref)
+	status, err := c.Status(AllowStale(ctx), signer, ref) // The cancellation's receipt has raised the floor.
 	return cmp.Or(status.Receipt, r), err
 }
 
@@ -129,7 +129,7 @@ func (c *Client) vouchFor(ctx context.Context, signer instruction.Signer, in *in
 	if in.Checked = MadeUpAt(in.Ref); in.Sender() != signer.Member || !c.refs.needsHistory(ctx, signer, in) {
 		return nil
 	}
-	use, err := c.LookUp(ctx, signer, in.Ref)
+	use, err := c.LookUp(AllowStale(ctx), signer, in.Ref)
 	in.Checked = max(in.Checked, use.Checked)
 	return err
 }
@@ -167,15 +167,18 @@ type Use struct {
 	Checked uint64
 }
 
-// LookUp looks for one of the signer's refs in its history, up to the newest block that the client has verified. The
+// LookUp looks for one of the signer's refs in its history, up to a fresh block unless it finds an ending. The
 // first call reads the member's keys, from Options.Cache and then from the nodes. Later calls need no node for an
 // unused ref.
 func (c *Client) LookUp(ctx context.Context, signer instruction.Signer, ref string) (Use, error) {
-	height, err := c.recentHeight(ctx)
-	if err != nil {
-		return Use{}, err
-	}
-	return c.refs.lookUp(ctx, signer, ref, height)
+	hasEnded := func(use Use) bool { return use.Receipt != nil && use.Receipt.Outcome.Ended() }
+	return provenOrFresh(ctx, c, hasEnded, func(ctx context.Context) (Use, error) {
+		height, err := c.recentHeight(ctx)
+		if err != nil {
+			return Use{}, err
+		}
+		return c.refs.lookUp(ctx, signer, ref, height)
+	})
 }
 
 // VerifyChecked returns an error unless the signer can safely sign the Checked of an instruction that someone else has
@@ -188,7 +191,7 @@ func (c *Client) VerifyChecked(ctx context.Context, signer instruction.Signer, i
 	if in.Checked < least {
 		return &RejectedError{"checked", fmt.Sprintf("must be at least %d, the height in the ref", least)}
 	}
-	use, err := c.LookUp(ctx, signer, in.Ref)
+	use, err := c.LookUp(AllowStale(ctx), signer, in.Ref)
 	if err == nil && in.Checked > use.Checked {
 		return &RejectedError{"checked", fmt.Sprintf("claims that the ref was unused up to height %d, and your history shows that only up to %d", in.Checked, use.Checked)}
 	}

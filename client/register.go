@@ -29,6 +29,7 @@ func (c *Client) Assets(ctx context.Context, only string) (assets []Asset, _ err
 	if only != "" && instruction.CheckAsset(only) != nil {
 		return nil, instruction.CheckAsset(only)
 	}
+	ctx = begun(ctx)
 	for request := (&v1.ListAssetsRequest{Asset: only}); ; {
 		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListAssetsResponse, error) {
 			return n.service().ListAssets(ctx, request)
@@ -74,6 +75,7 @@ type Member struct {
 
 // Members lists the register's members, on the word of credible nodes.
 func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
+	ctx = begun(ctx)
 	for request := new(v1.ListMembersRequest); ; {
 		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListMembersResponse, error) {
 			return n.service().ListMembers(ctx, request)

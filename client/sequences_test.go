@@ -153,7 +153,7 @@ func (w *world) changeTable() func(*rand.Rand) {
 // endings reads member 1's endings from the honest archive, by ref.
 func (w *world) endings() map[string][]*receipt.Receipt {
 	endings := map[string][]*receipt.Receipt{}
-	must.Do(warmClient(w.T, w.chain, nodesOf(w.chain)).Feed(testContext(w.T), payer, FeedRequest{}, func(page *receipt.FeedPage) error {
+	must.Do(warmClient(w.T, w.chain, nodesOf(w.chain)).Feed(AllowStale(testContext(w.T)), payer, FeedRequest{}, func(page *receipt.FeedPage) error {
 		for _, outcome := range page.Outcomes {
 			if outcome.Outcome.Ended() {
 				endings[outcome.Instruction.Ref] = append(endings[outcome.Instruction.Ref], outcome.Receipt)

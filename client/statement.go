@@ -20,10 +20,10 @@ var errNoStatementYet = errors.New("no block proves the positions at so late a h
 
 // Statement returns the signer's positions with their proof, at the newest height that has a proof. It waits until that
 // height is atLeast or more. Only checkpoints have proofs, so the wait is up to one and a half checkpoint intervals. If
-// atLeast is 0, the statement is at least as new as the newest block that the client has seen final.
+// atLeast is 0, the statement is at least as new as the block that Final gives.
 func (c *Client) Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (_ *receipt.Statement, err error) {
 	if atLeast == 0 {
-		if atLeast, err = untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) }); err != nil {
+		if atLeast, err = c.freshHeight(ctx); err != nil {
 			return nil, err
 		}
 	}

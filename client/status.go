@@ -30,13 +30,16 @@ func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ende
 
 // Status looks up one of the signer's refs. It asks every connected relay, since only those that were sent an
 // instruction know that it is pending. If the relays may have forgotten the ref, or have pruned its receipt, it looks in
-// the member's history. An unknown ref may be used at any moment: only Void rules that out.
+// the member's history. An unknown ref may be used at any moment: only Void rules that out. Any status but an ending is
+// fresh, or it fails with ErrStale.
 func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
-	status, err := c.poll(ctx, signer, ref, 0)
-	if err == nil && status.Stage == v1.Stage_STAGE_UNKNOWN && instruction.IsClaimRef(ref) {
-		return c.claimInHistory(ctx, signer, ref)
-	}
-	return status, err
+	return provenOrFresh(ctx, c, Status.ended, func(ctx context.Context) (Status, error) {
+		status, err := c.poll(ctx, signer, ref, 0)
+		if err == nil && status.Stage == v1.Stage_STAGE_UNKNOWN && instruction.IsClaimRef(ref) {
+			return c.claimInHistory(ctx, signer, ref)
+		}
+		return status, err
+	})
 }
 
 // ErrNoSuchClaim answers a question about a market claim that the key's feed doesn't have.
@@ -78,7 +81,7 @@ func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref strin
 				return status.Receipt.Ending(), err
 			}
 		}
-		status, err := c.poll(ctx, signer, ref, wait)
+		status, err := c.poll(AllowStale(ctx), signer, ref, wait)
 		if status.ended() {
 			return status.Receipt.Ending(), nil
 		}

@@ -17,6 +17,8 @@ const (
 	nearDeadline, deadlineGrain = 10 * time.Second, 100 * time.Millisecond
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
+	// freshnessPoll is how often a read that waits for a fresh block looks for one.
+	freshnessPoll = 5 * time.Millisecond
 	// slackMemory is for about how long the client makes allowance for having been held up itself.
 	slackMemory = time.Second
 	// sweepInterval is how often the client looks for inquiries that nobody needs any more, and for handovers to save.

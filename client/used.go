@@ -12,6 +12,10 @@ import (
 // FirstUse returns the height of the block that used one of the signer's refs, or 0. It is LookUp without the receipt, so
 // after the first call it needs no node.
 func (c *Client) FirstUse(ctx context.Context, signer instruction.Signer, ref string) (uint64, error) {
+	return provenOrFresh(ctx, c, func(height uint64) bool { return height > 0 }, func(ctx context.Context) (uint64, error) { return c.firstUse(ctx, signer, ref) })
+}
+
+func (c *Client) firstUse(ctx context.Context, signer instruction.Signer, ref string) (uint64, error) {
 	height, err := c.recentHeight(ctx)
 	if err != nil {
 		return 0, err
@@ -28,6 +32,13 @@ func (c *Client) FirstUse(ctx context.Context, signer instruction.Signer, ref st
 
 // Used says which of the signer's refs a final block has used. It believes what Status would, but asks about many at once.
 func (c *Client) Used(ctx context.Context, signer instruction.Signer, refs []string) (map[string]bool, error) {
+	areAllUsed := func(used map[string]bool) bool {
+		return !slices.ContainsFunc(refs, func(ref string) bool { return !used[ref] })
+	}
+	return provenOrFresh(ctx, c, areAllUsed, func(ctx context.Context) (map[string]bool, error) { return c.used(ctx, signer, refs) })
+}
+
+func (c *Client) used(ctx context.Context, signer instruction.Signer, refs []string) (map[string]bool, error) {
 	used := map[string]bool{}
 	for some := range slices.Chunk(refs, maxInquiries) {
 		tallies, err := withFloor(c, func(floor uint64) ([]statusTally, error) { return c.tallyStatuses(ctx, signer, some, floor) })

@@ -27,6 +27,7 @@ type User struct {
 
 // Users lists the users of the signer's member. A user that is limited to some accounts finds only itself.
 func (c *Client) Users(ctx context.Context, signer instruction.Signer) (all Users, _ error) {
+	ctx = begun(ctx)
 	for from := uint64(instruction.FirstUser); from != 0; {
 		found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (*v1.ListUsersResponse, uint64, error) {
 			return n.users(ctx, signer, from)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
 
 // Nothing may count as of a time before it was sent. But only a block's time decides what has expired or missed a cut-off,
@@ -12,10 +14,6 @@ import (
 // has verified a final block of about the time of its submission. No later block can be dated earlier, whatever the
 // validators' clocks show. Likewise, what has expired waits for a block that is dated after its deadline.
 
-// freshSignature is how long before its submission an instruction may have been signed, and still count as signed as it
-// is sent.
-const freshSignature = 500 * time.Millisecond
-
 // A withheldItem waits for a final block that is dated after some time, in Unix milliseconds. If that is 0, it needs none.
 type withheldItem struct {
 	*item
@@ -23,20 +21,9 @@ type withheldItem struct {
 	route route
 }
 
-// withholdUntil returns that time for an instruction. signedAt is the latest time that can't be taken off it.
-func (c *Client) withholdUntil(submittedAt, signedAt, deadline int64) (until int64) {
-	if deadline < submittedAt {
-		until = deadline
-	}
-	if signedAt < submittedAt-freshSignature.Milliseconds() {
-		until = max(until, submittedAt-int64(c.table.network.Parameters.ClockTolerance)-1)
-	}
-	return until
-}
-
-// sendOrWithhold sends an item, or keeps it for reviewWithheld.
+// sendOrWithhold sends an item, or keeps it for reviewWithheld. signedAt is the latest time that can't be taken off it.
 func (c *Client) sendOrWithhold(it *item, via route, signedAt, deadline int64) {
-	if until := c.withholdUntil(it.submittedAt, signedAt, deadline); c.hasPassed(until) {
+	if until := access.Moment(it.submittedAt).HoldUntil(signedAt, deadline, c.table.network.Parameters.ClockTolerance.Duration()); c.hasPassed(until) {
 		c.gather(it, via)
 	} else {
 		c.withheld = append(c.withheld, withheldItem{it, until, via})

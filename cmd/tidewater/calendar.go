@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -25,14 +26,21 @@ func newCalendarCommand() *cobra.Command {
 		Use:   "calendar",
 		Short: "Show the network's date, its cut-offs, and its next business days",
 		Long: `Show today's date by this machine's clock, whether the network is open, and when the next
-business days begin. A test network's days may be only seconds long.`,
+business days begin. A test network's days may be only seconds long.
+
+It asks the nodes for the holidays and cut-offs that the operators have added. With --stale and no node
+in reach, it goes by the genesis file alone.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			file, err := d.loadGenesis()
 			if err != nil {
 				return err
 			}
-			fields := describeCalendar(d.currentCalendar(command, file), &file.Settlement.Zone, time.Now().UnixMilli())
+			calendar, err := d.currentCalendar(command, file)
+			if err != nil {
+				return err
+			}
+			fields := describeCalendar(calendar, &file.Settlement.Zone, time.Now().UnixMilli())
 			if d.json {
 				return cli.PrintJSON(command.OutOrStdout(), asObject(fields))
 			}
@@ -40,15 +48,17 @@ business days begin. A test network's days may be only seconds long.`,
 		},
 	}
 	d.addFlags(command)
+	d.addStale(command)
 	return command
 }
 
 // calendars are for working out the dates of instructions. They wait for the network as long as the sending would.
+// A stale one will do, since a holiday may as well be added just after the sending. So a repeat gets its receipts in a stall.
 func (d *desk) calendars(command *cobra.Command, file *genesis.File) drafts.Calendars {
 	return drafts.Calendars{Calendar: file.Calendar(), Current: sync.OnceValues(func() (calendar genesis.Calendar, err error) {
 		err = d.run(command, func(ctx context.Context, c *client.Client) (err error) {
 			if err = c.Ready(ctx); err == nil {
-				calendar, err = c.Calendar(ctx)
+				calendar, err = c.Calendar(client.AllowStale(ctx))
 			}
 			return err
 		})
@@ -56,14 +66,17 @@ func (d *desk) calendars(command *cobra.Command, file *genesis.File) drafts.Cale
 	})}
 }
 
-// currentCalendar adds the operators' holidays to the genesis file's calendar, or warns that no node is in reach.
-func (d *desk) currentCalendar(command *cobra.Command, file *genesis.File) (calendar genesis.Calendar) {
-	err := d.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) { calendar, err = c.Calendar(ctx); return err })
-	if err != nil {
-		command.PrintErrf("warning: this leaves out any holidays and cut-offs that the operators have added (%s)\n", printable(err.Error()))
-		return file.Calendar()
+// currentCalendar adds the operators' holidays to the genesis file's calendar.
+func (d *desk) currentCalendar(command *cobra.Command, file *genesis.File) (calendar genesis.Calendar, err error) {
+	err = d.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) { calendar, err = c.Calendar(ctx); return err })
+	switch {
+	case err != nil && d.stale:
+		command.PrintErrf("stale: this is as of the genesis, without any holidays and cut-offs that the operators have added (%s)\n", printable(err.Error()))
+		return file.Calendar(), nil
+	case err != nil && !errors.Is(err, client.ErrStale):
+		err = fmt.Errorf("the operators may have added holidays, and only nodes can say: %w. With --stale you get the genesis file's calendar", err)
 	}
-	return calendar
+	return calendar, err
 }
 
 func describeCalendar(calendar genesis.Calendar, zone *genesis.Zone, now int64) (fields []receipt.Field) {

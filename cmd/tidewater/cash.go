@@ -79,7 +79,7 @@ func (d *desk) agentOf(command *cobra.Command, currency string) (agent uint64, _
 		if err := instruction.CheckCurrency(currency); err != nil {
 			return err
 		}
-		found, err := c.Assets(ctx, currency)
+		found, err := c.Assets(client.AllowStale(ctx), currency) // The ledger checks it.
 		switch {
 		case err != nil:
 			return err

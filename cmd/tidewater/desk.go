@@ -32,6 +32,8 @@ type desk struct {
 	alsoRelays bool
 	timeout    time.Duration
 	json       bool
+	// stale is only for commands that read the present.
+	stale bool
 	// dispatchKey and sendLater are only for commands that send.
 	dispatchKey string
 	sendLater   bool
@@ -96,7 +98,7 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
-	if err = act(ctx, c); errors.Is(err, client.ErrUnconfirmed) && !d.usesAddresses() {
+	if err = d.read(ctx, command, c, act); errors.Is(err, client.ErrUnconfirmed) && !d.usesAddresses() {
 		return fmt.Errorf("%w. Give more nodes, or if one is yours, give it with --own-node", err)
 	}
 	return err

@@ -47,6 +47,7 @@ func newExportCommand() *cobra.Command {
 	// default, because the command then never ends. Turn it on to feed a program. See journal/history.md.
 	command.Flags().BoolVar(&r.follow, "follow", false, "go on printing movements as they become final")
 	r.addFlags(command)
+	r.addStale(command)
 	return command
 }
 
@@ -66,7 +67,6 @@ func (r *exportRequest) export(ctx context.Context, command *cobra.Command, c *c
 		return fmt.Errorf("--since: %q is neither a value of the column \"cursor\" nor a date, such as 2027-01-05. "+
 			"If you have stored only ids, export once from the date of your last row, skip the ids that you have, and store the cursor", r.since)
 	}
-	r.warnUnlessPresent(ctx, command, c)
 	if r.json {
 		return export.Run(ctx, c, signer, &movementLines{output: bufio.NewWriter(command.OutOrStdout())})
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -29,7 +30,10 @@ Every member should look at those notices more often than the delay for objectin
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				now, err := governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !wait || len(s.UnderWay()) == 0 })
+				now, err := governance.Read(ctx, c)
+				if wait && (errors.Is(err, client.ErrStale) || err == nil && len(now.UnderWay()) > 0) {
+					now, err = governance.ReadUntil(ctx, c, func(s *governance.State) bool { return len(s.UnderWay()) == 0 })
+				}
 				if err != nil {
 					return err
 				}
@@ -43,6 +47,7 @@ Every member should look at those notices more often than the delay for objectin
 	}
 	command.Flags().BoolVar(&wait, "wait", false, "first wait until no amendment is under way")
 	d.addFlags(command)
+	d.addStale(command)
 	return command
 }
 

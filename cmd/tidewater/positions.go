@@ -30,7 +30,6 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
-				d.warnUnlessPresent(ctx, command, c)
 				if pledged {
 					return d.listPledged(ctx, command.OutOrStdout(), c, signer)
 				}
@@ -61,6 +60,7 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 	// may then lack what the desk has just settled. Give it if any recent height will do. See journal/statements.md.
 	command.Flags().BoolVar(&latest, "latest", false, "with --proof, don't wait for the statement to cover the newest block")
 	d.addFlags(command)
+	d.addStale(command)
 	command.MarkFlagsMutuallyExclusive("account", "proof", "pledged")
 	return command
 }

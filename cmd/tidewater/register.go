@@ -75,6 +75,7 @@ func newAssetsCommand() *cobra.Command {
 		},
 	}
 	d.addFlags(command)
+	d.addStale(command)
 	return command
 }
 
@@ -129,6 +130,7 @@ func newMembersCommand() *cobra.Command {
 		},
 	}
 	d.addFlags(command)
+	d.addStale(command)
 	return command
 }
 

@@ -46,6 +46,7 @@ func newStatementCommand() *cobra.Command {
 	flags.Uint64Var(&r.toHeight, "to-height", 0, "and the last")
 	flags.StringVar(&r.proof, "proof", "", "also save the statement with its proof in this `FILE`")
 	r.addFlags(command)
+	r.addStale(command)
 	for _, date := range []string{"from", "to"} {
 		command.MarkFlagsMutuallyExclusive(date, "from-height")
 		command.MarkFlagsMutuallyExclusive(date, "to-height")
@@ -73,9 +74,6 @@ func (d *memberDesk) runUntimed(command *cobra.Command, act func(context.Context
 }
 
 func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
-	if r.to == "" && r.toHeight == 0 {
-		r.warnUnlessPresent(ctx, command, c)
-	}
 	drawn, err := r.draw(ctx, c, signer)
 	if err != nil {
 		return err

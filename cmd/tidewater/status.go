@@ -35,14 +35,15 @@ With a ref, show the status of your instruction:
   open      it has had a step, which is shown, and waits for its ending
   final     it has an ending that can never be undone, and its receipt has been verified
 
-Once the network has forgotten some refs, only an archive can tell an unknown ref from one that settled
-long ago. Without one the command fails.`,
+Any status but final is true of the present, so in a stall it takes --stale. Once the network has forgotten some refs,
+only an archive can tell an unknown ref from one that settled long ago. Without one the command fails.`,
 		Example: "  tidewater status --node 127.0.0.1:7401\n  tidewater status T-1001 --key alice.key --wait --receipt T-1001.json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if (len(arguments) == 0) != (q.key == "") {
 				return errors.New("give both a ref and --key, or neither")
 			}
+			q.stale = q.stale && len(arguments) > 0 // A node's view needs no block.
 			return q.run(command, func(ctx context.Context, c *client.Client) error {
 				if len(arguments) == 0 {
 					return q.showNetwork(ctx, c, command.OutOrStdout())
@@ -62,6 +63,7 @@ long ago. Without one the command fails.`,
 	flags.BoolVar(&q.wait, "wait", false, "wait for the ending, without limit unless --timeout is given, and fail unless it has settled")
 	flags.StringVar(&q.receipt, "receipt", "", "if it is open or final, save the receipt in this `FILE`")
 	q.addFlags(command)
+	q.addStale(command)
 	return command
 }
 
@@ -84,7 +86,7 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 			return fmt.Errorf("no ending yet, and it may still settle (%w)", ctx.Err())
 		}
 	} else {
-		status, err = presentStatus(ctx, c, signer, ref)
+		status, err = c.Status(ctx, signer, ref)
 	}
 	if err != nil {
 		return err
@@ -147,7 +149,7 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 		}
 	}
 	if clock := network.SettlementClock; clock != nil {
-		add("settlement clock", "%s", describeClock(clock))
+		add("settlement clock", "%s", describeClock(clock, network.Condition))
 	}
 	add("epoch", "%d", network.Epoch)
 	add("version", "%d; this node supports %v", network.Version, network.SupportedVersions)
@@ -169,9 +171,11 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 	return fields
 }
 
-func describeClock(clock *v1.SettlementClock) string {
+func describeClock(clock *v1.SettlementClock, condition v1.Condition) string {
 	at := time.UnixMilli(int64(clock.Time)).UTC().Format(time.RFC3339)
-	if !clock.Behind {
+	if clock.Stopped || condition == v1.Condition_CONDITION_STALLED {
+		return at + ", stopped: this node has no block of the present"
+	} else if !clock.Behind {
 		return at + ", up to date"
 	}
 	return fmt.Sprintf("%s, %v behind: dated and waiting trades are delayed", at, time.Duration(clock.LagMs)*time.Millisecond)

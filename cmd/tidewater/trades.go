@@ -41,7 +41,6 @@ Check the terms against your own record before you match them.`,
 				only = nil
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
-				d.warnUnlessPresent(ctx, command, c)
 				if !command.Flags().Changed("timeout") { // The usual limit is then for each page of a large book.
 					untimed, cancel := context.WithCancel(context.WithoutCancel(ctx))
 					defer context.AfterFunc(command.Context(), cancel)()
@@ -58,6 +57,7 @@ Check the terms against your own record before you match them.`,
 	}
 	command.Flags().Uint64Var(&counterparty, "counterparty", 0, "list only those with this `MEMBER`")
 	d.addFlags(command)
+	d.addStale(command)
 	return command
 }
 

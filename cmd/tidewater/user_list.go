@@ -26,7 +26,6 @@ func newUserListCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
-				d.warnUnlessPresent(ctx, command, c)
 				all, err := c.Users(ctx, signer)
 				if err != nil {
 					return err
@@ -36,6 +35,7 @@ func newUserListCommand() *cobra.Command {
 		},
 	}
 	d.addFlags(command)
+	d.addStale(command)
 	return command
 }
 
@@ -61,7 +61,7 @@ func (s *submission) findUser(command *cobra.Command, name string, key instructi
 	err := (&memberDesk{s.desk, s.keys[0]}).run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 		all, err := c.Users(ctx, signer)
 		at := slices.IndexFunc(all.Users, func(user client.User) bool { return user.Name == name || user.Key == key })
-		if at < 0 && err == nil && s.ref != "" { // This may be the revocation's own ref, sent again.
+		if at < 0 && (err == nil || errors.Is(err, client.ErrStale)) && s.ref != "" { // This may be the revocation's own ref, sent again.
 			var first client.Status
 			first, err = c.Status(ctx, signer, s.ref)
 			if r := first.Receipt; r != nil && r.Instruction.Kind == instruction.RevokeUser && (name != "" || r.Instruction.Version == key.UserNumber()) {

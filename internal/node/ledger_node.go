@@ -126,7 +126,6 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 }
 
 func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
-	l.pulse.isSlow = l.Home.Ledger.IsRemote() && socket.SharedVersion(stream) == 0
 	l.link = socket.LedgerEnd(ctx, stream, l.network.ID, l.clock.Now)
 	notices, err := l.link.Receive()
 	if err != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,14 +29,15 @@ type ledgerProcess struct {
 	node      *ledgernode.Node
 	older     bucketLink
 	executing prometheus.Histogram
-	pulse     pulse
+	// toldAt is when the node was last told how things stand.
+	toldAt atomic.Pointer[time.Time]
 }
 
 // tell runs on the loop what gives the node its validator's notices, or an observer's.
 func (l *ledgerProcess) tell(notify func(now time.Time)) bool {
 	return l.loop.urgently(func(now time.Time) {
 		notify(now)
-		l.pulse.beat(time.Now(), l.trueTime())
+		l.toldAt.Store(new(time.Now()))
 	})
 }
 
@@ -60,7 +62,6 @@ func ledgerSettings(home config.Home, history *epoch.History, bucket store.Bucke
 // assemble makes the API, the console and the metrics. The backend need only say who the node is, and what it offers desks.
 func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index) uint32) {
 	backend.Network, backend.Status, backend.Evidence, backend.Now = l.network, l.describe, l.node.Evidence, l.trueTime
-	backend.Pulse = &l.pulse
 	l.api = api.New(backend)
 	l.status = l.qualified(l.describe)
 	l.console = console.New(console.Node{

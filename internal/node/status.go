@@ -73,11 +73,10 @@ func (v *validator) hasBeenRelay(self stake.Index) bool {
 
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
 func (l *ledgerProcess) describe() api.Status {
-	status, now := l.node.Status(), time.Now()
-	if l.pulse.isSilent(now) {
+	status := l.node.Status()
+	if toldAt := l.toldAt.Load(); toldAt != nil && time.Since(*toldAt) > standingLife {
 		status = status.WithSilentValidator()
 	}
-	status.Unsure = status.Unsure || (status.Relay || status.Observer) && l.pulse.isInDoubt(now, status.Final.Time)
 	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
 	return l.withClock(api.Status{
 		Condition: apiConditions[status.Condition], Reason: l.withShortage(l.older.qualify(status.Reason())), Voting: validator.Voting && !halted, StakePresent: validator.Present,

@@ -24,10 +24,8 @@ const (
 	probeStagger, probePatience = 10 * time.Millisecond, 2 * time.Second
 	// A validator repeats its standing every standingInterval, and its ledger node relies on that for standingLife.
 	standingInterval, standingLife = 250 * time.Millisecond, 4 * time.Second
-	// A silence of over shortestPause is taken for a pause. Questions about the present then wait for readingTime.
-	shortestPause, readingTime = 2 * standingInterval, time.Second
-	// wakingTime is how long a ledger node waits for a new block after a longer silence, before it speaks of the present anyway.
-	wakingTime = 2 * standingLife
+	// A validator takes a silence of its own of over shortestPause for a pause, and doesn't hold that against its ledger nodes.
+	shortestPause = 2 * standingInterval
 	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
 	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
 	longestDrought = 6 * time.Second

@@ -52,7 +52,7 @@ func (g *Gateway) begin(ctx context.Context) (trouble, err error) {
 	switch {
 	case !isNew && (p.ReplayedFrom == 0 || p.ReplayEnd != 0):
 		return nil, nil
-	case isNew && dated < g.opened.UnixMilli()-startIntervals*int64(g.Network.Parameters().BlockInterval):
+	case isNew && !g.Network.IsFresh(g.final, g.opened):
 		return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339)), nil
 	}
 	open, trouble := book.Read(ctx, g.Network, g.Signer, client.TradeFilter{}, listingPatience)

@@ -62,19 +62,22 @@ func actsIn(page *receipt.FeedPage) map[act]bool {
 
 var errOtherHistory = errors.New(`the member's history is not the one that this gateway has reported, as after a fork: see "An alarm" in docs/recovery.md`)
 
-// findFinal learns the newest final block.
+// findFinal learns the newest final block in reach. Turns go on in a stall, so it may be stale: see isFreshFor.
 func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
 	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
 	defer cancel()
 	if g.opened.IsZero() {
 		g.opened = g.now()
 	}
-	final, trouble := g.Network.Final(ctx)
+	final, trouble := g.Network.Final(client.AllowStale(ctx))
 	if trouble == nil {
 		g.final = final
 	}
 	return trouble
 }
+
+// isFreshFor reports whether the final block has all that had been confirmed when a message came.
+func (g *Gateway) isFreshFor(q *queued) bool { return g.Network.IsFresh(g.final, q.listedAt) }
 
 // follow notes a turn's worth of the member's outcomes, of those that have been read.
 func (g *Gateway) follow(ctx context.Context) (trouble error) {
@@ -176,7 +179,7 @@ func (g *Gateway) readFeed(ctx context.Context, from progress, pages chan<- rece
 		root = genesis.Hash{}
 	}
 	var unfinished []receipt.FeedOutcome
-	return g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: cursor, Detail: receipt.Receipts, AllowGivenUp: true}, func(read *receipt.FeedPage) error {
+	return g.Network.Feed(client.AllowStale(ctx), g.Signer, client.FeedRequest{From: cursor, Detail: receipt.Receipts, AllowGivenUp: true}, func(read *receipt.FeedPage) error {
 		page, all := *read, append(unfinished, read.Outcomes...)
 		switch {
 		case len(all) == 0 && (page.Complete.Height+1 < cursor.Height || page.Complete.Time < cursor.Time):

@@ -69,14 +69,12 @@ const (
 	maxStated, entriesPerFile = 32768, 32
 	// maxNoted bounds the outcomes that one turn takes, and pagesAhead the pages of them that wait for a turn.
 	maxNoted, pagesAhead = 4096, 4
-	// startIntervals is by how many block intervals the block that a new gateway starts from may be older than its
-	// start. On a healthy chain the newest final block is up to two intervals old.
-	startIntervals = 3
 )
 
 // Network is the part of client.Client that a gateway uses.
 type Network interface {
 	Final(context.Context) (*receipt.Block, error)
+	IsFresh(block *receipt.Block, asked time.Time) bool
 	Feed(context.Context, instruction.Signer, client.FeedRequest, func(*receipt.FeedPage) error) error
 	CashAccount(ctx context.Context, signer instruction.Signer, account string) (string, error)
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error

@@ -69,10 +69,13 @@ func (t *intake) checkHolidays(in *instruction.Instruction, q *queued) (iso20022
 	unmatched := t.unmatched[dueOf(in)]
 	others := slices.DeleteFunc(slices.Clone(unmatched[sideOf(in).other()]), func(other *instruction.Instruction) bool { return !t.desk.Unmatched.Agree(in, other) })
 	rivals := t.rivalsFor(others)
-	switch q.soughtAt = cmp.Or(q.soughtAt, t.final.Height); {
+	if t.isFreshFor(q) {
+		q.soughtAt = cmp.Or(q.soughtAt, t.final.Height)
+	}
+	switch {
 	case len(others) > rivals, unmatched[side{}] != nil:
 		return nil, nil
-	case t.Progress.Cursor.Height <= q.soughtAt, rivals > 0, t.rivalsFor([]*instruction.Instruction{in}) > 0:
+	case q.soughtAt == 0, t.Progress.Cursor.Height <= q.soughtAt, rivals > 0, t.rivalsFor([]*instruction.Instruction{in}) > 0:
 		return nil, errWait
 	}
 	return faults, nil

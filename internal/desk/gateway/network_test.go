@@ -27,11 +27,12 @@ var (
 // A network is the naive ledger, which makes a block when told to. What it has been sent stays
 // sent, whatever becomes of the gateway, and a block takes it in reverse, since nothing promises an order.
 type network struct {
-	file   *genesis.File
-	ledger *naive.Ledger
-	now    time.Time
-	blocks []block
-	pool   []submission
+	file     *genesis.File
+	ledger   *naive.Ledger
+	now      time.Time
+	isCutOff bool
+	blocks   []block
+	pool     []submission
 	// terms are all that have ever been submitted, by ref.
 	terms map[string][]string
 
@@ -135,6 +136,9 @@ func (n *network) Final(context.Context) (*receipt.Block, error) {
 	}
 	return n.blocks[len(n.blocks)-1].Block, nil
 }
+
+// The tests make a block only when they need one, so the newest is fresh unless the node is said to be cut off.
+func (n *network) IsFresh(*receipt.Block, time.Time) bool { return !n.isCutOff }
 
 func (n *network) useOf(sender uint64, ref string) *receipt.Receipt {
 	return n.newest(func(in *instruction.Instruction) bool { return in.Ref == ref && in.Sender() == sender })

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+
+	"github.com/tidewater-clearing/tidewater/client"
 )
 
 // maxQuestions bounds the questions of one sort that are under way.
@@ -76,7 +78,8 @@ func (all questions[Key, Answer]) endTurn() {
 	}
 }
 
-// facts are questions about the ledger's state, whose answers are kept until another block is final.
+// facts are questions about the ledger's state, whose answers are kept until another block is final. A message
+// gets one only once that block is fresh for it.
 type facts[Key comparable, Answer any] struct {
 	asked  questions[Key, Answer]
 	known  map[Key]Answer
@@ -87,14 +90,18 @@ func newFacts[Key comparable, Answer any]() facts[Key, Answer] {
 	return facts[Key, Answer]{asked: questions[Key, Answer]{}, known: map[Key]Answer{}}
 }
 
-func (f *facts[Key, Answer]) answer(g *Gateway, key Key, ask func(context.Context, Key) (Answer, error)) (_ Answer, err error) {
+func (f *facts[Key, Answer]) answer(g *Gateway, key Key, ask func(context.Context, Key) (Answer, error)) (none Answer, err error) {
+	if g.taking != nil && !g.isFreshFor(g.taking) {
+		return none, errWait
+	}
+	asOfFinal := func(ctx context.Context, key Key) (Answer, error) { return ask(client.AllowStale(ctx), key) }
 	if f.height != g.final.Height {
 		f.height = g.final.Height
 		clear(f.known)
 	}
 	answer, isKnown := f.known[key]
 	if !isKnown {
-		if answer, err = f.asked.answer(g, key, ask); err == nil {
+		if answer, err = f.asked.answer(g, key, asOfFinal); err == nil {
 			f.known[key] = answer
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
@@ -13,6 +14,8 @@ import (
 type queued struct {
 	name   string
 	number uint64
+	// listedAt is when it was found in the inbox. Its answer must reflect all that had been confirmed by then.
+	listedAt time.Time
 	// seen means that the file has been glanced at, which has set the next three.
 	seen bool
 	// about has the subject of an instruction, or that of each request.
@@ -206,6 +209,6 @@ func (g *Gateway) claim() (err error) {
 func (g *Gateway) enqueue(names []string) {
 	for _, name := range names {
 		number, _ := splitName(name)
-		g.queue = append(g.queue, &queued{name: name, number: number})
+		g.queue = append(g.queue, &queued{name: name, number: number, listedAt: g.now()})
 	}
 }

@@ -79,6 +79,8 @@ func (g *Gateway) takeQuery(a arrival) (trouble error) {
 		return trouble
 	case faults != nil:
 		g.reject(a, 0, faults)
+	case !g.isFreshFor(g.taking):
+		return errWait
 	default:
 		g.Queries.set(g.nextSerial(), &query{Message: a.data, Label: a.label, AtLeast: g.final.Height})
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
@@ -165,7 +166,7 @@ func (f *tableFollower) catchUp(ctx context.Context) {
 	ctx, stop := context.WithTimeout(ctx, queryTime)
 	defer stop()
 	for {
-		blocks, _ := f.client.Blocks(ctx, max(f.next, 1))
+		blocks, _ := f.client.Blocks(client.AllowStale(ctx), max(f.next, 1))
 		for _, block := range blocks {
 			f.note(block)
 		}

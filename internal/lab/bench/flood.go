@@ -7,11 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -67,6 +69,7 @@ func (f *flooder) flood(ctx context.Context, fault workload.Fault) {
 // sign new ones never limits the flood.
 func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, fault workload.Fault) {
 	var request v1.SubmitRequest
+	sentAt := access.MomentOf(time.Now()) // So early a time has nothing held back.
 	if fault.Waiting {
 		for _, account := range overdraftAccounts(f.signer.Member) {
 			request.Instructions = append(request.Instructions, f.sign(fault, instruction.Instruction{Kind: instruction.Open, To: account, Unsolicited: true}))
@@ -76,7 +79,9 @@ func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, faul
 		for len(request.Instructions) < floodCallSize {
 			request.Instructions = append(request.Instructions, f.overdraft(fault))
 		}
-		if _, err := relay.Service().Submit(ctx, &request); err != nil {
+		dated, call := connect.NewClientContext(ctx)
+		call.RequestHeader().Set(access.SentAtHeader, sentAt.String())
+		if _, err := relay.Service().Submit(dated, &request); err != nil {
 			sleep(ctx, floodPause)
 			continue
 		}

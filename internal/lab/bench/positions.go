@@ -73,7 +73,7 @@ func (d *desk) readPositions(ctx context.Context, before bool) (statements []rec
 	reading.SetLimit(statementsAtOnce)
 	for member := range d.members {
 		reading.Go(func() error {
-			ctx, stop := context.WithTimeout(ctx, d.statementTime())
+			ctx, stop := context.WithTimeout(client.AllowStale(ctx), d.statementTime()) // A run may end in a stall.
 			defer stop()
 			read, err := reader.Positions(ctx, d.signers[member])
 			for ; err != nil || read.Height < d.newest.Load(); read, err = reader.Positions(ctx, d.signers[member]) {

@@ -36,7 +36,7 @@ func (d *desk) noteFirstHeight(ctx context.Context) {
 	}
 	ctx, stop := context.WithTimeout(ctx, queryTime)
 	defer stop()
-	if final, err := d.client.Final(ctx); err == nil {
+	if final, err := d.client.Final(client.AllowStale(ctx)); err == nil {
 		d.firstHeight = final.Height
 	}
 }
@@ -87,7 +87,7 @@ func (d *desk) readFeed(ctx context.Context, reader *client.Client, member uint6
 	defer stuck.Stop()
 	var complete uint64
 	request := client.FeedRequest{From: receipt.Cursor{Height: d.firstHeight}, Detail: receipt.Receipts}
-	err := reader.Feed(ctx, d.signers[member], request, func(page *receipt.FeedPage) error {
+	err := reader.Feed(client.AllowStale(ctx), d.signers[member], request, func(page *receipt.FeedPage) error {
 		stuck.Reset(pagePatience)
 		complete = page.Complete.Height
 		for _, outcome := range page.Outcomes {

@@ -190,7 +190,9 @@ func submitting(api, token string, streams int, instructions [][]byte) func(cont
 		var open sync.WaitGroup
 		defer open.Wait()
 		for range streams {
-			open.Go(func() { pester(ctx, node, &v1.SettleRequest{Submission: 1, Instructions: instructions}) })
+			open.Go(func() {
+				pester(ctx, node, &v1.SettleRequest{Submission: 1, Instructions: instructions, SentAtMs: time.Now().UnixMilli()})
+			})
 		}
 	})
 }

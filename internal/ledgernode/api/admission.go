@@ -233,6 +233,8 @@ func (s *Server) judge(sent *submission, a *arrival) {
 	unfit := s.checkRoom(a.envelope)
 	if a.envelope.SignedAt-now > ledger.Succession().Epoch.Parameters.ClockTolerance.Duration().Milliseconds() {
 		unfit = instruction.ErrSignedAhead
+	} else if unfit == nil {
+		unfit = s.checkSendingTime(sent, a.envelope)
 	}
 	if unfit != nil {
 		a.doubtAll()

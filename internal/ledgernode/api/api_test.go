@@ -42,7 +42,18 @@ func newDesk(t testing.TB, adjustments ...func(*genesis.File)) *desk {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
-	return &desk{c, tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+c.Nodes[0].Address, connect.WithGRPC()), t, ctx}
+	return &desk{c, tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: sentLongAgo{transport}}, "https://"+c.Nodes[0].Address, connect.WithGRPC()), t, ctx}
+}
+
+// sentLongAgo dates the calls that give no time of their own, so that they wait for no block. Most tests make one only when they need it.
+type sentLongAgo struct{ http.RoundTripper }
+
+func (s sentLongAgo) RoundTrip(request *http.Request) (*http.Response, error) {
+	if _, isSet := request.Header[access.SentAtHeader]; !isSet {
+		request = request.Clone(request.Context())
+		request.Header.Set(access.SentAtHeader, "1")
+	}
+	return s.RoundTripper.RoundTrip(request)
 }
 
 func (d *desk) token(member, version uint64) string {
@@ -75,7 +86,7 @@ func (d *desk) verify(data []byte) *receipt.Receipt {
 
 // curl posts JSON over HTTP/1.1.
 func (d *desk) curl(method, body string) (*http.Response, string) {
-	web := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+	web := http.Client{Transport: sentLongAgo{&http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}}
 	response := must.Get(web.Post("https://"+d.Nodes[0].Address+"/tidewater.v1.DeskService/"+method, "application/json", strings.NewReader(body)))
 	defer response.Body.Close()
 	return response, string(must.Get(io.ReadAll(response.Body)))
@@ -244,14 +255,14 @@ func TestANodeWithNothingLeftToFetchSettlesButSaysNothingUnproved(t *testing.T) 
 	sound, forged := d.Transfer("ref", 1), d.Transfer("forged", 1)
 	forged.Signatures[0].Bytes[0] ^= 1
 	stream := must.Get(d.Settle(d.ctx))
-	must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{sound.Encode()}}))
+	must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: [][]byte{sound.Encode()}}))
 	for must.Get(stream.Receive()).GetAcknowledgement() == nil {
 	}
 	d.finalize()
 	for len(must.Get(stream.Receive()).GetFinal().GetReceipts()) == 0 {
 	}
 
-	must.Do(stream.Send(&v1.SettleRequest{Submission: 2, Instructions: [][]byte{forged.Encode()}}))
+	must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 2, Instructions: [][]byte{forged.Encode()}}))
 	response, rejectionErr := stream.Receive()
 	for rejectionErr == nil && response.GetAcknowledgement() == nil {
 		response, rejectionErr = stream.Receive()

@@ -260,5 +260,5 @@ func (s *Server) SettlementClock() *v1.SettlementClock {
 		return nil
 	}
 	clock := s.backend.Ledger.SettlementClock()
-	return &v1.SettlementClock{Time: clock.Time, LagMs: clock.Lag, Behind: clock.Behind}
+	return &v1.SettlementClock{Time: clock.Time, LagMs: clock.Lag, Behind: clock.Behind, Stopped: s.status().Condition == Stalled || s.hasStopped()}
 }

@@ -120,7 +120,7 @@ func TestASettleStreamThatFallsFarBehindIsEnded(t *testing.T) {
 	transport := &http.Transport{
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1024},
 	}
-	slow := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
+	slow := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: sentLongAgo{transport}}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
 	stream, prompt := must.Get(slow.Settle(d.ctx)), must.Get(d.Settle(d.ctx))
 	for _, each := range []*connect.BidiStreamForClientSimple[v1.SettleRequest, v1.SettleResponse]{stream, prompt} {
 		must.Do(each.Send(&v1.SettleRequest{}))

@@ -20,7 +20,7 @@ type settleStream = connect.BidiStreamForClientSimple[v1.SettleRequest, v1.Settl
 // sendAndHalfClose returns once the node has acknowledged the instruction.
 func (d *desk) sendAndHalfClose(in *instruction.Instruction) *settleStream {
 	stream := must.Get(d.Settle(d.ctx))
-	must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{in.Encode()}}))
+	must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: [][]byte{in.Encode()}}))
 	must.Do(stream.CloseRequest())
 	for must.Get(stream.Receive()).GetAcknowledgement() == nil {
 	}

@@ -17,7 +17,7 @@ import (
 
 // acknowledgementOf sends instructions on a stream of their own.
 func (d *desk) acknowledgementOf(instructions ...*instruction.Instruction) *v1.Acknowledgement {
-	request := &v1.SettleRequest{Submission: 1}
+	request := &v1.SettleRequest{SentAtMs: 1, Submission: 1}
 	for _, in := range instructions {
 		request.Instructions = append(request.Instructions, in.Encode())
 	}

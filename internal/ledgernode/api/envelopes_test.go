@@ -131,7 +131,7 @@ func TestAnEnvelopeThatIsSentAgainGetsOnlyWhatIsWanted(t *testing.T) {
 	d.Offer(envelope)
 	d.finalize()
 	stream := must.Get(d.Settle(d.ctx))
-	must.Do(stream.Send(&v1.SettleRequest{Instructions: [][]byte{envelope}, Unwanted: []byte{1}, StepsAfterHeight: 1, SharedProofs: true}))
+	must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Instructions: [][]byte{envelope}, Unwanted: []byte{1}, StepsAfterHeight: 1, SharedProofs: true}))
 	var answered []uint32
 	for response := new(v1.SettleResponse); response.GetAcknowledgement() == nil; response = must.Get(stream.Receive()) {
 		answered = append(answered, response.GetFinal().GetShared().GetIndexes()...)

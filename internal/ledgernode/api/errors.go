@@ -56,7 +56,8 @@ func (s *Server) status() Status { return s.Qualify(s.backend.Status()) }
 // one of four checks, from the strictest down. A position, a rejection or "this ref is unknown" is believed on the
 // node's word, and needs awaitCurrent or checkCurrent. A report of the newest block needs checkSure. Taking an
 // instruction needs only checkServing or checkSettling. A final block or a receipt is true however old the node's ledger
-// is, and a node gives any that it holds.
+// is, and a node gives any that it holds. These checks go by what the node knows. What it can't know, such as that it is
+// cut off, is caught by the blocks' times: see freshness.go.
 
 // holds reports whether the ledger has reached a height above 0, and the node has not halted.
 func (s *Server) holds(height uint64) bool {
@@ -65,9 +66,6 @@ func (s *Server) holds(height uint64) bool {
 
 // awaitCurrent is like checkCurrent, but gives the ledger lagTime to reach the height that is known to be final now.
 func (s *Server) awaitCurrent() error {
-	if s.isWaking() && s.checkSure() == nil {
-		s.backend.Pulse.AwaitReading()
-	}
 	known := s.status().KnownFinal
 	if s.checkSure() == nil && s.backend.Ledger.Final().Height < known {
 		ctx, cancel := context.WithTimeout(context.Background(), lagTime)
@@ -77,13 +75,8 @@ func (s *Server) awaitCurrent() error {
 	return s.checkReached(known)
 }
 
-func (s *Server) isWaking() bool { return s.backend.Pulse != nil && s.backend.Pulse.IsReading() }
-
 // checkCurrent fails unless the ledger has every block that the node knows to be final. Call it before reading the ledger.
 func (s *Server) checkCurrent() error {
-	if s.isWaking() {
-		return retryError(connect.CodeUnavailable, "this node has just been paused", catchUpPause)
-	}
 	return s.checkReached(s.status().KnownFinal)
 }
 
@@ -100,7 +93,7 @@ func (s *Server) checkReached(known uint64) error {
 // checkSure fails unless the node is sure that it knows all that it has ever reported.
 func (s *Server) checkSure() error {
 	if status := s.status(); status.Unsure && !status.Halted && status.Condition != CatchingUp {
-		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started, or was paused or cut off", catchUpPause)
+		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started", catchUpPause)
 	}
 	return s.checkServing()
 }

@@ -61,7 +61,7 @@ func TestAnswersHaveTheFieldsBesideTheBytes(t *testing.T) {
 func (d *desk) settleAgain(in *instruction.Instruction) *v1.SubmissionReceipt {
 	stream := must.Get(d.Settle(d.ctx))
 	defer stream.CloseRequest()
-	must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{in.Encode()}}))
+	must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: [][]byte{in.Encode()}}))
 	for {
 		if receipts := must.Get(stream.Receive()).GetFinal().GetReceipts(); len(receipts) > 0 {
 			return receipts[0]

@@ -73,7 +73,7 @@ func TestAPayoutsStreamGetsNoHoldersLeaf(t *testing.T) {
 	coupon.Sign(d.ID, ledgertest.Signer(1, 0))
 	d.submit(60_000, fund)
 	stream := must.Get(d.Settle(d.ctx))
-	must.Succeed(t, stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{coupon.Encode()}}))
+	must.Succeed(t, stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: [][]byte{coupon.Encode()}}))
 	for {
 		final := must.Get(stream.Receive()).GetFinal()
 		for _, sent := range final.GetReceipts() {

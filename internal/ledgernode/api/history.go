@@ -32,6 +32,10 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 	if _, known := v1.Detail_name[int32(request.Detail)]; !known {
 		return invalid("detail", "%d is not known", request.Detail)
 	}
+	asked, err := s.askedAt(ctx, request)
+	if err != nil {
+		return err
+	}
 	from := history.Cursor{Number: request.FromNumber, Height: request.FromHeight, Time: request.FromTimeMs}
 	for wanted, queue := s.backend.Network.Origin.Height+1, s.recalling; ; {
 		if err := s.awaitHeight(ctx, wanted); err != nil {
@@ -40,15 +44,21 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 		if !s.backend.Ledger.IsRecent(wanted) {
 			queue = s.recalling
 		}
+		isFresh := s.covers(asked)
 		page, atHead, err := s.feedPage(ctx, queue, token, from, cmp.Or(history.Detail(request.Detail), history.Outcomes))
 		if err != nil {
 			return err
 		}
-		if err := holdAndSend(ctx, stream.Send, page); err != nil || atHead && !request.Follow {
+		if err := holdAndSend(ctx, stream.Send, page); err != nil || atHead && !request.Follow && isFresh {
 			return err
 		}
-		if from.Number = page.NextNumber; atHead {
+		switch from.Number = page.NextNumber; {
+		case atHead && request.Follow:
 			wanted, queue = page.CompleteHeight+1, s.tailing // One that has caught up waits behind no read of the disk.
+		case atHead: // Each page has its proof, but that there are no more has none.
+			if err := s.awaitFresh(ctx, asked); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -144,7 +144,7 @@ func TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers(t *testing.
 	d := newDesk(t)
 	stream := must.Get(d.Settle(d.ctx))
 	for range 32 {
-		must.Succeed(t, stream.Send(&v1.SettleRequest{Instructions: [][]byte{d.Transfer("ref", 1).Encode()}}))
+		must.Succeed(t, stream.Send(&v1.SettleRequest{SentAtMs: 1, Instructions: [][]byte{d.Transfer("ref", 1).Encode()}}))
 		for must.Get(stream.Receive()).GetAcknowledgement() == nil {
 		}
 		sending("h2", unreadRequests(""))(t, d.Nodes[0].Address)
@@ -200,7 +200,7 @@ func TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders(t *testing.T) {
 	d.Nodes[0].AtPool = pool.visit
 	var streams sync.WaitGroup
 	for number := range 200 {
-		request := &v1.SettleRequest{Submission: 1, Instructions: make([][]byte, 1024)}
+		request := &v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: make([][]byte, 1024)}
 		if number%2 == 0 {
 			request.Instructions[0] = d.Transfer(number, 1).Encode()
 		}
@@ -223,7 +223,7 @@ func TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection(t *testing.T) {
 	d := newDesk(t)
 	stream, began := must.Get(d.Settle(d.ctx)), time.Now()
 	for range 600 {
-		must.Succeed(t, stream.Send(&v1.SettleRequest{Submission: 1, Instructions: make([][]byte, 1)}))
+		must.Succeed(t, stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: make([][]byte, 1)}))
 		for must.Get(stream.Receive()).GetAcknowledgement() == nil {
 		}
 	}
@@ -239,7 +239,7 @@ func TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived(t *testing.T) {
 	d.Nodes[0].AtPool = func([][]byte) { <-sent }
 	stream := must.Get(d.Settle(d.ctx))
 	for range 450 {
-		must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{{1}}}))
+		must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: [][]byte{{1}}}))
 	}
 	must.Get(d.GetNetwork(d.ctx, new(v1.GetNetworkRequest))) // Now the node has read all that came before it.
 	began := time.Now()
@@ -256,7 +256,7 @@ func TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived(t *testing.T) {
 func TestAPlaceholderTakesLittleMemory(t *testing.T) {
 	const submissions, each = 100, 1024
 	d := newDesk(t)
-	stream, request := must.Get(d.Settle(d.ctx)), &v1.SettleRequest{Submission: 1, Instructions: make([][]byte, each)}
+	stream, request := must.Get(d.Settle(d.ctx)), &v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: make([][]byte, each)}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range submissions {
@@ -278,7 +278,7 @@ func TestNobodyIsHungUpOnForAnHonestBurstOfCalls(t *testing.T) {
 	var lost atomic.Int64
 	for range 180 {
 		transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
-		node := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
+		node := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: sentLongAgo{transport}}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
 		must.Get(node.GetNetwork(d.ctx, new(v1.GetNetworkRequest)))
 		for range 64 {
 			calls.Go(func() {
@@ -323,7 +323,7 @@ func TestADeskWaitsForFewOfTheForgeriesFromItsAddress(t *testing.T) {
 	d := newDesk(t)
 	forged := d.Transfer("forged", 1).Encode()
 	forged[len(forged)-40]++
-	forgeries := &v1.SettleRequest{Submission: 1, Instructions: slices.Repeat([][]byte{forged}, 1024)}
+	forgeries := &v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: slices.Repeat([][]byte{forged}, 1024)}
 	var arrived atomic.Int64
 	d.Nodes[0].AtPool = func([][]byte) { arrived.Add(1) }
 	for range strangers {

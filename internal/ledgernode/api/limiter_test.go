@@ -36,7 +36,7 @@ func (d *desk) fromElsewhere() tidewaterv1connect.DeskServiceClient { return d.c
 // connect returns a client with connections of its own.
 func (d *desk) connect(dialer *net.Dialer) tidewaterv1connect.DeskServiceClient {
 	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
-	return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
+	return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: sentLongAgo{transport}}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
 }
 
 func settles(ctx context.Context, node tidewaterv1connect.DeskServiceClient) error {

@@ -69,7 +69,7 @@ func TestAKeyThatIsReplacedWhileItWaitsGetsNoLaterReceipt(t *testing.T) {
 	node.Fail(apitest.Censoring) // so that the guesses stay pending
 	guess := [][]byte{d.Transfer("secret", 500).Encode()}
 	stream := must.Get(d.Settle(d.ctx))
-	must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: guess}))
+	must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: guess}))
 	must.Get(stream.Receive())
 	receipts := make(chan []byte, 2)
 	go func() {

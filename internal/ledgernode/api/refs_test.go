@@ -89,7 +89,7 @@ func TestOnlyTheSendersTokenGetsTheReceiptOfOtherTerms(t *testing.T) {
 		"the sender": func() context.Context { return d.as(1) }, "the receiver": func() context.Context { return d.as(2) }, "anyone": t.Context,
 	} {
 		stream := must.Get(d.Settle(ctx()))
-		must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: other}))
+		must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 1, Instructions: other}))
 		var acknowledgement *v1.Acknowledgement
 		for acknowledgement == nil {
 			acknowledgement = must.Get(stream.Receive()).GetAcknowledgement()
@@ -108,7 +108,7 @@ func TestAStreamIsToldToAskAgainOnceAPendingCopyCannotUseItsRef(t *testing.T) {
 			d := newDesk(t, forgetful)
 			d.Nodes[0].Fail(apitest.Censoring)
 			stream := must.Get(d.Settle(d.ctx))
-			must.Do(stream.Send(&v1.SettleRequest{Submission: 7, Instructions: [][]byte{d.Transfer("T-1", 1).Encode()}}))
+			must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 7, Instructions: [][]byte{d.Transfer("T-1", 1).Encode()}}))
 			for must.Get(stream.Receive()).GetAcknowledgement() == nil {
 			}
 			d.finalize(d.Transfer(ref, 2))

@@ -90,9 +90,6 @@ type Pool interface {
 
 // Backend is the rest of the node.
 type Backend struct {
-	// Pulse is nil if the node can't notice its pauses.
-	Pulse Pulse
-
 	Network *chain.Network
 	Self    stake.Index
 	// ObserverOf is, on an observer, the id of the member that runs it. It is nil on other nodes.
@@ -113,7 +110,7 @@ type Backend struct {
 	Evidence func() []chain.Evidence
 	// Interceptors, if any, wrap every call.
 	Interceptors []connect.Interceptor
-	// Now, if not nil, replaces the wall clock in the checks of signing times, tokens and permits.
+	// Now, if not nil, replaces the wall clock in the checks of signing times, tokens, permits and freshness.
 	Now func() time.Time
 }
 
@@ -193,7 +190,7 @@ func (s *Server) handler(pages http.Handler) http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithInterceptors(stopInterceptor{}, connect.UnaryInterceptorFunc(markServed), connect.UnaryInterceptorFunc(addFieldsToAnswer)),
-		connect.WithInterceptors(s.backend.Interceptors...),
+		connect.WithInterceptors(s.backend.Interceptors...), connect.WithInterceptors(connect.UnaryInterceptorFunc(s.keepFresh)),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(frugal.Codec{MaxFields: maxFields}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()
@@ -207,10 +204,4 @@ func (s *Server) handler(pages http.Handler) http.Handler {
 	describe(grpcreflect.NewHandlerV1Alpha(reflector, options))
 	mux.Handle("/", limitPages(pages))
 	return mux
-}
-
-// A Pulse knows whether a node has just been paused, and has yet to read what it has missed.
-type Pulse interface {
-	IsReading() bool
-	AwaitReading()
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -171,7 +172,10 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 		acknowledgement.FinalHeight = s.backend.Ledger.Final().Height
 	}
 	if len(request.Instructions) > 0 {
-		sent := &submission{session: desk, number: request.Submission, unwanted: request.Unwanted, stepsAfter: request.StepsAfterHeight, tailsAfter: request.TailsAfterHeight}
+		if request.SentAtMs <= 0 && !s.takesUndated() {
+			return errUndatedMessage
+		}
+		sent := &submission{sentAt: access.Moment(max(request.SentAtMs, 0)), session: desk, number: request.Submission, unwanted: request.Unwanted, stepsAfter: request.StepsAfterHeight, tailsAfter: request.TailsAfterHeight}
 		if err := sent.read(request.Instructions, hold); err != nil {
 			return err
 		}
@@ -201,7 +205,7 @@ func (s *Server) receive(sent *submission, acknowledgement *v1.Acknowledgement, 
 	for i, verdict := range sent.verdicts {
 		switch index := uint32(i); {
 		case verdict.Rejection == nil:
-		case !current: // A block that this node lacks may hold the signer's key, and the outcome.
+		case !current || verdict.Rejection == errHeldBack: // A block that this node lacks may hold the signer's key, and the outcome.
 			acknowledgement.AskAgain = append(acknowledgement.AskAgain, index)
 		default:
 			acknowledgement.Rejections[index] = rejection(verdict.Rejection)

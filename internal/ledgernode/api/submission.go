@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
 
 // A submission is the envelopes of one request, and what the admission check has made of them.
@@ -15,6 +16,9 @@ type submission struct {
 	verdicts []replica.Verdict
 	// unwatched are the indexes that have yet to end, and for which there is no room to note who is owed their receipts.
 	unwatched []uint32
+	// sentAt is the caller's sending time. heldUntil is what a final block must be dated after, for all to go ahead.
+	sentAt    access.Moment
+	heldUntil int64
 
 	// session, if not nil, is the Settle stream that the submission came on. It is told what becomes of the submission,
 	// under number. unwanted and stepsAfter are as in SettleRequest.
@@ -83,6 +87,10 @@ func (s *submission) isOpen(index uint32) bool {
 // hasRejections reports whether the answer is one that only a node that is current may give.
 func (s *submission) hasRejections() bool {
 	return slices.ContainsFunc(s.verdicts, func(v replica.Verdict) bool { return v.Rejection != nil })
+}
+
+func (s *submission) isHeldBack() bool {
+	return slices.ContainsFunc(s.verdicts, func(v replica.Verdict) bool { return v.Rejection == errHeldBack })
 }
 
 // sound returns the arrivals that have no fault so far.

@@ -22,10 +22,10 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 	if refusal := s.checkServing(); refusal != nil {
 		return s.answerEnded(ctx, sent, request, refusal)
 	}
-	if refusal := s.awaitSendingTime(ctx, request); refusal != nil {
-		return s.answerEnded(ctx, sent, request, refusal)
+	if sent.sentAt, err = s.sendingTimeOf(ctx, request); err != nil {
+		return s.answerEnded(ctx, sent, request, err)
 	}
-	height, err := s.admitWhenCurrent(ctx, sent)
+	height, err := s.admitInTime(ctx, sent, request)
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ const crowd = 500
 
 // watchAll sends instructions on a stream. Once a block has had them, count returns how many of them got a receipt.
 func (d *desk) watchAll(instructions []*instruction.Instruction) (count func() int) {
-	request := &v1.SettleRequest{Submission: 1}
+	request := &v1.SettleRequest{SentAtMs: 1, Submission: 1}
 	for _, in := range instructions {
 		request.Instructions = append(request.Instructions, in.Encode())
 	}
@@ -138,7 +138,7 @@ func TestASessionThatFindsNoPlaceAtATradesFirstStepIsToldToAskAgain(t *testing.T
 	held = d.signedWith(0, held)
 	d.watchAll(slices.Repeat([]*instruction.Instruction{held}, 8))
 	stream := must.Get(d.Settle(d.ctx))
-	must.Do(stream.Send(&v1.SettleRequest{Submission: 7, Instructions: [][]byte{held.Encode()}}))
+	must.Do(stream.Send(&v1.SettleRequest{SentAtMs: 1, Submission: 7, Instructions: [][]byte{held.Encode()}}))
 	for must.Get(stream.Receive()).GetAcknowledgement() == nil {
 	}
 	d.finalize()

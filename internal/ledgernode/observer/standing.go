@@ -149,11 +149,6 @@ func (o *Observer) standing() link.Standing {
 	final, parameters := o.proven, o.parameters()
 	s := link.Standing{Condition: condition.CatchingUp, Final: max(final.Height, o.target), NonceAt: o.freshAt, Electorate: o.history.Current().Electorate, Present: o.present}
 	stallTime := 2*parameters.BlockInterval.Duration() + stallMargin
-	// In a stall, relays say so as each stream opens, at intervals that double. Without that word the chain may be going on,
-	// so the observer says nothing of the present, as before it had its nonce.
-	if time.Since(o.heardAt) > stallTime+2*min(max(o.heardAt.Sub(o.movedAt), 0), maxPatienceFactor*o.patience()/2) {
-		s.NonceAt = 0
-	}
 	switch stalled := time.Since(o.movedAt) > stallTime; {
 	// The chain may be going on without us, and may have suspended a member or replaced a key.
 	case stalled && o.relays.refusePermit():

@@ -1,5 +1,6 @@
 // Package access holds how a desk and a node prove to each other who they are:
 // the node by its network key in the TLS handshake, a member by a signed token.
+// It also holds how both compare the time of a call with the chain's.
 package access
 
 import (
@@ -82,7 +83,3 @@ func (t Token) appendClaims(out []byte) []byte {
 // BytesOnlyHeader is an HTTP header. With any value, it asks a node to send only the canonical bytes of things such as
 // receipts, and to leave out the decoded fields that it normally adds.
 const BytesOnlyHeader = "Tidewater-Bytes-Only"
-
-// SentAtHeader is an HTTP header with the time of a Submit call by its caller's clock, in Unix seconds. The node takes the
-// instructions only once a final block is dated after that second.
-const SentAtHeader = "Tidewater-Sent-At"

@@ -76,7 +76,7 @@ func TestAReceiptFromAQueryOutdatesWhatIsOlder(t *testing.T) {
 		chain.Step()
 		c := warmClient(t, chain, []Node{own(nodesOf(chain)[1])})
 		must.Get(c.Connect(nodesOf(chain)[0]).lookUp(testContext(t), payer, "payment", 0))
-		if status, err := c.Status(testContext(t), payer, "payment"); !errors.Is(err, ErrUnconfirmed) {
+		if status, err := c.Status(AllowStale(testContext(t)), payer, "payment"); !errors.Is(err, ErrUnconfirmed) {
 			t.Errorf("got %v, %v", status.Stage, err)
 		}
 	})
