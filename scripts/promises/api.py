@@ -27,7 +27,8 @@ class Api:
             self.connection = http.client.HTTPConnection(address, timeout=timeout)
 
     def post(self, name: str, body: bytes, kind: str, token: str) -> http.client.HTTPResponse:
-        headers = {"Content-Type": kind} | ({"Authorization": f"Bearer {token}"} if token else {})
+        # So early a time has the node wait for no block, which lets the checker see what it says during faults too.
+        headers = {"Content-Type": kind, "Tidewater-Sent-At": "1"} | ({"Authorization": f"Bearer {token}"} if token else {})
         self.connection.request("POST", f"/tidewater.v1.DeskService/{name}", body, headers)
         return self.connection.getresponse()
 

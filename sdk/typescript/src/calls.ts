@@ -89,7 +89,8 @@ export class Calls<Sent extends Copy> {
       const sendings = firsts.map((copy) => (copy.order.step || !copy.order.dispatcher ? copy.envelope.encoded : dispatch(this.nodes, speaker.node, copy, call.signal)));
       const instructions = sendings.every((each) => typeof each === "string") ? sendings : await unlessAborted(Promise.all(sendings), call.signal);
       const request = { instructions, waitMs, stepsAfterHeight: String(afterHeight), sharedProofs: count > 1 };
-      const { statuses, finals = [], finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key));
+      const sentAtMs = Math.min(...firsts.map(({ order }) => order.submittedAtMs));
+      const { statuses, finals = [], finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key), sentAtMs);
       const shared = this.sharedReceipts(finals);
       await this.nodes.proven(speaker.node, call.signal, () => copies.forEach((copy) => {
         const index = starts.get(copy.envelope)! + copy.index;

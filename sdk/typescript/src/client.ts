@@ -6,11 +6,13 @@ import type { Calendar } from "./calendar.js";
 import { Desk } from "./desk.js";
 import { RefUsed, Undecided } from "./errors.js";
 import { type Cursor, type FeedOutcome, type FeedPage, checkKept } from "./feed.js";
+import type { FinalBlock } from "./finality.js";
+import { Freshness } from "./freshness.js";
 import type { Genesis } from "./genesis.js";
 import { type Draft, type Instruction, type Signer, type Terms, checkDraft, complete, inSigningOrder, madeUpAt, outlivesGiveUp, refOf, signingOf, under, validate } from "./instruction.js";
 import { Listing, type OpenTradePage, type TradeFilter } from "./listing.js";
 import { learnNewestBlock } from "./newest.js";
-import { type Archive, type Connections, Nodes, restMs, sleep, waitMs } from "./nodes.js";
+import { type Archive, type Connections, Nodes, againIfBehind, restMs, sleep, waitMs } from "./nodes.js";
 import { Order } from "./order.js";
 import { type Ending, type Receipt, type Step, Verifier, usedItsRef } from "./receipt.js";
 import { type Asset, type Member, parseAsset, parseMember } from "./register.js";
@@ -23,6 +25,11 @@ import { check, checkNames, checkRecord, fromBase64, toBase64URL } from "./wire.
 export type ClientOptions = ({ verifier: Verifier } | { genesis: Genesis }) & Connections & {
   /** Keys that need only the role `read`. The client sends and follows their members' instructions with them, so give one if you sign elsewhere. */
   readers?: Signer[];
+  /**
+   * Reads then answer as of the newest block in reach, however old: call `newest` first to learn how old. That gives answers in a stall, and
+   * saves fetching a block. It is off by default, because an answer may then lack what has been confirmed. Turn it on for a dashboard. See journal/fresh-reads.md.
+   */
+  allowStale?: boolean;
 };
 
 export interface TransferOptions {
@@ -50,18 +57,21 @@ const sentLater = 1n;
 const wasSignedEarlier = ({ signatures }: Instruction): boolean =>
   signatures[0].signedAt !== sentLater && signatures.every(({ signedAt }) => signedAt < Date.now() - freshSignatureMs);
 
-/** Client believes proofs. Where there can be none, it believes the desk's own nodes, or nodes with a third of stake. */
+/** Client believes proofs. Where there can be none, it believes the desk's own nodes, or nodes with a third of stake,
+ * and only as of a block of the present: any other read throws Stale. */
 export class Client {
   readonly verifier: Verifier;
   private readonly nodes: Nodes;
   private readonly desk: Desk;
   private readonly readers: Signer[];
+  private readonly allowStale: boolean;
 
   constructor(options: ClientOptions) {
     this.verifier = "verifier" in options ? options.verifier : new Verifier(options.genesis);
     check(this.verifier.genesis.format === 2, "the genesis file is of format 1, which serves only to verify old proofs: get the one that `tidewater migrate` has made");
     this.nodes = new Nodes(this.verifier, options);
     this.readers = options.readers ?? [];
+    this.allowStale = options.allowStale ?? false;
     this.desk = new Desk(this.nodes);
   }
 
@@ -91,14 +101,15 @@ export class Client {
     const toSign = signers.filter(({ member }) => !signatures.some((each) => each.member === member)).map((signer) => signingOf(signer, 0n));
     validate({ ...instruction, signatures: toSign.length > 0 ? inSigningOrder(terms, [...signatures, ...toSign]) : signatures });
     check(!outlivesGiveUp(instruction), "expiry is after the give-up time, so this copy could settle after that: have it signed again with no later expiry");
-    if (expiry < Date.now() && !(await this.nodes.awaitTime(expiry, signal))) {
+    const sentAtMs = Date.now();
+    if (expiry < sentAtMs && !(await this.nodes.awaitTime(expiry, signal))) {
       throw new Undecided("it has expired by this clock, and was not sent, since no final block is dated that late yet");
     }
-    const earliest = BigInt(Date.now() - this.verifier.history.latest.parameters.clock_tolerance_ms);
+    const earliest = BigInt(sentAtMs - this.verifier.history.latest.parameters.clock_tolerance_ms);
     if (toSign.length === 0 && wasSignedEarlier(instruction) && !(await this.nodes.awaitTime(earliest - 1n, signal))) {
       throw new Undecided("it was signed earlier, and was not sent, since the chain's time is behind this clock");
     }
-    return this.desk.carryOut(new Order(instruction, signers, this.readers, fixed, signal, onStep));
+    return this.desk.carryOut(new Order(instruction, signers, this.readers, fixed, signal, onStep, sentAtMs));
   }
 
   /** submit is transfer without keys. An old ref may then stay undecided. Unless the client has one of `readers` for it, an open trade must be asked about again and again. */
@@ -129,15 +140,36 @@ export class Client {
     return `~${await this.nodes.recentHeight(signal)}.${toBase64URL(randomBytes(16)).slice(number.length)}${number}`;
   }
 
-  /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must. */
+  /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must.
+   * Unless it follows, it ends at a fresh block, or throws Stale after the pages that there are. */
   async *feed(signer: Signer, options: FeedOptions = {}): AsyncGenerator<FeedPage> {
     if (!options.signal) checkRecord(options, "options");
     checkNames(options, "options", ["from", "detail", "follow", "signal"]);
     checkRecord(options.from ?? {}, "from");
     checkNames(options.from ?? {}, "a cursor", ["number", "height", "timeMs"]);
     checkKept(this.verifier.genesis, options.from ?? {});
+    const freshness = this.beginRead();
     if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
-    yield* new FeedReader(this.nodes, signer, options).pages();
+    const last = yield* new FeedReader(this.nodes, signer, options).pages();
+    if (freshness.accepts(last.head)) return;
+    await freshness.reach(options.signal);
+    yield* new FeedReader(this.nodes, signer, { ...options, from: last.next }).pages();
+  }
+
+  private beginRead(): Freshness {
+    return new Freshness(this.nodes, this.allowStale);
+  }
+
+  /** newest gives the newest final block in reach, however old. No later read is older. */
+  async newest(signal = AbortSignal.timeout(waitMs)): Promise<FinalBlock> {
+    await this.nodes.recentHeight(signal);
+    return this.nodes.newest ?? this.newest(signal); // A handover has voided it meanwhile.
+  }
+
+  /** freshAt waits for a fresh block from some nodes, and gives the check of their answers' heights. */
+  private async freshAt(nodes: string[], signal: AbortSignal): Promise<(height?: string) => void> {
+    await this.beginRead().reach(signal, nodes);
+    return this.nodes.freshness();
   }
 
   /** outcomes follows the feed receipt by receipt. To resume after one, start from its number + 1. */
@@ -156,15 +188,25 @@ export class Client {
   }
 
   /** calendar gives the genesis file's, with the holidays and cut-offs that a node says the operators have set since. */
-  async calendar(node: string, signal = AbortSignal.timeout(waitMs)): Promise<Calendar> {
-    const { holidays = [], cutOffs = [] } = await this.nodes.call(node, "ListHolidays", {}, signal);
+  async calendar(node: string, signal = AbortSignal.timeout(3 * waitMs)): Promise<Calendar> {
+    const checkFresh = await this.freshAt([node], signal);
+    const { holidays = [], cutOffs = [] } = await this.callNotBehind(node, "ListHolidays", {}, checkFresh, signal);
     return this.verifier.genesis.calendar.with(holidays, cutOffs);
   }
 
+  private callNotBehind(node: string, method: string, request: object, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<any> {
+    return againIfBehind(async () => {
+      const page = await this.nodes.call(node, method, request, signal);
+      checkFresh(page.height);
+      return page;
+    });
+  }
+
   private async listRegister(node: string, method: string, field: string, request: object, signal: AbortSignal): Promise<Record<string, any>[]> {
+    const checkFresh = await this.freshAt([node], signal);
     let rows: Record<string, any>[] = [];
     for (let skip: number | undefined = 0; skip !== undefined;) {
-      const page = await this.nodes.call(node, method, { ...request, skip }, signal);
+      const page = await this.callNotBehind(node, method, { ...request, skip }, checkFresh, signal);
       check((rows = rows.concat(page[field] ?? [])).length <= maxRegistered, "the node lists more than the register can hold");
       skip = page.nextSkip || undefined;
     }
@@ -174,7 +216,7 @@ export class Client {
   /** authorisation fetches and verifies the proof of who signed the instruction that used a ref. The signer must be a party to it. */
   async authorisation(archive: Archive, signer: Signer, of: { sender: bigint; ref: string }, signal = AbortSignal.timeout(waitMs)): Promise<Authorisation> {
     const token = await this.nodes.token(signer, archive.validator);
-    const answer = await this.nodes.call(archive.node, "GetAuthorisation", { sender: String(of.sender), ref: of.ref }, signal, token);
+    const answer = await this.nodes.call(archive.node, "GetAuthorisation", { sender: String(of.sender), ref: of.ref }, signal, token, undefined, this.beginRead().askedMs);
     const proof = await this.nodes.proven(archive.node, signal, () => verifyAuthorisation(this.verifier, fromBase64(answer.authorisation)));
     const { receipt } = proof;
     check(refOf(receipt.instruction, of.sender) === of.ref && usedItsRef(this.verifier.genesis, receipt), "the authorisation is of another instruction");
@@ -215,7 +257,6 @@ export class Client {
   /**
    * openTrades lists the signer's open trades, oldest first, and those that it is asked to match. The list has no proof, so give a node
    * of your own, or relays with a third of stake between them. If they list different trades, as they may just after a block, it throws Undecided.
-   * The list is never older than a block that the client has verified.
    */
   async openTrades(at: Archive | Archive[], signer: Signer, counterparty?: bigint, signal?: AbortSignal): Promise<OpenTrade[]> {
     const pages: OpenTrade[][] = [];
@@ -224,8 +265,9 @@ export class Client {
   }
 
   /** openTradePages is openTrades a page at a time, for a book of any size. Other members can add to it. */
-  openTradePages(at: Archive | Archive[], signer: Signer, filter: TradeFilter = {}, signal?: AbortSignal): AsyncGenerator<OpenTradePage> {
+  async *openTradePages(at: Archive | Archive[], signer: Signer, filter: TradeFilter = {}, signal?: AbortSignal): AsyncGenerator<OpenTradePage> {
     checkNames(filter, "a filter", ["counterparty", "refs"]);
-    return new Listing(this.nodes, [at].flat(), signer, filter, signal).pages();
+    await this.beginRead().reach(signal, [at].flat().map(({ node }) => node));
+    yield* new Listing(this.nodes, [at].flat(), signer, filter, signal).pages();
   }
 }

@@ -1,5 +1,6 @@
 // What a client throws in place of an ending: docs/refs.md.
 
+import type { FinalBlock } from "./finality.js";
 import type { Terms } from "./instruction.js";
 import { type Receipt, describeTerms } from "./receipt.js";
 
@@ -53,5 +54,16 @@ export class NotCarriedOut extends Error {
 
   constructor() {
     super("it has expired, and your proven history has no outcome with its terms");
+  }
+}
+
+/** Stale means that no node in reach has shown a block of the present, so a read might be out of date. A client with allowStale gives the old answer. */
+export class Stale extends Error {
+  override name = "Stale";
+
+  /** newest is the newest final block that the client has verified, if any. */
+  constructor(readonly newest?: FinalBlock, cause?: unknown) {
+    const age = newest && `the newest final block in reach, ${newest.height}, is ${Math.round((Date.now() - Number(newest.timeMs)) / 1000)} s old`;
+    super(`stale: ${age ?? "the nodes show no fresh block"}, so the chain has stalled, the nodes are cut off, or a clock is wrong${cause ? ` (${cause})` : ""}`, { cause });
   }
 }

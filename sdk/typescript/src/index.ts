@@ -7,7 +7,7 @@ export type { Quorum } from "./certificate.js";
 export { Client, type ClientOptions, type TransferOptions } from "./client.js";
 export { withdrawalsOf } from "./cash.js";
 export { pledgedTo } from "./collateral.js";
-export { NotCarriedOut, type Reason, RefUsed, Rejected, Undecided } from "./errors.js";
+export { NotCarriedOut, type Reason, RefUsed, Rejected, Stale, Undecided } from "./errors.js";
 export { type Cursor, type FeedOutcome, type FeedPage, openFeed } from "./feed.js";
 export type { FinalBlock } from "./finality.js";
 export { type Genesis, parseGenesis } from "./genesis.js";

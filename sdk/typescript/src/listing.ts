@@ -5,7 +5,7 @@
 
 import { Undecided } from "./errors.js";
 import type { Signer } from "./instruction.js";
-import { type Archive, Behind, type Nodes, answered, lagMs, sleep, waitMs } from "./nodes.js";
+import { type Archive, type Nodes, againIfBehind, answered, waitMs } from "./nodes.js";
 import { type OpenTrade, digestOf, parseOpenTrade } from "./trades.js";
 import { type Speaker, unconfirmed } from "./trust.js";
 import { check } from "./wire.js";
@@ -19,8 +19,6 @@ export interface OpenTradePage { height: bigint; trades: OpenTrade[] }
 /** An Offer is one node's page, or only its digest. Equal pages have the same gist. */
 interface Offer { from: Archive; gist: string; height: string; trades: Record<string, any>[]; next?: string }
 
-/** A node whose list is older than what the client has verified is asked this often. */
-const staleTries = 4;
 /** For the pages after the first. In JSON a larger one could be over the limit on an answer. */
 const pageSize = 4096;
 
@@ -55,13 +53,8 @@ export class Listing {
   private async agree(pageToken: string | undefined): Promise<Offer[]> {
     const said: { speaker: Speaker; answer: Offer }[] = [];
     const [others, patience] = [new AbortController(), this.signal ?? AbortSignal.timeout(3 * waitMs)];
-    const ask = (node: Archive, tries = 1): Promise<(typeof said)[number]> =>
-      this.ask(node, pageToken, pageToken !== undefined, AbortSignal.any([patience, others.signal])).catch((error) => {
-        if (!(error instanceof Behind) || tries === staleTries) throw error;
-        return sleep(lagMs).then(() => ask(node, tries + 1));
-      });
     const hear = async (node: Archive) => {
-      said.push(await ask(node));
+      said.push(await againIfBehind(() => this.ask(node, pageToken, pageToken !== undefined, AbortSignal.any([patience, others.signal]))));
       const agreed = this.nodes.trust.agreed(said, ({ gist }) => gist);
       if (agreed === undefined) throw new Error(`${said.length} answered`);
       return agreed;

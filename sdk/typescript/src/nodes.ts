@@ -1,6 +1,7 @@
 // The nodes that a client can ask, and what all its calls share.
 
 import { listedNodes, nodeOf, relayNodes, withoutSlash } from "./addresses.js";
+import type { FinalBlock } from "./finality.js";
 import { Followers } from "./followers.js";
 import { MissingHandover, epochOf } from "./history.js";
 import type { Signer } from "./instruction.js";
@@ -66,8 +67,20 @@ export const answered = new Error("the search has ended");
 
 export const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout(resolve, ms));
 
+/** A node whose answer is older than what the client has verified is asked this often. */
+const staleTries = 4;
+
+/** againIfBehind allows for honest nodes learning of a block at slightly different times. */
+export const againIfBehind = <T>(ask: () => Promise<T>, tries = 1): Promise<T> =>
+  ask().catch((error) => {
+    if (!(error instanceof Behind) || tries === staleTries) throw error;
+    return sleep(lagMs).then(() => againIfBehind(ask, tries + 1));
+  });
+
 const urlOf = (node: string, method: string): string => `${withoutSlash(node)}/tidewater.v1.DeskService/${method}`;
-const headersWith = (token?: string): Record<string, string> => ({ "Tidewater-Bytes-Only": "1", ...(token && { Authorization: `Bearer ${token}` }) });
+/** With the time 0 a node answers a read as of any block, and the client judges that. */
+const headersWith = (token?: string, sentAtMs = 0): Record<string, string> =>
+  ({ "Tidewater-Bytes-Only": "1", "Tidewater-Sent-At": (sentAtMs / 1000).toFixed(3), ...(token && { Authorization: `Bearer ${token}` }) });
 
 /** Nodes follows the stake table, and makes the calls. */
 export class Nodes {
@@ -87,8 +100,8 @@ export class Nodes {
   private readonly nameless = new Set<string>();
   private hasSifted = false;
   private searchedAt = -Infinity;
-  /** The latest time that a block has proved, with the last epoch that was known then, how often one was asked for, and when last. */
-  private provenTime = { timeMs: 0n, epoch: 0 };
+  /** The newest block that a node has shown, with the last epoch that was known then, how often one was asked for, and when last. */
+  private shown?: { block: FinalBlock; epoch: number };
   private timeAsks = 0;
   private askedTimeAt = -Infinity;
 
@@ -126,8 +139,8 @@ export class Nodes {
     this.followers.lineUp(relays);
   }
 
-  async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void): Promise<any> {
-    return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token), identified).catch((error) => this.fail(node, error)));
+  async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void, sentAtMs?: number): Promise<any> {
+    return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token, sentAtMs), identified).catch((error) => this.fail(node, error)));
   }
 
   async *stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {
@@ -215,21 +228,28 @@ export class Nodes {
     };
   }
 
-  /** The chain's time, as far as it is proven. A handover voids that, since the table that it retires may have forged it. */
+  /** The newest block that a node has shown. A handover voids that, since the table that it retires may have forged it. */
+  get newest(): FinalBlock | undefined {
+    return this.shown?.epoch === this.verifier.history.latest.epoch ? this.shown.block : undefined;
+  }
+
+  /** The chain's time, as far as it is proven. */
   get chainTimeMs(): bigint {
-    return this.provenTime.epoch === this.verifier.history.latest.epoch ? this.provenTime.timeMs : 0n;
+    return this.newest?.timeMs ?? 0n;
+  }
+
+  /** learnNewest verifies a node's newest block. Given a time, the node first waits until that is fresh. */
+  async learnNewest(node: string, signal: AbortSignal, request: object, askedMs?: number): Promise<void> {
+    const { blocks: [{ finality }] } = await this.call(node, "ListBlocks", request, signal, undefined, undefined, askedMs);
+    await this.proven(node, signal, () => {
+      const block = this.verifier.verifyBlock(fromBase64(finality));
+      if (block.timeMs > this.chainTimeMs) this.shown = { block, epoch: this.verifier.history.latest.epoch };
+    });
   }
 
   /** awaitTime reports whether a final block was proven to be dated after a time. It asks one node after another, without waiting for a silent one. */
   async awaitTime(timeMs: bigint, signal: AbortSignal): Promise<boolean> {
-    const ask = async (node: string) => {
-      const abort = AbortSignal.timeout(waitMs);
-      const { blocks: [{ finality }] } = await this.call(node, "ListBlocks", { mayBeBehind: true }, abort);
-      await this.proven(node, abort, () => {
-        const block = this.verifier.verifyBlock(fromBase64(finality));
-        if (block.timeMs > this.chainTimeMs) this.provenTime = { timeMs: block.timeMs, epoch: this.verifier.history.latest.epoch };
-      });
-    };
+    const ask = (node: string) => this.learnNewest(node, AbortSignal.timeout(waitMs), { mayBeBehind: true });
     while (this.chainTimeMs <= timeMs) {
       if (signal.aborted) return false;
       if (performance.now() - this.askedTimeAt >= lagMs) {

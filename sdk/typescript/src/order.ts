@@ -41,14 +41,14 @@ export class Order {
   lacksHistory = false;
   /** How many may share its envelope. That falls if relays turn one away whole. */
   mostInEnvelope = Infinity;
-  readonly submittedAtMs = Date.now();
   private readonly terms: Uint8Array;
   /** The last receipt that was found to have them. */
   private matched?: Receipt;
   private settle!: (result: Ending | Error) => void;
 
   /** The instruction is its newest copy. If it is fixed, it bears a signature whose key the client lacks, and so can't be signed again. */
-  constructor(public instruction: Instruction, readonly signers: Signer[], private readonly readers: Signer[], readonly fixed: boolean, private readonly signal: AbortSignal, private readonly onStep?: (step: Step) => void) {
+  constructor(public instruction: Instruction, readonly signers: Signer[], private readonly readers: Signer[], readonly fixed: boolean, private readonly signal: AbortSignal, private readonly onStep?: (step: Step) => void,
+    readonly submittedAtMs = Date.now()) {
     this.terms = encodeTerms(instruction.terms);
     this.ending = new Promise((resolve, reject) => (this.settle = (result) => (result instanceof Error ? reject(result) : resolve(result))));
     ordersOf(signal).add(this);

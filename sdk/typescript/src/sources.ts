@@ -86,8 +86,8 @@ export class FeedReader {
 
   constructor(private readonly nodes: Nodes, private readonly signer: Signer, private readonly options: FeedOptions) {}
 
-  /** pages waits through any outage. It throws if the signal aborts, or if all nodes have failed and most have refused. */
-  async *pages(): AsyncGenerator<FeedPage> {
+  /** pages waits through any outage, and returns the last page. It throws if the signal aborts, or if all nodes have failed and most have refused. */
+  async *pages(): AsyncGenerator<FeedPage, FeedPage> {
     const { signal, follow } = this.options;
     try {
       for (; ; signal?.throwIfAborted()) {
@@ -98,7 +98,7 @@ export class FeedReader {
           const isLast = next.page.atHead && !follow;
           if (!isLast) void this.pull(next.source);
           yield next.page;
-          if (isLast) return;
+          if (isLast) return next.page;
         }
       }
     } finally {
