@@ -30,7 +30,7 @@ type StaleError struct {
 func (e *StaleError) Error() string {
 	newest := "the nodes show no final block"
 	if e.Height > 0 {
-		newest = fmt.Sprintf("the newest final block in reach, %d, is dated %v before the read", e.Height, e.Age.Round(time.Second))
+		newest = fmt.Sprintf("the newest final block in reach, %d, is dated %v before the read", e.Height, e.Age.Round(100*time.Millisecond))
 	}
 	return "stale: " + newest + ", so the chain has stalled, the nodes are cut off, or a clock is wrong"
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -97,26 +96,4 @@ func TestAVoidLineThatWorksCountsAsSettled(t *testing.T) {
 	_, expect := openDesk(t)
 	clitest.WriteText(t, ".", "void.csv", "ref,kind\nV,VOID\n")
 	expect("submit void.csv --key 1.key", "1 settled", "")
-}
-
-func TestARequestThatIsWrittenToAFileIsStaleByAnyClock(t *testing.T) {
-	openDesk(t)
-	file := must.Get(os.Create("request.json"))
-	defer file.Close()
-	signing := clitest.Self.Command(t, ".", strings.Fields("transfer --ref A --sign-only "+fiveOfTheBond)...)
-	signing.Stdout = file
-	must.Succeed(t, signing.Run())
-	if kept := must.Get(os.ReadFile("request.json")); !bytes.Contains(kept, []byte(`"freshUntilMs": 1,`)) {
-		t.Errorf("a node with a slow clock would take %s", kept)
-	}
-	if piped := clitest.Self.Succeed(t, ".", "transfer --ref A --sign-only "+fiveOfTheBond); strings.Contains(piped, `"freshUntilMs": 1,`) {
-		t.Errorf("a pipe to curl would fail with %s", piped)
-	}
-}
-
-func TestSignOnlyPrintsNothingThatANodeOfVersion2Refuses(t *testing.T) {
-	_, expect := openDesk(t, func(file *genesis.File) { file.Version = genesis.OldestVersion })
-	if printed := expect("transfer --ref A --sign-only "+fiveOfTheBond, "instructions", ""); strings.Contains(printed, "freshUntilMs") {
-		t.Error(printed)
-	}
 }

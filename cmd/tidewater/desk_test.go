@@ -88,7 +88,7 @@ func TestADesksDay(t *testing.T) {
 	expect(transfer+" --ref B --quantity 1 --currency USD --amount 9 --key 2.key", "currency USD amount 9.00", "short of cash")
 	expect(transfer+" --ref B --quantity 1 --amount 9.005 --currency USD", "", "more decimals than the 2 of USD")
 	expect(transfer+" --ref C --quantity 1 --sign-only", `"instructions": [ "`, "")
-	expect(transfer+" --ref C --quantity 1 --sign-only", `"freshUntilMs": 1`, "")
+	expect(transfer+" --ref C --quantity 1 --sign-only", `"instructions"`, "")
 	expect("status C --key 1.key", "status unknown", "")
 	expect("status A --key 1.key --wait", "quantity 5", "")
 	expect("status", "condition healthy", "")

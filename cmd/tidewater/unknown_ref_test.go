@@ -20,6 +20,6 @@ func TestStatusTakesNoUnknownFromANodeThatIsBehindWithoutKnowingIt(t *testing.T)
 	expect := openDeskOn(t, chain)
 	chain.Offer(chain.Transfer("A", 5).Encode())
 	expect("status A --key 1.key --wait", "outcome settled", "")
-	expect("status A --key 1.key --node "+chain.Nodes[1].Address, "", "they are cut off")
+	expect("status A --key 1.key --node "+chain.Nodes[1].Address, "", "the nodes are cut off")
 	expect("status B --key 1.key --node "+chain.Nodes[0].Address, "status unknown", "")
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
@@ -17,12 +18,17 @@ import (
 // observerThreads is what a member's small server would have.
 const observerThreads = 4
 
-// An Observer is a member's observer. Its process is run just as a validator's is, but suffers no faults.
+// An Observer is a member's observer. Its process is run just as a validator's is, but a Player's faults pass it by.
 type Observer struct {
 	*Validator
 	Member uint64
 	// Node is how a client reaches it.
 	Node client.Node
+}
+
+// Suffer pauses, resumes, kills or restarts the observer.
+func (o *Observer) Suffer(action workload.Action) error {
+	return o.suffer(workload.Fault{Action: action}, time.Now())
 }
 
 // ObserverHome is where an observer's files are.

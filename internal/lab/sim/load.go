@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
 
 // The timers.
@@ -54,6 +55,8 @@ type transfer struct {
 	// height and confirmedAt are zero while it waits.
 	height                   uint64
 	submittedAt, confirmedAt time.Duration
+	// statesSendingTime has the relay hold it back as the API does. The others rely on their signatures, as in version 3.
+	statesSendingTime bool
 	// lost counts the copies whose relays went before they arrived.
 	lost int
 }
@@ -111,7 +114,7 @@ func (l *load) submit(t *transfer) {
 	p := entry.ledgerNode
 	p.after(loadTrip, func() {
 		p.post(false, func(now time.Time) {
-			if p.servesDesks() && !p.hasFinal(t) {
+			if p.servesDesks() && !p.hasFinal(t) && !l.isHeldBack(t, p) {
 				_ = p.ledger.Submit(now, l.desks.dispatch(p, t.dispatchedAt(), ledgertest.Envelopes(t.encoded)), nil) // It may be overloaded, and the desk will send again anyway.
 			}
 		})
@@ -180,6 +183,12 @@ func (l *load) keepConfirming() {
 	})
 }
 
+// isHeldBack stands in for the API's check of the sending time, since these transfers go straight to the pool.
+func (l *load) isHeldBack(t *transfer, at *process) bool {
+	until := access.MomentOf(dawn.Add(t.submittedAt)).HoldUntil(t.dispatchedAt(), t.Deadline(), l.network.Parameters.ClockTolerance.Duration())
+	return t.statesSendingTime && int64(at.ledger.Replica().Final().Time) <= until
+}
+
 // dispatchedAt is the time that a transfer's dispatch gives.
 func (t *transfer) dispatchedAt() int64 {
 	if t.isDatedByDispatch {
@@ -192,7 +201,7 @@ func (t *transfer) dispatchedAt() int64 {
 func (l *load) checkDate(t *transfer) {
 	block, known := l.judge.final[t.height]
 	early := dawn.Add(t.submittedAt).Sub(time.UnixMilli(int64(block.Time))).Truncate(time.Millisecond)
-	if known && t.dispatchedAt() > 0 && early > l.network.Parameters.ClockTolerance.Duration() {
+	if known && (t.dispatchedAt() > 0 || t.statesSendingTime) && early > l.network.Parameters.ClockTolerance.Duration() {
 		l.fail("block %d is dated %v before %v was sent", t.height, early, &t.order)
 	}
 }

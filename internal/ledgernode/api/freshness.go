@@ -113,7 +113,7 @@ func (s *Server) awaitFresh(ctx context.Context, asked access.Moment) error {
 		return nil
 	}
 	final := s.backend.Ledger.Final()
-	age := time.UnixMilli(int64(asked)).Sub(time.UnixMilli(int64(final.Time))).Round(time.Second)
+	age := time.UnixMilli(int64(asked)).Sub(time.UnixMilli(int64(final.Time))).Round(100 * time.Millisecond)
 	return retryError(connect.CodeUnavailable, fmt.Sprintf("stale: this node's newest final block, %d, is dated %v before the call, so the chain has stalled, "+
 		"the node is cut off, or a clock is wrong; allow_stale gives the answer as of that block", final.Height, age), catchUpPause)
 }

@@ -1,10 +1,13 @@
 package console
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -13,6 +16,9 @@ import (
 // prefixDigits is the least number of a hash's hexadecimal digits by which a block can be looked up. The table of
 // blocks shows just that many.
 const prefixDigits = 8
+
+// One search for a hash reads the disk for about searchTime, in steps. The next goes on from there.
+const searchTime, blocksPerStep = time.Second, 256
 
 type blockPage struct {
 	attestedBlock
@@ -47,29 +53,63 @@ func (c *Console) serveBlock(response http.ResponseWriter, request *http.Request
 		http.Error(response, "this node is not sure yet that its chain is the newest", http.StatusServiceUnavailable)
 		return
 	}
-	query := request.URL.Query()
-	hash := strings.ToLower(query.Get("hash"))
-	for _, height := range c.heightsFor(query.Get("height"), hash) {
-		if block, found := c.blockAt(height); found && strings.HasPrefix(block.Hash().String(), hash) {
-			answerWith(response, c.describe(block))
-			return
-		}
+	var block chain.FinalBlock
+	if query := request.URL.Query(); query.Has("hash") {
+		block, err = c.findHash(strings.ToLower(query.Get("hash")))
+	} else {
+		block, err = c.findHeight(query.Get("height"))
 	}
-	http.Error(response, "this node has no such final block", http.StatusNotFound)
+	switch {
+	case err == errStillReading:
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(response, err.Error(), http.StatusNotFound)
+	default:
+		answerWith(response, c.describe(block))
+	}
 }
 
-func (c *Console) heightsFor(height, hash string) []uint64 {
-	if number, err := strconv.ParseUint(height, 10, 64); err == nil && number > 0 {
-		return []uint64{number}
+func (c *Console) findHeight(text string) (none chain.FinalBlock, _ error) {
+	height, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || height == 0 {
+		return none, errors.New("a height is a number from 1 up")
 	}
-	if len(hash) < prefixDigits {
-		return nil
+	if block, found := c.blockAt(height); found {
+		return block, nil
 	}
-	prefix, err := strconv.ParseUint(hash[:prefixDigits], 16, 32)
-	if err != nil {
-		return nil
+	if _, newest := c.hashes.span(); height > newest {
+		return none, errors.New("this node has no such final block yet")
 	}
-	return c.heightsWith(uint32(prefix))
+	return none, errors.New("that block is final, but is not kept here: a validator's own port has only the newest, a relay's API a day's, and an archive's all")
+}
+
+var errStillReading = errors.New("this node is still reading its older blocks to look for that hash")
+
+// findHash says that there is no such block only if it has looked at them all.
+func (c *Console) findHash(hash string) (none chain.FinalBlock, _ error) {
+	prefix, err := strconv.ParseUint(hash[:min(len(hash), prefixDigits)], 16, 32)
+	if err != nil || len(hash) < prefixDigits {
+		return none, fmt.Errorf("give at least the first %d hexadecimal digits of a hash", prefixDigits)
+	}
+	for more, late := true, time.Now().Add(searchTime); ; more = c.hashes.extend(blocksPerStep, c.blockAt) {
+		lowest, highest := c.hashes.span()
+		for _, height := range c.hashes.heightsWith(uint32(prefix)) {
+			block, found := c.blockAt(height)
+			if !found {
+				return none, fmt.Errorf("the hash of block %d starts like that, but that block is not kept here: ask an archive", height)
+			} else if strings.HasPrefix(block.Hash().String(), hash) {
+				return block, nil
+			}
+		}
+		switch {
+		case lowest == 1:
+			return none, fmt.Errorf("this node has no such final block, up to height %d", highest)
+		case !more:
+			return none, fmt.Errorf("this node can't tell: no block from height %d on has that hash, and it finds no older one by its hash. A receipt gives the height too", max(lowest, 1))
+		case time.Now().After(late):
+			return none, errStillReading
+		}
+	}
 }
 
 func (c *Console) blockAt(height uint64) (chain.FinalBlock, bool) {

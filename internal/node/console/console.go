@@ -77,6 +77,7 @@ type Node struct {
 // A Console shows one node. The node tells it of blocks through Attested and Finalized.
 type Console struct {
 	history
+	hashes  hashIndex
 	node    Node
 	genesis func() ([]byte, error)
 	epochs  *epoch.History

@@ -159,7 +159,7 @@ func TestABlockIsFoundByHeightOrHashLongAfterItLeftThePage(t *testing.T) {
 			t.Errorf("%s: %+v", query, page)
 		}
 	}
-	for _, query := range []string{"", "height=0", "height=1001", "hash=" + hash[:7], "hash=" + hash[:8] + "zz", "height=5&hash=" + hash} {
+	for _, query := range []string{"", "height=0", "height=1001", "hash=" + hash[:7], "hash=" + hash[:8] + "zz"} {
 		if code := f.request("/block.json?" + query).Code; code != http.StatusNotFound {
 			t.Errorf("%q: %d", query, code)
 		}

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -17,9 +16,6 @@ const (
 	// maxProven is how many blocks are kept with their certificates. A leaf can't read older blocks from its disk, so
 	// it shows only these.
 	maxProven = 64
-	// maxIndexed is how many blocks can be found by their hashes. It is a day of heights, which is as long as a relay
-	// keeps blocks by default.
-	maxIndexed = 86_400
 )
 
 // Measures are what a node sees of a block as it becomes final. A leaf has none.
@@ -54,12 +50,6 @@ type finalBlock struct {
 	present      stake.Set
 }
 
-// An indexEntry leads from the start of a hash to a height.
-type indexEntry struct {
-	prefix uint32
-	height uint64
-}
-
 // history holds the newest blocks, oldest first. Blocks that the node fetched in bulk, while catching up, are not among
 // them.
 type history struct {
@@ -67,7 +57,6 @@ type history struct {
 	attested []attestedBlock
 	final    []finalBlock
 	proven   []chain.FinalBlock
-	index    []indexEntry
 }
 
 // Attested records that this very block has an attestation.
@@ -89,14 +78,11 @@ func (c *Console) Finalized(final chain.FinalBlock, measures Measures) {
 		SharePresent: float64(table.Sum(measures.Present)) / float64(table.Total()), present: measures.Present,
 		LongestWait: measures.LongestWait.Milliseconds(), MeanWait: measures.MeanWait.Milliseconds(),
 	}
-	findable := maxProven
-	if c.node.KeepsLedger {
-		findable = maxIndexed
-	}
-	c.add(block, final, findable)
+	c.add(block, final)
+	c.hashes.addNewest(block.Height, block.Hash)
 }
 
-func (h *history) add(block finalBlock, proven chain.FinalBlock, findable int) {
+func (h *history) add(block finalBlock, proven chain.FinalBlock) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, rival := range h.attested {
@@ -107,7 +93,6 @@ func (h *history) add(block finalBlock, proven chain.FinalBlock, findable int) {
 	h.attested = slices.DeleteFunc(h.attested, func(old attestedBlock) bool { return old.Height <= block.Height })
 	h.final = append(newest(h.final, maxFinal-1), block)
 	h.proven = append(newest(h.proven, maxProven-1), proven)
-	h.index = append(newest(h.index, findable-1), indexEntry{binary.BigEndian.Uint32(block.Hash[:]), block.Height})
 }
 
 func newest[Block any](blocks []Block, count int) []Block { return blocks[max(0, len(blocks)-count):] }
@@ -126,18 +111,4 @@ func (h *history) provenAt(height uint64) (chain.FinalBlock, bool) {
 		return chain.FinalBlock{}, false
 	}
 	return h.proven[at], true
-}
-
-// heightsWith returns the heights whose hashes start with four given bytes. The search holds no lock,
-// since entries are only ever appended.
-func (h *history) heightsWith(prefix uint32) (heights []uint64) {
-	h.mutex.Lock()
-	index := h.index
-	h.mutex.Unlock()
-	for _, entry := range index {
-		if entry.prefix == prefix {
-			heights = append(heights, entry.height)
-		}
-	}
-	return heights
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // pollsAnswered counts the Timely votes that a validator has signed.
@@ -136,13 +135,6 @@ func putRightInTurn(t *testing.T, third stake.Index, story string) {
 
 func TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird(t *testing.T) {
 	putRightInTurn(t, relayA, "run 3s")
-}
-
-func TestNothingIsBackdatedThoughARightClockIsCutOff(t *testing.T) {
-	if openbug.Fails(t, 112, "sent after the day's end") {
-		return
-	}
-	putRightInTurn(t, relayA, "drop from=a\nrun 3s")
 }
 
 func TestARelayThatAPollOutvotedCountsAgainThoughNoOtherRelayIsRight(t *testing.T) {

@@ -99,7 +99,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await page.click("text=Next →");
     await shows(page, "#page .facts", "Closing block");
     await search(page, "999999");
-    await shows(page, "#page", "This node has no such final block.");
+    await shows(page, "#page", /This node has no such final block/);
     await search(page, settledIn.height);
     await shows(page, "#page .facts", "1 settled, 0 refused");
     await shows(page, "#page summary", /^Sealed by (7|8|9|10) validators/);

@@ -1,7 +1,7 @@
 // The two answers that come first: is it confirming, and how much stake is there?
 
 import { closes, decidedBy } from "./blocks.js";
-import { byId, count, percent, say, sentence, shareOf, utc } from "./elements.js";
+import { ago, byId, count, percent, say, sentence, shareOf, utc } from "./elements.js";
 
 const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unreachable: "Node unreachable" };
 const recentBlocks = 30;
@@ -29,11 +29,6 @@ function explain({ overview, final, network }) {
   return `Blocks are becoming final. ${hard || "None"} of the last ${recent.length} blocks of transfers needed emergency mode.`;
 }
 
-function ago(milliseconds) {
-  const seconds = Math.max(0, Math.round(milliseconds / 1000));
-  return seconds < 120 ? `${seconds} s ago` : `${count(Math.floor(seconds / 60))} min ago`;
-}
-
 function drawProposal({ overview: { proposal }, network }) {
   byId("proposal").hidden = !proposal;
   if (!proposal) return;
@@ -46,8 +41,8 @@ function drawProposal({ overview: { proposal }, network }) {
 function drawClock({ current, settlement_clock: clock }) {
   const known = current && clock?.time;
   say("clock-time", known ? utc(clock.time).slice("2027-01-04 ".length) : "–");
-  say("clock-lag", !known ? "" : clock.behind || clock.lag_ms ? `${((clock.lag_ms ?? 0) / 1000).toFixed(1)} s behind` : "up to date");
-  byId("clock-lag").className = known && clock.behind ? "note problem" : "note";
+  say("clock-lag", !known ? "" : clock.stopped ? "stopped" : clock.behind || clock.lag_ms ? `${((clock.lag_ms ?? 0) / 1000).toFixed(1)} s behind` : "up to date");
+  byId("clock-lag").className = known && (clock.behind || clock.stopped) ? "note problem" : "note";
 }
 
 export function drawCondition(view) {

@@ -1,6 +1,6 @@
 // A member's own view: its positions, its trades that have not ended, and what has become of a ref.
 
-import { amount, blockLink, card, count, go, html, keepsLedger, note, sentence, table, utc, whyNoLedger } from "./elements.js";
+import { ago, amount, blockLink, card, count, go, html, keepsLedger, note, sentence, table, utc, whyNoLedger } from "./elements.js";
 import { firm, learnNames } from "./members.js";
 import { NoAnswer, call } from "./node.js";
 import { verdictOn } from "./receipt.js";
@@ -22,22 +22,28 @@ function ifRefusal(error) {
   return error;
 }
 
+/** asOf says which block an answer is true of. That may be old, if the chain has stalled or this node is cut off. */
+function asOf(height, timeMs) {
+  const dated = Number(timeMs) ? `, which is dated ${utc(timeMs)}: ${ago(Date.now() - timeMs)} when this was read` : "";
+  return ["As of final height ", blockLink(Number(height ?? 0)), `${dated}.`];
+}
+
 /** list reads pages until it has enough rows to show. */
 async function list(method, field, request) {
   const listing = { rows: [] };
   for (let pageToken = ""; pageToken !== undefined && listing.rows.length <= maxRows; ) {
     const page = await call(method, token, { ...request, pageToken });
-    Object.assign(listing, { height: Number(page.height ?? 0), rows: listing.rows.concat(page[field] ?? []) });
+    Object.assign(listing, { height: page.height, timeMs: page.finalTimeMs, rows: listing.rows.concat(page[field] ?? []) });
     pageToken = page.nextPageToken || undefined;
   }
   return listing;
 }
 
-function listingCard(title, { rows, height }, columns, toRow, command) {
+function listingCard(title, { rows, height, timeMs }, columns, toRow, command) {
   const more = rows.length > maxRows ? [` These are the first ${maxRows}: `, html("code", {}, command), " lists them all."] : [];
   return card(title,
     rows.length ? table(columns, rows.slice(0, maxRows).map(toRow)) : html("p", {}, "None."),
-    note("As of final height ", blockLink(height), ".", ...more));
+    note(...asOf(height, timeMs), ...more));
 }
 
 /** positions takes an account by itself, or after the member's number as the commands do. */
@@ -181,11 +187,11 @@ function withoutReceipt(ref, { stage, forgottenHeight }) {
 export async function refPage(view, ref) {
   if (!keepsLedger(view.overview)) throw new Error(`no validator is called “${ref}”, and it is neither a height nor a hash. If it is a ref: ${whyNoLedger(view.overview)}`);
   if (!token) return signIn(`to look for the ref “${ref}”, give your token`);
-  const { statuses: [status] = [], message } = await call("GetStatus", token, { refs: [ref] }).catch(ifRefusal);
+  const { statuses: [status] = [], message, finalHeight, finalTimeMs } = await call("GetStatus", token, { refs: [ref] }).catch(ifRefusal);
   if (!status) return signIn(message);
   const proof = status.receipt || status.stepReceipt;
   const found = proof ? await verdictOn(view, "this node’s answer", Uint8Array.from(atob(proof), (letter) => letter.charCodeAt(0))) : [html("p", {}, withoutReceipt(ref, status))];
-  return [html("h2", {}, `Ref ${ref}`, html("nav", {}, findRef(ref))), card("Its newest receipt", ...found)];
+  return [html("h2", {}, `Ref ${ref}`, html("nav", {}, findRef(ref))), card("Its newest receipt", ...found, status.stage === "STAGE_FINAL" ? "" : note(...asOf(finalHeight, finalTimeMs)))];
 }
 
 export async function deskPage(view, account) {

@@ -86,3 +86,8 @@ export function go(address) {
   location.hash = address;
   if (location.hash === before) dispatchEvent(new Event("hashchange"));
 }
+
+export function ago(milliseconds) {
+  const seconds = Math.max(0, Math.round(milliseconds / 1000));
+  return seconds < 120 ? `${seconds} s ago` : `${count(Math.floor(seconds / 60))} min ago`;
+}
