@@ -114,20 +114,20 @@ func (r *freshRun) newClient(nodes ...client.Node) *client.Client {
 func refOf(of counter, number int64) string { return fmt.Sprintf("%c-%06d", "THMBUD"[of], number) }
 
 func change(of counter, number int64) *instruction.Instruction {
-	in := &instruction.Instruction{Ref: refOf(of, number)}
+	in := &instruction.Instruction{Ref: refOf(of, number), By: 1}
 	switch of {
 	case transfers, heldTrades:
 		in.Kind, in.ISIN, in.Quantity, in.Schedule.Hold = instruction.FOP, devnetBond, 1, of == heldTrades
 		in.From, in.To = instruction.Account{Member: 1, ID: "1"}, instruction.Account{Member: 2, ID: "1"}
-		in.Expiry = time.Now().Add(24 * time.Hour).UnixMilli()
+		in.By, in.Expiry = 0, time.Now().Add(24*time.Hour).UnixMilli()
 	case admissions:
 		in.Kind, in.Subject, in.Key = instruction.Admit, uint64(100+number), ledgertest.Key(uint64(100+number), 0)
 	case registrations:
 		body := fmt.Sprintf("US%09d", number)
 		digit, _ := instruction.ISINCheckDigit(body)
-		in.Kind, in.By, in.ISIN, in.BondTerms = instruction.Register, 1, body+string(digit), &instruction.BondTerms{Currency: devnetCurrency, Minimum: 1, Multiple: 1}
+		in.Kind, in.Asset, in.BondTerms = instruction.Register, body+string(digit), &instruction.BondTerms{Currency: devnetCurrency, Minimum: 1, Multiple: 1}
 	case users:
-		in.Kind, in.By, in.Key, in.Rights = instruction.AddUser, 1, ledgertest.Key(1, uint64(1000+number)), &instruction.Rights{Name: in.Ref, Role: instruction.Reader}
+		in.Kind, in.Key, in.Rights = instruction.AddUser, ledgertest.Key(1, uint64(1000+number)), &instruction.Rights{Name: in.Ref, Role: instruction.Reader}
 	case holidays:
 		in.Kind, in.Date = instruction.AddHoliday, must.Get(instruction.ParseDate(time.Now().UTC().AddDate(0, 0, int(7+number)).Format(time.DateOnly)))
 	}

@@ -197,7 +197,7 @@ func (w *world) movements() map[uint64][]*receipt.Receipt {
 	node := client.Node{Address: w.chain.Nodes[0].Address, Name: w.chain.Genesis.Validators[0].Name, Own: true}
 	c := must.Get(client.New(client.Options{Genesis: w.chain.Genesis, Nodes: []client.Node{node}, OnlyNodes: true}))
 	defer c.Close()
-	receipts, last := map[uint64][]*receipt.Receipt{}, must.Get(c.Final(w.Context())).Height
+	receipts, last := map[uint64][]*receipt.Receipt{}, must.Get(c.Final(client.AllowStale(w.Context()))).Height
 	must.Do(c.History(w.Context(), ledgertest.Signer(1, 0), client.Cursor{Height: 1}, last, func(r *receipt.Receipt, _ client.Cursor) error {
 		if quantity := r.Moved().Quantity; quantity > 0 {
 			receipts[quantity] = append(receipts[quantity], r)

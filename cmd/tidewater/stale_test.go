@@ -42,11 +42,11 @@ func TestReceiptsAndClosedStatementsWaitForNoBlock(t *testing.T) {
 	chain := apitest.Start(t, 2)
 	stop := chain.Run(20 * time.Millisecond)
 	expect := deskFor(t, chain)
-	send := "transfer --ref A --settlement-date T+0 " + fiveOfTheBond
+	send := "transfer --ref A --trade-date " + recentMonday + " --settlement-date T+1 " + fiveOfTheBond
 	expect(send, "outcome settled", "")
 	stop()
 	time.Sleep(chain.Parameters.BlockInterval.Duration())
-	for _, line := range []string{send, "status A --key 1.key", "status A --key 1.key --wait"} {
+	for _, line := range []string{send, "status A --key 1.key", "status A --key 1.key --wait --timeout 1m"} {
 		expect(line, "outcome settled", "")
 	}
 	expect("void A --key 1.key", "outcome settled", "settled")

@@ -56,11 +56,11 @@ func TestNoStatementIsGivenForADayThatHasEndedButMayStillGetMovements(t *testing
 	for chain.Nodes[0].Ledger().Final().Height == 0 || chain.Nodes[1].Ledger().Final().Height == 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
-	expect("statement --key 2.key --to today", "closing,", "")
-	if printed, err := runLine(t.Context(), "statement --key 2.key --to yesterday --timeout 3s"); err == nil {
+	expect("statement --key 2.key --stale --to today", "closing,", "")
+	if printed, err := runLine(t.Context(), "statement --key 2.key --stale --to yesterday --timeout 3s"); err == nil {
 		t.Errorf("it printed\n%s", printed)
 	}
-	if printed, err := runLine(t.Context(), "statement --key 2.key --from today --timeout 1s"); err == nil {
+	if printed, err := runLine(t.Context(), "statement --key 2.key --stale --from today --timeout 1s"); err == nil {
 		t.Errorf("today's opening is yesterday's closing, but it printed\n%s", printed)
 	}
 }

@@ -84,8 +84,6 @@ var deskMutants = []mutant{
 		`(it.steppedAt > 0 || `, `(`, []string{client}},
 	{"desk: a decimal comma after spaces counts as thousands", "internal/csvfile/number.go",
 		`(?:,\d{3})+`, `(?:[,\p{Zs}]\d{3})+`, []string{"internal/csvfile"}},
-	{"desk: an observer that is cut off speaks of the present", "internal/ledgernode/observer/standing.go",
-		`s.NonceAt = 0`, `s.NonceAt += 0`, []string{"internal/ledgernode/observer"}},
 	{"desk: a file's links may be respelt", "internal/desk/bulk/refs.go",
 		`{"after", in.Schedule.After}, `, ``, []string{"cmd/tidewater"}},
 	{"desk: a request in a file is fresh by a slow clock", "cmd/tidewater/submission.go",
@@ -102,6 +100,6 @@ var deskMutants = []mutant{
 		`if signer.Member != draft.Sender() || `, `if true || `, []string{"cmd/tidewater"}},
 	{"desk: lines in order go on after one that is undecided", "internal/desk/bulk/send.go",
 		`if !o.InOrder || `, `if true || `, []string{"cmd/tidewater"}},
-	{"desk: an old answer passes in silence", "cmd/tidewater/old_answers.go",
-		`c.Ready(ctx) != nil`, `c.Ready(ctx) == nil`, []string{"cmd/tidewater"}},
+	{"desk: an old answer passes in silence", "cmd/tidewater/stale.go",
+		`if !d.stale {`, `if ctx = client.AllowStale(ctx); !d.stale {`, []string{"cmd/tidewater"}},
 }

@@ -120,7 +120,7 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
 
   await t.test("the relays are exactly the nodes that take submissions", async () => {
     const post = pinnedPost(devnet.genesis());
-    const takes = (node: string) => post(`${node}/tidewater.v1.DeskService/Submit`, '{"instructions":["AA=="]}', t.signal).then(() => true, () => false);
+    const takes = (node: string) => post(`${node}/tidewater.v1.DeskService/Submit`, '{"instructions":["AA=="]}', t.signal, { "Tidewater-Sent-At": "1" }).then(() => true, () => false);
     const relays = relayNodes(devnet.genesis(), devnet.read("addresses.csv"));
     assert.deepEqual(await Promise.all(devnet.nodes().map(takes)), devnet.nodes().map((node) => relays.includes(node)));
   });
