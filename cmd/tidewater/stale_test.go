@@ -49,8 +49,8 @@ func TestReceiptsAndClosedStatementsWaitForNoBlock(t *testing.T) {
 	for _, line := range []string{send, "status A --key 1.key", "status A --key 1.key --wait --timeout 1m"} {
 		expect(line, "outcome settled", "")
 	}
-	expect("void A --key 1.key", "outcome settled", "settled")
-	expect("statement --key 1.key --to-height 1", "heights 1 to 1", "")
+	expect("void --ref A --key 1.key", "outcome settled", "settled")
+	expect("statement --key 1.key --to-height 1", "closing,1,", "")
 }
 
 func TestTheCalendarNeedsANode(t *testing.T) {

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
@@ -54,7 +51,7 @@ func (s *submission) addFlags(command *cobra.Command) {
 	flags.StringVar(&s.draft, "draft", "", "only reserve the ref, and write this `FILE` for the others to cosign")
 	s.cosigner.flag = "--cosigner-ref"
 	flags.StringVar(&s.cosigner.ref, "cosigner-ref", "", "with --draft or --sign-only, the new `REF` of its own under which each member but the sender signs here")
-	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl; if you keep it, send it with the header Tidewater-Sent-At")
+	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl, to send with the header Tidewater-Sent-At")
 	s.addNoWait(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key")
@@ -153,17 +150,6 @@ func (s *submission) signedSince() int64 {
 	return 0
 }
 
-// freshUntil returns the time until which what --sign-only prints may be sent without saying when. That allows for a pipe to
-// curl. What goes to a file or a terminal is kept, so it is stale from the start, however slow a node's clock is.
-func freshUntil(output io.Writer) (unixMilli int64) {
-	if file, is := output.(*os.File); is {
-		if info, err := file.Stat(); err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
-			return 1
-		}
-	}
-	return time.Now().Add(10 * time.Second).UnixMilli()
-}
-
 // write saves the instruction as a draft, or with --sign-only prints it, and doesn't send it.
 func (s *submission) write(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) error {
 	if s.draft != "" {
@@ -175,9 +161,6 @@ func (s *submission) write(command *cobra.Command, in instruction.Instruction, s
 	}
 	if s.signOnly {
 		request := map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()}
-		if draft.Epoch.Version > genesis.OldestVersion { // Until then a node may have a build that refuses the field.
-			request["freshUntilMs"] = freshUntil(command.OutOrStdout())
-		}
 		return cli.PrintJSON(command.OutOrStdout(), request)
 	}
 	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))

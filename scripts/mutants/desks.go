@@ -86,8 +86,6 @@ var deskMutants = []mutant{
 		`(?:,\d{3})+`, `(?:[,\p{Zs}]\d{3})+`, []string{"internal/csvfile"}},
 	{"desk: a file's links may be respelt", "internal/desk/bulk/refs.go",
 		`{"after", in.Schedule.After}, `, ``, []string{"cmd/tidewater"}},
-	{"desk: a request in a file is fresh by a slow clock", "cmd/tidewater/submission.go",
-		`info.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0`, `info == nil`, []string{"cmd/tidewater"}},
 	{"desk: a file with an undecided line fails as if it were refused", "cmd/tidewater/submit.go",
 		`if t.Unknown > 0 {`, `if false {`, []string{"cmd/tidewater"}},
 	{"desk: void takes a cancelled sweep to have moved nothing", "cmd/tidewater/verdict.go",
