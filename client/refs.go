@@ -144,7 +144,7 @@ func (c *Client) Cosigner(ctx context.Context, signer instruction.Signer, ref st
 		return signer, rejected(fault)
 	}
 	own := instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref, Expiry: in.Expiry}
-	status, err := c.Status(ctx, signer, ref)
+	status, err := c.Status(AllowStale(ctx), signer, ref) // The ledger refuses a used ref in any case.
 	switch first := status.Receipt; {
 	case err != nil:
 	case first != nil && !first.Instruction.SameTerms(in):

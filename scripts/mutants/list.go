@@ -567,7 +567,7 @@ var mutants = []mutant{
 	{"a refusal from below what is verified counts", client + "/floor.go",
 		`!isRefusal(got.err)`, `true`, []string{client}},
 	{"a node that is not current rejects on a stream", api + "/session.go",
-		`case !current:`, `case false:`, []string{api}},
+		`case !current || `, `case `, []string{api}},
 	{"a ledger that is known to be behind counts as current", api + "/errors.go",
 		`; height < known {`, `; false {`, []string{api}},
 	{"a ledger node's API is not told what is known to be final", node + "/status.go",
