@@ -5,7 +5,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -88,43 +87,6 @@ genesis and the opening positions. It needs no other key. It then waits for the 
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the directory that has config.toml")
 	return cli.AsService(command)
-}
-
-func newOverrideRecordCommand() *cobra.Command {
-	var directory string
-	var accepted bool
-	command := &cobra.Command{
-		Use:   "override-record",
-		Short: "End a stall for lost signing records, on a network that has no operators",
-		Long: `A network without operators can't be restarted. If it has stalled for want of a validator whose signing
-record is lost, this command makes that validator vote anyway. Stop the validator first.
-
-It may then contradict its earlier votes. That is safe only while the stake that is
-overridden, together with all malicious stake, stays below a third.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			home, history, err := loadStoppedHome(directory)
-			switch {
-			case err != nil:
-				return err
-			case len(history.Latest().Operators) > 0: // A network that has begun without any can never get one.
-				return errors.New(`this network has operators, who can end a stall without that risk: see "tidewater restart --help"`)
-			case !accepted:
-				return errors.New("read --help, then add --accept-the-risk")
-			}
-			if err := node.OverrideRecord(home); err != nil {
-				return err
-			}
-			fmt.Fprintln(command.OutOrStdout(), "The validator will vote when it is next started.")
-			return nil
-		},
-	}
-	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
-	// The override ends a stall that lost records have caused: in a rehearsal, 3 s later (journal/desk-commands.md). It
-	// is off by default, because the validator may then sign twice. Give the flag only if the chain can't move without
-	// this validator. See journal/limit-lost-records.md.
-	command.Flags().BoolVar(&accepted, "accept-the-risk", false, "count this validator's stake within the faulty third")
-	return command
 }
 
 // loadStoppedHome reads a home in which a command is to write. The history knows only the genesis.

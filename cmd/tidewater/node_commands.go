@@ -18,7 +18,7 @@ import (
 // addNodeCommands adds what takes a Unix system, and cgo to sign votes with. Other builds have only the desk's commands.
 func addNodeCommands(root *cobra.Command) {
 	cli.AddGroup(root, "Found a network and run a node:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newLedgerNodeCommand(),
-		newRotateKeysCommand(), newOverrideRecordCommand(), newMigrateCommand(), newBucketCommand())
+		newRotateKeysCommand(), newMigrateCommand(), newBucketCommand())
 	cli.AddGroup(root, "Try it:", newDevnetCommand(), newVersionCommand())
 }
 

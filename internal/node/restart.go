@@ -46,5 +46,5 @@ func InstallRestart(home config.Home, history *epoch.History, handovers []*epoch
 	return engine.Install(disk.OS{}, home.Paths.Data, history, handovers)
 }
 
-// OverrideRecord is engine.OverrideRecord for a stopped validator's home.
+// OverrideRecord is engine.OverrideRecord for a stopped validator's home. No command offers it.
 func OverrideRecord(home config.Home) error { return engine.OverrideRecord(disk.OS{}, home.Paths.Data) }

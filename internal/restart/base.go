@@ -1,11 +1,11 @@
 package restart
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
@@ -47,14 +47,14 @@ func (s *Survey) ledgersBelow(base *chain.Header, held holdings) []*source {
 	}
 }
 
-// chooseBase returns the best ratified closing block that the survivors can reach, and the sources whose ledgers lead to it.
-// If keep is not nil, the base must be of that source's chain.
+// chooseBase returns the highest closing block that the survivors can reach on the way to a ratified block, and the sources
+// whose ledgers lead to it. Among rivals it takes the way to the best. If keep is not nil, the base must be of that source's chain.
 func (s *Survey) chooseBase(network *chain.Network, keep *source) (base *chain.Header, ledgers []*source, _ error) {
-	held, seen := s.holdings(network), map[chain.Hash]bool{}
-	for _, claimed := range s.claims(network) {
-		for hash := claimed.Block; !seen[hash]; {
+	held, seen, claims := s.holdings(network), map[chain.Hash]bool{}, s.claims(network)
+	for _, claimed := range claims {
+		for hash := s.highestKnown(claimed.claim, claims); !seen[hash]; {
 			header, known := s.headers[hash]
-			if seen[hash], hash = true, header.Parent; !known || base != nil && !placeOf(&header).Beats(placeOf(base)) {
+			if seen[hash], hash = true, header.Parent; !known || base != nil && header.Height <= base.Height {
 				break
 			}
 			if !chain.IsClosing(header.Height) || header.Height == network.Origin.Height || !network.Keeps(&header) {
@@ -71,8 +71,19 @@ func (s *Survey) chooseBase(network *chain.Network, keep *source) (base *chain.H
 	return base, ledgers, nil
 }
 
-func placeOf(header *chain.Header) forest.Place {
-	return forest.Place{Height: header.Height, Iteration: header.Iteration}
+// highestKnown returns a claim's block. If nobody has that one's header, it returns its parent, where that has a claim too.
+func (s *Survey) highestKnown(claimed claim, claims []sourcedClaim) chain.Hash {
+	parent := slices.IndexFunc(claims, func(other sourcedClaim) bool {
+		return other.Height+1 == claimed.Height && other.Iteration == claimed.ParentIteration
+	})
+	if _, known := s.headers[claimed.Block]; known || parent < 0 {
+		return claimed.Block
+	}
+	return claims[parent].Block
+}
+
+func (c claim) isCoveredBy(base *chain.Header) bool {
+	return epoch.Halt{Height: c.Height, Iteration: c.Iteration, ParentIteration: c.ParentIteration}.IsCoveredBy(base)
 }
 
 func (s *Survey) descends(block, ancestor chain.Hash) bool {
@@ -85,7 +96,7 @@ type sourcedClaim struct {
 	source string
 }
 
-// claims returns all that no earlier restart has given up, once each.
+// claims returns all that no earlier restart has given up, once each, and the best first.
 func (s *Survey) claims(network *chain.Network) (all []sourcedClaim) {
 	seen := map[claim]bool{}
 	for _, each := range s.sources {
@@ -95,6 +106,9 @@ func (s *Survey) claims(network *chain.Network) (all []sourcedClaim) {
 			}
 		}
 	}
+	slices.SortStableFunc(all, func(a, b sourcedClaim) int {
+		return cmp.Or(cmp.Compare(b.Height, a.Height), cmp.Compare(a.Iteration, b.Iteration))
+	})
 	return all
 }
 
@@ -145,11 +159,12 @@ func (s *Survey) meets(kept line, height uint64, block chain.Hash) (_ uint64, is
 func (s *Survey) losses(network *chain.Network, kept line) (losses []Loss, common uint64) {
 	base, named := &kept[0], map[chain.Hash]bool{}
 	common = base.Height - 1
+	var isOutdone bool // by a ratified child of the base, or by the base itself
 	for _, claimed := range s.claims(network) {
 		meeting, isKnown, differs := s.meets(kept, claimed.Height, claimed.Block)
 		isRival := claimed.isIrrevocable && differs
-		tip := epoch.Halt{Height: claimed.Height, Iteration: claimed.Iteration, ParentIteration: claimed.ParentIteration}
-		if !isRival && tip.IsCoveredBy(base) && (claimed.Height <= base.Height || !s.isFinal(claimed.Block)) || named[claimed.Block] {
+		isOutdone = isOutdone || claimed.isCoveredBy(base)
+		if !isRival && isOutdone && (claimed.Height <= base.Height || !s.isFinal(claimed.Block)) || named[claimed.Block] {
 			continue
 		}
 		if !isKnown {

@@ -100,7 +100,6 @@ func (s *Survey) chooseHistory(name string) (history *epoch.History, keep *sourc
 func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options Options) ([]Loss, error) {
 	kept := line(s.ancestry(terms.Base.Hash()))
 	losses, common := s.losses(network, kept)
-	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Compare(b.Height, a.Height) })
 	if rival := slices.IndexFunc(losses, func(loss Loss) bool { return loss.IsRival }); rival >= 0 && options.Keep == "" {
 		return losses, fmt.Errorf("%w: %v, conflicts with block %v of height %d", ErrForked, losses[rival], terms.Base.Hash(), terms.Base.Height)
 	}

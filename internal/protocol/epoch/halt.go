@@ -32,10 +32,11 @@ func (h Halt) Message(chainID Hash) []byte {
 }
 
 // IsCoveredBy reports whether a base is as good as the tip. If the tip is a block of transfers, its parent will do,
-// since a block has no receipts until a later one is attested.
+// since a block has no receipts until a later one is attested. A lower iteration won't do for that parent, which the
+// tip's seal may have made final.
 func (h Halt) IsCoveredBy(base *chain.Header) bool {
 	return base.Height > h.Height || base.Height == h.Height && base.Iteration <= h.Iteration ||
-		base.Height+1 == h.Height && base.Iteration <= h.ParentIteration
+		base.Height+1 == h.Height && base.Iteration == h.ParentIteration
 }
 
 // Counts reports whether a Halt counts towards a restart of an epoch from a base.

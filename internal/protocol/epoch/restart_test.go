@@ -111,7 +111,8 @@ func TestABaseCoversATipOnlyIfItIsAsGood(t *testing.T) {
 	base := &chain.Header{Height: 10, Iteration: 2}
 	for halt, covered := range map[epoch.Halt]bool{
 		{Height: 9}: true, {Height: 10, Iteration: 2}: true, {Height: 10, Iteration: 3}: true, {Height: 10, Iteration: 1}: false,
-		{Height: 11, ParentIteration: 2}: true, {Height: 11, Iteration: 5, ParentIteration: 1}: false, {Height: 12, Iteration: 9, ParentIteration: 9}: false,
+		{Height: 11, ParentIteration: 2}: true, {Height: 11, ParentIteration: 3}: false,
+		{Height: 11, Iteration: 5, ParentIteration: 1}: false, {Height: 12, Iteration: 9, ParentIteration: 9}: false,
 	} {
 		if halt.IsCoveredBy(base) != covered {
 			t.Errorf("%+v: covered is not %v", halt, covered)

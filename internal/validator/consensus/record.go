@@ -26,7 +26,7 @@ type Record struct {
 	// Floor is the height from which the signing record is complete. Only the newest Floor counts, and it must be
 	// kept for ever.
 	Floor *uint64
-	// Override marks a Floor that an operator has vouched for.
+	// Override marks a Floor that an operator has vouched for, as releases before 0.3 allowed.
 	Override bool
 	// Era is the number of the last restart that was known when a Floor was set.
 	Era uint32

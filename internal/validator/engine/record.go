@@ -72,7 +72,7 @@ func Found(files disk.FS, data string) error {
 
 // OverrideRecord lets a stopped validator vote on a stalled chain although its
 // signing record is missing, corrupt, copied or contradicted. It may then contradict its
-// earlier votes, so its stake counts within the faulty third.
+// earlier votes, so its stake counts within the faulty third. It is for tests, which start recorded networks and make forks with it.
 func OverrideRecord(files disk.FS, data string) error {
 	return editRecord(files, data, func(record *signingRecord, _ []consensus.Record, _ signing.Condition) error {
 		return record.save([]consensus.Record{consensus.OverrideRecord()}, 0)
