@@ -48,5 +48,6 @@
 
 (echo "found: if a Halt counted though its signer knows a later table, receipts would be lost, with the whole old table halted")
 (assert (forall ((b Block)) (and (halts-honestly v1 b) (halts-honestly v2 b))))
-(assert (and (= base b3) (sealed b6)))
+(assert (and (= base b3) (sealed b6) (= (next b1) (electorate first second)) (= (shown b3) b2) (= (next b3) (next b7) (alone second))))
+(assert (and (= (tip v1) (tip v2) b3) (forall ((b Block)) (= (iteration b) 0))))
 (check-sat)
