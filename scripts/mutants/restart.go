@@ -1,0 +1,21 @@
+package main
+
+func init() { mutants = append(mutants, restartMutants...) }
+
+// restartMutants each let a restart lose a receipt in silence, or a validator vote when it may not.
+var restartMutants = []mutant{
+	{"restart: a halted validator votes", consensus + "/admission.go",
+		`height >= a.from && !a.halted`, `height >= a.from`, []string{sim}},
+	{"restart: any halt makes a lost record sound", consensus + "/restart.go",
+		`slices.Contains(restart.Change.Restart.Nonces, *nonce)`, `true`, []string{consensus}},
+	{"restart: a lower iteration stands in for a tip's parent", epoch + "/halt.go",
+		`base.Iteration == h.ParentIteration`, `base.Iteration <= h.ParentIteration`, []string{epoch}},
+	{"restart: the operators need not sign", epoch + "/restarts.go",
+		`cmp.Or(from.VerifyApprovals(change), `, `cmp.Or(`, []string{epoch}},
+	{"restart: a table is restarted twice", epoch + "/restarts.go",
+		`number < h.latest().Restarted {`, `false {`, []string{epoch}},
+	{"restart: a loss needs no declaration", "internal/restart/draft.go",
+		`len(losses) > 0 && !options.DeclareLoss`, `false`, []string{sim}},
+	{"restart: a copy that was checked on the lost chain is believed", "internal/ledger/refs.go",
+		`checked = min(checked, now.CommonHeight)`, `_ = now`, []string{"internal/ledger"}},
+}
