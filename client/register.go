@@ -53,12 +53,12 @@ func (c *Client) Assets(ctx context.Context, only string) (assets []Asset, _ err
 func readAsset(listed *v1.Asset) (_ Asset, err error) {
 	asset := Asset{Name: listed.Asset, Owner: listed.Owner, Repaid: listed.Repaid}
 	if listed.Currency != "" {
-		asset.Terms = &instruction.BondTerms{Currency: listed.Currency, Minimum: listed.Minimum, Multiple: listed.Multiple}
+		asset.Terms = &instruction.BondTerms{Currency: listed.Currency, Minimum: listed.Minimum, Multiple: listed.Multiple, FaceDecimals: uint8(listed.FaceDecimals)}
 		if listed.Maturity != "" {
 			asset.Terms.Maturity, err = instruction.ParseDate(listed.Maturity)
 		}
 	}
-	if err != nil || instruction.CheckAsset(asset.Name) != nil {
+	if err != nil || instruction.CheckAsset(asset.Name) != nil || listed.FaceDecimals > instruction.MaxFaceDecimals {
 		return Asset{}, fmt.Errorf("%w: an asset is malformed", ErrForged)
 	}
 	return asset, nil

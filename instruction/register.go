@@ -35,6 +35,16 @@ type BondTerms struct {
 	Maturity Date
 	// Minimum is the least that can be issued or traded at once. All such quantities are multiples of Multiple.
 	Minimum, Multiple uint64
+	// FaceDecimals is 2 for a bond whose quantities are hundredths of face amount. It needs protocol version 4.
+	FaceDecimals uint8
+}
+
+// MaxFaceDecimals is as many as an ISO 20022 message can give.
+const MaxFaceDecimals = 5
+
+// HasFaceDecimals reports whether it registers a bond that is counted in fractions of face amount.
+func (in *Instruction) HasFaceDecimals() bool {
+	return in.BondTerms != nil && in.BondTerms.FaceDecimals > 0
 }
 
 // IsCurrency tells a valid currency from a valid ISIN.
@@ -45,12 +55,24 @@ func (in *Instruction) appendBondTerms(b []byte) []byte {
 		return b
 	}
 	terms := cmp.Or(in.BondTerms, new(BondTerms))
-	return wire.AppendUvarints(wire.AppendBytes(b, terms.Currency), uint64(terms.Maturity), terms.Minimum, terms.Multiple)
+	b = wire.AppendUvarints(wire.AppendBytes(b, terms.Currency), uint64(terms.Maturity), terms.Minimum)
+	if terms.FaceDecimals > 0 { // No multiple is 0, so that can announce them.
+		b = wire.AppendUvarints(b, 0, uint64(terms.FaceDecimals))
+	}
+	return wire.AppendUvarints(b, terms.Multiple)
 }
 
 func (in *Instruction) readBondTerms(r *wire.Reader) {
-	if !IsCurrency(in.Asset) {
-		in.BondTerms = &BondTerms{readText(r), Date(r.Uvarint()), r.Uvarint(), r.Uvarint()}
+	if IsCurrency(in.Asset) {
+		return
+	}
+	in.BondTerms = &BondTerms{Currency: readText(r), Maturity: Date(r.Uvarint()), Minimum: r.Uvarint(), Multiple: r.Uvarint()}
+	if in.BondTerms.Multiple == 0 {
+		decimals := r.Uvarint()
+		if decimals == 0 || decimals > MaxFaceDecimals {
+			r.Fail("bad multiple or face decimals")
+		}
+		in.BondTerms.FaceDecimals, in.BondTerms.Multiple = uint8(decimals), r.Uvarint()
 	}
 }
 
@@ -63,6 +85,8 @@ func (in *Instruction) validateRegistration() error {
 		return invalid("asset", "a currency has no terms")
 	case terms.Maturity < 0 || terms.Maturity > MaxDate:
 		return invalid("maturity", "must be between the years 1970 and 9999")
+	case terms.FaceDecimals > MaxFaceDecimals:
+		return invalid("face_decimals", "must be from 0 to %d", MaxFaceDecimals)
 	case terms.Multiple != 0 && terms.Minimum%terms.Multiple != 0:
 		return invalid("minimum", "%d is not a multiple of %d", terms.Minimum, terms.Multiple)
 	}

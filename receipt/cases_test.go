@@ -384,6 +384,7 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.Void, Ref: "VOID", By: 2},
 		{Kind: instruction.Reserve, Ref: "RSV", By: 2, Target: "T-1", TargetSender: new(uint64(3)), Until: 1_799_107_200_000},
 		{Kind: instruction.Register, Ref: "BOND", By: 1, Governance: instruction.Governance{Asset: bond}, BondTerms: &instruction.BondTerms{Currency: "EUR", Maturity: 30_000, Minimum: 100_000, Multiple: 1000}},
+		{Kind: instruction.Register, Ref: "CENTS", By: 1, Governance: instruction.Governance{Asset: bond}, BondTerms: &instruction.BondTerms{Currency: "EUR", Minimum: 1, Multiple: 1, FaceDecimals: 2}},
 		{Kind: instruction.Register, Ref: "CASH", By: 2, Governance: instruction.Governance{Asset: "CHF"}},
 		{Kind: instruction.Admit, Ref: "NAMED", By: 1, Subject: 10, Key: ledgertest.Key(10, 0), SubjectName: "Société Générale"},
 		{Kind: instruction.AddHoliday, Ref: "HOL", By: 1, Date: 21_000},

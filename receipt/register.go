@@ -9,5 +9,6 @@ func DescribeBondTerms(terms *instruction.BondTerms) []Field {
 	}
 	fields := fieldList{{"currency", terms.Currency}}
 	fields.add(terms.Maturity != 0, "maturity", terms.Maturity.String())
+	fields.add(terms.FaceDecimals > 0, "face_decimals", decimal(uint64(terms.FaceDecimals)))
 	return append(fields, Field{"minimum", decimal(terms.Minimum)}, Field{"multiple", decimal(terms.Multiple)})
 }

@@ -48,11 +48,10 @@ func addStandingData(command *cobra.Command, settings *iso20022.Settings) {
 		settings.SharedCash[account] = cash
 		return instruction.CheckAccountID(cash)
 	})
-	add("face-decimals", "`ISIN=2` for a bond that was issued in hundredths of face amount", func(isin, text string) error {
-		const mostInAMessage = 5
+	add("face-decimals", "`ISIN=2` for a bond in hundredths of face amount, for check, or until the register says so", func(isin, text string) error {
 		decimals, err := strconv.Atoi(text)
-		if err != nil || decimals < 0 || decimals > mostInAMessage {
-			return fmt.Errorf("the decimals must be from 0 to %d", mostInAMessage)
+		if err != nil || decimals < 0 || decimals > instruction.MaxFaceDecimals {
+			return fmt.Errorf("the decimals must be from 0 to %d", instruction.MaxFaceDecimals)
 		}
 		settings.FaceDecimals[isin] = decimals
 		return instruction.CheckISIN(isin)

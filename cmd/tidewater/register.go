@@ -43,8 +43,9 @@ until the bond is issued. A bond that was issued without terms can be given them
 	flags.StringVar(&isin, "isin", "", "the bond's `ISIN`")
 	flags.StringVar(&terms.Currency, "currency", "", "the three-letter `CODE` of the currency, or of the bond's")
 	flags.Func("maturity", "the `DATE` on which the bond matures (default: never)", func(text string) error { return terms.Maturity.UnmarshalText([]byte(text)) })
-	flags.Uint64Var(&terms.Minimum, "minimum", 0, "the least face amount that can be traded (default: the multiple)")
-	flags.Uint64Var(&terms.Multiple, "multiple", 0, "what every face amount must be a multiple of (default 1)")
+	flags.Uint64Var(&terms.Minimum, "minimum", 0, "the least quantity that can be traded (default: the multiple)")
+	flags.Uint64Var(&terms.Multiple, "multiple", 0, "what every quantity must be a multiple of (default 1)")
+	flags.Uint8Var(&terms.FaceDecimals, "face-decimals", 0, "2 if every quantity of it, even the minimum, is in hundredths of face amount; only the operators can let you change this")
 	cli.Require(command, "currency")
 	s.addFlags(command)
 	return command
@@ -95,7 +96,7 @@ func describeAssets(assets []client.Asset) []map[string]string {
 
 func printAssets(output io.Writer, assets []client.Asset, firms firms) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "asset\tissuer or agent\tcurrency\tmaturity\tminimum\tmultiple\tstatus")
+	fmt.Fprintln(table, "asset\tissuer or agent\tcurrency\tmaturity\tminimum\tmultiple\tstatus\tface decimals")
 	for _, asset := range assets {
 		terms, owner, status := asObject(receipt.DescribeBondTerms(asset.Terms)), "none", "active"
 		if asset.Owner != nil {
@@ -104,7 +105,7 @@ func printAssets(output io.Writer, assets []client.Asset, firms firms) error {
 		if asset.Repaid {
 			status = "repaid"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", asset.Name, owner, printable(terms["currency"]), terms["maturity"], terms["minimum"], terms["multiple"], status)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", asset.Name, owner, printable(terms["currency"]), terms["maturity"], terms["minimum"], terms["multiple"], status, terms["face_decimals"])
 	}
 	return table.Flush()
 }

@@ -53,7 +53,8 @@ func (m *Membership) assetAt(index uint32) Asset {
 	terms := m.terms.Of(index)
 	asset := Asset{Name: state.AssetName(m.assets.Codes[index]), Owner: m.assets.Owners[index], Repaid: terms.Repaid}
 	if terms.Currency != 0 {
-		asset.Terms = &instruction.BondTerms{Currency: state.AssetName(uint64(terms.Currency)), Maturity: instruction.Date(terms.Maturity), Minimum: terms.Minimum, Multiple: terms.Multiple}
+		asset.Terms = &instruction.BondTerms{Currency: state.AssetName(uint64(terms.Currency)), Maturity: instruction.Date(terms.Maturity),
+			Minimum: terms.Minimum, Multiple: terms.Multiple, FaceDecimals: terms.FaceDecimals}
 	}
 	return asset
 }

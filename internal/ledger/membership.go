@@ -61,6 +61,9 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 	if in.ClosingLeg && m.amendments.Epoch.Version == genesis.OldestVersion {
 		return instruction.Malformed.At("closing_leg", "needs protocol version 3. Until the network is upgraded, leave it out")
 	}
+	if in.HasFaceDecimals() && m.amendments.Epoch.Version < genesis.Version4 {
+		return instruction.Malformed.At("face_decimals", "needs protocol version 4")
+	}
 	switch err := m.Authorise(in); {
 	case err != nil:
 		return err

@@ -174,6 +174,9 @@ func setRareField(in *instruction.Instruction, name, value string) (known bool) 
 	case "terms":
 		parts := strings.Split(value, ":")
 		in.BondTerms = &instruction.BondTerms{Currency: parts[0], Minimum: parseNumber(parts[1]), Multiple: parseNumber(parts[2])}
+		if len(parts) > 3 {
+			in.BondTerms.FaceDecimals = uint8(parseNumber(parts[3]))
+		}
 	case "date":
 		in.Date = instruction.Date(parseTime(value+"0:0") / (24 * 3_600_000))
 	case "dvp":

@@ -22,6 +22,7 @@ func (r *reader) ownFields(in *instruction.Instruction) {
 	case instruction.Register:
 		if !instruction.IsCurrency(in.Asset) {
 			in.BondTerms = &instruction.BondTerms{Currency: in.Currency, Maturity: r.date("maturity"), Minimum: r.number("minimum"), Multiple: r.number("multiple")}
+			in.BondTerms.FaceDecimals = uint8(min(r.number("face_decimals"), instruction.MaxFaceDecimals+1))
 			in.Currency = ""
 		}
 	}

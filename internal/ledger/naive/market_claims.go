@@ -82,7 +82,11 @@ func (n *Ledger) mayBearClaims(t *trade) bool {
 func (n *Ledger) raiseClaim(of *trade, coupon *payout) {
 	if claim, isOwed := n.claimFor(of, coupon); isOwed {
 		par, _ := instruction.ParseAmount(claim.Currency, "1")
-		of.claimedAtPar = min(of.claimedAtPar+(claim.Amount+par-1)/par, 1e18)
+		face := (claim.Amount + par - 1) / par
+		for range n.bonds[claim.ISIN].FaceDecimals {
+			face = min(10*face, 1e18)
+		}
+		of.claimedAtPar = min(of.claimedAtPar+face, 1e18)
 		n.enterClaim(claim, of, links{after: []name{nameOf(coupon.Instruction)}})
 	}
 }

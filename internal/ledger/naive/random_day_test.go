@@ -292,7 +292,8 @@ func (d *day) addIssue() {
 // addRegistration gives a bond its terms, or tries to change them, or registers the bond that some trades name too soon.
 func (d *day) addRegistration() {
 	multiple := pick[uint64](d, 1, 1, 2, 5)
-	terms := &instruction.BondTerms{Currency: pick(d, currency, currency, "XXX"), Minimum: multiple * pick[uint64](d, 1, 2, 4), Multiple: multiple}
+	terms := &instruction.BondTerms{Currency: pick(d, currency, currency, "XXX"), Minimum: multiple * pick[uint64](d, 1, 2, 4), Multiple: multiple,
+		FaceDecimals: uint8(multiple / 5)}
 	if asset := pick(d, d.lastingBond(), d.lastingBond(), lateBond); d.next.calm || asset != lateBond {
 		if multiple > 1 {
 			d.add(instruction.Instruction{Kind: instruction.Assign, By: 0, Subject: issuer, Governance: instruction.Governance{Asset: asset}}, 3)

@@ -55,6 +55,8 @@ func (n *Ledger) register(in instruction.Instruction) instruction.Outcome {
 		return instruction.Repaid
 	case !isBond && exists, isBond && (b.isFixed || !b.isAssigned && in.BondTerms.Minimum > 1 && n.protocol >= 3) && n.supplyOf(in.Asset).Sign() > 0:
 		return instruction.AlreadyRegistered
+	case isBond && exists && !b.isAssigned && b.FaceDecimals != in.BondTerms.FaceDecimals:
+		return instruction.AlreadyRegistered
 	case !exists && !n.mayMakeAsset(in.By):
 		return instruction.LimitReached
 	case !exists:

@@ -14,6 +14,8 @@ type Terms struct {
 	Lot
 	Maturity uint32 // a date
 	Currency uint16 // its code, or 0 if no terms have been registered
+	// FaceDecimals is as in instruction.BondTerms.
+	FaceDecimals uint8
 	// Fixed says that the terms were registered since the bond was last assigned.
 	Fixed, Repaid bool
 	// Assigned says that the bond was assigned since its terms were last registered.
@@ -80,7 +82,10 @@ func (t *TermsTable) rows(first uint64, since *TermsTable) rowlog.Rows {
 			}
 			for asset := max(first, page*termsPerPage); asset < (page+1)*termsPerPage; asset++ {
 				if row := t.Of(uint32(asset)); *row != *since.Of(uint32(asset)) {
-					out = wire.AppendUvarints(out[:0], row.Minimum, row.Multiple, uint64(row.Maturity), uint64(row.Currency), codec.PackFlags(row.Fixed, row.Repaid, row.Assigned))
+					out = wire.AppendUvarints(out[:0], row.Minimum, row.Multiple, uint64(row.Maturity), uint64(row.Currency), codec.PackFlags(row.Fixed, row.Repaid, row.Assigned, row.FaceDecimals > 0))
+					if row.FaceDecimals > 0 {
+						out = wire.AppendUvarints(out, uint64(row.FaceDecimals))
+					}
 					if !yield(asset, out) {
 						return
 					}
@@ -96,7 +101,11 @@ func (t *TermsTable) Load(read func(rowlog.Put) error, earlier *TermsTable) erro
 	return read(func(asset uint64, value []byte) error {
 		d := codec.DecoderOf(value)
 		row := Terms{Lot: DecodeLot(&d), Maturity: uint32(d.Number()), Currency: uint16(d.Number())}
-		if d.Flags(&row.Fixed, &row.Repaid, &row.Assigned); asset >= UnknownAsset {
+		var hasDecimals bool
+		if d.Flags(&row.Fixed, &row.Repaid, &row.Assigned, &hasDecimals); hasDecimals {
+			row.FaceDecimals = uint8(min(d.Number(), instruction.MaxFaceDecimals))
+		}
+		if asset >= UnknownAsset {
 			d.Fail("the terms of no asset")
 			return d.Err
 		}
@@ -193,6 +202,8 @@ func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
 		return instruction.Repaid
 	case given == nil && asset != UnknownAsset, given != nil && (isBeingIssued || u.SupplyOf(asset) != Supply{}) && !u.mayChangeIssued(terms, given):
 		return instruction.AlreadyRegistered
+	case given != nil && asset != UnknownAsset && given.FaceDecimals != terms.FaceDecimals && !terms.Assigned: // It says what every holding and open trade means.
+		return instruction.AlreadyRegistered
 	}
 	if asset == UnknownAsset {
 		if asset = u.makeAsset(p.By, code); asset == UnknownAsset {
@@ -201,7 +212,8 @@ func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
 		u.SetSupply(asset, Supply{})
 	}
 	if given != nil {
-		u.Terms.Set(asset, Terms{Lot: Lot{given.Minimum, given.Multiple}, Maturity: uint32(given.Maturity), Currency: uint16(AssetCode(given.Currency)), Fixed: true})
+		u.Terms.Set(asset, Terms{Lot: Lot{given.Minimum, given.Multiple}, Maturity: uint32(given.Maturity), Currency: uint16(AssetCode(given.Currency)),
+			FaceDecimals: given.FaceDecimals, Fixed: true})
 	}
 	return instruction.Settled
 }

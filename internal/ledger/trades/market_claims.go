@@ -15,13 +15,14 @@ import (
 // maxClaims is how many open claims a trade remembers.
 const maxClaims = 4
 
-// atPar returns the face amount that a claim comes to, rounded up.
+// atPar returns the quantity whose face amount a claim comes to, rounded up to a whole unit of its currency.
 //
 // An issuer declares coupons alone, and could take all the cash of anyone who fails to deliver to it. So once a trade's
 // claims add up to more than its quantity at par, each waits for its payer's release. The trade's amount would be no
 // bound: it counts against no limit of the seller's, and need never be paid.
-func atPar(claim *instruction.Instruction) uint64 {
-	return (claim.Amount-1)/uint64(math.Pow10(instruction.Decimals(claim.Currency))) + 1
+func atPar(claim *instruction.Instruction, faceDecimals uint8) uint64 {
+	face, units := (claim.Amount-1)/uint64(math.Pow10(instruction.Decimals(claim.Currency)))+1, uint64(math.Pow10(int(faceDecimals)))
+	return min(face, instruction.MaxQuantity/units+1) * units
 }
 
 // becomeClaim gives a trade that tradeOf has made of a Claim what its terms imply. It is a debt, and never lapses.
@@ -58,7 +59,7 @@ func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) {
 		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
 		if key := claim.RefKey(); isOwed && (len(own.claims) < maxClaims || x.Protocol >= 3) && !x.hasRaised(t, key) {
 			own.claims = own.claims[max(len(own.claims)+1-maxClaims, 0):]
-			own.claims, own.claimed = append(own.claims, key), min(own.claimed+atPar(&claim), t.whole.Quantity+1)
+			own.claims, own.claimed = append(own.claims, key), min(own.claimed+atPar(&claim, x.Terms.Of(x.Assets.Index(t.bond)).FaceDecimals), t.whole.Quantity+1)
 			x.raise(&claim, t, t.closing, link{key: coupon.RefKey(), after: true})
 		}
 	}

@@ -59,6 +59,7 @@ func listedAsset(asset ledger.Asset) *v1.Asset {
 		listed.Owner = &asset.Owner
 	}
 	if terms := asset.Terms; terms != nil {
+		listed.FaceDecimals = uint32(terms.FaceDecimals)
 		if listed.Currency, listed.Minimum, listed.Multiple = terms.Currency, terms.Minimum, terms.Multiple; terms.Maturity != 0 {
 			listed.Maturity = terms.Maturity.String()
 		}

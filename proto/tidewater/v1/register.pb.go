@@ -166,11 +166,13 @@ type Asset struct {
 	// Its issuer or cash agent, if it has one.
 	Owner *uint64 `protobuf:"varint,2,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	// These four are empty unless it is a bond whose terms have been registered. The maturity is like 2032-03-15.
-	Currency      string `protobuf:"bytes,3,opt,name=currency,proto3" json:"currency,omitempty"`
-	Maturity      string `protobuf:"bytes,4,opt,name=maturity,proto3" json:"maturity,omitempty"`
-	Minimum       uint64 `protobuf:"varint,5,opt,name=minimum,proto3" json:"minimum,omitempty"`
-	Multiple      uint64 `protobuf:"varint,6,opt,name=multiple,proto3" json:"multiple,omitempty"`
-	Repaid        bool   `protobuf:"varint,7,opt,name=repaid,proto3" json:"repaid,omitempty"`
+	Currency string `protobuf:"bytes,3,opt,name=currency,proto3" json:"currency,omitempty"`
+	Maturity string `protobuf:"bytes,4,opt,name=maturity,proto3" json:"maturity,omitempty"`
+	Minimum  uint64 `protobuf:"varint,5,opt,name=minimum,proto3" json:"minimum,omitempty"`
+	Multiple uint64 `protobuf:"varint,6,opt,name=multiple,proto3" json:"multiple,omitempty"`
+	Repaid   bool   `protobuf:"varint,7,opt,name=repaid,proto3" json:"repaid,omitempty"`
+	// 2 for a bond whose quantities are hundredths of face amount.
+	FaceDecimals  uint32 `protobuf:"varint,8,opt,name=face_decimals,json=faceDecimals,proto3" json:"face_decimals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *Asset) GetRepaid() bool {
 		return x.Repaid
 	}
 	return false
+}
+
+func (x *Asset) GetFaceDecimals() uint32 {
+	if x != nil {
+		return x.FaceDecimals
+	}
+	return 0
 }
 
 type ListMembersRequest struct {
@@ -659,7 +668,7 @@ const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\x06assets\x18\x02 \x03(\v2\x13.tidewater.v1.AssetR\x06assets\x12\x1b\n" +
 	"\tnext_skip\x18\x03 \x01(\rR\bnextSkip\x12\"\n" +
-	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xc8\x01\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xed\x01\n" +
 	"\x05Asset\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x19\n" +
 	"\x05owner\x18\x02 \x01(\x04H\x00R\x05owner\x88\x01\x01\x12\x1a\n" +
@@ -667,7 +676,8 @@ const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\bmaturity\x18\x04 \x01(\tR\bmaturity\x12\x18\n" +
 	"\aminimum\x18\x05 \x01(\x04R\aminimum\x12\x1a\n" +
 	"\bmultiple\x18\x06 \x01(\x04R\bmultiple\x12\x16\n" +
-	"\x06repaid\x18\a \x01(\bR\x06repaidB\b\n" +
+	"\x06repaid\x18\a \x01(\bR\x06repaid\x12#\n" +
+	"\rface_decimals\x18\b \x01(\rR\ffaceDecimalsB\b\n" +
 	"\x06_owner\"I\n" +
 	"\x12ListMembersRequest\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\rR\x04skip\x12\x1f\n" +
