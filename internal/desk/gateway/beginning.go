@@ -61,6 +61,9 @@ func (g *Gateway) begin(ctx context.Context) (trouble, err error) {
 	}
 	defer open.Close()
 	collectSoonerFor(open.Len)
+	if trouble := g.readAllUnits(ctx); trouble != nil {
+		return trouble, nil
+	}
 	listed := &receipt.Block{Height: open.Height, Time: g.final.Time}
 	if err := open.Each(func(trade *client.OpenTrade) error {
 		g.adopt(stepOf(*trade, listed), trade.SellersAmount, isNew)

@@ -100,6 +100,9 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 		if !g.knowsHoursOf(next.Receipt) {
 			break
 		}
+		if trouble := g.learnNextUnit(r.page.Outcomes); trouble != nil {
+			return unlessWaiting(trouble)
+		}
 		if g.note(next); g.Progress.Written > written {
 			reported++
 		}

@@ -81,6 +81,7 @@ type Network interface {
 	Status(ctx context.Context, signer instruction.Signer, ref string) (client.Status, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
 	book.Source
+	Assets(ctx context.Context, only string) ([]client.Asset, error)
 	Calendar(context.Context) (genesis.Calendar, error)
 	Parameters() genesis.Parameters
 	ProtocolVersion() uint32
@@ -135,6 +136,7 @@ type Gateway struct {
 	sellersAmounts               questions[string, map[string]uint64]
 	cashAccounts                 facts[string, string]
 	hours                        hours
+	units                        units
 
 	// unanswered are the entries that have no receipt yet, oldest first.
 	unanswered []*entry
@@ -161,6 +163,7 @@ func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err er
 	g.start, g.sellersAmounts = g.workers.Go, questions[string, map[string]uint64]{}
 	g.statuses, g.targets, g.standings, g.admissions = statuses{}, statuses{}, statuses{}, questions[iso20022.Party, *receipt.Receipt]{}
 	g.cashAccounts, g.hours.facts = newFacts[string, string](), newFacts[struct{}, genesis.Calendar]()
+	g.units = units{facts: newFacts[string, []client.Asset](), read: map[string]unit{}}
 	if g.lock, err = g.folders.prepare(); err != nil {
 		return nil, err
 	}
@@ -280,6 +283,7 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	defer g.standings.endTurn()
 	defer g.cashAccounts.asked.endTurn()
 	defer g.hours.asked.endTurn()
+	defer g.units.asked.endTurn()
 	if trouble := g.introduce(); trouble != nil {
 		return trouble, nil
 	}

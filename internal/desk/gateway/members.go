@@ -27,7 +27,8 @@ func (g *Gateway) introduce() (trouble error) {
 	if err != nil {
 		return fmt.Errorf("looking for the admission of member %d: %w", g.Signer.Member, err)
 	}
-	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, Find: g.find, CashAccountOf: g.cashAccountOf, Unmatched: g.indexUnmatched(), Settings: g.Settings}
+	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, Find: g.find, CashAccountOf: g.cashAccountOf, Unmatched: g.indexUnmatched(), Settings: g.Settings,
+		Register: g.faceDecimalsOf, LastRegister: g.lastFaceDecimalsOf}
 	return nil
 }
 

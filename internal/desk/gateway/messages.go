@@ -65,25 +65,30 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	case t.isUndecided(in.Schedule.Links.After, a.number):
 		return errWait
 	}
-	if trouble := g.dropSettledLink(&in.Schedule.Links, in.SendingUser()); trouble != nil {
+	if faults, trouble = g.checkAfter(in.Schedule.Links.After); trouble != nil {
 		return trouble
+	} else if faults != nil {
+		return g.rejectInstruction(a, faults)
 	}
 	// During a replay this may be a repeat, which takes the first one's outcomes for its own.
 	g.enter(a, &entry{Released: g.Progress.Cursor.Height < g.Progress.ReplayEnd}, &in)
 	return nil
 }
 
-// dropSettledLink spares an instruction the wait for one of the same key that has settled. The ledger would refuse that
-// link, since it doesn't remember how an instruction has ended.
-func (g *Gateway) dropSettledLink(links *instruction.Links, user uint64) (trouble error) {
-	if links.After == "" {
-		return nil
+// linkGrace is how long the ledger remembers that a trade has settled, in milliseconds: see docs/specification/collateral.md.
+const linkGrace = 10_000
+
+// checkAfter refuses a link to a trade that has settled too long ago. The ledger would use up the TxId to refuse it, or if it
+// has forgotten the ref, keep the instruction waiting for a trade that can never come.
+func (g *Gateway) checkAfter(id string) (_ iso20022.Faults, trouble error) {
+	if id == "" {
+		return nil, nil
 	}
-	r, trouble := g.newestReceipt(g.statuses, links.After)
-	if r != nil && r.Outcome == instruction.Settled && r.Instruction.Kind.IsTrade() && r.Instruction.SendingUser() == user {
-		links.After = ""
+	r, trouble := g.newestReceipt(g.statuses, id)
+	if r != nil && r.Outcome == instruction.Settled && r.Time+linkGrace < g.final.Time {
+		return faultOf("INVL", "The instruction that this is to come after has settled already. If this is still wanted, send it again without the link."), nil
 	}
-	return trouble
+	return nil, trouble
 }
 
 // rejectInstruction first asks what has become of the TxId. A back office takes a rejection to mean that nothing has

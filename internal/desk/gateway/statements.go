@@ -160,7 +160,7 @@ func (g *Gateway) writeStatements() {
 	g.noteEndOfDay()
 	defer g.closeLateDay()
 	result := g.drawing.result.Load()
-	if result == nil || result.err == nil && result.statement.Height >= g.Progress.Cursor.Height {
+	if result == nil || result.err == nil && (result.statement.Height >= g.Progress.Cursor.Height || !g.knowsUnitsOf(result.statement.Positions)) {
 		return
 	}
 	if result.unposted != nil && g.Progress.lacksCash() {

@@ -28,7 +28,7 @@ func asPayment(claim *receipt.Receipt) *receipt.Receipt {
 func (t *trade) announceClaim(r *receipt.Receipt, closesRepo bool) Reply {
 	claim := &r.Instruction
 	sender, target := claim.TargetName()
-	reason := fmt.Sprintf("It is the coupon on %s that were undelivered on the record date %v.", t.faceAmount(claim.ISIN, claim.Quantity), t.dateAt(claim.Record-1))
+	reason := fmt.Sprintf("It is the coupon on %s that were undelivered on the record date %v.", t.quantityInWords(claim.ISIN, claim.Quantity), t.dateAt(claim.Record-1))
 	code := "CLAI"
 	if closesRepo {
 		code, reason = "TRAN", "The bond has been repaid, so the repo closes in cash: the principal against the closing amount."

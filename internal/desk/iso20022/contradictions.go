@@ -105,8 +105,12 @@ func (c comparison) compareReferences(given *element) {
 func (c comparison) compareSecurities(holder, quantity *element, code string) {
 	in := c.named.in
 	c.compareText("OTHR", "ISIN", holder.textAt("FinInstrmId/ISIN"), in.ISIN)
-	if units, valid := c.unitsOf(quantity, in.ISIN); quantity != nil && (!valid || units != in.Quantity) {
-		c.differs(code, "Qty, which must be the whole,", c.faceAmount(in.ISIN, in.Quantity))
+	decimals, isKnown := c.lastDecimals(in.ISIN)
+	if quantity == nil || !isKnown && quantity.name == "FaceAmt" { // The request names its trade all the same, and a hold can't wait.
+		return
+	}
+	if units, valid := unitsOf(quantity, decimals); !valid || units != in.Quantity {
+		c.differs(code, "Qty, which must be the whole,", c.quantityInWords(in.ISIN, in.Quantity))
 	}
 }
 

@@ -47,8 +47,7 @@ type Settings struct {
 	CashAccounts map[string]string
 	// SharedCash gives the account in which a securities account pays and is paid, for a desk that can't ask the ledger.
 	SharedCash map[string]string
-	// FaceDecimals says, by ISIN, how many decimals of face amount the ledger's unit of a bond stands for.
-	// It is 0 for a bond that is not listed.
+	// FaceDecimals stands in for the Register, by ISIN, where that has no decimals or can't be asked.
 	FaceDecimals map[string]int
 	// Headers puts a header on the messages that are not replies to any message, such as allegements.
 	// A back office can then route those as it does the others, which is no gain to measure. It is off by default,
@@ -66,6 +65,8 @@ type Desk struct {
 	Find  Directory
 	// CashAccountOf, unless it is nil, asks the ledger in which account one of the owner's pays and is paid.
 	CashAccountOf func(account string) (string, error)
+	// Register is asked for an instruction. LastRegister is for replies and requests, and may give an older answer.
+	Register, LastRegister Register
 	// Unmatched, unless it is nil, has the sides that wait for a match: the owner's, and others' against it.
 	Unmatched *nearmiss.Index
 	Settings
@@ -138,9 +139,4 @@ func (d *Desk) isDepository(bic string) bool { return sameInstitution(bic, d.Net
 func sameInstitution(bic, known string) bool {
 	const withoutBranch = 8
 	return known != "" && strings.HasPrefix(bic, known[:withoutBranch])
-}
-
-// faceAmount writes a quantity of a bond as its face amount.
-func (d *Desk) faceAmount(isin string, quantity uint64) string {
-	return instruction.FormatDecimal(quantity, d.FaceDecimals[isin])
 }

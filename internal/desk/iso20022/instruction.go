@@ -138,9 +138,18 @@ func (r *reader) readSecurities() {
 		r.fail("DQUA", "SttlmQty must be one FaceAmt or Unit. An amortised value alone does not say how much is to move.")
 		return
 	}
-	units, valid := r.unitsOf(quantity, r.in.ISIN)
+	decimals := 0
+	if quantity.name == "FaceAmt" {
+		var err error
+		if decimals, err = r.faceDecimals(r.Register, r.in.ISIN); errors.Is(err, ErrNoSuchBond) { // It might be by the time that this arrives.
+			r.fail("DSEC", "The bond %s is not in the register.", r.in.ISIN)
+		} else {
+			r.err = cmp.Or(r.err, err)
+		}
+	}
+	units, valid := unitsOf(quantity, decimals)
 	if !valid || units == 0 {
-		least := instruction.FormatDecimal(1, r.decimalsOf(quantity, r.in.ISIN))
+		least := instruction.FormatDecimal(1, decimals)
 		r.fail("DQUA", "The quantity %.24s must be above zero, of at most 18 digits, and a multiple of %s.", quantity.text, least)
 	}
 	r.in.Quantity = units
@@ -150,19 +159,15 @@ func isQuantity(e *element) bool {
 	return e != nil && slices.Contains([]string{"FaceAmt", "Unit", "DgtlTknUnit"}, e.name)
 }
 
-func (d *Desk) decimalsOf(quantity *element, isin string) int {
-	if quantity.name != "FaceAmt" {
-		return 0
-	}
-	return d.FaceDecimals[isin]
-}
-
-// unitsOf returns a quantity of a bond in the ledger's units.
-func (d *Desk) unitsOf(quantity *element, isin string) (units uint64, valid bool) {
+// unitsOf returns a quantity of a bond with so many face decimals in the ledger's units.
+func unitsOf(quantity *element, decimals int) (units uint64, valid bool) {
 	if !isQuantity(quantity) {
 		return 0, false
 	}
-	return instruction.ParseDecimal(quantity.text, d.decimalsOf(quantity, isin))
+	if quantity.name != "FaceAmt" {
+		decimals = 0
+	}
+	return instruction.ParseDecimal(quantity.text, decimals)
 }
 
 // readPayment reads the currency and the amount. It ignores the amount of a free delivery, which is only information,

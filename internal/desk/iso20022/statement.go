@@ -189,7 +189,7 @@ func (r *report) holdings() (replies []Reply) {
 // middle of a set of trades that were netted.
 func (r *report) balance(name, path, isin string, quantity int64) *element {
 	units := uint64(max(quantity, -quantity))
-	size := leaf(path+"/FaceAmt", r.faceAmount(isin, units))
+	size := r.quantityAt(path, isin, units)
 	if units > instruction.MaxQuantity { // Several issues can add up to more than FaceAmt's 18 digits.
 		size = leaf(path+"/DgtlTknUnit", strconv.FormatUint(units, 10))
 	}
@@ -249,7 +249,7 @@ func (r *report) transaction(p Posting) *element {
 	return group("Tx", ref, leaf("CmonId", p.CommonReference), group("TxDtls", join(
 		list(leaf("TxActvty/Cd", pick(isTrade, "SETT", "CORP")), leaf("SttlmTxOrCorpActnEvtTp/SctiesTxTp/Cd", p.TransactionType)),
 		t.direction(),
-		list(leaf("PstngQty/Qty/FaceAmt", r.faceAmount(p.Asset, uint64(max(p.Quantity, -p.Quantity)))),
+		list(r.quantityAt("PstngQty/Qty", p.Asset, uint64(max(p.Quantity, -p.Quantity))),
 			when(in.Amount > 0, group("PstngAmt", t.cash(p.Amount), leaf("CdtDbt", cashDirection(t.receives)))),
 			t.tradeDate(), group("FctvSttlmDt", r.moment(time.UnixMilli(p.Time))), t.settlementDate(p.Time),
 			when(isTrade, t.chain(deliverers)), when(isTrade, t.chain(receivers))))...))

@@ -102,7 +102,7 @@ func (t *trade) quantity(path string, units uint64) *element {
 	if given := quantityIn(t.source.body.at("QtyAndAcctDtls/SttlmQty")); given != nil && given.name != "FaceAmt" {
 		return leaf(path+"/"+given.name, strconv.FormatUint(units, 10))
 	}
-	return leaf(path+"/FaceAmt", t.faceAmount(t.in.ISIN, units))
+	return t.quantityAt(path, t.in.ISIN, units)
 }
 
 // amount returns the element for an amount of cash, or nil for a free delivery.

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// Messages give face amounts, and the ledger counts a bond in the unit that the register has for it. So nothing is sent or
+// reported in a bond until that unit is known.
+
+// unitLife is how long a unit is taken to hold. To change one takes the operators.
+const unitLife = time.Minute
+
+type units struct {
+	facts[string, []client.Asset]
+	read map[string]unit
+	// retryAt ends the pause in which reports go by old units, since the nodes have failed to give one again.
+	retryAt time.Time
+}
+
+type unit struct {
+	decimals int
+	readAt   time.Time
+}
+
+func (u *units) note(assets []client.Asset, now time.Time) {
+	for _, asset := range assets {
+		read := unit{readAt: now}
+		if asset.Terms != nil {
+			read.decimals = int(asset.Terms.FaceDecimals)
+		}
+		u.read[asset.Name] = read
+	}
+}
+
+func (g *Gateway) hasRecentUnit(isin string) bool {
+	read, has := g.units.read[isin]
+	return has && g.now().Sub(read.readAt) < unitLife
+}
+
+// faceDecimalsOf asks the register unless it has just done so.
+func (g *Gateway) faceDecimalsOf(isin string) (int, error) {
+	if !g.hasRecentUnit(isin) {
+		found, err := g.units.answer(g, isin, g.Network.Assets)
+		if err != nil {
+			return 0, err
+		} else if len(found) == 0 {
+			return 0, iso20022.ErrNoSuchBond
+		}
+		g.units.note(found, g.now())
+	}
+	return g.units.read[isin].decimals, nil
+}
+
+// lastFaceDecimalsOf is for what must not wait, such as the reply to a hold.
+func (g *Gateway) lastFaceDecimalsOf(isin string) (int, error) {
+	if read, has := g.units.read[isin]; has {
+		return read.decimals, nil
+	}
+	return g.faceDecimalsOf(isin)
+}
+
+// learnUnit fails until an asset can be reported on.
+func (g *Gateway) learnUnit(asset string) (trouble error) {
+	_, isKnown := g.units.read[asset]
+	if instruction.CheckISIN(asset) != nil || isKnown && g.now().Before(g.units.retryAt) {
+		return nil
+	}
+	switch _, err := g.faceDecimalsOf(asset); {
+	case err == nil, errors.Is(err, iso20022.ErrNoSuchBond):
+		return nil
+	case errors.Is(err, errWait):
+		return err
+	case isKnown:
+		g.units.retryAt = g.now().Add(unitLife)
+		return nil
+	default:
+		return fmt.Errorf("the register's unit for %s: %w", asset, err)
+	}
+}
+
+// learnNextUnit is learnUnit for the first of some outcomes. If that must wait, it asks for those of the others meanwhile.
+func (g *Gateway) learnNextUnit(outcomes []receipt.FeedOutcome) (trouble error) {
+	if trouble = g.learnUnit(outcomes[0].Instruction.ISIN); errors.Is(trouble, errWait) {
+		for _, o := range outcomes[:min(len(outcomes), turnSize)] {
+			_ = g.learnUnit(o.Instruction.ISIN)
+		}
+	}
+	return trouble
+}
+
+// knowsUnitsOf reports whether some positions can be stated.
+func (g *Gateway) knowsUnitsOf(positions []receipt.Position) bool {
+	knowsAll := true
+	for _, position := range positions {
+		if _, isKnown := g.units.read[position.Asset]; !isKnown {
+			knowsAll = g.learnUnit(position.Asset) == nil && knowsAll
+		}
+	}
+	return knowsAll
+}
+
+// readAllUnits is for a new gateway, which gives notice of all that is alleged in one turn.
+func (g *Gateway) readAllUnits(ctx context.Context) (trouble error) {
+	const patience = 2 * time.Minute // The register may be very long.
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	all, err := g.Network.Assets(ctx, "")
+	if err != nil {
+		return fmt.Errorf("reading the register: %w", err)
+	}
+	g.units.note(all, g.now())
+	return nil
+}
