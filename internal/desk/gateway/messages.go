@@ -65,7 +65,7 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	case t.isUndecided(in.Schedule.Links.After, a.number):
 		return errWait
 	}
-	if faults, trouble = g.checkAfter(in.Schedule.Links.After); trouble != nil {
+	if faults, trouble = g.judgeAfter(&in); trouble != nil {
 		return trouble
 	} else if faults != nil {
 		return g.rejectInstruction(a, faults)
@@ -78,17 +78,23 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 // linkGrace is how long the ledger remembers that a trade has settled, in milliseconds: see docs/specification/collateral.md.
 const linkGrace = 10_000
 
-// checkAfter refuses a link to a trade that has settled too long ago. The ledger would use up the TxId to refuse it, or if it
-// has forgotten the ref, keep the instruction waiting for a trade that can never come.
-func (g *Gateway) checkAfter(id string) (_ iso20022.Faults, trouble error) {
-	if id == "" {
+// judgeAfter applies the ledger's rule for a link to a trade that has settled, as of now: it is met within linkGrace, and
+// refused later. To leave that to the ledger would let a delay on the way refuse the instruction, which sets free whatever was
+// to settle with it. And a ledger that has forgotten the ref would wait for it for ever.
+func (g *Gateway) judgeAfter(in *instruction.Instruction) (_ iso20022.Faults, trouble error) {
+	links := &in.Schedule.Links
+	if links.After == "" {
 		return nil, nil
 	}
-	r, trouble := g.newestReceipt(g.statuses, id)
-	if r != nil && r.Outcome == instruction.Settled && r.Time+linkGrace < g.final.Time {
+	switch r, trouble := g.newestReceipt(g.statuses, links.After); {
+	case r == nil || r.Outcome != instruction.Settled:
+		return nil, trouble
+	case r.Time+linkGrace < g.final.Time:
 		return faultOf("INVL", "The instruction that this is to come after has settled already. If this is still wanted, send it again without the link."), nil
+	case r.Instruction.Kind.IsTrade() && r.Instruction.SendingUser() == in.SendingUser():
+		links.After = ""
 	}
-	return nil, trouble
+	return nil, nil
 }
 
 // rejectInstruction first asks what has become of the TxId. A back office takes a rejection to mean that nothing has

@@ -258,8 +258,8 @@ func TestAnInstructionMayComeAfterATradeThatHasJustBeenReleased(t *testing.T) {
 	o.send("c", messagetest.Change(t, o.delivery("B"), linked("AFTE", "A")...))
 	o.needArchive = []string{"B"} // So the release comes first.
 	o.run(3)
-	if after := o.gateway.Entries.rows["B"].instruction().Schedule.Links.After; after != "A" {
-		t.Errorf("it is linked to %q", after)
+	if after := o.gateway.Entries.rows["B"].instruction().Schedule.Links.After; after != "" {
+		t.Errorf("it is linked to %s, which has settled", after)
 	}
 	o.needArchive = nil
 	o.settle()

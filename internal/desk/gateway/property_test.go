@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -317,11 +318,21 @@ func (s *sequence) playInOrder(hasty *office, replies []file) *office {
 		mark := s.markOf(i)
 		wasSent := hasty.newest(func(in *instruction.Instruction) bool { return instruction.MarkIn(in.Ref) == mark }) != nil
 		if next.change != toRelease || wasSent || !strings.Contains(strings.Join(repliesTo(next.label, replies), ""), "later hold") {
-			o.sendAndSettle(next.label, o.messageFor(fmt.Sprint(i), next))
+			o.sendAndSettle(next.label, o.withoutMetLink(o.messageFor(fmt.Sprint(i), next)))
 		}
 	}
 	s.finish(o)
 	return o
+}
+
+var afterLink = regexp.MustCompile(`<Lnkgs><PrcgPos><Cd>AFTE</Cd></PrcgPos><Ref><SctiesSttlmTxId>([^<]*)</SctiesSttlmTxId></Ref></Lnkgs>`)
+
+// withoutMetLink leaves out an AFTE of what has settled. To wait for each order takes so long that it would come too late.
+func (o *office) withoutMetLink(message []byte) []byte {
+	if link := afterLink.FindSubmatch(message); link != nil && o.outcomeOf(string(link[1])) == instruction.Settled {
+		return afterLink.ReplaceAll(message, nil)
+	}
+	return message
 }
 
 func (s *sequence) markOf(i int) string {
@@ -357,8 +368,11 @@ func (o *office) checkReplies(sent order, replies []file) {
 	if len(texts) == 0 {
 		o.Errorf("%s has no reply about %s", sent.label, sent.txID)
 	}
+	cameTooLate := outcome == 0 && slices.ContainsFunc(replies, func(reply file) bool {
+		return !isAboutOther(string(reply.data)) && strings.Contains(string(reply.data), "has settled already")
+	})
 	for code, isTrue := range map[string]bool{"DSET": outcome == instruction.Settled, "DCAN": outcome.Refused(), "CANS": outcome.Refused(),
-		"CANI": outcome == instruction.Cancelled, "INVL": outcome.Refused(), "NRGN": outcome.Ended()} {
+		"CANI": outcome == instruction.Cancelled, "INVL": outcome.Refused() || cameTooLate, "NRGN": outcome.Ended() || cameTooLate} {
 		if !isTrue && strings.Contains(strings.Join(texts, ""), ">"+code+"<") {
 			o.Errorf("%s was told %s, but %s is '%v'", sent.label, code, sent.txID, outcome)
 		}

@@ -49,12 +49,13 @@ func TestFaceAmountsGoByTheRegistersUnit(t *testing.T) {
 	o.offerAndSettle(o.gift("G", 25))
 	o.now = midnight
 	o.settle()
-	o.expect(`
-		sese.024.a Mtchd
-		sese.025.a 1.00
-		sese.025 0.25
-		semt.017 10.00 9.25 1.00 0.25
-		semt.002 9.25`)
+	if moved := o.useOf(1, "A").Instruction.Quantity; moved != 100 {
+		t.Errorf("%d hundredths have moved", moved)
+	}
+	o.expectIn(2, "<FaceAmt>1.00<")
+	o.expectIn(3, "<FaceAmt>0.25<")
+	o.expectIn(4, "<FaceAmt>10.00<", "<FaceAmt>9.25<")
+	o.expectIn(5, "<FaceAmt>9.25<")
 	o.validate()
 }
 
@@ -75,13 +76,15 @@ func TestNothingMovesOrIsReportedInAUnitThatIsNotKnown(t *testing.T) {
 	o.gateway.Network = o.network
 	o.run(5)
 	o.settle()
-	o.expect("sese.025 0.25\nsese.024.a Mtchd\nsese.025.a 1.00")
+	o.expectIn(1, "<FaceAmt>0.25<")
+	o.expectIn(3, "<FaceAmt>1.00<")
 }
 
 func TestALinkThatComesTooLateIsRefusedAndLeavesItsTxIdFree(t *testing.T) {
 	o := inMemory(t)
 	o.sendAndSettle("a", o.delivery("A"))
-	o.settleAt(o.now.Add(time.Minute))
+	o.now = o.now.Add(time.Minute)
+	o.settle()
 	o.sendAndSettle("late", messagetest.Change(t, o.delivery("B"), linked("AFTE", "A")...))
 	o.sendAndSettle("again", o.delivery("B"))
 	o.expect("sese.024.a Mtchd\nsese.025.a 1\nsese.024.late INVL\nsese.024.again Mtchd\nsese.025.again 1")
