@@ -743,6 +743,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [738](bugs/bug-738-shared-cash-named-no-client.md) | with shared cash, a coupon named no client | mended |
 | [741](bugs/bug-741-replace-key-kept-a-thiefs-trades.md) | `replace-key` left a thief's trades waiting | mended |
 | [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
+| [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
+| [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
+| [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |
+| [830](bugs/bug-830-a-late-link-was-dropped.md) | the gateway dropped an `AFTE` that the ledger would refuse | mended |
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 )
 
 const foundFromFiles = "genesis --name test --validators validators.csv --members members.csv --holdings holdings.csv --out ."
@@ -50,4 +51,12 @@ func TestADryRunChecksAFileAndPrintsOnlyItsTotals(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(dir, "receipts")); err == nil {
 		t.Error("it has made the directory of receipts")
 	}
+}
+
+func TestAFilesTotalsKeepSalesAndPurchasesApart(t *testing.T) {
+	expect := deskFor(t, apitest.Start(t, 2))
+	clitest.WriteText(t, ".", "day.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount\n"+
+		"T-1,DELIVER,1,0,2,0,"+apitest.Bond+",10,USD,300.00\nT-2,RECEIVE,2,0,1,0,"+apitest.Bond+",20,USD,700.00\nT-3,PAY,1,0,2,0,,,USD,5.00\nT-4,PAY,1,0,1,B,,,USD,1.00\n")
+	expect("submit day.csv --key 1.key --dry-run", "USD 1006.00 "+apitest.Bond+" 30 Of that, you give other members: USD 705.00 "+apitest.Bond+
+		" 10 Of that, you get from other members: USD 300.00 "+apitest.Bond+" 20", "")
 }

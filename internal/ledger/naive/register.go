@@ -49,7 +49,7 @@ func (n *Ledger) register(in instruction.Instruction) instruction.Outcome {
 		return instruction.NotPermitted
 	case n.Members[in.By].Suspended:
 		return instruction.MemberSuspended
-	case isBond && !n.isRegistered(in.BondTerms.Currency):
+	case isBond && n.protocol < 4 && !n.isRegistered(in.BondTerms.Currency):
 		return instruction.UnknownCurrency
 	case b.isRepaid:
 		return instruction.Repaid

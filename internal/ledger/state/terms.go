@@ -196,7 +196,7 @@ func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
 		return instruction.NotPermitted
 	case u.Members.Find(p.By).Suspended:
 		return instruction.MemberSuspended
-	case given != nil && u.Assets.Index(AssetCode(given.Currency)) == UnknownAsset:
+	case given != nil && u.Protocol < 4 && u.Assets.Index(AssetCode(given.Currency)) == UnknownAsset:
 		return instruction.UnknownCurrency
 	case terms.Repaid:
 		return instruction.Repaid
