@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -65,7 +66,7 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	case t.isUndecided(in.Schedule.Links.After, a.number):
 		return errWait
 	}
-	if faults, trouble = g.judgeAfter(&in); trouble != nil {
+	if faults, trouble = g.judgeAfter(&in, q.listedAt); trouble != nil {
 		return trouble
 	} else if faults != nil {
 		return g.rejectInstruction(a, faults)
@@ -75,13 +76,13 @@ func (g *Gateway) takeInstruction(a arrival, q *queued, t *intake) (trouble erro
 	return nil
 }
 
-// linkGrace is how long the ledger remembers that a trade has settled, in milliseconds: see docs/specification/collateral.md.
-const linkGrace = 10_000
+// linkGrace is how long the ledger remembers that a trade has settled: see docs/specification/collateral.md.
+const linkGrace = 10 * time.Second
 
-// judgeAfter applies the ledger's rule for a link to a trade that has settled, as of now: it is met within linkGrace, and
-// refused later. To leave that to the ledger would let a delay on the way refuse the instruction, which sets free whatever was
+// judgeAfter applies the ledger's rule for a link to a trade that has settled, as of when the message came: it is met within
+// linkGrace, and refused later. To leave that to the ledger would let a delay on the way refuse the instruction, which sets free whatever was
 // to settle with it. And a ledger that has forgotten the ref would wait for it for ever.
-func (g *Gateway) judgeAfter(in *instruction.Instruction) (_ iso20022.Faults, trouble error) {
+func (g *Gateway) judgeAfter(in *instruction.Instruction, came time.Time) (_ iso20022.Faults, trouble error) {
 	links := &in.Schedule.Links
 	if links.After == "" {
 		return nil, nil
@@ -89,7 +90,7 @@ func (g *Gateway) judgeAfter(in *instruction.Instruction) (_ iso20022.Faults, tr
 	switch r, trouble := g.newestReceipt(g.statuses, links.After); {
 	case r == nil || r.Outcome != instruction.Settled:
 		return nil, trouble
-	case r.Time+linkGrace < g.final.Time:
+	case came.Sub(time.UnixMilli(int64(r.Time))) > linkGrace:
 		return faultOf("INVL", "The instruction that this is to come after has settled already. If this is still wanted, send it again without the link."), nil
 	case r.Instruction.Kind.IsTrade() && r.Instruction.SendingUser() == in.SendingUser():
 		links.After = ""
