@@ -1,6 +1,6 @@
 # Bug 739: a gateway without `--face-decimals` moved a hundredth
 
-**How it showed.** A bond was issued in hundredths. A gateway that lacked the flag delivered 500 units for a `FaceAmt` of 500, and confirmed 500.
+**How it showed.** A bond was issued in hundredths. A gateway that lacked the flag instructed 500 units for a `FaceAmt` of 500, and reported 500.
 
 **Cause.** Only each gateway's flags said what a unit was.
 
