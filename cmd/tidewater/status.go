@@ -83,7 +83,7 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 		var ending *receipt.Ending
 		ending, err = c.Await(ctx, signer, ref)
 		if status.Receipt = ending.AsReceipt(); err != nil && ctx.Err() != nil {
-			return fmt.Errorf("no ending yet, and it may still settle (%w)", ctx.Err())
+			return undecided(ref, fmt.Errorf("no ending yet, and it may still settle (%w)", ctx.Err()))
 		}
 	} else {
 		status, err = c.Status(ctx, signer, ref)

@@ -32,7 +32,7 @@ func undecided(ref string, err error) error {
 // isUnanswered reports whether the network has failed a command, and not its input.
 func isUnanswered(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnconfirmed) ||
-		errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error))
+		errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) || errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error))
 }
 
 // sends reports whether a command sends instructions and waits for their answers. A gateway puts those in its replies.

@@ -16,7 +16,7 @@ func TestWithoutAnAnswerEverySendingCommandSaysUndecided(t *testing.T) {
 	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
 	const both = " --key 0.key --key 1.key"
 	for _, line := range []string{
-		"transfer --ref A " + fiveOfTheBond, "hold --target A --key 1.key", "void --ref A --key 1.key", "submit day.csv --key 2.key",
+		"transfer --ref A " + fiveOfTheBond, "hold --target A --key 1.key", "void --ref A --key 1.key", "submit day.csv --key 2.key", "status A --wait --key 1.key",
 		"suspend --ref S --member 3" + both, "set-stake --ref G-11 1=9" + both, "upgrade --ref G-12 --parameter uplinks=3" + both,
 		"replace-key --key 2.key --new-key new.key --ref K --cancel-waiting",
 	} {

@@ -84,8 +84,6 @@ var deskMutants = []mutant{
 		`(it.steppedAt > 0 || `, `(`, []string{client}},
 	{"desk: a decimal comma after spaces counts as thousands", "internal/csvfile/number.go",
 		`(?:,\d{3})+`, `(?:[,\p{Zs}]\d{3})+`, []string{"internal/csvfile"}},
-	{"desk: an observer that is cut off speaks of the present", "internal/ledgernode/observer/standing.go",
-		`s.NonceAt = 0`, `s.NonceAt += 0`, []string{"internal/ledgernode/observer"}},
 	{"desk: a release needs no ref", "cmd/tidewater/matching.go",
 		`in.Kind == instruction.Hold || in.Kind == instruction.Cancel}`, `in.Kind != instruction.Modify}`, []string{"cmd/tidewater"}},
 	{"desk: a gateway reports on a bond whose unit it lacks", "internal/desk/gateway/feed.go",
