@@ -80,6 +80,7 @@ else
 
 test-typescript: build sdk/typescript/node_modules
 	cd sdk/typescript && npm test
+	$(GO_TEST) ./cmd/tidewater -run TestEveryReadIsFreshOrFails -fresh.typescript
 
 # It follows test-typescript, since both compile into one directory.
 test-console: build sdk/typescript/node_modules $(filter test-typescript,$(MAKECMDGOALS))

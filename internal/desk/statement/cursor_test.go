@@ -33,7 +33,7 @@ func forkWith(t *testing.T, refs ...string) *past {
 }
 
 func (p *past) export(e Export) (got []Movement, _ error) {
-	err := e.Run(p.t.Context(), p.client, p.signer(1), eachMovement(func(m *Movement) { got = append(got, *m) }))
+	err := e.Run(p.past(), p.client, p.signer(1), eachMovement(func(m *Movement) { got = append(got, *m) }))
 	return got, err
 }
 

@@ -2,6 +2,7 @@ package statement
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -49,6 +50,9 @@ func (p *past) connect() {
 	p.client = must.Get(client.New(client.Options{Genesis: p.Genesis, Nodes: []client.Node{{Address: p.Nodes[0].Address}}}))
 	p.t.Cleanup(func() { p.client.Close() })
 }
+
+// past is the context for a read that goes up to the newest block, which is old. A closed period needs none.
+func (p *past) past() context.Context { return client.AllowStale(p.t.Context()) }
 
 func (p *past) drawDay(member uint64, number int) *AccountStatement {
 	start := p.began.Add(time.Duration(number) * day)
@@ -217,7 +221,7 @@ func TestAStatementsFileVerifiesOnlyAsItWasDrawn(t *testing.T) {
 
 func TestAPeriodThatHasNotEndedCannotPassForClosed(t *testing.T) {
 	p := lateClose(t)
-	s := must.Get(DrawBetween(t.Context(), p.client, p.signer(1), p.began, time.Now().Add(day)))
+	s := must.Get(DrawBetween(p.past(), p.client, p.signer(1), p.began, time.Now().Add(day)))
 	if verified, err := Verify(p.client.Verifier(), must.Get(s.MarshalProven())); err != nil || !verified.Provisional {
 		t.Fatalf("it is not provisional: %v", err)
 	}
@@ -239,7 +243,7 @@ func TestAnExportGoesOnAfterAnyMovement(t *testing.T) {
 	p.connect()
 	export := func(e Export) ([]string, error) {
 		var out strings.Builder
-		err := e.Run(t.Context(), p.client, p.signer(1), NewExportTable(&out))
+		err := e.Run(p.past(), p.client, p.signer(1), NewExportTable(&out))
 		return slices.Collect(strings.Lines(out.String())), err
 	}
 	all := must.Get(export(Export{}))[1:]
@@ -272,7 +276,7 @@ func FuzzVerify(f *testing.F) {
 
 func TestTrueProofsProveNoPeriodThatMixesDatesAndHeights(t *testing.T) {
 	p := lateClose(t)
-	whole := must.Get(Draw(t.Context(), p.client, p.signer(1), 1, 0))
+	whole := must.Get(Draw(p.past(), p.client, p.signer(1), 1, 0))
 	for name, period := range map[string]Period{
 		"a day from a later height":     {From: p.began, Until: p.began.Add(day), FirstHeight: whole.ToHeight + 1},
 		"a day up to a height to come":  {From: p.began, Until: p.began.Add(day), LastHeight: 999_999_999},

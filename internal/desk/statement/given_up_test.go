@@ -24,14 +24,14 @@ func TestNothingIsProvenOfTheHistoryThatAMigrationGaveUp(t *testing.T) {
 	file.Predecessor = &genesis.Predecessor{RefsSince: 4, Height: 10, Time: milliseconds(p.began.Add(3*day - time.Hour))}
 
 	_, verifyErr := Verify(p.client.Verifier(), early)
-	_, byDate := DrawBetween(t.Context(), p.client, p.signer(1), p.began, p.began.Add(day))
-	_, byHeight := Draw(t.Context(), p.client, p.signer(1), 3, 0)
-	_, endsEarly := Draw(t.Context(), p.client, p.signer(1), 4, 9)
-	for i, err := range []error{endsEarly, verifyErr, byDate, byHeight, Export{}.Run(t.Context(), p.client, p.signer(1), NewExportTable(io.Discard))} {
+	_, byDate := DrawBetween(p.past(), p.client, p.signer(1), p.began, p.began.Add(day))
+	_, byHeight := Draw(p.past(), p.client, p.signer(1), 3, 0)
+	_, endsEarly := Draw(p.past(), p.client, p.signer(1), 4, 9)
+	for i, err := range []error{endsEarly, verifyErr, byDate, byHeight, Export{}.Run(p.past(), p.client, p.signer(1), NewExportTable(io.Discard))} {
 		if err == nil || !strings.Contains(err.Error(), "given up") {
 			t.Errorf("request %d gives %v", i, err)
 		}
 	}
 	must.Get(Verify(p.client.Verifier(), later))
-	must.Get(Draw(t.Context(), p.client, p.signer(1), 4, 0))
+	must.Get(Draw(p.past(), p.client, p.signer(1), 4, 0))
 }

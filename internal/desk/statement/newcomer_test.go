@@ -30,7 +30,7 @@ func TestAMemberHasAStatementOnTheDayOfItsAdmission(t *testing.T) {
 		p.stepAt(time.Hour, 3)
 	}
 	p.connect()
-	s, err := Draw(t.Context(), p.client, p.signer(5), 0, 0)
+	s, err := Draw(p.past(), p.client, p.signer(5), 0, 0)
 	must.Succeed(t, err)
 	if len(s.Opening) != 0 || len(s.Movements) != 1 || len(s.Closing) != 1 || s.Closing[0].Quantity != 7 {
 		t.Fatalf("it opens with %v, moves %v, and closes with %v", s.Opening, s.Movements, s.Closing)
@@ -44,7 +44,7 @@ func TestAMemberHasAStatementOnTheDayOfItsAdmission(t *testing.T) {
 	}
 
 	hidden := newTally(p.Genesis.Calendar(), Period{FirstHeight: 1, LastHeight: 3}, &receipt.Books{Member: 2})
-	must.Succeed(t, hidden.read(t.Context(), p.client, p.signer(2)))
+	must.Succeed(t, hidden.read(p.past(), p.client, p.signer(2)))
 	if _, err := Verify(p.client.Verifier(), must.Get(must.Get(hidden.finish()).MarshalProven())); err == nil {
 		t.Error("a founder has left out its opening positions")
 	}

@@ -35,7 +35,7 @@ func TestABuyerIsShownTheSellersAmountOnEveryDay(t *testing.T) {
 			t.Errorf("on day %d it waits for %+v", number, waiting)
 		}
 	}
-	if open := must.Get(p.client.OpenTrades(t.Context(), p.signer(3), nil)).Trades; open[0].SellersAmount != 1020 {
+	if open := must.Get(p.client.OpenTrades(p.past(), p.signer(3), nil)).Trades; open[0].SellersAmount != 1020 {
 		t.Errorf("it is listed as %+v", open)
 	}
 
