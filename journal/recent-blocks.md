@@ -19,7 +19,7 @@ The uploads have a goroutine of their own. The keeper does one duty at a time, a
 **What we had missed.**
 
 - The bucket had no handovers, so after any change of the table its blocks could not be checked.
-- A restored ledger must be able to offer a checkpoint, which takes a later block that vouches for it. So a checkpoint goes up only after that block. And a ledger that replays now saves a checkpoint only once it is vouched for. Otherwise, if the chain stopped just then, its only recent checkpoint was one that no peer could check.
+- A restored ledger must be able to offer a checkpoint, which takes a later block that vouches for it. So a checkpoint goes up only after that block. Our first version looked at the newest checkpoint each time, and with quick blocks that was always too new. And a ledger that replays now saves a checkpoint only once it is vouched for. Otherwise, if the chain stopped just then, its only recent checkpoint was one that no peer could check.
 - An archive leaves only whole volumes to its bucket. The first restore lacked the blocks between a volume's start and a checkpoint within it, and asked peers for them that did not exist.
 
 ## Replicated disks

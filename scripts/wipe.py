@@ -151,7 +151,7 @@ class Network:
 
     def restart(self, lap: Callable[[str], None]) -> None:
         self.run("bucket recover --home v0 --recovery-key recovery.txt")
-        print(self.run("bucket restore --home v0"))
+        self.run("bucket restore --home v0")
         lap("the ledger is restored")
         for node in NODES:
             self.run(f"restart halt --home v{node} --out v{node}.halt")

@@ -64,7 +64,10 @@ func (b *Bucket) readManifest(height uint64) (*replica.Manifest, []*chain.Finali
 
 // giveCheckpoint adds the node's newest checkpoint, unless some archive has lately added one.
 func (k *Keeper) giveCheckpoint() (worked bool, _ error) {
-	offered, period := k.config.Replica.Offered(), max(k.limits.Heights/checkpointsPerVolume, 1)
+	if k.unfinished != nil {
+		return k.finishCheckpoint(k.unfinished)
+	}
+	offered, period := k.config.Replica.Offered(), k.checkpointPeriod()
 	if offered == 0 || offered < k.checkpointDue || k.isOnOtherChain() {
 		return false, nil
 	}
@@ -84,22 +87,40 @@ func (k *Keeper) giveCheckpoint() (worked bool, _ error) {
 	manifest, err := replica.CheckManifest(k.network, offer)
 	if err != nil { // It has just been replaced, or is being mended.
 		return false, nil
-	} else if witness := replica.ManifestProofs(offer)[1].Header(); witness.Height > k.recent.height.Load() {
-		return false, nil // A ledger that is restored from it needs that block, to offer the checkpoint to its peers.
 	}
 	pieces, err := k.vault.Names(pieceFolder)
 	if err == nil {
 		err = k.givePieces(manifest, pieces)
 	}
 	if err == nil {
-		err = ignoreRewritten(k.vault.Put(k.vault.Draft(vault.Numbered(manifestFolder, manifest.Height)).Finish(offer)))
+		k.unfinished = &unfinishedCheckpoint{manifest, offer, heights, pieces}
 	}
-	if err != nil {
+	return err == nil, err
+}
+
+// An unfinishedCheckpoint has its pieces in the bucket, and lacks its manifest. others and pieces are what the bucket had before.
+type unfinishedCheckpoint struct {
+	*replica.Manifest
+	offer  []byte
+	others []uint64
+	pieces []string
+}
+
+// finishCheckpoint waits until the bucket has the block that vouches for the checkpoint. A ledger that is restored from the
+// checkpoint needs that block, to offer it to its peers.
+func (k *Keeper) finishCheckpoint(c *unfinishedCheckpoint) (worked bool, _ error) {
+	if witness := replica.ManifestProofs(c.offer)[1].Header(); witness.Height > k.recent.height.Load() {
+		return false, nil
+	}
+	k.unfinished = nil
+	if err := ignoreRewritten(k.vault.Put(k.vault.Draft(vault.Numbered(manifestFolder, c.Height)).Finish(c.offer))); err != nil {
 		return false, err
 	}
-	k.checkpointDue = manifest.Height + period
-	return true, k.tidyCheckpoints(manifest, heights, pieces)
+	k.checkpointDue = c.Height + k.checkpointPeriod()
+	return true, k.tidyCheckpoints(c.Manifest, c.others, c.pieces)
 }
+
+func (k *Keeper) checkpointPeriod() uint64 { return max(k.limits.Heights/checkpointsPerVolume, 1) }
 
 func (b *Bucket) isSound(manifest uint64) bool {
 	_, _, err := b.readManifest(manifest)

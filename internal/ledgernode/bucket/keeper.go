@@ -50,6 +50,7 @@ type Keeper struct {
 	// checkpointDue is the height from which the next checkpoint is wanted. unlisted are the pieces that the last one left over.
 	checkpointDue uint64
 	unlisted      map[string]bool
+	unfinished    *unfinishedCheckpoint
 	// mendTurn and scrubAt are for mend and scrub.
 	mendTurn int
 	scrubAt  time.Time

@@ -146,3 +146,21 @@ func TestTheBucketHasTheHandovers(t *testing.T) {
 		t.Errorf("it gives epoch %d", founded.Latest().Number)
 	}
 }
+
+func TestACheckpointGoesUpAfterItsWitnessThoughNewerOnesKeepComing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, new(objects.Memory), 16)
+	a := w.newArchive(w.bucket)
+	w.grow(8, a)
+	a.keeper.do(a.keeper.duties[0])
+	for must.Get(a.keeper.giveCheckpoint()) {
+	}
+	if heights := must.Get(a.keeper.manifests()); len(heights) > 0 {
+		t.Errorf("the bucket has no block, and the checkpoints %v", heights)
+	}
+	a.keeper.upload()
+	w.grow(8, a)
+	if must.Get(a.keeper.giveCheckpoint()); len(must.Get(a.keeper.manifests())) == 0 {
+		t.Error("it waits for the next block again")
+	}
+}
