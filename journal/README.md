@@ -17,6 +17,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [twins](twins.md) | One rule for which of a relay's two ledger nodes is active |
+| [restart](restart.md) | One signed restart for forks, restores, lost records and a lost third, in place of three procedures |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
@@ -736,6 +737,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [732](bugs/bug-732-joined-claims.md) | a group's joined claims had a top trade refused | mended |
 | [733](bugs/bug-733-a-forgetful-relay-gives-no-receipt.md) | a relay gives no receipt for a repeat, though it has the block | **open** |
 | [758](bugs/bug-758-stores-that-differ.md) | with 759 and 760: the bucket's commands on stores that differ | mended |
+| [747](bugs/bug-747-a-lost-third-ended-the-network.md) | if a third of stake was lost for good, so was the network | mended |
 | [810](bugs/bug-810-a-ledger-jumped-to-the-other-chain.md) | a ledger node jumped to the other chain of a fork before it halted | mended |
 | [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
 | [735](bugs/bug-735-a-repeat-undid-a-later-decision.md) | a repeated command undid a later decision | mended |

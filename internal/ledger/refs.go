@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -43,7 +42,7 @@ func (r *registry) checkCosigners(in *instruction.Instruction, protocol uint32, 
 		if s.Ref == "" {
 			continue
 		}
-		switch r.checkRef(refs.NameOf(s.Member, s.Ref), s.Checked, height) {
+		switch r.checkRef(refs.NameOf(s.Member, s.Ref), r.believed(s.Checked, s, in.Expiry), height) {
 		case ErrCheckedAhead:
 			return ErrCheckedAhead
 		case ErrUsed:
@@ -56,22 +55,21 @@ func (r *registry) checkCosigners(in *instruction.Instruction, protocol uint32, 
 }
 
 func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
-	checked := in.Checked
-	// A copy that was signed before a restart may have been checked against blocks that are given up.
-	if now := r.amendments.Epoch; now.Restarted > 0 && isSignedBefore(in, int64(now.RestartedAt)+int64(now.Parameters.ClockTolerance)) {
-		checked = min(checked, now.CommonHeight)
-	}
+	checked := r.believed(in.Checked, &in.Signatures[0], in.Expiry)
 	if r.users.VouchesFor(in) {
 		return max(checked, r.refs.Horizon(in.By))
 	}
 	return checked
 }
 
-// isSignedBefore reports whether an instruction may have been signed before a time. One without a time of signing is taken to
-// last for a day.
-func isSignedBefore(in *instruction.Instruction, time int64) bool {
+// believed returns how far a signer's claim to have checked its ref holds. Before a restart it may have checked blocks that are
+// given up. A signature without a time is taken to last for a day.
+func (r *registry) believed(checked uint64, signature *instruction.Signature, expiry int64) uint64 {
 	const day = 24 * 60 * 60 * 1000
-	return slices.ContainsFunc(in.Signatures, func(s instruction.Signature) bool { return cmp.Or(s.SignedAt, in.Expiry-day) < time })
+	if r.amendments.PrecedesRestart(cmp.Or(signature.SignedAt, expiry-day)) {
+		checked = min(checked, r.amendments.Epoch.CommonHeight)
+	}
+	return checked
 }
 
 func (r *registry) isUsed(name refs.Name) bool {

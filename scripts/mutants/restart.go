@@ -17,5 +17,5 @@ var restartMutants = []mutant{
 	{"restart: a loss needs no declaration", "internal/restart/draft.go",
 		`len(losses) > 0 && !options.DeclareLoss`, `false`, []string{sim}},
 	{"restart: a copy that was checked on the lost chain is believed", "internal/ledger/refs.go",
-		`checked = min(checked, now.CommonHeight)`, `_ = now`, []string{"internal/ledger"}},
+		`min(checked, r.amendments.Epoch.CommonHeight)`, `checked + 0`, []string{"internal/ledger"}},
 }

@@ -42,7 +42,9 @@ type PendingAmendments struct {
 	starts  uint32
 	retires bool
 	restart *epoch.Epoch
-	checks  map[bool]int
+	// resumedAt is the time of the first block after the last restart's own time.
+	resumedAt int64
+	checks    map[bool]int
 	// voided are all the drafts that members' own keys have voided. singly gives each amendment of the track own its own change.
 	voided []voidedDraft
 	singly bool
@@ -103,7 +105,7 @@ func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 // RestartedAs returns a ledger whose next block is the first of a restart's epoch.
 func (n *Ledger) RestartedAs(next *epoch.Epoch) *Ledger {
 	told := *n
-	told.Amendments.restart = next
+	told.Amendments.restart, told.Amendments.resumedAt = next, 0
 	return &told
 }
 
@@ -125,6 +127,9 @@ func (n *Ledger) followHeader(now int64) {
 		a.Waiting, a.started = without(a.Waiting, a.change), true
 		n.retractReplacedKeys()
 		a.strike(a.isReplaced)
+	}
+	if a.Epoch.Restarted > 0 && a.resumedAt == 0 && now >= int64(a.Epoch.RestartedAt) {
+		a.resumedAt = now
 	}
 	a.starts, a.retires = 0, false
 }

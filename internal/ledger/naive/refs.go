@@ -141,8 +141,8 @@ func (r *refs) use(ref name, parameters genesis.Parameters) {
 
 // take gives an instruction its leaf, if it is to have one.
 func (n *Ledger) take(in instruction.Instruction, now int64) {
-	parameters := n.Amendments.Epoch.Parameters
-	if in.IsAheadOf(now, parameters.ClockTolerance.Duration()) || in.Checked >= n.refs.height || n.isUsed(nameOf(in)) || in.Checked < n.refs.bar(nameOf(in)) && n.voucherFor(in) == nil {
+	parameters, checked := n.Amendments.Epoch.Parameters, n.believed(in.Checked, in.Signatures[0], in)
+	if in.IsAheadOf(now, parameters.ClockTolerance.Duration()) || checked >= n.refs.height || n.isUsed(nameOf(in)) || checked < n.refs.bar(nameOf(in)) && n.voucherFor(in) == nil {
 		return
 	}
 	if slices.ContainsFunc(in.Signatures[1:], func(s instruction.Signature) bool { return !n.countsAsCosignature(s, in, now) }) {
@@ -172,9 +172,21 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 	n.giveNotice(in, false)
 }
 
+// believed is what counts of a claim that was signed before a restart.
+func (n *Ledger) believed(checked uint64, s instruction.Signature, in instruction.Instruction) uint64 {
+	if s.SignedAt == 0 {
+		s.SignedAt = in.Expiry - day
+	}
+	if e := n.Amendments.Epoch; e.Restarted > 0 && (n.Amendments.resumedAt == 0 || s.SignedAt < n.Amendments.resumedAt+int64(e.Parameters.ClockTolerance)) {
+		return min(checked, e.CommonHeight)
+	}
+	return checked
+}
+
 func (n *Ledger) countsAsCosignature(s instruction.Signature, in instruction.Instruction, now int64) bool {
 	if own := (name{s.Member, s.Ref}); s.Ref != "" {
-		return n.protocol >= 4 && s.Checked < n.refs.height && !n.isUsed(own) && s.Checked >= n.refs.bar(own)
+		checked := n.believed(s.Checked, s, in)
+		return n.protocol >= 4 && checked < n.refs.height && !n.isUsed(own) && checked >= n.refs.bar(own)
 	}
 	isTogether, isRecent := s.SignedAt == in.Signatures[0].SignedAt, s.SignedAt == 0 || now <= s.SignedAt+24*60*60*1000
 	return n.protocol < 4 || now > in.Expiry || isTogether && isRecent

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// The desk checked its ref on the lost chain, up to height 390. It then paid under that ref on the kept chain, at height 3.
+func TestACopyThatWasCheckedOnALostChainDoesNotPayAgain(t *testing.T) {
+	parameters := genesis.DefaultParameters()
+	parameters.RefsKept = 64
+	l := openedWith(parameters)
+	const restartedAt, now = 1_000_000, 2_000_000
+	pay := func(ref string, checked uint64, signedAt int64) (outcomes int) {
+		in := payment(ref, 0, 2, 1, instruction.Schedule{})
+		in.Checked, in.Expiry = checked, 2*now
+		must.Do(in.ParseBody(ledgertest.Body(in, nil)))
+		in.Signatures[0].SignedAt = signedAt
+		defer l.Commit()
+		return len(l.Apply(Block{Time: now, Bodies: [][]byte{in.AppendBody(nil)}}).Leaves)
+	}
+	restarted := *l.Membership().Succession().Epoch
+	restarted.Number, restarted.Restarted, restarted.RestartedAt, restarted.CommonHeight = 1000, 1000, restartedAt, 0
+	for _, block := range []Block{{Time: 1, Restart: &restarted}, {Time: now - 60_000}} { // The first is an emergency block.
+		l.Apply(block)
+		l.Commit()
+	}
+	if pay("~a", 0, now) != 1 || l.Membership().Succession().Epoch.Number != 1000 {
+		t.Fatal("the ledger has not gone on in the new epoch")
+	}
+	for height := uint64(4); height < 400; height++ {
+		pay(fmt.Sprint("~later-", height), height-1, now)
+	}
+	if pay("~a", 390, restartedAt-1)+pay("~a", 390, now-60_001) != 0 {
+		t.Error("it has paid again")
+	}
+	if pay("~b", 390, now) != 1 {
+		t.Error("a copy that was checked after the restart is not believed")
+	}
+}
