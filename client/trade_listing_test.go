@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,16 +38,23 @@ func openHeldTrades(chain *apitest.Chain, count int) {
 func TestALargeBookIsReadWholeThoughItTakesLongAndANodeLies(t *testing.T) {
 	testkit.Slow(t)
 	bubble.Run(t, func(t *testing.T) {
-		const count = 56_000
+		const count, largePages = 56_000, 4
 		chain := startChain(t, 4, func(file *genesis.File) { file.Settlement.MaxOpen = 1 << 20 })
 		openHeldTrades(chain, count)
 		var sentWhole atomic.Int32
-		c := clientThatPrefers(t, chain, startLiar(t, chain, 3, lie{any: func(answer proto.Message) {
-			if page, is := answer.(*v1.ListOpenTradesResponse); is && len(page.Trades) > 2048 {
-				page.Trades = page.Trades[1:]
-				sentWhole.Add(1)
-			}
-		}}))
+		var nodes []Node
+		for validator := range chain.Nodes { // Whichever is first asked for a large page lies about it.
+			nodes = append(nodes, startLiar(t, chain, validator, lie{any: func(answer proto.Message) {
+				page, _ := answer.(*v1.ListOpenTradesResponse)
+				for _, trade := range page.GetTrades() {
+					trade.Fields = nil // A liar doesn't pass on the client's wish for only the bytes.
+				}
+				if len(page.GetTrades()) > 2048 && sentWhole.Add(1) == 1 {
+					page.Trades = page.Trades[1:]
+				}
+			}}))
+		}
+		c := warmClient(t, chain, nodes)
 		read := 0
 		must.Succeed(t, c.ReadOpenTrades(testContext(t), buyer, TradeFilter{}, func(page OpenTrades) error {
 			for _, trade := range page.Trades {
@@ -56,14 +63,14 @@ func TestALargeBookIsReadWholeThoughItTakesLongAndANodeLies(t *testing.T) {
 				}
 				read++
 			}
-			synctest.Wait()
+			time.Sleep(time.Second) // The bubble's time passes once the digests have gone ahead.
 			for range 20 { // Together that is longer than a node keeps a listing that nobody reads.
 				chain.Step()
 			}
 			return nil
 		}))
-		if read != count || sentWhole.Load() > pagesAhead+1 || sentWhole.Load() == 0 {
-			t.Errorf("read %d trades, and %d of the liar's pages", read, sentWhole.Load())
+		if read != count || sentWhole.Load() != largePages+1 {
+			t.Errorf("read %d trades, for which nodes sent %d large pages", read, sentWhole.Load())
 		}
 	})
 }
