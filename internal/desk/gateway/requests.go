@@ -196,7 +196,7 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 	in, id := request.Instruction, request.Instruction.Target
 	in.Target = cmp.Or(cmp.Or(g.entry(id), new(entry)).Ref, id)
 	if t.terms != nil && t.terms.Sender() != in.By {
-		in.TargetSender = new(t.terms.Sender())
+		in.Target, in.TargetSender = t.terms.Ref, new(t.terms.Sender()) // The TxId may be the member's own ref as a cosigner.
 	}
 	isTooEarly := false
 	if g.mustDropLeg(&in) {
