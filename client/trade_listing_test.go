@@ -64,7 +64,7 @@ func TestALargeBookIsReadWholeThoughItTakesLongAndANodeLies(t *testing.T) {
 				read++
 			}
 			time.Sleep(time.Second) // The bubble's time passes once the digests have gone ahead.
-			for range 20 { // Together that is longer than a node keeps a listing that nobody reads.
+			for range 20 {          // Together that is longer than a node keeps a listing that nobody reads.
 				chain.Step()
 			}
 			return nil
