@@ -132,7 +132,7 @@ func (n *Ledger) fetchSeniors(listed *[]unit, set []share, worst rank) (found bo
 // decideOn returns the slices that settle, and the worst rank in them.
 func (n *Ledger) decideOn(listed []unit, isRegular bool) (set [][]share, worst rank) {
 	slices.SortFunc(listed, byUnitsPrecedence)
-	p := problem{Ledger: n, Problem: netting.Problem{Thorough: isRegular, Slice: n.limits.Window}}
+	p := problem{Ledger: n, Problem: netting.Problem{Thorough: isRegular, Slice: min(n.limits.Window, 8192)}}
 	for _, u := range listed {
 		if n.isReadyForRun(u) && n.mayEnterRun(u, &p.started) {
 			p.add(u)

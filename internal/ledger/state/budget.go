@@ -76,8 +76,11 @@ func (b *Budget) IsSpent() bool { return b.spent >= b.limit }
 
 func (b *Budget) Left() int { return b.limit - b.spent }
 
-// Admits reports whether a piece of work may start that can't be paused. Any piece may start in the first half of a
-// whole budget, so the clock always gets on.
+// Fits reports whether a piece of work may start that can't be paused. Any piece may be the first of a whole budget, so the
+// clock always gets on.
+func (b *Budget) Fits(expected int) bool { return expected <= b.Left() || !b.hurried && b.spent == 0 }
+
+// Admits is Fits for a window of protocol versions 2 and 3, which may start anywhere in the first half.
 func (b *Budget) Admits(expected int) bool {
 	return expected <= b.Left() || !b.hurried && b.spent <= b.limit/2
 }

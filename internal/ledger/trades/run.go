@@ -94,13 +94,16 @@ func (x *Run) beginDecision(n *nettingRun) {
 	}
 }
 
+// usualSlice is how many trades are booked at once, unless a circle has more. They fit into a block with instructions.
+const usualSlice = 1 << 13
+
 // leastGrant has a decision get on, however small the budget is.
 const leastGrant = 1 << 12
 
 // decide spends the rest of the block's budget on the decision, or what that still takes.
 func (x *Run) decide(n *nettingRun) {
 	if n.decision == nil {
-		n.decision = netting.Decide(netting.Problem{Positions: n.input.positions, Units: n.input.units, Thorough: x.register.cycle == RegularCycle, Slice: x.Limits.Window})
+		n.decision = netting.Decide(netting.Problem{Positions: n.input.positions, Units: n.input.units, Thorough: x.register.cycle == RegularCycle, Slice: min(x.Limits.Window, usualSlice)})
 	}
 	grant := max(x.Budget.Left()/state.NettingWork, leastGrant)
 	plan := n.decision.Within(n.paid + grant)
@@ -109,7 +112,7 @@ func (x *Run) decide(n *nettingRun) {
 		x.Charge(max(grant*state.NettingWork, x.Budget.Left()))
 		return
 	}
-	x.Charge((plan.Steps - n.paid) * state.NettingWork)
+	x.Charge((plan.Steps - n.paid + len(n.input.units)) * state.NettingWork)
 	n.stage, n.slices = booking, n.input.slicesOf(plan)
 	if n.roster.mayLackSeniors() && len(n.slices) > 0 {
 		n.stage = seekingSeniors

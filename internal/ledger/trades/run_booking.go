@@ -25,7 +25,7 @@ func (x *Run) bookNext(n *nettingRun) bool {
 	switch {
 	case len(n.slices) == 0:
 		x.endRun()
-	case !x.Budget.Admits(len(n.slices[0]) * (state.TryWork + state.ChangeWork + 2*state.LeafWork)):
+	case !x.Budget.Fits(len(n.slices[0]) * (state.TryWork + state.ChangeWork + 2*state.LeafWork)):
 		return false
 	case x.bookSlice(n.slices[0]):
 		n.slices = n.slices[1:]

@@ -58,7 +58,7 @@ func (x *Run) chooseTrades(n *nettingRun) bool {
 		n.stage = listingQueued
 	case sweeps && x.queues.short.Len() <= size:
 		n.stage, r.nextSweep = listingQueued, x.Now+int64(older/sweptPerMillisecond)
-	case x.Budget.Admits((fresh + 2*room) * (state.ListWork + state.SeekWork)):
+	case x.Budget.Fits((fresh + 2*room) * (state.ListWork + state.SeekWork)):
 		n.stage, n.roster.isPartial = copying, true
 		x.listAll(&n.roster, x.searchFrom(fresh, sweeps))
 	default:

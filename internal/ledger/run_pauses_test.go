@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+)
+
+// circles are too large to settle one by one, and don't wait. They fill five slices of 8.
+const circles = "20x there# PAY 0>1 EUR=5000_00 due=2s top\n20x back# PAY 1>0 EUR=5000_00 due=2s top\n"
+
+// pauseAfter has trades fall due, and lets the clock take so many steps, one in each block. It reports false if that was all.
+func (s *script) pauseAfter(steps int) bool {
+	s.play.Limits.Budget, s.play.Limits.Window = 1, 8
+	for range steps + 1 {
+		if s.play.apply(Block{Time: parseTime("2s")}); !s.play.last.Behind {
+			return false
+		}
+	}
+	return true
+}
+
+// finish goes on from a checkpoint.
+func (s *script) finish() {
+	s.play.upset(true)
+	s.play.Limits.Budget = 20_000
+	s.play.catchUp()
+}
+
+func (s *script) countSettled(prefixes ...string) (count int) {
+	for name, fate := range s.play.fates {
+		for _, prefix := range prefixes {
+			if strings.HasPrefix(name, prefix) && strings.HasPrefix(fate, "settled at 2s") {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// The stolen key's payment is in the last slice, with one that needs it. Only a new run can give its cover to the other circle.
+func TestATradeThatIsStoppedInTheMidstOfARunCostsNoOtherItsEnding(t *testing.T) {
+	for name, stop := range map[string]string{"revocation": "stop REVOKE_USER by=3 user=thief", "hold without room": "stop HOLD by=3 target=stolen"} {
+		t.Run(name, func(t *testing.T) {
+			wasInBooking := false
+			for steps := 0; ; steps++ {
+				s := newScript(t, math.MaxInt)
+				s.block("1s", "add ADD_USER by=3 user=thief role=instruct unlimited\n"+circles+
+					"stolen PAY 3>77 EUR=1000_00 due=2s high as=thief\nonward PAY 77>2 EUR=2000_00 due=2s high wait\n"+
+					"out FOP 2>3 bond=500 due=2s\nhome DVP 3>2 bond=500 EUR=1 due=2s\ndear DVP 2>3 bond=600 EUR=1000_00 due=2s\nreturn FOP 3>2 bond=600 due=2s")
+				if !s.pauseAfter(steps) {
+					break
+				}
+				s.play.Limits.Aside, s.play.Limits.Open, s.play.Limits.SpareOpen = 0, 0, 0
+				booked, wasStolen := s.countSettled("there", "back"), s.countSettled("stolen") == 1
+				s.play.apply(Block{Time: parseTime("3s"), Bodies: [][]byte{s.parseInstruction(strings.Fields(stop), parseTime("3s"))}})
+				s.finish()
+				switch fates := s.play.fates; {
+				case s.countSettled("there", "back", "out", "home") != 42:
+					t.Fatalf("after %d steps, circles have not settled: %v", steps, fates)
+				case wasStolen:
+				case s.countSettled("stolen") != 0 || fates["onward"] != "":
+					t.Fatalf("after %d steps, the stopped trade has had %q, and the one that needs it %q", steps, fates["stolen"], fates["onward"])
+				case s.countSettled("dear", "return") != 2:
+					t.Fatalf("after %d steps, the circle that lacked its cover has had %q", steps, fates["dear"])
+				}
+				wasInBooking = wasInBooking || booked > 0 && !wasStolen
+			}
+			if !wasInBooking {
+				t.Fatal("the trade was never stopped between two slices")
+			}
+		})
+	}
+}
+
+func TestAMemberThatRevokesAKeyInEveryBlockCannotKeepARunFromEnding(t *testing.T) {
+	const users = 150
+	s := newScript(t, math.MaxInt)
+	lines := circles
+	for i := range users {
+		lines += fmt.Sprintf("add%d ADD_USER by=3 user=u%[1]d role=instruct unlimited\nbait%[1]d PAY 3>3 EUR=1 due=2s top as=u%[1]d\n", i)
+	}
+	s.play.Limits.Owed = 0
+	s.block("1s", lines)
+	s.pauseAfter(0)
+	s.play.Limits.Window = 1 << 15
+	for i := 0; s.countSettled("there", "back") < 40; i++ {
+		if i == users {
+			t.Fatal("the others' circles still wait")
+		}
+		s.block("3s", fmt.Sprintf("stop%d REVOKE_USER by=3 user=u%[1]d", i))
+		s.play.upset(i%2 == 0)
+	}
+}
+
+// The moment in hand ends by its old rules, and the next has a run. Only that gives the group all its cover (bug 717).
+func TestAnUpgradeAtAnyPointOfABacklogSettlesItsCircles(t *testing.T) {
+	for steps := 0; ; steps++ {
+		s := &script{T: t, play: newPlay(foundDepository(t, nil, nil, func(file *genesis.File) { file.Version = genesis.Version3 })), sent: map[string]sent{}}
+		s.block("1s", circles+"bonds FOP 2>3 bond=150 wait top with=cash\ncash PAY 2>3 EUR=80 wait top with=bonds\n"+
+			"rival PAY 2>77 EUR=1000_00 wait due=5s\ncover FOP 1>2 bond=100 due=5s\nlater FOP 1>3 bond=1 due=1h")
+		if !s.pauseAfter(steps) {
+			return
+		}
+		now := s.play.now
+		for _, block := range []Block{{Time: now, Bodies: [][]byte{ledgertest.Upgrade(s.play.file, now)}}, {Time: now, Starts: 1}, {Time: now, Retires: true}} {
+			s.play.apply(block)
+		}
+		s.finish()
+		s.block("5s", "")
+		if s.play.catchUp(); s.countSettled("there", "back") != 40 || s.play.fates["cash"] == "" || s.play.fates["rival"] != "" {
+			t.Fatalf("after %d steps: %v", steps, s.play.fates)
+		}
+	}
+}
