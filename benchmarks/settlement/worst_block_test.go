@@ -17,7 +17,8 @@ func BenchmarkWorstBlock(b *testing.B) {
 	}{
 		{"link-searches", (*attacker).searchLinks}, {"overdue-sides", (*attacker).passOverdueSides}, {"cancelled-links", (*attacker).cancelLinks},
 		{"contests", (*attacker).contest}, {"last-calls-in-a-stall", (*attacker).callInAStall}, {"coupons", (*attacker).payCoupons},
-		{"claims", (*attacker).raiseClaims},
+		{"claims", (*attacker).raiseClaims}, {"largest-slices", func(a *attacker) { a.closeRings(1 << 17) }},
+		{"larger-circles", func(a *attacker) { a.closeRings(1 << 18) }}, {"mixed-gridlock", (*attacker).mixGridlock}, {"seniors-outside", (*attacker).hideSeniors},
 	} {
 		for _, members := range []int{1, 10} {
 			b.Run(fmt.Sprint(test.name, "/", members), func(b *testing.B) {
@@ -26,6 +27,8 @@ func BenchmarkWorstBlock(b *testing.B) {
 					a.market = a.openMarket()
 					test.attack(a)
 					a.reportLongest(b)
+					b.ReportMetric(float64(a.settled), "settled")
+					b.ReportMetric(float64(a.mostLag)/1000, "s-behind")
 				}
 			})
 		}
@@ -37,6 +40,9 @@ type attacker struct {
 	*hostile
 	// member is the one that is sending.
 	member int
+	// settled and mostLag are what catchUp has seen.
+	settled int
+	mostLag uint64
 }
 
 // fromAll returns what each member sends.
