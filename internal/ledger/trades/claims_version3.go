@@ -80,3 +80,24 @@ func (t *trade) claimForPart(legs netting.Trade) netting.Candidate {
 	legs.Securities.Quantity, legs.Cash.Quantity = int64(t.leastPart()), min(int64(price), whole.Cash)
 	return netting.Candidate{Trade: legs, Standing: netting.Claim, Member: t.lacks().Member, Whole: whole}
 }
+
+// mayClaimBoth reports whether netting may keep both legs for a part of the trade, beside the trade itself.
+func (t *trade) mayClaimBoth() bool { return t.wishes.parts != 0 && t.bond != 0 && t.cash != 0 }
+
+// claimedBeside returns what other trades' claims may keep of a leg's position beyond what it owes, before the trade is due.
+// After the upgrade, only the moment that was in hand may have any.
+func (x *Run) claimedBeside(t *trade, leg movement) uint64 {
+	if r := x.register; x.Protocol >= 4 && r.phase != admittingForWindows && r.phase != nettingWindows && !r.keptForSeniors {
+		return 0
+	}
+	d := &x.queues.debts
+	parts := x.inOneWord(d.parts.Get(d.wordOf(leg.from)))
+	if t.mayClaimBoth() {
+		parts -= leg.quantity
+	}
+	if parts > 0 && x.Protocol >= 3 { // Only the trades that are due sooner can be netted by then.
+		sooner, _ := x.queues.pressureOn(leg.from, t.due-1)
+		parts = min(parts, sooner)
+	}
+	return parts
+}

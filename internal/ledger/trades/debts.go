@@ -9,7 +9,7 @@ import (
 // debts sums up what the open trades may take from each position.
 type debts struct {
 	// owed is what their legs would take. Without a further instruction they may come to want more: feared for the closing
-	// legs of repos that have yet to open, and parts for what netting keeps beside a trade that allows those.
+	// legs of repos that have yet to open, and parts for the claims of protocol versions 2 and 3.
 	owed, feared, parts sums
 	// undelivered is what a payout may raise claims on, by member and bond, and lent counts the repos among that. sweeps
 	// counts the standing orders that debit a position, and swept those that credit it.
@@ -86,9 +86,6 @@ func (t *trade) owing(yield func(movement) bool) {
 		}
 	}
 }
-
-// mayClaimBoth reports whether netting may keep both legs for a part of the trade, beside the trade itself.
-func (t *trade) mayClaimBoth() bool { return t.wishes.parts != 0 && t.bond != 0 && t.cash != 0 }
 
 func (d *debts) wordOf(key state.PositionKey) uint64 {
 	asset := d.assets.Get(key.Asset)

@@ -136,6 +136,9 @@ func QueuesOf(r *Register) *Queues {
 // Follow gives a register that was loaded on top of base the totals and indexes of tip, which also comes from base. It then
 // changes those and tip's queues, trade by trade, as one block would have. If most trades are new, it is quicker to start afresh.
 func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
+	if r.cycle == tip.cycle {
+		r.run.inherit(tip.run)
+	}
 	if r.Len() > 2*tip.Len() {
 		*q = *r.Index(beside)
 		return

@@ -87,7 +87,7 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 		}
 	}
 	for leg := range t.moving {
-		if feared := x.fearedBeside(t, leg); feared >= mostOwed || x.inOneWord(d.owed.Get(d.wordOf(leg.from)))+feared > x.Balance(leg.from) {
+		if feared := x.inOneWord(d.feared.Get(d.wordOf(leg.from))) + x.claimedBeside(t, leg); feared >= mostOwed || x.inOneWord(d.owed.Get(d.wordOf(leg.from)))+feared > x.Balance(leg.from) {
 			return false
 		}
 	}
@@ -97,19 +97,4 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 	}
 	return (t.request == nil || x.Protocol >= 3) && !x.isRepaid(t) && len(x.couponsOwed(t, x.Clock)) == 0 && len(x.couponsUnreached(t)) == 0 &&
 		(x.Protocol < 3 || !x.contestsLimits(t))
-}
-
-// fearedBeside returns what other trades may want of a leg's position beyond what it owes, before the trade is due.
-func (x *Run) fearedBeside(t *trade, leg movement) uint64 {
-	d := &x.queues.debts
-	word := d.wordOf(leg.from)
-	parts := x.inOneWord(d.parts.Get(word))
-	if t.mayClaimBoth() {
-		parts -= leg.quantity
-	}
-	if parts > 0 && x.Protocol >= 3 { // Only the trades that are due sooner can be netted by then.
-		sooner, _ := x.queues.pressureOn(leg.from, t.due-1)
-		parts = min(parts, sooner)
-	}
-	return x.inOneWord(d.feared.Get(word)) + parts
 }

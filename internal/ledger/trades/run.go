@@ -53,6 +53,14 @@ func (n *nettingRun) fork() *nettingRun {
 	return &next
 }
 
+// inherit takes over the decision of a ledger that skips ahead to this run's checkpoint, if that has the same input. Otherwise a
+// node that lags would begin it again at each checkpoint. Either run may be nil.
+func (n *nettingRun) inherit(earlier *nettingRun) {
+	if n != nil && earlier != nil && n.stage == deciding && earlier.stage == deciding && n.input.equals(&earlier.input) {
+		n.decision = earlier.decision
+	}
+}
+
 // stepRun does the run's next piece of work. It reports false if that must wait for another block.
 func (x *Run) stepRun() bool {
 	switch n := x.register.run; n.stage {

@@ -44,6 +44,14 @@ func (in *input) seal() {
 	*in = input{units: in.units, positions: in.positions, numbers: in.numbers, grouped: in.grouped}
 }
 
+// equals reports whether package netting would find no difference between two inputs.
+func (in *input) equals(other *input) bool {
+	return slices.Equal(in.positions, other.positions) && slices.EqualFunc(in.units, other.units, func(a, b netting.Unit) bool {
+		return a.Trade == b.Trade && a.Rank == b.Rank && a.Member == b.Member && slices.Equal(a.Group, b.Group) &&
+			(a.Parts == b.Parts || a.Parts != nil && b.Parts != nil && *a.Parts == *b.Parts)
+	})
+}
+
 // copyNext copies the roster's next few units, and reports false if there are none.
 func (x *Run) copyNext(n *nettingRun) bool {
 	in, count := &n.input, 0
