@@ -83,7 +83,7 @@ func (v *canvass[Answer]) run(ctx context.Context, c *Client) error {
 		case <-ctx.Done():
 			return v.conclude(c, ctx.Err())
 		case <-c.ctx.Done():
-			return ErrClosed
+			return c.Err()
 		}
 	}
 	return v.conclude(c, nil)

@@ -120,7 +120,7 @@ func (c *Client) awaitFresh(ctx context.Context) error {
 		case <-ctx.Done():
 			return fmt.Errorf("%w (%w)", read.refusal(newest), ctx.Err())
 		case <-c.ctx.Done():
-			return ErrClosed
+			return c.Err()
 		}
 	}
 }

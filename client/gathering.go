@@ -138,7 +138,7 @@ func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
 	c.senders.count(g.sender, -len(items))
 	if c.ctx.Err() != nil {
-		answers = failAll(answers, sealed, ErrClosed)
+		answers = failAll(answers, sealed, c.Err())
 	} else {
 		c.add(sealed, g.route)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,11 +39,11 @@ func (c *Client) FetchHandovers(ctx context.Context) (err error) {
 	}
 	for some := range slices.Chunk(addresses, poolSize) {
 		err = c.fetchFromAll(ctx, some)
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || c.ctx.Err() != nil {
 			break
 		}
 	}
-	return err
+	return cmp.Or(context.Cause(c.ctx), err)
 }
 
 // fetchFromAll asks several nodes for handovers at once, and succeeds if any answers. It then waits for the other nodes
@@ -80,12 +81,12 @@ func (n *Connection) FetchHandovers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, handover := range page.Handovers {
-			if err := c.receipts.Extend(handover.GetProof()); errors.Is(err, epoch.ErrUnknownKind) {
-				return fmt.Errorf("this client is too old for the chain: %w", err)
-			} else if err != nil {
-				return fmt.Errorf("%w: %w", ErrForged, err)
-			}
+		if err := n.take(ctx, page); errors.Is(err, epoch.ErrUnknownKind) {
+			return fmt.Errorf("this client is too old for the chain: %w", err)
+		} else if err != nil {
+			return fmt.Errorf("%w: %w", ErrForged, err)
+		} else if err := c.stopIfRestarted(); err != nil {
+			return err
 		}
 		if !page.More || c.receipts.Epoch() == had {
 			return nil
@@ -149,8 +150,8 @@ func proven[Proof any](ctx context.Context, n *Connection, verify func([]byte) (
 		case err == nil:
 			n.client.noteProof(proof)
 			return proof, nil
-		case !isMissing && known > 0 && n.client.options.Handovers != "":
-			return proof, fmt.Errorf("%w: %w (by the handovers in %s, which must be removed if the operators have given up their fork)", ErrForged, err, n.client.options.Handovers)
+		case errors.As(err, new(*receipt.UnconfirmedRestartError)):
+			return proof, n.client.stopIfRestarted()
 		case !isMissing:
 			return proof, fmt.Errorf("%w: %w", ErrForged, err)
 		}
@@ -170,6 +171,7 @@ func (c *Client) pin(saved uint32) {
 			if err := c.receipts.SaveHandovers(c.options.Handovers); err != nil && c.options.Warn != nil {
 				c.options.Warn(fmt.Errorf("the handover to epoch %d was not saved: %w", latest, err))
 			}
+			c.stopIfRestarted() // The file may have had one.
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (c *Client) awaitFinal(ctx context.Context, height uint64) (uint64, error) 
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		case <-c.ctx.Done():
-			return 0, ErrClosed
+			return 0, c.Err()
 		}
 	}
 }

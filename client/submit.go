@@ -99,7 +99,7 @@ func (c *Client) withSlots(ctx context.Context, count int, send func()) error {
 	defer c.mutex.Unlock()
 	if c.ctx.Err() != nil {
 		c.slots.Release(int64(count))
-		return ErrClosed
+		return c.Err()
 	}
 	send()
 	return nil

@@ -121,7 +121,7 @@ func (k *usedKeys) start(signer instruction.Signer) {
 		k.mutex.Lock()
 		defer k.mutex.Unlock()
 		if k.network.lifetime().Err() != nil {
-			current.failure = ErrClosed
+			current.failure = context.Cause(k.network.lifetime())
 		} else if ctx.Err() == nil && !errors.Is(err, errEnough) && !errors.Is(err, keycache.ErrOtherHistory) {
 			current.failure = err
 		}

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,9 +30,14 @@ func HandoversBeside(genesisPath string) string {
 type MissingHandoverError struct {
 	// Have is the verifier's latest epoch, and Need the one that the proof names.
 	Have, Need uint32
+	// Restart, unless it is zero, is a confirmed restart that the verifier lacks. Need is then only the least that it could be.
+	Restart genesis.Hash
 }
 
 func (e *MissingHandoverError) Error() string {
+	if e.Restart != (genesis.Hash{}) {
+		return fmt.Sprintf("the restart %v is confirmed, and is not among the handovers known here, which reach epoch %d", e.Restart, e.Have)
+	}
 	return fmt.Sprintf("it names the stake table of epoch %d, and the handovers known here reach only epoch %d", e.Need, e.Have)
 }
 
@@ -65,21 +71,44 @@ func (v *Verifier) InForceSince() uint32 {
 // History gives the stake tables that the verifier knows.
 func (v *Verifier) History() *epoch.History { return v.history }
 
-// Extend checks the handover that follows the verifier's last, and adds it. From then on, the verifier refuses later
-// blocks that are signed only by the stake table which this handover retires. A handover that is known already is
-// ignored.
-func (v *Verifier) Extend(encoded []byte) error {
+// Extend checks the handovers that follow the verifier's last, oldest first, and adds them. From then on, the verifier refuses
+// later blocks that are signed only by a stake table which they retire. It ignores one that is known already, or was given up.
+// If one is false, those before it stay.
+//
+// Handovers that contradict known ones are taken only together with a restart that keeps them.
+func (v *Verifier) Extend(list ...[]byte) error {
 	if v.format1 != nil {
-		return v.format1.Extend(encoded)
+		for _, encoded := range list {
+			if err := v.format1.Extend(encoded); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
-	handover, err := epoch.DecodeHandover(encoded)
-	if err != nil {
-		return err
+	handovers, malformed := decodeHandovers(list)
+	for i, handover := range handovers {
+		if handover.Change.Base == v.history.Latest().ID && handover.Change.Restart == nil {
+			v.scheme.prepare(handover.Change.Possessions())
+		}
+		if err := v.history.Extend(handover); err != nil && !errors.Is(err, ErrGivenUp) {
+			if found, fault := v.takeRestart(handovers[i:]); fault != nil || !found && !errors.Is(err, epoch.ErrRestart) {
+				return cmp.Or(fault, err)
+			}
+		}
 	}
-	if handover.Change.Base == v.history.Latest().ID {
-		v.scheme.prepare(handover.Change.Possessions())
+	return malformed
+}
+
+// decodeHandovers decodes as many as it can.
+func decodeHandovers(list [][]byte) (handovers []*epoch.Handover, _ error) {
+	for _, encoded := range list {
+		handover, err := epoch.DecodeHandover(encoded)
+		if err != nil {
+			return handovers, err
+		}
+		handovers = append(handovers, handover)
 	}
-	return v.history.Extend(handover)
+	return handovers, nil
 }
 
 // handoversFile is the JSON of a file of handovers.
@@ -104,12 +133,11 @@ func (v *Verifier) ReadHandovers(text []byte) error {
 	if file.ChainID != v.network.ID {
 		return fmt.Errorf("the handovers are of another chain than %v", v.network.ID)
 	}
+	list := make([][]byte, len(file.Handovers))
 	for i, encoded := range file.Handovers {
-		if err := v.Extend(encoded); err != nil {
-			return fmt.Errorf("handovers[%d]: %w", i, err)
-		}
+		list[i] = encoded
 	}
-	return nil
+	return v.Extend(list...)
 }
 
 // MarshalHandovers returns the text of a file of all the verifier's handovers.
@@ -128,8 +156,17 @@ func (v *Verifier) MarshalHandovers() []byte {
 }
 
 // LoadHandovers is ReadHandovers for a file, which need not exist: there is no such file until the stake table first
-// changes.
+// changes. It also confirms the restarts that are listed at ConfirmedBeside the file, so call it before the verifier is used.
 func (v *Verifier) LoadHandovers(path string) error {
+	confirmed, err := ReadConfirmed(ConfirmedBeside(path))
+	if err != nil {
+		return err
+	}
+	v.Confirm(confirmed...)
+	return v.readHandoversAt(path)
+}
+
+func (v *Verifier) readHandoversAt(path string) error {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -147,7 +184,7 @@ func (v *Verifier) LoadHandovers(path string) error {
 // first loads whatever handovers they have added. If the file contradicts the verifier, it fails and leaves the file
 // alone.
 func (v *Verifier) SaveHandovers(path string) error {
-	if err := v.LoadHandovers(path); err != nil || v.Epoch() == 0 {
+	if err := v.readHandoversAt(path); err != nil || v.Epoch() == 0 {
 		return err
 	}
 	text := v.MarshalHandovers()

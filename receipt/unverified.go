@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -69,6 +70,36 @@ func UnverifiedFinality(data []byte) (finality []byte, err error) {
 		return nil, errors.New("it is no receipt, authorisation or statement")
 	}
 	return finality, nil
+}
+
+// A Claim is what a receipt says, whether or not it is true.
+type Claim struct {
+	Instruction instruction.Instruction
+	Outcome     instruction.Outcome
+	Progress    instruction.Progress
+	// Height and Time are those of the outcome's own block.
+	Height, Time uint64
+}
+
+// UnverifiedClaim reads a receipt or an authorisation, in either form, such as one that was given up. It checks nothing.
+func UnverifiedClaim(data []byte) (c Claim, err error) {
+	var file struct{ Finality, Inclusion, Proof genesis.Bytes }
+	if json.Unmarshal(data, &file) != nil {
+		file.Proof = data
+	}
+	if file.Proof != nil {
+		file.Finality, file.Inclusion = partsIn(file.Proof)
+	}
+	if page, isByHistory := bytes.CutPrefix(file.Inclusion, []byte{byHistory}); !isByHistory {
+		r := wire.NewReader(file.Finality)
+		r.Uvarint()
+		header := chain.ReadHeader(r)
+		c.Height, c.Time = header.Height, header.Time
+	} else if entries := history.ReadPage(wire.NewReader(page)).Entries; len(entries) > 0 {
+		c.Height, c.Time = entries[0].To.Height, entries[0].To.Time
+	}
+	c.Instruction, c.Outcome, c.Progress, err = instruction.DecodeLeaf(leafIn(file.Inclusion))
+	return c, err
 }
 
 // UnverifiedInclusion is Unverified for an inclusion.

@@ -25,6 +25,8 @@ type Verifier struct {
 	history  *epoch.History
 	scheme   *preparingScheme
 	verdicts memo[proofName, *Block]
+	// confirmed are the ids of the restarts that the owner accepts.
+	confirmed []genesis.Hash
 	// format1 takes the place of history if the genesis file is of that format, and is otherwise nil.
 	format1 *format1.Tables
 }
@@ -107,19 +109,29 @@ func (v *Verifier) verifyParts(finality, inclusion []byte) (*Receipt, error) {
 // proof, at once or soon after each other, the work is done once.
 func (v *Verifier) VerifyBlock(finality []byte) (*Block, error) {
 	name := proofName{sha256.Sum256(finality), v.Epoch()}
-	return v.verdicts.get(name, maxCachedProofs, func() (*Block, error) { return v.check(bytes.Clone(finality), name.epoch) })
+	block, err := v.verdicts.get(name, maxCachedProofs, func() (*Block, error) { return v.check(bytes.Clone(finality), name.epoch) })
+	if err == nil {
+		err = v.checkRestarts(block)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return block, nil
 }
 
 func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 	r := wire.NewReader(encoded)
 	finality := chain.ReadFinality(r)
 	err := r.Finish()
+	if err == nil && !finality.IsKept(v.network) {
+		return nil, v.givenUp(finality.Header())
+	}
 	if err == nil {
 		err = finality.Verify(v.network)
 	}
 	if errors.Is(err, chain.ErrUnknownElectorate) {
 		latest := slices.MaxFunc(finality.Headers, func(a, b chain.Header) int { return cmp.Compare(a.Electorate, b.Electorate) })
-		err = &MissingHandoverError{Have: known, Need: latest.Electorate.Epoch()}
+		err = &MissingHandoverError{Have: known, Need: max(known+1, latest.Electorate.Epoch())} // Only a restart vouches for its base.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("finality: %w", err)

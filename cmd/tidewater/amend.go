@@ -182,6 +182,7 @@ func (d *desk) loadVerifier() (*receipt.Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
+	verifier.Confirm(d.confirming...)
 	return verifier, verifier.LoadHandovers(d.handoversPath())
 }
 

@@ -37,6 +37,8 @@ type desk struct {
 	// dispatchKey and sendLater are only for commands that send.
 	dispatchKey string
 	sendLater   bool
+	// confirming are restarts that count as confirmed, beside those that are saved.
+	confirming []genesis.Hash
 }
 
 func (d *desk) addFlags(command *cobra.Command) {
@@ -90,7 +92,7 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	warn := func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
 	c, err := client.New(client.Options{
 		Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), AlsoRelays: d.alsoRelays,
-		Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory(), Dispatchers: dispatchers,
+		Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory(), Dispatchers: dispatchers, ConfirmedRestarts: d.confirming,
 	})
 	if err != nil {
 		return err
@@ -98,7 +100,9 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
-	if err = d.read(ctx, command, c, act); errors.Is(err, client.ErrUnconfirmed) && !d.usesAddresses() {
+	if err = d.read(ctx, command, c, act); err != nil && c.Err() != nil { // It has stopped at a restart.
+		return c.Err()
+	} else if errors.Is(err, client.ErrUnconfirmed) && !d.usesAddresses() {
 		return fmt.Errorf("%w. Give more nodes, or if one is yours, give it with --own-node", err)
 	}
 	return err

@@ -20,6 +20,8 @@ type handoverLine struct {
 	Height     uint64 `json:"height"`
 	Time       string `json:"time"`
 	Amendments int    `json:"amendments"`
+	// Restart says what a restart rests on, and is empty for any other handover.
+	Restart string `json:"restart,omitempty"`
 }
 
 func newHandoversCommand() *cobra.Command {
@@ -53,7 +55,11 @@ func printHandovers(command *cobra.Command, c *client.Client, d *desk) error {
 	lines, output := []handoverLine{}, command.OutOrStdout()
 	for _, h := range c.Verifier().History().Handovers(0, math.MaxInt) {
 		at := time.UnixMilli(int64(h.Header.Time)).UTC().Format(time.RFC3339)
-		lines = append(lines, handoverLine{h.Change.Number, h.Change.Hash().String(), h.Header.Height, at, len(h.Change.Amendments)})
+		line := handoverLine{h.Change.Number, h.Change.Hash().String(), h.Header.Height, at, len(h.Change.Steps()), ""}
+		if h.Change.Restart != nil {
+			line.Restart = c.Verifier().History().Trust(h).String()
+		}
+		lines = append(lines, line)
 	}
 	if d.json {
 		return cli.PrintJSON(output, lines)
@@ -66,6 +72,11 @@ func printHandovers(command *cobra.Command, c *client.Client, d *desk) error {
 	fmt.Fprintln(table, "EPOCH\tHEIGHT\tTIME\tAMENDMENTS\tID")
 	for _, line := range lines {
 		fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%s\n", line.Epoch, line.Height, line.Time, line.Amendments, line.ID)
+	}
+	for _, line := range lines {
+		if line.Restart != "" {
+			fmt.Fprintf(table, "Epoch %d began with a restart. %s\n", line.Epoch, line.Restart)
+		}
 	}
 	fmt.Fprintf(table, "%s reaches epoch %d.\n", d.handoversPath(), lines[len(lines)-1].Epoch)
 	return table.Flush()

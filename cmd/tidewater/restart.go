@@ -25,13 +25,14 @@ func newRestartCommand() *cobra.Command {
   3. sign      The operators sign, each only once.
   4. install   One validator is given the restart, and the others learn it from that one.
   5. confirm   Each desk confirms the restart's id. Its commands stop until it has.
+  6. lost      Each desk lists what was undone, and sends that again.
 
 "A restart" in docs/recovery.md has the whole procedure, and says what it trusts.`,
 	}
 	halt, install := restartNodeCommands()
 	command.AddCommand(halt...)
 	command.AddCommand(newRestartDraftCommand(), newRestartSignCommand())
-	command.AddCommand(install...)
+	command.AddCommand(append(install, newRestartConfirmCommand(), newRestartLostCommand())...)
 	return command
 }
 

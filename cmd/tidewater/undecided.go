@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // A script that takes "undecided" for "refused" instructs anew, and pays twice. So a command that sends fails with a status
@@ -32,7 +33,8 @@ func undecided(ref string, err error) error {
 // isUnanswered reports whether the network has failed a command, and not its input.
 func isUnanswered(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnconfirmed) ||
-		errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) || errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error))
+		errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) || errors.As(err, new(*client.UndecidedError)) || errors.As(err, new(*connect.Error)) ||
+		errors.As(err, new(*receipt.UnconfirmedRestartError))
 }
 
 // sends reports whether a command sends instructions and waits for their answers. A gateway puts those in its replies.

@@ -35,7 +35,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --genesis FILE RECEIPT...",
 		Short: "Verify receipts, statements and authorisations offline",
 		Long: `Verify receipts against the genesis file, and print what each proves. No node is asked. If the validators'
-table has changed, that also takes handovers.json, which is looked for beside the genesis file.
+table has changed, that also takes handovers.json, which is looked for beside the genesis file. A proof of
+a chain that a restart has given up is refused, once that file has the restart: "tidewater handovers" fetches it.
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
 A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.
@@ -120,6 +121,9 @@ func (v *verification) report(output io.Writer, name string, fields []receipt.Fi
 
 // explain says what to do about a proof that can't be checked for lack of a handover. Such a proof may well be genuine.
 func (v *verification) explain(missing *receipt.MissingHandoverError) error {
+	if missing.Restart != (genesis.Hash{}) {
+		return fmt.Errorf("it can't be checked yet, since %w. Run `tidewater handovers` where a node can be reached, or copy %s from anyone who has it", missing, v.handoversPath())
+	}
 	state := fmt.Sprintf("%s is too short: it reaches only epoch %d", v.handoversPath(), missing.Have)
 	if missing.Have == 0 {
 		state = fmt.Sprintf("%s is missing or empty", v.handoversPath())
@@ -237,11 +241,18 @@ func printVerdict(output io.Writer, path string, fields []receipt.Field, fault e
 	if fault != nil {
 		verdict, fields = "NOT VERIFIED", []receipt.Field{{Name: "error", Value: fault.Error()}}
 	}
+	isGivenUp := errors.Is(fault, receipt.ErrGivenUp)
+	if isGivenUp {
+		verdict += ": given up"
+	}
 	if !asJSON {
 		fmt.Fprintf(output, "%s: %s\n", path, verdict)
 		return printFields(output, fields)
 	}
 	object := map[string]any{"file": path, "verified": fault == nil}
+	if isGivenUp {
+		object["given_up"] = true
+	}
 	for _, field := range fields {
 		if earlier, has := object["warning"]; has && field.Name == "warning" {
 			field.Value = fmt.Sprint(earlier, ". Also, ", field.Value)

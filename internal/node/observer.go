@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
+	"fmt"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
@@ -11,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/release"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // An observerNode is a ledger node's process in which package observer stands in for the validator and the peers.
@@ -21,6 +24,17 @@ type observerNode struct {
 }
 
 func runObserver(ctx context.Context, options Options) error {
+	for {
+		err := observe(ctx, options)
+		if paths := options.Home.Paths; errors.As(err, new(*receipt.UnconfirmedRestartError)) {
+			return fmt.Errorf("%w --genesis %s --handovers %s --addresses %s", err, paths.Genesis, receipt.HandoversBeside(paths.Genesis), paths.Addresses)
+		} else if !errors.Is(err, observer.ErrRestarted) {
+			return err
+		}
+	}
+}
+
+func observe(ctx context.Context, options Options) error {
 	n := &observerNode{ledgerProcess: ledgerProcess{peerNode: newPeerNode(newFront(options, options.Home.Paths.Data, "listen.admin", options.Home.Listen.Admin))}}
 	defer n.close()
 	if err := startUp(n.prepare, n.identify, n.listenForDesks, n.listenForAdmin, n.prepareBucket, n.open); err != nil {
@@ -66,6 +80,7 @@ func (n *observerNode) open() error {
 		return err
 	}
 	settings := observer.Config{Ledger: n.settings(n), OnLoop: n.tell, Key: n.networkKey(), Permit: n.currentPermit, Founders: founders}
+	settings.DeskHandovers = receipt.HandoversBeside(n.Home.Paths.Genesis)
 	if n.observer, err = observer.Open(settings, n.clock.Now); err != nil {
 		return err
 	}

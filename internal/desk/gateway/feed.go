@@ -60,7 +60,7 @@ func actsIn(page *receipt.FeedPage) map[act]bool {
 	return acts
 }
 
-var errOtherHistory = errors.New(`the member's history is not the one that this gateway has reported, as after a fork: see "An alarm" in docs/recovery.md`)
+var errOtherHistory = errors.New(`the member's history is not the one that this gateway has reported, as after a fork: see "After a restart" in docs/desk.md`)
 
 // findFinal learns the newest final block in reach. Turns go on in a stall, so it may be stale: see isFreshFor.
 func (g *Gateway) findFinal(ctx context.Context) (trouble error) {

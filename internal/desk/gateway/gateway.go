@@ -84,6 +84,7 @@ type Network interface {
 	Assets(ctx context.Context, only string) ([]client.Asset, error)
 	Calendar(context.Context) (genesis.Calendar, error)
 	Parameters() genesis.Parameters
+	Restarts() []receipt.Restart
 	ProtocolVersion() uint32
 	Users(ctx context.Context, signer instruction.Signer) (client.Users, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)
@@ -224,7 +225,7 @@ func (g *Gateway) Close() error {
 	return errors.Join(g.journal.close(), g.lock.Close())
 }
 
-// Run serves until ctx ends or the disk fails. It waits out any failure of the network.
+// Run serves until ctx ends, the disk fails, or a restart of the network needs its owner. It waits out any other failure of the network.
 func (g *Gateway) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer g.workers.Wait()
@@ -267,11 +268,16 @@ func pause(ctx context.Context, length time.Duration) {
 }
 
 // turn takes one turn. It returns two kinds of failure. trouble is a failure of the network, which a later turn may not
-// meet. err is a failure of the disk, after which what is in memory no longer matches the journal, and the gateway must
-// stop.
+// meet. err is a restart that needs the owner, or a failure of the disk, after which what is in memory no longer matches the
+// journal. The gateway must then stop.
 func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
-	if trouble := g.findFinal(ctx); trouble != nil {
+	if trouble := g.findFinal(ctx); errors.As(trouble, new(*receipt.UnconfirmedRestartError)) {
+		return nil, trouble
+	} else if trouble != nil {
 		return trouble, nil
+	}
+	if trouble, err := g.passRestarts(ctx); trouble != nil || err != nil {
+		return trouble, err
 	}
 	patience, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()

@@ -52,6 +52,7 @@ type network struct {
 	users    []client.User
 	// keyVersion is that of the key which signs what the gateway submits.
 	keyVersion uint64
+	restarts   []receipt.Restart
 	// histories has each member's outcomes.
 	histories map[uint64][]receipt.FeedOutcome
 }
@@ -257,3 +258,5 @@ func (n *network) Calendar(context.Context) (genesis.Calendar, error) {
 	}
 	return n.file.Calendar().With(added).WithCutOffs(changes), nil
 }
+
+func (n *network) Restarts() []receipt.Restart { return slices.Clone(n.restarts) }

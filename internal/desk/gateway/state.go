@@ -67,6 +67,8 @@ type progress struct {
 	// of a page, that is the number of the next outcome.
 	Root   genesis.Hash
 	RootAt uint64
+	// Restarted is the epoch of the last restart of the network that the state has been found to agree with.
+	Restarted uint32
 	// Read and Written count the files taken from the inbox and made for the outbox.
 	Read, Written uint64
 	// Serial counts the entries, postings and queries, to order them.

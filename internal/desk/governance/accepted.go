@@ -39,7 +39,7 @@ func ReadSince(ctx context.Context, c *client.Client, moment time.Time) (*State,
 func (s *State) Accepted() (all []*epoch.Amendment) {
 	for _, handover := range s.history.Handovers(0, int(s.Epoch.Number)) {
 		if handover.Change.Number <= s.Epoch.Number {
-			all = append(all, handover.Change.Amendments...)
+			all = append(all, handover.Change.Steps()...)
 		}
 	}
 	return append(all, s.UnderWay()...)

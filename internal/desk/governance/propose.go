@@ -119,9 +119,9 @@ func (s *State) JudgeOf(amendment *epoch.Amendment) *epoch.Epoch {
 func AmendedBy(history *epoch.History, amendment *epoch.Amendment) *epoch.Epoch {
 	var previous uint32 // A change that is withdrawn uses up a number.
 	for _, handover := range history.Handovers(0, int(history.Latest().Number)) {
-		if Contains(handover.Change.Amendments, amendment) {
+		if Contains(handover.Change.Steps(), amendment) {
 			amended, _ := history.Epoch(previous)
-			return amended.JudgeOf(amendment, handover.Change.Amendments)
+			return amended.JudgeOf(amendment, handover.Change.Steps())
 		}
 		previous = handover.Change.Number
 	}

@@ -48,7 +48,9 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 	}
 	found, isKept := e.After == nil, e.After != nil
 	var last *receipt.FeedPage // with entries
-	errShort := fmt.Errorf("the history does not reach movement %v: %w", after, errGivenUp)
+	errShort := func() error {
+		return fmt.Errorf("the history does not reach movement %v: %w", after, givenUp(c.Verifier()))
+	}
 	began := milliseconds(time.Now())
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		if last != nil && page.Before != last.After {
@@ -64,11 +66,11 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		switch {
 		case found:
 		case len(marks) > 0 && marks[0] != after.chain:
-			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, errGivenUp)
+			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, givenUp(c.Verifier()))
 		case len(marks) > 0:
 			found = true
 		case page.Head.Time > began: // No movement that was exported before can be still to come.
-			return errShort
+			return errShort()
 		}
 		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
@@ -81,7 +83,7 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		return to.Flush()
 	})
 	if err == nil && !found {
-		return errShort
+		return errShort()
 	}
 	return err
 }

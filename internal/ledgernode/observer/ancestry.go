@@ -40,10 +40,13 @@ func (o *Observer) checkAncestry(ctx context.Context, source *relay, block *whol
 	ctx, cancel := context.WithTimeout(ctx, ancestryTime)
 	defer cancel()
 	o.ancestors.span(block.Height, o.latestHandover().Headers[0])
-	switch genuine, err := o.ancestors.at(ctx, source.api, proof.Reach()); {
+	// The proof of a block that a restart has kept may run on into blocks that it gave up.
+	kept := slices.DeleteFunc(slices.Clone(proof.Headers), func(h chain.Header) bool { return !o.history.First().Keeps(&h) })
+	last := kept[len(kept)-1]
+	switch genuine, err := o.ancestors.at(ctx, source.api, last.Height); {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errUnvouched, err)
-	case genuine != proof.Headers[len(proof.Headers)-1]:
+	case genuine != last:
 		return errForged
 	}
 	return nil

@@ -3,14 +3,17 @@ package observer
 import (
 	"context"
 	"crypto/sha256"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -31,14 +34,20 @@ type forwarder struct {
 	count       int
 }
 
-func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, error) {
-	options := client.Options{Genesis: network.Genesis}
+func newForwarder(history *epoch.History, confirmed []genesis.Hash, known *roster.Roster) (*forwarder, error) {
+	options := client.Options{Genesis: history.First().Genesis, ConfirmedRestarts: confirmed}
 	for index, validator := range known.Latest.Validators {
 		if api := known.Addresses(stake.Index(index))[0].API; client.CheckValidatorAddress(api) == nil {
 			options.Nodes = append(options.Nodes, client.Node{Address: api, Name: validator.Name})
 		}
 	}
 	c, err := client.New(options)
+	// With the observer's own handovers, no retired operator's keys can stop the client with a restart.
+	for _, handover := range history.Handovers(0, math.MaxInt) {
+		if err == nil {
+			_ = c.Verifier().History().Recall(handover) // If a relay has been quicker with a rival, the client carries on as any desk would.
+		}
+	}
 	return &forwarder{client: c, outstanding: map[chain.Hash]bool{}}, err
 }
 

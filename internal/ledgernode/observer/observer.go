@@ -12,6 +12,7 @@
 //	survey     asking all relays for handovers that one of them may hide
 //	ancestry   telling old blocks from what retired keys have forged
 //	fork       halting when the chain has forked, and passing the proof on
+//	restarts   stopping at a restart, until its owner has confirmed it
 //	standing   telling the ledger node whether it may answer desks
 //	forward    passing desks' submissions on to relays
 //	skip       starting from a bucket's checkpoint
@@ -53,6 +54,8 @@ type Config struct {
 	Permit func() (access.Permit, error)
 	// Founders are the addresses of the validators in the genesis.
 	Founders []epoch.Addresses
+	// DeskHandovers is the path of the owner's handovers.json, beside which it confirms restarts. It need not exist.
+	DeskHandovers string
 }
 
 // An Observer is safe for concurrent use. It is also the api.Pool to which its own API hands desks' submissions.
@@ -88,6 +91,10 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	if o.handovers, err = roster.OpenHandovers(ledger.Files, ledger.Data, o.history, o.log); err != nil {
 		return nil, err
 	}
+	confirmed, err := o.takeConfirmed()
+	if err != nil {
+		return nil, err
+	}
 	o.relays = newRelays(roster.New(o.history, config.Founders))
 	if len(o.relays.all) == 0 {
 		return nil, errors.New("the list of addresses gives the API of no relay")
@@ -99,7 +106,7 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	o.replica = o.node.Replica()
 	o.proven, o.checks.verifier, o.checks.byDigest = o.replica.Final(), o.replica.Verifier(), map[chain.Hash]*signatureCheck{}
 	if err = o.followRoster(); err == nil {
-		o.forwarder, err = newForwarder(o.history.First(), o.relays.roster())
+		o.forwarder, err = newForwarder(o.history, confirmed, o.relays.roster())
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.node.Close())
@@ -111,7 +118,7 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 // LedgerNode returns the ledger node that the observer feeds with blocks.
 func (o *Observer) LedgerNode() *ledgernode.Node { return o.node }
 
-// Run follows the chain until ctx ends, or the disk fails. End ctx when the ledger node halts. Once Run has returned,
+// Run follows the chain until ctx ends, the disk fails, or the network is restarted. End ctx when the ledger node halts. Once Run has returned,
 // no submission is passed on to relays.
 func (o *Observer) Run(ctx context.Context) error {
 	defer o.client.Close()
@@ -123,7 +130,10 @@ func (o *Observer) Run(ctx context.Context) error {
 	group.Go(func() error { o.keepTelling(running); return nil })
 	group.Go(func() error { o.keepRepairing(running); return nil })
 	group.Go(func() error { o.keepCollecting(running); return nil })
-	if err := group.Wait(); ctx.Err() == nil {
+	group.Go(func() error { return o.awaitRestart(running) })
+	if err := group.Wait(); errors.Is(err, ErrRestarted) {
+		return o.saveRestart()
+	} else if ctx.Err() == nil {
 		return err
 	}
 	if fork := o.node.Status().Fork; fork != nil {

@@ -20,8 +20,16 @@ type table struct {
 	Version    uint32             `json:"version"`
 	Parameters genesis.Parameters `json:"parameters"`
 	Validators []validator        `json:"validators"`
+	Restarts   []restart          `json:"restarts,omitempty"`
 	// UnusualDecimals lets the page show a receipt's cash without telling the node its currency.
 	UnusualDecimals map[int][]string `json:"unusual_decimals"`
+}
+
+type restart struct {
+	ID    chain.Hash `json:"id"`
+	Time  uint64     `json:"time_ms"`
+	Base  uint64     `json:"base"`
+	Trust string     `json:"trust"`
 }
 
 type validator struct {
@@ -52,6 +60,9 @@ func (c *Console) serveTable(response http.ResponseWriter, _ *http.Request) {
 	shown := table{Name: network.Genesis.Name, Epoch: latest.Number, Version: latest.Version, Parameters: latest.Parameters, UnusualDecimals: instruction.UnusualDecimals()}
 	for index, each := range latest.Validators {
 		shown.Validators = append(shown.Validators, validator{each.Name, each.Stake, network.IsRelay(stake.Index(index)), each.Convicted})
+	}
+	for _, each := range c.epochs.Restarts() {
+		shown.Restarts = append(shown.Restarts, restart{each.Change.Hash(), each.Change.Restart.Time, each.Header.Height, c.epochs.Trust(each).String()})
 	}
 	encoded, err := json.Marshal(shown)
 	if err == nil {

@@ -61,10 +61,13 @@ export function readCertificate(proof: Reader): Certificate {
   return { statement: proof.take(statementSize), signers: proof.sized(), signature: proof.take(signatureSize) };
 }
 
-function statement(kind: Quorum["kind"], header: Header): Uint8Array {
+export function statement(kind: Quorum["kind"], header: Header): Uint8Array {
   const block = kind === "request" ? [new Uint8Array(hashSize), u32(0)] : [header.hash, u32(header.parentIteration)];
   return join([u8(voteKinds[kind]), u64(header.height), u32(header.iteration), ...block, u32(header.electorate)]);
 }
+
+/** isUnsigned is true of a certificate that only a restart can vouch for. */
+export const isUnsigned = ({ signers, signature }: Certificate): boolean => signers.length === 0 && signature.every((byte) => byte === 0);
 
 export function verifyCertificate(chainId: Uint8Array, tables: Electorate, certificate: Certificate, kind: Quorum["kind"], header: Header): Quorum {
   check(equal(certificate.statement, statement(kind, header)), `the ${kind} certificate is for something else`);
@@ -91,7 +94,7 @@ function keysOf(signer: number, old: Table, newest: Table): Uint8Array[] {
   return before && !equal(before, after) ? [before, after] : [after];
 }
 
-function listSigners(bitmap: Uint8Array, validators: number): number[] {
+export function listSigners(bitmap: Uint8Array, validators: number): number[] {
   check(bitmap.at(-1) !== 0, "a list of signers ends in a zero byte");
   const signers = [];
   for (let index = 0; index < 8 * bitmap.length; index++) {

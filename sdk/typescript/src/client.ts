@@ -25,6 +25,8 @@ import { check, checkNames, checkRecord, fromBase64, toBase64URL } from "./wire.
 export type ClientOptions = ({ verifier: Verifier } | { genesis: Genesis }) & Connections & {
   /** Keys that need only the role `read`. The client sends and follows their members' instructions with them, so give one if you sign elsewhere. */
   readers?: Signer[];
+  /** The ids of the restarts that you accept, beside those that the verifier has. At any other the client stops, with UnconfirmedRestart. */
+  confirmedRestarts?: string[];
   /**
    * Reads then answer as of the newest block in reach, however old: call `newest` first to learn how old. That gives answers in a stall, and
    * saves fetching a block. It is off by default, because an answer may then lack what has been confirmed. Turn it on for a dashboard. See journal/fresh-reads.md.
@@ -69,6 +71,7 @@ export class Client {
   constructor(options: ClientOptions) {
     this.verifier = "verifier" in options ? options.verifier : new Verifier(options.genesis);
     check(this.verifier.genesis.format === 2, "the genesis file is of format 1, which serves only to verify old proofs: get the one that `tidewater migrate` has made");
+    this.verifier.history.confirm(...(options.confirmedRestarts ?? []));
     this.nodes = new Nodes(this.verifier, options);
     this.readers = options.readers ?? [];
     this.allowStale = options.allowStale ?? false;

@@ -28,7 +28,9 @@ export class Desk implements Referee {
   /** The scans, by the key that reads them. They, and all other reading, end with the last order, so that a program can exit. */
   private readonly scans = new Map<string, Scans>();
   private reading = new AbortController();
-  private orders = 0;
+  /** How to fail each call that is under way, if the client stops. */
+  private readonly calls = new Set<(reason: unknown) => void>();
+  private readonly stop = () => this.calls.forEach((fail) => fail(this.nodes.stopped.reason));
   /** The orders whose refs a node has just called used, by node and sender. */
   private readonly saidUsed = new Map<string, Order[]>();
   /** The receipts by a retired table that nodes have shown for an order. */
@@ -40,17 +42,25 @@ export class Desk implements Referee {
   }
 
   async carryOut(order: Order): Promise<Ending> {
-    this.orders++;
+    const leave = this.enter((reason) => order.fail(reason));
     if (this.mustVouchForDraft(order)) this.vouchForDraft(order).then(() => this.outbox.add(order), (error) => order.fail(error));
     else this.outbox.add(order);
     try {
       return await order.ending;
     } finally {
-      if (--this.orders === 0) this.stopReading();
+      leave();
     }
   }
 
+  /** enter notes a call, and gives what to do once it has ended. */
+  private enter(fail: (reason: unknown) => void): () => void {
+    this.nodes.stopped.throwIfAborted();
+    if (this.calls.add(fail).size === 1) this.nodes.stopped.addEventListener("abort", this.stop);
+    return () => this.calls.delete(fail) && this.calls.size === 0 && this.stopReading();
+  }
+
   private stopReading(): void {
+    this.nodes.stopped.removeEventListener("abort", this.stop);
     this.reading.abort(answered);
     this.reading = new AbortController();
     this.scans.clear();
@@ -205,11 +215,11 @@ export class Desk implements Referee {
 
   /** checkedOf gives the height up to which the signer's history proves one of its refs unused. */
   async checkedOf(signer: Signer, ref: string, signal: AbortSignal): Promise<bigint> {
-    this.orders++;
+    const leave = this.enter(() => {}); // Its reading fails by itself.
     try {
       return (await unlessAborted(this.findUses(signer, ref, () => !signal.aborted), signal)).checked;
     } finally {
-      if (--this.orders === 0) this.stopReading();
+      leave();
     }
   }
 

@@ -10,10 +10,13 @@ import { textOf } from "./wire.js";
 
 /**
  * loadVerifier reads a genesis file, and handovers.json beside it if there is one. Every handover that the
- * verifier learns of later is saved there, so that no later run believes the table that it retired.
+ * verifier learns of later is saved there, so that no later run believes the table that it retired. It also
+ * confirms the restarts that `tidewater restart confirm` has listed beside that file.
  */
 export function loadVerifier(genesisPath: string, handoversPath = join(dirname(genesisPath), "handovers.json")): Verifier {
   const verifier = new Verifier(parseGenesis(textOf(readFileSync(genesisPath), "the genesis file")));
+  const confirmed = `${handoversPath.replace(/\.json$/, "")}.confirmed`;
+  if (existsSync(confirmed)) verifier.history.confirm(...(readFileSync(confirmed, "utf8").match(/\S+/g) ?? []));
   load(verifier.history, handoversPath);
   verifier.history.onExtend = () => {
     try {

@@ -1,6 +1,6 @@
 // The proof that a block is final: docs/specification/receipts.md.
 
-import { type Certificate, type Header, type Quorum, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
+import { type Certificate, type Header, type Quorum, isUnsigned, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
 import type { History } from "./history.js";
 import { maxTime } from "./schedule.js";
 import { Reader, check, equal, hash, u8 } from "./wire.js";
@@ -34,16 +34,19 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
   }));
   checkChain(headers);
   const [first, last] = [headers[0], headers.at(-1)!];
+  // Two builds can give one block different results, so a block of transfers stands only with the child that records them.
+  history.checkKept(first, ...(first.height % 2n === 1n ? [headers[1]] : []));
   check(!attestation || (headers.length === 2 && isFirstChild(last)), "the block that records the results can still be replaced");
   check(first.timeMs <= maxTime, "the block is dated after the year 9999");
   // Only the final block's time counts.
   const electorateOf = (header: Header) => history.electorateOf({ ...header, timeMs: first.timeMs });
   // The last first, so that a history that is too short is told all that it lacks.
   for (const header of headers.toReversed()) electorateOf(header);
+  check(headers.slice(1).every((child, i) => history.hasVotedAfter(headers[i], child.electorate)), "a header is not voted on by those whom its parent names");
   const verify = (certificate: Certificate, kind: Quorum["kind"], header: Header) =>
-    verifyCertificate(chainId, electorateOf(header), certificate, kind, header);
-  const quorums = [verify(validation, validationKind(first), first), verify(seal, "seal", attestation ? first : last)];
-  if (attestation) quorums.push(verify(attestation, "attest", last));
+    (isUnsigned(certificate) ? history.checkVouchedFor(certificate, kind, header) : [verifyCertificate(chainId, electorateOf(header), certificate, kind, header)]);
+  const quorums = [...verify(validation, validationKind(first), first), ...verify(seal, "seal", attestation ? first : last)];
+  if (attestation) quorums.push(...verify(attestation, "attest", last));
   if (first.height > history.verifiedHeight) history.verifiedHeight = first.height;
   const { height, iteration, timeMs, electorate } = first;
   return { height, iteration, hash: first.hash, timeMs, electorate, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
@@ -68,6 +71,5 @@ function checkChain(headers: Header[]): void {
   for (let i = 1; i < headers.length; i++) {
     const [parent, child] = [headers[i - 1], headers[i]];
     check(equal(child.parent, parent.hash) && child.height === parent.height + 1n, "the headers do not form a chain");
-    check(child.electorate === (parent.height % 2n === 0n ? parent.next : parent.electorate), "a header is not voted on by those whom its parent names");
   }
 }

@@ -36,6 +36,7 @@ export class Freshness {
     };
     try {
       for (let turn = 0; !this.accepts(this.nodes.newest); turn++) {
+        this.nodes.stopped.throwIfAborted();
         if (signal?.aborted || performance.now() >= lateAt) throw new Stale(this.nodes.newest, failure ?? signal?.reason);
         if (!open.has(from[turn % from.length])) void ask(from[turn % from.length]);
         await Promise.race([sleep(lagMs), new Promise<void>((resolve) => (wake = resolve))]);

@@ -46,11 +46,13 @@ export function parseGenesis(json: string): Genesis {
   const id = chainId(file, validators);
   const parameters = Object.fromEntries(parameterNames[format].map((name) => [name, Number(file.parameters[name])])) as Parameters;
   const predecessor = file.predecessor && inherit(file.predecessor, validators);
+  const founders = parseFounders(file.members ?? []);
+  const operators = { keys: new Map([...founders].filter(([member]) => file.roles.operators?.includes(member))), threshold: Number(file.roles.operator_threshold) };
   return {
-    ...makeTable(0, id, validators, parameters),
+    ...makeTable(0, id, validators, parameters, predecessor?.operators ?? operators),
     name: file.name,
     chainId: id,
-    founders: parseFounders(file.members ?? []),
+    founders,
     calendar: new Calendar(file.time_ms, file.settlement),
     format,
     predecessor,

@@ -60,6 +60,7 @@ export class Listing {
       return agreed;
     };
     const agreed = await Promise.any(this.at.map(hear)).catch((failure: AggregateError) => {
+      this.nodes.stopped.throwIfAborted();
       throw new Undecided(`${unconfirmed} (${[...failure.errors, ...(patience.aborted ? ["out of time"] : [])].join("; ")})`);
     });
     others.abort(answered);

@@ -19,6 +19,7 @@ async function ask(nodes: Nodes, node: string, signal: AbortSignal, identified: 
 export async function learnNewestBlock(nodes: Nodes, signal: AbortSignal): Promise<void> {
   for (const began = performance.now(); !signal.aborted; await sleep(restMs)) {
     const heard = await canvass(nodes, signal, (...call) => ask(nodes, ...call));
+    nodes.stopped.throwIfAborted();
     const noneCanHelp = heard.length === nodes.line.length || performance.now() - began >= restMs;
     if (nodes.trust.credible(heard) || (heard.length > 0 && noneCanHelp && !signal.aborted)) return;
   }

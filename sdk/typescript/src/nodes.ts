@@ -88,6 +88,8 @@ export class Nodes {
   readonly line: string[] = [];
   readonly followers = new Followers();
   readonly trust: Trust;
+  /** It aborts at a restart, since that may undo anything that the client has been told. */
+  readonly stopped: AbortSignal;
   readonly patienceMs: number;
   /** How long after one node the next is tried, while none answers. */
   readonly gapMs: number;
@@ -106,6 +108,8 @@ export class Nodes {
   private askedTimeAt = -Infinity;
 
   constructor(readonly verifier: Verifier, { nodes, own = [], post = postBy(fetchStream), patienceMs }: Connections) {
+    this.stopped = verifier.history.stopped;
+    this.stopped.throwIfAborted();
     if (Array.isArray(nodes)) for (const each of nodes) this.add(each);
     else [this.addresses, this.listed] = [nodes.addresses, listedNodes(nodes.addresses)];
     this.followers.lineUp(this.line);
@@ -140,6 +144,7 @@ export class Nodes {
   }
 
   async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void, sentAtMs?: number): Promise<any> {
+    this.stopped.throwIfAborted();
     return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token, sentAtMs), identified).catch((error) => this.fail(node, error)));
   }
 
@@ -189,6 +194,7 @@ export class Nodes {
 
   async fetchHandovers(node: string, signal: AbortSignal): Promise<void> {
     await this.verifier.history.fetch(node, (request) => this.post(urlOf(node, "ListHandovers"), request, signal), signal);
+    this.stopped.throwIfAborted();
     this.followTable();
   }
 
@@ -202,6 +208,7 @@ export class Nodes {
 
   /** proven verifies something that a node has sent, with whatever handovers that takes. */
   async proven<T>(node: string, signal: AbortSignal, verify: () => T): Promise<T> {
+    this.stopped.throwIfAborted();
     try {
       return verify();
     } catch (error) {
@@ -251,6 +258,7 @@ export class Nodes {
   async awaitTime(timeMs: bigint, signal: AbortSignal): Promise<boolean> {
     const ask = (node: string) => this.learnNewest(node, AbortSignal.timeout(waitMs), { mayBeBehind: true });
     while (this.chainTimeMs <= timeMs) {
+      this.stopped.throwIfAborted();
       if (signal.aborted) return false;
       if (performance.now() - this.askedTimeAt >= lagMs) {
         this.askedTimeAt = performance.now();

@@ -1,7 +1,7 @@
 // The part of a genesis file that says which chain this one continues: docs/specification/receipts.md.
 
 import { flag, listOf, objectOf, optional, text, whole } from "./shape.js";
-import type { Validator } from "./table.js";
+import type { Operators, Validator } from "./table.js";
 import { check, fromHex, join, sized, u32, u64, u8 } from "./wire.js";
 
 /** A Predecessor is the chain from which a network was migrated. */
@@ -15,6 +15,7 @@ export interface Predecessor {
   timeMs: bigint;
   /** The members' keys that it brought in. */
   keys: { member: bigint; version: bigint; key: Uint8Array }[];
+  operators: Operators;
 }
 
 const keysShape = optional(listOf(objectOf({ member: whole, version: optional(whole), key: text })));
@@ -36,7 +37,8 @@ export function inherit(old: Parsed, validators: Validator[]): Predecessor {
     check(seat.validator < validators.length, `there is no validator ${seat.validator}`);
     validators[seat.validator].api = seat.api || undefined;
   }
-  return { chainId: fromHex(old.chain_id, "chain_id", 32), height: old.height, refsSince: old.refs_since ?? 0n, timeMs: old.time_ms, keys: parseKeys(old.keys) };
+  const operators = { keys: new Map(parseKeys(old.operators).map(({ member, key }) => [member, key])), threshold: Number(old.operator_threshold) };
+  return { chainId: fromHex(old.chain_id, "chain_id", 32), height: old.height, refsSince: old.refs_since ?? 0n, timeMs: old.time_ms, keys: parseKeys(old.keys), operators };
 }
 
 /** encodePredecessor gives what it adds to the chain's id. */

@@ -155,7 +155,9 @@ export class Verifier {
     const key = `${this.history.latest.epoch} ${toHex(hash(finality))}`; // A handover can change a verdict.
     if (!this.proven.has(key)) this.proven.set(key, verifyFinality(this.genesis.chainId, this.history, finality));
     if (this.proven.size > maxRememberedProofs) this.proven.delete(this.proven.keys().next().value!);
-    return this.proven.get(key)!;
+    const block = this.proven.get(key)!;
+    this.history.checkConfirmed(block);
+    return block;
   }
 
   private verifyFile(text: string): Receipt {

@@ -91,6 +91,7 @@ export class FeedReader {
     const { signal, follow } = this.options;
     try {
       for (; ; signal?.throwIfAborted()) {
+        this.nodes.stopped.throwIfAborted();
         const next = this.arrived.shift();
         if (!next) await this.wait();
         else if (!this.takeIfNews(next.page)) this.close(next.source);

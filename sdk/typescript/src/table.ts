@@ -31,6 +31,9 @@ export const isFlag = (parameter: string): boolean => parameter === "roll_call" 
 
 export type Parameters = Record<(typeof parameterNames)[2][number], number>;
 
+/** Operators sign a restart, so many of them with these keys. */
+export interface Operators { keys: Map<bigint, Uint8Array>; threshold: number }
+
 export interface Table {
   /** Its number and its id. Those of the genesis are 0 and the chain's id. */
   epoch: number;
@@ -40,13 +43,14 @@ export interface Table {
   parameters: Parameters;
   /** The numbers of the validators that keep a ledger, largest first. Only they serve desks. */
   relays: number[];
+  operators: Operators;
 }
 
-export function makeTable(epoch: number, id: Uint8Array, validators: Validator[], parameters: Parameters): Table {
+export function makeTable(epoch: number, id: Uint8Array, validators: Validator[], parameters: Parameters, operators: Operators): Table {
   const totalStake = validators.reduce((total, each) => total + each.stake, 0n);
   check(totalStake > 0n, "no validator has any stake");
   check(parameters.check_stake_percent >= 34 && parameters.committee_seats >= 100, "the parameters would let too little stake sign");
-  return { epoch, id, validators, totalStake, parameters, relays: chooseRelays(validators, totalStake, parameters) };
+  return { epoch, id, validators, totalStake, parameters, operators, relays: chooseRelays(validators, totalStake, parameters) };
 }
 
 const validatorsPerRelay = 16;
@@ -90,8 +94,8 @@ export function observerNumber(key: string): number {
 export interface Change { epoch: number; base: Uint8Array; amendments: Uint8Array[]; id: Uint8Array }
 
 const maxAmendments = 1024;
-const maxValidators = 16_384;
-const maxOperators = 64;
+export const maxValidators = 16_384;
+export const maxOperators = 64;
 /** No ledger makes a change with more. Each takes some 40 ms to check, before the seal can show the change to be false. */
 const maxNewKeys = 32;
 
@@ -102,7 +106,7 @@ export function readChange(reader: Reader): Change {
 }
 
 /** A Draft is a table while a change is being made to it. Its rows are replaced, never modified. */
-interface Draft { validators: Validator[]; parameters: Parameters; newKeys: Pick<Validator, "name" | "voteKey" | "proofOfPossession">[] }
+interface Draft { validators: Validator[]; parameters: Parameters; operators: Operators; newKeys: Pick<Validator, "name" | "voteKey" | "proofOfPossession">[] }
 
 /**
  * applyChange gives the table that a change would make. It leaves the amendments' authority to the seal that
@@ -111,7 +115,7 @@ interface Draft { validators: Validator[]; parameters: Parameters; newKeys: Pick
  */
 export function* applyChange(base: Table, change: Change): Generator<void, Table> {
   check(equal(change.base, base.id) && change.epoch > base.epoch, `the handover to epoch ${change.epoch} does not follow epoch ${base.epoch}`);
-  const draft: Draft = { validators: [...base.validators], parameters: base.parameters, newKeys: [] };
+  const draft: Draft = { validators: [...base.validators], parameters: base.parameters, operators: base.operators, newKeys: [] };
   for (const amendment of change.amendments) {
     const { kind, terms } = Reader.whole(amendment, "an amendment", (reader) => readAmendment(reader, formatOf(base.parameters)));
     Reader.whole(terms, "an amendment", (reader) => amend[kind](draft, reader));
@@ -120,7 +124,16 @@ export function* applyChange(base: Table, change: Change): Generator<void, Table
     yield;
     checkPossession(key);
   }
-  return makeTable(change.epoch, change.id, draft.validators, draft.parameters);
+  return makeTable(change.epoch, change.id, draft.validators, draft.parameters, draft.operators);
+}
+
+export const readStakes = (terms: Reader): [number, bigint][] => terms.list(maxValidators, () => [Number(terms.varint()), terms.varint()]);
+
+/** amendStakes gives the table that a restart makes. */
+export function amendStakes(base: Table, epoch: number, id: Uint8Array, stakes: [number, bigint][]): Table {
+  const validators = [...base.validators];
+  for (const [index, stake] of stakes) update({ validators }, index, { stake });
+  return makeTable(epoch, id, validators, base.parameters, base.operators);
 }
 
 function readAmendment(reader: Reader, format: Format): { kind: number; terms: Uint8Array } {
@@ -131,17 +144,15 @@ function readAmendment(reader: Reader, format: Format): { kind: number; terms: U
   return { kind, terms };
 }
 
-/** An operator's id and key are of no concern to a verifier. */
-const skipOperator = (terms: Reader) => terms.take(8 + 32);
+const readOperator = (terms: Reader): [bigint, Uint8Array] => [terms.u64(), terms.take(32)];
 
 const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
   1: function setStakes(draft, terms) {
     terms.list(maxValidators, () => draft.validators.push({ name: terms.text(), stake: terms.varint(), ...readKeys(draft, terms) }));
-    terms.list(maxValidators, () => update(draft, Number(terms.varint()), { stake: terms.varint() }));
+    for (const [index, stake] of readStakes(terms)) update(draft, index, { stake });
   },
-  2: function setOperators(_, terms) {
-    terms.list(maxOperators, () => skipOperator(terms));
-    terms.u32(); // the threshold
+  2: function setOperators(draft, terms) {
+    draft.operators = { keys: new Map(terms.list(maxOperators, () => readOperator(terms))), threshold: terms.u32() };
   },
   3: function upgrade(draft, terms) {
     terms.take(12); // the version and the earliest height
@@ -150,8 +161,8 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
   4: function rotateKeys(draft, terms) {
     update(draft, Number(terms.varint()), readKeys(draft, terms));
   },
-  5: function replaceOperatorKey(_, terms) {
-    skipOperator(terms);
+  5: function replaceOperatorKey(draft, terms) {
+    draft.operators = { ...draft.operators, keys: new Map([...draft.operators.keys, readOperator(terms)]) };
   },
   6: function convict(draft, terms) {
     terms.take(statementSize);
@@ -174,7 +185,7 @@ function readKeys(draft: Draft, terms: Reader): Omit<Validator, "name" | "stake"
   return { voteKey, proofOfPossession, networkKey, api: api || undefined };
 }
 
-function update({ validators }: Draft, index: number, values: Partial<Validator>): void {
+function update({ validators }: Pick<Draft, "validators">, index: number, values: Partial<Validator>): void {
   check(index < validators.length, `there is no validator ${index}`);
   validators[index] = { ...validators[index], ...values };
 }

@@ -7,12 +7,15 @@ import { ask, askForText } from "./node.js";
 import { isOverview, refreshPage, startPages } from "./pages.js";
 import { acceptReceipts } from "./receipt.js";
 import { drawTrends } from "./trends.js";
+import { describeRestart } from "./validator-pages.js";
 import { drawValidators } from "./validators.js";
 import { calendarOf } from "./verifier.js";
 
 const pollMs = 1000;
 const maxBlocks = 3000;
 const maxSamples = 600;
+/** The first page tells of a restart for a week. */
+const restartNewsMs = 7 * 24 * 3_600_000;
 
 /** view is all that the page knows. Its blocks and samples are oldest first. */
 const view = { network: undefined, overview: undefined, unreachable: false, final: [], samples: [] };
@@ -20,6 +23,10 @@ const view = { network: undefined, overview: undefined, unreachable: false, fina
 async function readTable() {
   const table = await ask("table.json");
   const validators = table.validators.map((each, index) => ({ ...each, index, stake: BigInt(each.stake) }));
+  const restart = table.restarts?.at(-1);
+  if (view.network && view.network.restarts?.at(-1).id !== restart?.id) location.reload(); // The blocks on show may have been given up.
+  byId("restart").hidden = !(restart?.time_ms > Date.now() - restartNewsMs);
+  say("restart", restart ? describeRestart(restart) : "");
   view.network = { ...table, validators, total: validators.reduce((sum, each) => sum + each.stake, 0n) };
   say("network", table.name);
 }

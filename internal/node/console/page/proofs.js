@@ -54,10 +54,13 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
 const ifRetired = ({ isByRetiredTable }, advice) =>
   (isByRetiredTable ? html("p", { class: "problem" }, `The validators’ table that signed it has retired, so it is only as good as those old keys are secret. ${advice}`) : "");
 
+const ifRestarted = ({ restart }) =>
+  (restart ? note(`It rests on the restart ${restart}. Rely on it only if the operators have announced that id.`) : "");
+
 export function describeReceipt(network, receipt, signers = []) {
   const { file, block, progress } = receipt;
   const account = (member, number) => member && `${network.firm(member)}, account ${number}`;
-  return [headline(receipt), ifRetired(receipt, "A party to it can get a fresh proof with tidewater status."), facts([
+  return [headline(receipt), ifRetired(receipt, "A party to it can get a fresh proof with tidewater status."), ifRestarted(receipt), facts([
     ["Instruction", `${file.kind} “${file.ref}” by ${network.firm(file.sender)}`],
     ["From", account(file.from_member, file.from_account)],
     ["To", account(file.to_member, file.to_account)],
@@ -84,6 +87,7 @@ export function describeStatement(network, statement) {
   return [
     banner("settled", "Verified: a statement", `It has all that ${network.firm(member)} held at ${utc(timeMs)}.`),
     ifRetired(statement, "Its member can have any past day proved afresh with tidewater statement."),
+    ifRestarted(statement),
     table(["Account", "Asset", "#Quantity"], rows),
     positions.length > maxPositions ? note(`These are the first ${maxPositions} of ${count(positions.length)}.`) : "",
   ];

@@ -23,10 +23,10 @@ export async function verdictOn(view, name, bytes) {
   return describeAnswer(view, answer);
 }
 
-function describeAnswer({ network, overview }, { name, receipt, signers, statement, chainId, checkedBy, epoch, unchecked, problem }) {
+function describeAnswer({ network, overview }, { name, receipt, signers, statement, chainId, checkedBy, epoch, unchecked, problem, isGivenUp }) {
   const shown = { ...network, firm: checkedBy === overview.chain_id ? firm : byNumber };
   if (chainId) say("receipt-note", `Checked against your ${name}, of chain ${chainId.slice(0, 16)}.`);
-  if (problem) return [banner("refused", "Not verified", `${sentence(problem)} Do not rely on ${name}.`)];
+  if (problem) return [banner("refused", isGivenUp ? "Not verified: given up" : "Not verified", `${sentence(problem)} Do not rely on ${name}.`)];
   if (unchecked) return [banner("", "Not verified here", unchecked)];
   if (statement) return describeStatement(shown, statement);
   if (receipt) return describeReceipt(shown, receipt, signers);

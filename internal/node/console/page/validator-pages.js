@@ -11,6 +11,8 @@ function presenceOf(view) {
   return ({ index, stake }) => (stake === 0n ? "–" : html("span", { class: state(index) }, state(index)));
 }
 
+export const describeRestart = ({ id, time_ms, base, trust }) => `The network was restarted on ${utc(time_ms)}, from height ${count(base)}. ${trust} The restart’s id is ${id}.`;
+
 export async function validatorsPage(view) {
   const { network } = view;
   const presence = presenceOf(view);
@@ -20,6 +22,7 @@ export async function validatorsPage(view) {
     html("h2", {}, "Validators"),
     card(`Epoch ${network.epoch}, protocol version ${network.version}`, table(["Validator", "Role", "Presence", "#Stake", "#Share"], rows),
       note(view.unreachable ? "This node is not answering." : "Presence is as of the last count that this node has.")),
+    ...(network.restarts ? [card("Restarts", ...network.restarts.map((each) => html("p", {}, describeRestart(each))))] : []),
   ];
 }
 

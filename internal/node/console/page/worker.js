@@ -23,7 +23,10 @@ async function fetchHandovers() {
 }
 
 const isByRetiredTable = ({ electorate }) => epochOf(electorate) < verifier.history.latest.epoch;
-const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), isByRetiredTable: isByRetiredTable(receipt.block) });
+/** A page has no owner to confirm a restart. So it takes any that the operators have signed, and names the last that a proof rests on. */
+const restartUnder = ({ electorate }) => verifier.history.restarts.findLast(({ epoch }) => epoch <= epochOf(electorate))?.id;
+const caveatsOf = (block) => ({ isByRetiredTable: isByRetiredTable(block), restart: restartUnder(block) });
+const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), ...caveatsOf(receipt.block) });
 
 /** signersOf lists who signed an authorisation, and then who approved it. Only a user has a name. */
 const signersOf = ({ signed, file, approvals }, deed = "Signed by") => [
@@ -45,9 +48,10 @@ async function examine(bytes) {
   if (!kind && label.startsWith("tidewater ")) return { unchecked: "This page can’t check such a file. Give it to tidewater verify." };
   if (format === "1" && verifier.genesis.format !== 1) return { unchecked: "It is of format 1. First drop the genesis file that the network had before its migration." };
   await fetchHandovers();
+  verifier.history.confirm(...verifier.history.restarts.map(({ id }) => id));
   if (kind === "statement") {
     const { member, height, timeMs, positions, electorate } = verifyStatement(verifier, textOf(bytes, "the statement"));
-    return { statement: { member, height, timeMs, positions, isByRetiredTable: isByRetiredTable({ electorate }) } };
+    return { statement: { member, height, timeMs, positions, ...caveatsOf({ electorate }) } };
   }
   if (kind !== "authorisation") return { receipt: withMoved(verifier.verify(bytes)) };
   const authorisation = verifyAuthorisation(verifier, bytes);
@@ -59,8 +63,8 @@ async function answer({ name, bytes }) {
     postMessage({ name, ...(await examine(bytes)), checkedBy: toHex(verifier.genesis.chainId) });
   } catch (error) {
     if (error.name === "MissingHandover") return postMessage({ name, unchecked: `It needs the handover to epoch ${error.need}, which this node has not given. First drop handovers.json.` });
-    postMessage({ name, problem: error.message });
-    if (error.name !== "Invalid") reportError(error);
+    postMessage({ name, problem: error.message, isGivenUp: error.name === "GivenUp" });
+    if (!["Invalid", "GivenUp"].includes(error.name)) reportError(error);
   }
 }
 

@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func isStopped(err error) bool { return errors.As(err, new(*receipt.UnconfirmedRestartError)) }
+
+// everyCall returns calls that each need the network.
+func everyCall(c *Client, chain *apitest.Chain) map[string]func(context.Context) error {
+	failure := func(_ any, err error) error { return err }
+	return map[string]func(context.Context) error{
+		"Transfer":       func(ctx context.Context) error { return failure(c.Transfer(ctx, chain.Transfer("new", 1), payer)) },
+		"Void":           func(ctx context.Context) error { return failure(c.Void(ctx, payer, "void")) },
+		"Status":         func(ctx context.Context) error { return failure(c.Status(ctx, payer, "never")) },
+		"Await":          func(ctx context.Context) error { return failure(c.Await(ctx, payer, "never")) },
+		"LookUp":         func(ctx context.Context) error { return failure(c.LookUp(ctx, payer, "never")) },
+		"Final":          func(ctx context.Context) error { return failure(c.Final(ctx)) },
+		"Positions":      func(ctx context.Context) error { return failure(c.Positions(ctx, payer)) },
+		"Statement":      func(ctx context.Context) error { return failure(c.Statement(ctx, payer, 1<<20)) },
+		"OpenTrades":     func(ctx context.Context) error { return failure(c.OpenTrades(ctx, payer, nil)) },
+		"Members":        func(ctx context.Context) error { return failure(c.Members(ctx)) },
+		"Governance":     func(ctx context.Context) error { return failure(c.Governance(ctx)) },
+		"FetchHandovers": c.FetchHandovers,
+		"Feed": func(ctx context.Context) error {
+			return c.Feed(ctx, payer, FeedRequest{Follow: true}, func(*receipt.FeedPage) error { return nil })
+		},
+		"Outcomes": func(ctx context.Context) error {
+			return c.Outcomes(ctx, payer, Cursor{}, func(*receipt.Receipt, Cursor) error { return nil })
+		},
+	}
+}
+
+func TestEveryCallOfAClientThatHasNotConfirmedARestartSaysSo(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 2)
+		chain.Restart()
+		chain.Run(testInterval)
+		for name := range everyCall(nil, chain) {
+			c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
+			for _, when := range []string{"first", "again"} {
+				ctx := testContext(t)
+				if err := everyCall(c, chain)[name](ctx); !isStopped(err) || ctx.Err() != nil {
+					t.Errorf("%s, %s: %v", name, when, err)
+				}
+			}
+		}
+	})
+}
+
+func TestARunningClientStopsAtARestartAndSoDoesTheNextRun(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChain(t, 2)
+		stop := chain.Run(testInterval)
+		options := Options{Genesis: chain.Genesis, Nodes: nodesOf(chain), Handovers: filepath.Join(t.TempDir(), "handovers.json")}
+		c, waiting := startClient(t, options), make(chan error)
+		before := must.Get(c.Transfer(testContext(t), chain.Transfer("before", 1)))
+		open := chain.Transfer("open", 1)
+		open.Schedule.Hold = true
+		calls := everyCall(c, chain)
+		calls["open"] = func(ctx context.Context) error { _, err := c.Transfer(ctx, open, payer); return err }
+		outstanding := []string{"open", "Feed", "Outcomes", "Statement"}
+		for _, name := range outstanding {
+			go func() { waiting <- calls[name](testContext(t)) }()
+		}
+		must.Get(c.Transfer(testContext(t), chain.Transfer("meanwhile", 1)))
+		stop()
+		id := chain.Restart()
+		chain.Run(testInterval)
+		for range outstanding {
+			if err := <-waiting; !isStopped(err) || !IsUndecided(err) {
+				t.Errorf("a call that was outstanding gives %v", err)
+			}
+		}
+		c.Close()
+		if _, err := New(options); !isStopped(err) {
+			t.Fatalf("the next run gives %v", err)
+		}
+		must.Succeed(t, receipt.SaveConfirmed(receipt.ConfirmedBeside(options.Handovers), id))
+		again := must.Get(startClient(t, options).Transfer(testContext(t), chain.Transfer("before", 1), payer))
+		if again.Height != before.Height {
+			t.Errorf("it settled at %d, and again at %d", before.Height, again.Height)
+		}
+	})
+}
+
+// fork returns two chains of one genesis. Each has changed its table twice, and the restart keeps the second.
+func fork(t *testing.T, desk *Options) (lost, kept *apitest.Chain, id genesis.Hash) {
+	lost, kept = startChain(t, 2), startChain(t, 2)
+	for stake, chain := range map[uint64]*apitest.Chain{2: lost, 3: kept} {
+		for validator := range 2 {
+			chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: stake + uint64(validator)}}}))
+			for range 8 {
+				chain.Step()
+			}
+		}
+	}
+	kept.Offer(kept.Transfer("kept", 1).Encode())
+	id = kept.Restart()
+	lost.Run(testInterval)
+	kept.Run(testInterval)
+	*desk = Options{Genesis: lost.Genesis, Nodes: nodesOf(lost), Handovers: filepath.Join(t.TempDir(), "handovers.json"), Cache: t.TempDir()}
+	return lost, kept, id
+}
+
+func TestADeskOfTheLostChainFindsTheRestartAndForgetsThatChain(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var desk Options
+		lost, kept, id := fork(t, &desk)
+		c := startClient(t, desk)
+		undone := must.Get(c.Transfer(testContext(t), lost.Transfer("undone", 1)))
+		must.Get(c.LookUp(testContext(t), payer, "undone")) // That fills the cache.
+		c.Close()
+
+		desk.Nodes = nodesOf(kept)
+		c = startClient(t, desk)
+		if _, err := c.Status(testContext(t), payer, "undone"); !isStopped(err) {
+			t.Fatalf("before it has confirmed the restart it gets %v", err)
+		}
+		c.Close()
+		desk.ConfirmedRestarts, desk.Nodes = []genesis.Hash{id}, slices.Concat(nodesOf(lost), nodesOf(kept))
+		for i := range desk.Nodes {
+			desk.Nodes[i].Name = ""
+		}
+		c = startClient(t, desk)
+		if _, err := c.Verifier().Verify(undone.Compact()); !errors.Is(err, receipt.ErrGivenUp) {
+			t.Errorf("the receipt that was undone gives %v", err)
+		}
+		for ref, want := range map[string]bool{"undone": false, "kept": true} {
+			if use := must.Get(c.LookUp(testContext(t), payer, ref)); (use.Receipt != nil) != want {
+				t.Errorf("%q has the use %+v", ref, use)
+			}
+		}
+		again := must.Get(c.Transfer(testContext(t), kept.Transfer("undone", 1), payer))
+		if again.Outcome != instruction.Settled || again.Electorate.Epoch() != 1000 {
+			t.Errorf("sent again, it is %v in %v", again.Outcome, again.Electorate)
+		}
+	})
+}
+
+func TestANodeGainsNothingByWithholdingAConfirmedRestart(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var desk Options
+		lost, _, id := fork(t, &desk)
+		desk.ConfirmedRestarts = []genesis.Hash{id}
+		for name, call := range everyCall(startClient(t, desk), lost) {
+			if err := call(testContext(t)); err == nil && name != "FetchHandovers" {
+				t.Errorf("%s takes the lost chain's answer", name)
+			}
+		}
+	})
+}

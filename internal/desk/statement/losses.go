@@ -1,0 +1,189 @@
+package statement
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A Loss is something that a desk was told, and that the chain no longer has.
+type Loss struct {
+	Sender uint64 `json:"sender,string"`
+	Ref    string `json:"ref"`
+	Kind   string `json:"kind"`
+	// Height and Date are those of the block that was given up, and Was is the outcome or the movement in it.
+	Height uint64           `json:"height"`
+	Date   instruction.Date `json:"date"`
+	Was    string           `json:"was"`
+	// Now is the last outcome that the kept chain has had under that ref since the chains parted, or empty.
+	Now string `json:"now"`
+
+	isKept bool
+}
+
+// Losses compares a desk's own receipts and exports with its proven history after a restart. Heights don't matter: what both
+// chains settled is not lost, and nor is what has been sent again since.
+type Losses struct {
+	verifier *receipt.Verifier
+	member   uint64
+	// common is the last height of which the desk's records can't have lost anything.
+	// lastCommon is that of the last restart, which is all that an export is compared after.
+	common, lastCommon uint64
+	all                []*Loss
+	// byFact has those that the history has yet to bear out. seen has the records that have been added, which files may repeat.
+	byFact map[fact][]*Loss
+	seen   map[string]bool
+}
+
+// A fact is an outcome or a movement, without its place on a chain.
+type fact struct {
+	sender    uint64
+	ref, what string
+}
+
+// NewLosses fails if the verifier has no restart.
+func NewLosses(verifier *receipt.Verifier, member uint64) (*Losses, error) {
+	restarts := verifier.Restarts()
+	if len(restarts) == 0 {
+		return nil, errors.New("the network has not been restarted")
+	}
+	common := restarts[len(restarts)-1].Common
+	return &Losses{verifier: verifier, member: member, common: common, lastCommon: common, byFact: map[fact][]*Loss{}, seen: map[string]bool{}}, nil
+}
+
+// Common returns the last height up to which all of the desk's records stand.
+func (l *Losses) Common() uint64 { return l.common }
+
+func (l *Losses) add(record string, of fact, loss *Loss) {
+	if !l.seen[record] {
+		l.seen[record], l.all, l.byFact[of] = true, append(l.all, loss), append(l.byFact[of], loss)
+	}
+}
+
+// AddReceipt adds a receipt whose proof a restart has given up.
+func (l *Losses) AddReceipt(claim receipt.Claim, by receipt.Restart) error {
+	in := &claim.Instruction
+	if !in.Concerns(l.member) {
+		return fmt.Errorf("member %d is no party to it, so its history can't show what became of it", l.member)
+	}
+	if claim.Height > by.Common { // Otherwise it was only proven by a later block.
+		of, date := factOfOutcome(in, claim.Outcome, claim.Progress), l.verifier.Genesis().Calendar().DateAt(int64(claim.Time))
+		l.add(fmt.Sprint(claim.Height, of), of, &Loss{Sender: of.sender, Ref: in.Ref, Kind: in.Kind.String(), Height: claim.Height, Date: date, Was: claim.Outcome.String()})
+		l.common = min(l.common, by.Common)
+	}
+	return nil
+}
+
+func factOfOutcome(in *instruction.Instruction, outcome instruction.Outcome, progress instruction.Progress) fact {
+	return fact{in.Sender(), in.Ref, fmt.Sprint(string(in.AppendTerms(nil)), outcome, in.Moved(outcome, progress), progress.Total, progress.Closing)}
+}
+
+// IsExport tells an export from a proof by how it opens.
+func IsExport(opening []byte) bool {
+	opening = bytes.TrimPrefix(opening, []byte("\ufeff"))
+	return bytes.HasPrefix(opening, []byte("entry")) || bytes.HasPrefix(opening, []byte(`{"entry"`))
+}
+
+// AddExport adds the rows of an export, in CSV or JSON Lines, that lie above the last restart's common block.
+func (l *Losses) AddExport(export io.Reader, isJSON bool) error {
+	if !isJSON {
+		return csvfile.Read(export, columns, l.addRow)
+	}
+	for rows, number := json.NewDecoder(export), 1; ; number++ {
+		var m Movement
+		if err := rows.Decode(&m); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("line %d: %w", number, err)
+		}
+		l.addMovement(m.ID.String(), factOfMovement(&m), &Loss{Kind: m.Kind, Height: m.Height, Date: m.Date})
+	}
+}
+
+func (l *Losses) addRow(row *csvfile.Row) {
+	if entry := row.Text("entry"); entry != "movement" && entry != "supply" {
+		return
+	}
+	asset, quantity := row.Text("asset"), row.Text("quantity")
+	if units, err := instruction.ParseAmount(asset, strings.TrimPrefix(quantity, "-")); err != nil || !strings.HasSuffix(quantity, instruction.FormatAmount(asset, units)) {
+		row.Fail("quantity", "is not as export wrote it")
+	}
+	date, err := instruction.ParseDate(row.Text("date"))
+	if err != nil {
+		row.Fail("date", "is not as export wrote it")
+	}
+	of := fact{row.ID("sender"), row.Text("ref"), describeMovement(quantity, asset, row.Text("account"))}
+	l.addMovement(row.Text("id"), of, &Loss{Kind: row.Text("kind"), Height: row.Uint("height"), Date: date})
+}
+
+func (l *Losses) addMovement(id string, of fact, loss *Loss) {
+	if loss.Height > l.lastCommon {
+		loss.Sender, loss.Ref, loss.Was = of.sender, of.ref, of.what
+		l.add(fmt.Sprint(id, loss.Height, of), of, loss)
+	}
+}
+
+// factOfMovement has the texts of a row of CSV.
+func factOfMovement(m *Movement) fact {
+	return fact{m.Sender, harmless(m.Ref), describeMovement(m.signedAmount(), m.Asset, harmless(m.Account))}
+}
+
+func describeMovement(quantity, asset, account string) string {
+	return "moved " + quantity + " " + asset + " in account " + account
+}
+
+// Find reads the member's history since the chains parted. It returns what that lacks, in the order of the old chain, and the
+// first date on which either chain has anything for the member since, or 0.
+func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.Signer) (lost []*Loss, since instruction.Date, _ error) {
+	calendar, now := l.verifier.Genesis().Calendar(), map[fact]string{}
+	since = math.MaxInt32
+	for _, loss := range l.all {
+		now[fact{sender: loss.Sender, ref: loss.Ref}], since = "", min(since, loss.Date)
+	}
+	err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: l.common + 1}}, func(page *receipt.FeedPage) error {
+		for _, o := range page.Outcomes {
+			since = min(since, o.BusinessDate())
+			l.bearOut(factOfOutcome(&o.Instruction, o.Outcome, o.Progress))
+			moved, supplied := Describe(o, l.member, calendar)
+			for _, m := range slices.Concat(moved, supplied) {
+				l.bearOut(factOfMovement(&m))
+			}
+			for _, ref := range []string{o.Instruction.Ref, harmless(o.Instruction.Ref)} {
+				name := fact{sender: o.Instruction.Sender(), ref: ref}
+				if _, isWanted := now[name]; isWanted {
+					now[name] = o.Outcome.String()
+				}
+			}
+		}
+		return nil
+	})
+	for _, loss := range l.all {
+		if loss.Now = now[fact{sender: loss.Sender, ref: loss.Ref}]; !loss.isKept {
+			lost = append(lost, loss)
+		}
+	}
+	slices.SortStableFunc(lost, func(a, b *Loss) int { return cmp.Compare(a.Height, b.Height) })
+	if since == math.MaxInt32 {
+		since = 0
+	}
+	return lost, since, err
+}
+
+// bearOut takes one record of a fact off the list. There can be several, as of a trade that settled in equal parts.
+func (l *Losses) bearOut(of fact) {
+	if records := l.byFact[of]; len(records) > 0 {
+		records[0].isKept, l.byFact[of] = true, records[1:]
+	}
+}

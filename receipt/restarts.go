@@ -1,0 +1,159 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+)
+
+// A restart is a handover that the operators sign in place of the old table, and it may undo receipts. So the two things
+// that it says are believed at different times. That blocks are given up is believed at once, since refusing a proof can't
+// mislead anyone. That the new table's blocks are final is believed only once the verifier's owner has confirmed the restart.
+
+// ErrGivenUp means that a proof is of a chain that a restart has given up. What it says did not happen, unless another
+// proof shows it.
+var ErrGivenUp = chain.ErrGivenUp
+
+// A Restart has been verified.
+type Restart struct {
+	// ID is what the operators announce, and what a desk's owner confirms.
+	ID    genesis.Hash
+	Epoch uint32
+	// Time is when it was drafted, in Unix milliseconds.
+	Time uint64
+	// Every block up to the height Common stands. Above Base, none of the old table does. Between the two, only those of
+	// the kept chain do.
+	Common, Base uint64
+	// Trust says what it rests on, and prints as a sentence.
+	Trust epoch.Trust
+}
+
+// An UnconfirmedRestartError means that the network has been restarted, and that the owner has yet to confirm it.
+type UnconfirmedRestartError struct{ Restart }
+
+func (e *UnconfirmedRestartError) Error() string {
+	return fmt.Sprintf("the network was restarted on %s, from height %d, and you have not confirmed that. %v If the operators have announced this very id, run: tidewater restart confirm %v",
+		time.UnixMilli(int64(e.Time)).UTC().Format(time.RFC3339), e.Base, e.Trust, e.ID)
+}
+
+// Restarts returns those among the verifier's handovers, oldest first.
+func (v *Verifier) Restarts() (restarts []Restart) {
+	for _, handover := range v.history.Restarts() {
+		restarts = append(restarts, RestartOf(v.history, handover))
+	}
+	return restarts
+}
+
+// RestartOf describes one of a history's restarts. It is for this module's nodes.
+func RestartOf(history *epoch.History, handover *epoch.Handover) Restart {
+	change := handover.Change
+	made, _ := history.Epoch(change.Number) // It has the hash, which can take milliseconds to work out.
+	return Restart{made.ID, change.Number, change.Restart.Time, change.Restart.Common(), handover.Header.Height, history.Trust(handover)}
+}
+
+// Confirm accepts restarts, by the ids that the operators have announced. Until it has been given those restarts, the
+// verifier believes no proof. Call it before the verifier is used.
+func (v *Verifier) Confirm(ids ...genesis.Hash) { v.confirmed = append(v.confirmed, ids...) }
+
+// CheckConfirmed returns an *UnconfirmedRestartError if the verifier has a restart that is not confirmed.
+func (v *Verifier) CheckConfirmed() error { return v.checkConfirmedUpTo(v.Epoch()) }
+
+func (v *Verifier) checkConfirmedUpTo(number uint32) error {
+	for i, cut := range v.history.Cuts() {
+		if made, _ := v.history.Epoch(cut.Epoch); cut.Epoch <= number && !slices.Contains(v.confirmed, made.ID) {
+			return &UnconfirmedRestartError{v.Restarts()[i]}
+		}
+	}
+	return nil
+}
+
+// checkRestarts refuses a block that rests on a restart which is not confirmed, or that a confirmed one may give up unseen.
+func (v *Verifier) checkRestarts(block *Block) error {
+	if err := v.checkConfirmedUpTo(block.Electorate.Epoch()); err != nil {
+		return err
+	}
+	for _, id := range v.confirmed {
+		if !v.history.Knows(id) {
+			return &MissingHandoverError{Have: v.Epoch(), Need: v.Epoch() + 1, Restart: id}
+		}
+	}
+	return nil
+}
+
+// A GivenUpError is an ErrGivenUp that names its restart.
+type GivenUpError struct {
+	Restart
+	// Height is that of the block which the proof is of.
+	Height uint64
+}
+
+func (e *GivenUpError) Error() string {
+	return fmt.Sprintf("its block, of height %d, was given up in the restart %v", e.Height, e.ID)
+}
+
+func (e *GivenUpError) Unwrap() error { return ErrGivenUp }
+
+// givenUp returns the error for a proof that is not kept. Of the restarts that reach back to it, it names the first.
+func (v *Verifier) givenUp(header *chain.Header) error {
+	for _, restart := range v.Restarts() {
+		if restart.Epoch > header.Electorate.Epoch() && restart.Common <= header.Height {
+			return &GivenUpError{restart, header.Height}
+		}
+	}
+	return ErrGivenUp
+}
+
+// takeRestart takes the first restart in a list, with the handovers before it, and reports whether there is one.
+func (v *Verifier) takeRestart(list []*epoch.Handover) (found bool, _ error) {
+	restart, err := v.history.FindRestart(list)
+	if restart == nil {
+		return false, err
+	} else if id := restart.Change.Hash(); err != nil && !slices.Contains(v.confirmed, id) {
+		return false, fmt.Errorf("%w. Its id is %v", err, id)
+	}
+	return true, v.history.TakeRestart(list)
+}
+
+// ConfirmedBeside returns where the ids of confirmed restarts are kept, given where the handovers are. Unlike those, they are
+// the owner's word, and are not to be copied from anyone.
+func ConfirmedBeside(handoversPath string) string {
+	return strings.TrimSuffix(handoversPath, ".json") + ".confirmed"
+}
+
+// ReadConfirmed returns the ids in such a file, which need not exist.
+func ReadConfirmed(path string) (ids []genesis.Hash, _ error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for word := range strings.FieldsSeq(string(text)) {
+		var id genesis.Hash
+		if id.UnmarshalText([]byte(word)) != nil {
+			return nil, fmt.Errorf("%s: %.80q is not the id of a restart", path, word)
+		}
+		ids = append(ids, id)
+	}
+	return ids, err
+}
+
+// SaveConfirmed adds an id to such a file.
+func SaveConfirmed(path string, id genesis.Hash) error {
+	ids, err := ReadConfirmed(path)
+	if err != nil || slices.Contains(ids, id) {
+		return err
+	}
+	var text []byte
+	for _, each := range append(ids, id) {
+		text = fmt.Appendln(text, each)
+	}
+	return durable.Publish(path, text)
+}

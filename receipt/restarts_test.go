@@ -1,0 +1,275 @@
+package receipt
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// A restartStep starts a new verifier, with some restarts confirmed, or gives the last one handovers or a proof.
+type restartStep struct {
+	sharedStep
+	Afresh    bool           `json:"afresh,omitempty"`
+	Confirm   []genesis.Hash `json:"confirm,omitempty"`
+	Handovers [][]byte       `json:"handovers,omitempty"`
+}
+
+const givenUp, unconfirmed verdict = "given up", "unconfirmed"
+
+const casesRestarts, restartsGenesis = "testdata/cases/restarts.json", "testdata/cases/restarts-genesis.json"
+
+func verdictOf(err error) verdict {
+	switch {
+	case err == nil:
+		return accepted
+	case errors.Is(err, ErrGivenUp):
+		return givenUp
+	case errors.As(err, new(*UnconfirmedRestartError)):
+		return unconfirmed
+	case errors.As(err, new(*MissingHandoverError)):
+		return tooShort
+	}
+	return refused
+}
+
+// sdk/typescript runs the same file.
+func TestSharedRestarts(t *testing.T) {
+	var steps []restartStep
+	if *update {
+		s := &forkedChain{t: t}
+		for _, add := range []func(){s.fork, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange} {
+			s.begin()
+			add()
+		}
+		must.Succeed(t, errors.Join(os.RemoveAll(restartsGenesis), s.Genesis.Save(restartsGenesis)))
+		must.Succeed(t, os.WriteFile(casesRestarts, append(must.Get(json.MarshalIndent(s.steps, "", " ")), '\n'), 0o644))
+	}
+	must.Succeed(t, json.Unmarshal(must.Get(os.ReadFile(casesRestarts)), &steps))
+	var verifier *Verifier
+	for _, step := range steps {
+		var err error
+		if step.Afresh {
+			verifier = must.Get(NewVerifier(must.Get(genesis.Load(restartsGenesis))))
+			verifier.Confirm(step.Confirm...)
+		} else if step.Handovers != nil {
+			err = verifier.Extend(step.Handovers...)
+		} else {
+			err = step.take(verifier)
+		}
+		if got := verdictOf(err); got != step.Verdict {
+			t.Errorf("%s: want %s, got %s: %v", step.Name, step.Verdict, got, err)
+		}
+	}
+}
+
+// A forkedChain has parted after height 4, and the kept side has reached 6.
+type forkedChain struct {
+	*forge
+	t          *testing.T
+	steps      []restartStep
+	kept, lost []*chain.Block // by height
+}
+
+var operators = []instruction.Signer{ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)}
+
+func (s *forkedChain) begin() {
+	s.forge = newForge(s.t, "cases")
+	s.kept = s.grow([]*chain.Block{s.Origin.Block}, 6, 1)
+	s.lost = s.grow(s.kept[:5], 10, 2)
+}
+
+// grow extends a chain up to a height, with blocks of transfers that a number tells from any others.
+func (s *forkedChain) grow(from []*chain.Block, height uint64, number byte) (blocks []*chain.Block) {
+	for blocks = append(blocks, from...); uint64(len(blocks)) <= height; {
+		if parent := blocks[len(blocks)-1]; chain.IsClosing(parent.Height) {
+			blocks = append(blocks, s.Child(parent, chain.Results{}, chain.Hash{number}))
+		} else {
+			blocks = append(blocks, s.Child(parent, chain.Results{Outcomes: s.tree.Root()}))
+		}
+	}
+	return blocks
+}
+
+func (s *forkedChain) receiptAt(blocks []*chain.Block, height int) []byte {
+	return Join(s.Finalize(blocks[height], blocks[height+1]).Finality.Append(nil), s.inclusion(0))
+}
+
+func (s *forkedChain) restart(edits ...func(*epoch.Restart)) *epoch.Restart {
+	r := &epoch.Restart{Time: s.kept[6].Time + 1, Base: s.kept[6].Header, Kept: []chain.Hash{s.kept[5].Hash()}, Stakes: []epoch.Stake{{Validator: 0}}}
+	r.Halts = []epoch.Halts{s.Halt(epoch.Halt{Height: 6}, 1, 2), s.Halt(epoch.Halt{Height: 7}, 3, 4)}
+	for _, edit := range edits {
+		edit(r)
+	}
+	return r
+}
+
+func (s *forkedChain) afresh(name string, confirmed ...*epoch.Handover) {
+	step := restartStep{sharedStep: sharedStep{Name: name, Verdict: accepted}, Afresh: true}
+	for _, restart := range confirmed {
+		step.Confirm = append(step.Confirm, restart.Change.Hash())
+	}
+	s.steps = append(s.steps, step)
+}
+
+func (s *forkedChain) give(name string, want verdict, handovers ...*epoch.Handover) {
+	step := restartStep{sharedStep: sharedStep{Name: name, Verdict: want}}
+	for _, handover := range handovers {
+		step.Handovers = append(step.Handovers, handover.Append(nil))
+	}
+	s.steps = append(s.steps, step)
+}
+
+func (s *forkedChain) show(name string, want verdict, compact []byte) {
+	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: name, Verdict: want, Compact: compact}})
+}
+
+func (s *forkedChain) fork() {
+	restart := s.SignRestart(s.History.Latest(), s.restart(func(r *epoch.Restart) { r.Lost = []epoch.LostBlock{{Height: 9, Block: s.lost[9].Hash()}} }), operators...)
+	common, kept, rival, beyond := s.receiptAt(s.kept, 3), s.receiptAt(s.kept, 5), s.receiptAt(s.lost, 5), s.receiptAt(s.lost, 9)
+	otherResults := s.receiptAt(append(s.kept[:6:6], s.Child(s.kept[5], chain.Results{Outcomes: s.tree.Root(), State: chain.Hash{9}})), 5)
+	statement := (&changingChain{forge: s.forge}).statement(9, 8, s.lost[8].Time, Position{"a", "USD", 500})
+	byRestart := chain.Finality{Headers: []chain.Header{s.kept[5].Header, s.kept[6].Header}, Validation: s.kept[5].Validation, Seal: restart.Seal}
+	must.Do(s.History.TakeRestart([]*epoch.Handover{restart}))
+	later, vouched := s.receiptAt(s.grow(s.kept, 8, 3), 7), Join(byRestart.Append(nil), s.inclusion(0))
+
+	s.afresh("a desk that has not confirmed the restart")
+	s.show("the lost chain's receipt, before the restart is known", accepted, beyond)
+	s.show("a receipt of the new table, before the restart is known", tooShort, later)
+	s.show("a receipt that only the restart seals, before that is known", tooShort, vouched)
+	s.give("the restart", accepted, restart)
+	s.show("the lost chain's receipt, though the restart is not confirmed", givenUp, beyond)
+	s.show("a kept receipt, though the restart is not confirmed", accepted, kept)
+	s.show("a receipt of the new table, while the restart is not confirmed", unconfirmed, later)
+
+	s.afresh("a desk that has confirmed the restart", restart)
+	s.show("the lost chain's receipt, while the confirmed restart is withheld", tooShort, beyond)
+	s.give("the confirmed restart", accepted, restart, restart)
+	s.show("a receipt from before the fork", accepted, common)
+	s.show("a receipt of the kept side", accepted, kept)
+	s.show("a receipt that only the restart seals", accepted, vouched)
+	s.show("a receipt of the new table", accepted, later)
+	s.show("a rival's receipt at a kept height", givenUp, rival)
+	s.show("a receipt above the base", givenUp, beyond)
+	s.show("a kept block with a rival's results", givenUp, otherResults)
+	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: "a statement of the lost chain", Verdict: givenUp, Statement: statement}})
+	authorisation := JoinAuthorisation(beyond, nil, nil)
+	s.steps = append(s.steps, restartStep{sharedStep: sharedStep{Name: "an authorisation of the lost chain", Verdict: givenUp, Authorisation: authorisation}})
+	second := s.SignRestart(must.Get(epoch.NewHistory(s.Genesis, chain.BLS())).Latest(), &epoch.Restart{Base: s.lost[10].Header}, operators...)
+	s.give("a second restart of the same table", refused, second)
+	s.show("the lost chain's receipt, after that", givenUp, beyond)
+}
+
+func (s *forkedChain) falseRestarts() {
+	from, beyond := s.History.Latest(), s.receiptAt(s.lost, 9)
+	add := func(name string, edit func(*epoch.Restart)) {
+		s.give(name, refused, s.SignRestart(from, s.restart(edit), operators...))
+	}
+	s.afresh("a desk that is shown false restarts")
+	s.give("a restart that nobody has signed", refused, s.SignRestart(from, s.restart()))
+	s.give("a restart with too few signatures", refused, s.SignRestart(from, s.restart(), operators[0]))
+	s.give("a restart that a member who is no operator has signed", refused, s.SignRestart(from, s.restart(), operators[0], ledgertest.Signer(2, 0)))
+	s.give("a restart that is signed with another key", refused, s.SignRestart(from, s.restart(), operators[0], ledgertest.Signer(1, 1)))
+	edited := s.SignRestart(from, s.restart(), operators...)
+	edited.Change.Restart.Kept = nil
+	s.give("a restart that was edited after it was signed", refused, edited)
+	otherHeader := s.SignRestart(from, s.restart(), operators...)
+	otherHeader.Header = s.lost[10].Header
+	s.give("a restart whose header is not its base", refused, otherHeader)
+	add("a restart from a block of transfers", func(r *epoch.Restart) { r.Base, r.Kept, r.Halts = s.kept[5].Header, nil, nil })
+	add("a restart that keeps more blocks than there are", func(r *epoch.Restart) { r.Kept = make([]chain.Hash, 6) })
+	add("a restart with a Halt above its base", func(r *epoch.Restart) { r.Halts[0] = s.Halt(epoch.Halt{Height: 8}, 1) })
+	add("a restart with a validator's Halt twice", func(r *epoch.Restart) { r.Halts[1] = s.Halt(epoch.Halt{Height: 5}, 1) })
+	add("a restart with a Halt that its signer did not sign", func(r *epoch.Restart) { r.Halts[0].Signers.Add(5) })
+	add("a restart that gives stake to a stranger", func(r *epoch.Restart) { r.Stakes = []epoch.Stake{{Validator: 99, Amount: 1}} })
+	s.show("a receipt, after all those", accepted, beyond)
+}
+
+func (s *forkedChain) changeAt(height uint64, terms epoch.Terms) *epoch.Handover {
+	return s.Change(height, s.Approve(terms, operators...))
+}
+
+func retiring(validator stake.Index) epoch.Terms {
+	return &epoch.SetStakes{Stakes: []epoch.Stake{{Validator: validator}}}
+}
+
+func (s *forkedChain) rivalHandovers() {
+	lost := []*epoch.Handover{s.changeAt(8, retiring(10)), s.changeAt(12, retiring(9))}
+	ofLostTable := s.receiptAt(s.grow([]*chain.Block{14: {Header: s.Header(chain.Alone(2), 14)}}, 16, 2), 15)
+	s.begin()
+	kept := s.changeAt(6, retiring(8))
+	base := &chain.Block{Header: s.Header(chain.Alone(1), 8)}
+	restart := s.SignRestart(s.History.Latest(), &epoch.Restart{Base: base.Header}, operators...)
+	must.Do(s.History.TakeRestart([]*epoch.Handover{restart}))
+	later := s.receiptAt(s.grow([]*chain.Block{8: base}, 10, 3), 9)
+	next := s.changeAt(12, retiring(7))
+
+	s.afresh("a desk that has followed the lost chain's changes", restart)
+	s.give("the lost chain's handovers", accepted, lost...)
+	s.give("the kept chain's handover, without the restart", refused, kept)
+	s.give("the restart, without the handover before it", refused, restart)
+	s.give("the kept chain's handovers", accepted, kept, restart, next)
+	s.show("a receipt of the table that the restart made", accepted, later)
+	s.show("a receipt of a table that only the lost chain had", givenUp, ofLostTable)
+	s.give("the lost chain's handovers, replayed", accepted, lost...)
+	s.show("the same receipt, after that", givenUp, ofLostTable)
+}
+
+func (s *forkedChain) replacedOperators() {
+	restart := s.SignRestart(s.History.Latest(), s.restart(), operators...)
+	beyond := s.receiptAt(s.lost, 7)
+	replaced := s.changeAt(10, &epoch.SetOperators{Operators: []epoch.Operator{{Member: 2, Key: genesis.Key(ledgertest.Key(2, 0))}}, Threshold: 1})
+	s.afresh("a desk that knows of new operators")
+	s.give("the new operators", accepted, replaced)
+	s.give("a restart that only the former operators have signed", refused, restart)
+	s.give("a restart of the present table by the former operators", refused, s.SignRestart(s.History.Latest(), &epoch.Restart{Base: s.Header(chain.Alone(1), 12)}, operators...))
+	s.show("a receipt that the former operators would give up", accepted, beyond)
+	s.give("a restart below the handover that it keeps", refused, s.SignRestart(s.History.Latest(), &epoch.Restart{Base: s.kept[6].Header}, ledgertest.Signer(2, 0)))
+	s.give("a restart by the new operators", accepted, s.SignRestart(s.History.Latest(), &epoch.Restart{Base: s.Header(chain.Alone(1), 12)}, ledgertest.Signer(2, 0)))
+	s.afresh("a desk that has confirmed the former operators' restart", restart)
+	s.give("the new operators, and that restart", accepted, replaced, restart)
+	s.show("a receipt that it gives up", givenUp, beyond)
+}
+
+func (s *forkedChain) runningChange() {
+	change := s.Propose(s.Approve(retiring(1), operators...))
+	blocks := s.grow([]*chain.Block{6: {Header: s.Header(chain.Jointly(1), 6)}}, 8, 1)
+	joint := s.receiptAt(blocks, 7)
+	restart := s.SignRestart(s.History.Latest(), &epoch.Restart{Base: blocks[8].Header, Started: change}, operators...)
+	without := s.SignRestart(s.History.Latest(), &epoch.Restart{Base: blocks[8].Header}, operators...)
+	must.Do(s.History.TakeRestart([]*epoch.Handover{restart}))
+	s.afresh("a desk of a network that stalled during a change", restart)
+	s.give("a restart that leaves out the running change", refused, without)
+	s.give("a restart that completes the running change", accepted, restart)
+	s.show("a receipt of both tables of that change", accepted, joint)
+	s.show("a receipt of the table that both have made", accepted, s.receiptAt(s.grow(blocks, 10, 3), 9))
+}
+
+func TestAFileOfHandoversConfirmsNothing(t *testing.T) {
+	s, path := &forkedChain{t: t}, filepath.Join(t.TempDir(), "handovers.json")
+	s.begin()
+	stale := must.Get(NewVerifier(s.Genesis))
+	restart := s.SignRestart(s.History.Latest(), s.restart(), operators...)
+	must.Succeed(t, stale.Extend(s.changeAt(8, retiring(10)).Append(nil)))
+	must.Succeed(t, stale.SaveHandovers(path))
+	must.Succeed(t, s.verifier.Extend(restart.Append(nil)))
+	must.Succeed(t, s.verifier.SaveHandovers(path))
+	must.Succeed(t, stale.SaveHandovers(path)) // It can't put back what was given up.
+	for _, want := range []verdict{unconfirmed, accepted} {
+		loaded := must.Get(NewVerifier(s.Genesis))
+		must.Succeed(t, loaded.LoadHandovers(path))
+		if got := verdictOf(loaded.CheckConfirmed()); got != want || loaded.Epoch() != restart.Change.Number {
+			t.Errorf("want %s, got %s in epoch %d", want, got, loaded.Epoch())
+		}
+		must.Succeed(t, SaveConfirmed(ConfirmedBeside(path), restart.Change.Hash()))
+	}
+}

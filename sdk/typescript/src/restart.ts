@@ -1,0 +1,134 @@
+// A restart is a handover that the operators sign in place of the old table, and that may give blocks up: docs/specification/receipts.md.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { type Header, listSigners, readHeader } from "./certificate.js";
+import { signed } from "./keys.js";
+import { type Change, type Operators, type Table, amendStakes, applyChange, maxOperators, maxValidators, readChange, readStakes } from "./table.js";
+import { Invalid, Reader, check, equal, hash, join, toHex, u32, u64, u8 } from "./wire.js";
+
+/** A Restart has been checked. Its id is what the operators announce, and what a desk's owner confirms. */
+export interface Restart {
+  id: string;
+  epoch: number;
+  timeMs: bigint;
+  /** Every block up to the height `common` stands. Above `base` none of the old table does. Between them, only those of the kept chain do. */
+  common: bigint;
+  base: bigint;
+  /** Unless this is true, validators with over a third of stake vouch that no receipt is undone. */
+  restsOnOperatorsAlone: boolean;
+  /** The operators say that receipts are undone. */
+  declaresLoss: boolean;
+}
+
+/** GivenUp means that a proof is of a chain that a restart has given up. What it says did not happen, unless another proof shows it. */
+export class GivenUp extends Invalid {
+  override name = "GivenUp";
+
+  constructor(readonly restart: Restart, height: bigint) {
+    super(`its block, of height ${height}, was given up in the restart ${restart.id}`);
+  }
+}
+
+/** UnconfirmedRestart stops a client for good. Confirm the restart's id, and make a new one. What was outstanding may have settled: send it again. */
+export class UnconfirmedRestart extends Invalid {
+  override name = "UnconfirmedRestart";
+
+  constructor(readonly restart: Restart) {
+    super(`the network has been restarted, which ${restart.declaresLoss ? "undoes" : "may undo"} receipts above height ${restart.common}. ` +
+      `If the operators have announced this very id, confirm it: tidewater restart confirm ${restart.id}`);
+  }
+}
+
+/** Halts are the votes of some validators that they sign no more, and that their tip is this. */
+interface Halts { vote: Uint8Array; epoch: number; height: bigint; iteration: number; parentIteration: number; signers: Uint8Array; signature: Uint8Array }
+
+/** RestartTerms are a restart as it is encoded. */
+export interface RestartTerms {
+  id: Uint8Array;
+  epoch: number;
+  /** The id of the table that it replaces. */
+  from: Uint8Array;
+  timeMs: bigint;
+  base: Header;
+  /** The hashes of the blocks just below the base, lowest first. */
+  kept: Uint8Array[];
+  declaresLoss: boolean;
+  /** The change that was running at the base. */
+  started?: Change;
+  stakes: [number, bigint][];
+  halts: Halts[];
+  approvals: { member: bigint; signature: Uint8Array }[];
+}
+
+const kindOfRestart = 7;
+const [maxKept, maxLost, maxEpoch] = [60_000, 1024, 2 ** 31 - 1];
+
+/** restartIn reads a change's one amendment, if that is a restart. */
+export function restartIn({ epoch, base: from, amendments }: Change): RestartTerms | undefined {
+  if (amendments.length !== 1 || amendments[0][0] !== kindOfRestart) return undefined;
+  const { timeMs, after, terms, approvals } = Reader.whole(amendments[0].subarray(1), "a restart", (reader) => ({
+    timeMs: reader.u64(), after: reader.u64(), terms: reader.sized(),
+    approvals: reader.list(maxOperators, () => ({ member: reader.u64(), signature: reader.take(64) })),
+  }));
+  check(after === 0n, "a restart follows no amendment");
+  check(approvals.every(({ member }, i) => i === 0 || member > approvals[i - 1].member), "an approval is repeated or out of order");
+  return Reader.whole(terms, "a restart", (reader) => {
+    const [base, kept, lost] = [readHeader(reader), reader.list(maxKept, () => reader.hash()), reader.list(maxLost, () => reader.take(8 + 32))];
+    const [started, stakes] = [reader.flag() ? readChange(reader) : undefined, readStakes(reader)];
+    reader.list(maxValidators, () => reader.take(16)); // the nonces of new signing records
+    const halts = reader.list(maxValidators, () => readHalts(reader));
+    const id = hash("tidewater/restart", u32(epoch), from, u64(timeMs), terms);
+    return { id, epoch, from, timeMs, base, kept, declaresLoss: lost.length > 0, started, stakes, halts, approvals };
+  });
+}
+
+function readHalts(reader: Reader): Halts {
+  const since = reader.record();
+  return { epoch: reader.u32(), height: reader.u64(), iteration: reader.u32(), parentIteration: reader.u32(), vote: since(), signers: reader.sized(), signature: reader.take(48) };
+}
+
+const commonOf = ({ base, kept }: RestartTerms): bigint => base.height - 1n - BigInt(kept.length);
+
+/** keeps reports whether a block stays on the chain, as far as this restart goes. */
+export function keeps(terms: RestartTerms, { electorate, height, hash }: Header): boolean {
+  const [{ base, kept }, common] = [terms, commonOf(terms)];
+  if (electorate >= 2 * terms.epoch || height <= common) return true;
+  return height <= base.height && equal(hash, kept.at(Number(height - common - 1n)) ?? base.hash);
+}
+
+/** countApprovals counts those who have signed a restart with their keys in a list of operators. */
+export function countApprovals(chainId: Uint8Array, { keys }: Operators, { id, approvals }: RestartTerms): number {
+  const message = join(["tidewater/restart", chainId, id]);
+  return approvals.filter(({ member, signature }) => keys.has(member) && ed25519.verify(signature, message, keys.get(member)!, { zip215: true })).length;
+}
+
+/** applyRestart checks a restart of a table, and gives the tables that it makes. lastRestart is the epoch of the one before, or 0. It yields before each slow check. */
+export function* applyRestart(chainId: Uint8Array, from: Table, lastRestart: number, terms: RestartTerms): Generator<void, { restart: Restart; started?: Table; table: Table }> {
+  const { base, kept, approvals, declaresLoss, epoch, timeMs } = terms;
+  const needed = Math.max(1, from.operators.threshold);
+  check(approvals.length >= needed, `the restart has ${approvals.length} of the ${needed} signatures that it needs`);
+  yield;
+  check(countApprovals(chainId, from.operators, terms) === approvals.length, "a signature of the restart is wrong, or is not by an operator's present key");
+  const halted = yield* weighHalts(chainId, from, lastRestart, terms);
+  const started = terms.started && (yield* applyChange(from, terms.started));
+  check(epoch > (started ?? from).epoch && epoch <= maxEpoch, `the restart to epoch ${epoch} does not follow epoch ${(started ?? from).epoch}`);
+  check(base.height % 2n === 0n && equal(base.contents, hash("tidewater/contents", u8(0))) && kept.length < base.height, "the restart's base is no closing block, or has fewer ancestors than it keeps");
+  check(started ? base.next === 2 * started.epoch - 1 : base.next <= 2 * from.epoch, "the restart's base names a table that it does not replace");
+  const restsOnOperatorsAlone = declaresLoss || halted <= from.totalStake / 3n;
+  const restart = { id: toHex(terms.id), epoch, timeMs, common: commonOf(terms), base: base.height, restsOnOperatorsAlone, declaresLoss };
+  return { restart, started, table: amendStakes(started ?? from, epoch, terms.id, terms.stakes) };
+}
+
+/** weighHalts checks a restart's Halts, and gives their stake. */
+function* weighHalts(chainId: Uint8Array, from: Table, lastRestart: number, { base, halts }: RestartTerms): Generator<void, bigint> {
+  const halted = new Set<number>();
+  for (const { vote, epoch, height, iteration, parentIteration, signers, signature } of halts) {
+    const voters = listSigners(signers, from.validators.length);
+    check(voters.every((voter) => !halted.has(voter) && halted.add(voter)), "a validator has halted twice");
+    const isCovered = base.height > height || (base.height === height && base.iteration <= iteration) || (base.height + 1n === height && base.iteration === parentIteration);
+    check(isCovered && lastRestart <= epoch && epoch <= from.epoch, `the restart has a Halt of epoch ${epoch} and height ${height}, which its base doesn't cover`);
+    yield;
+    check(voters.length > 0 && signed(voters.map((voter) => from.validators[voter].voteKey), join(["tidewater/halt", chainId, vote]), signature), "a Halt has a wrong signature");
+  }
+  return [...halted].reduce((sum, voter) => sum + from.validators[voter].stake, 0n);
+}
