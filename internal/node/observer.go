@@ -41,7 +41,6 @@ func observe(ctx context.Context, options Options) error {
 		return err
 	}
 	backend := api.Backend{Self: access.ObserverNumber(n.permit.Observer), ObserverOf: &n.permit.Member, Ledger: n.node.Replica(), Pool: n.observer}
-	backend.ResolvedByRelays = n.observer.ResolvedByRelays
 	// An observer can't tell validators' versions, since it talks only to their APIs.
 	n.assemble(backend, func(stake.Index) uint32 { return 0 })
 	n.metrics.gauge("permit_expiry_seconds", "When the observer's permit expires, in Unix time.", nil, func() uint64 {

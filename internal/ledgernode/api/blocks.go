@@ -228,7 +228,7 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 		StakePresent: status.StakePresent, StakeTotal: network.Table.Total(),
 		Slack: network.LedgerSlack(), Indispensable: s.backend.ObserverOf == nil && network.IsIndispensable(s.backend.Self),
 		Epoch: network.Electorate.Epoch(), Joint: network.Electorate.IsJoint(), Version: network.Version, SupportedVersions: status.Versions,
-		Relay: s.backend.Ledger != nil && s.backend.ObserverOf == nil, Proposal: status.Proposal, ForksResolvedTo: s.forksResolvedTo(),
+		Relay: s.backend.Ledger != nil && s.backend.ObserverOf == nil, Proposal: status.Proposal,
 	}
 	if status.Condition == CatchingUp {
 		response.CatchUp = &v1.CatchUp{FetchedHeight: status.CatchUp.Height, TargetHeight: status.CatchUp.Target}
@@ -242,16 +242,6 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 		response.Attested = describe(v1.Stage_STAGE_ATTESTED, &header)
 	}
 	return response, nil
-}
-
-func (s *Server) forksResolvedTo() (height uint64) {
-	if directory := s.backend.Network.Directory; directory != nil {
-		height = directory.ResolvedTo()
-	}
-	if s.backend.ResolvedByRelays != nil {
-		height = max(height, s.backend.ResolvedByRelays())
-	}
-	return height
 }
 
 // SettlementClock describes the clock as of the ledger's last final block. It returns nil on a node without a ledger.

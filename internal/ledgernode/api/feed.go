@@ -339,7 +339,6 @@ func (f *feed) send(message *v1.FollowResponse) error {
 		return err
 	}
 	message.FinalHeight, message.StakePresent = f.backend.Ledger.Final().Height, f.backend.Status().StakePresent
-	message.ForksResolvedTo = f.forksResolvedTo()
 	f.feeds.sent.Add(uint64(proto.Size(message)))
 	return holdAndSend(f.ctx, f.stream.Send, message)
 }

@@ -94,8 +94,6 @@ type Backend struct {
 	Self    stake.Index
 	// ObserverOf is, on an observer, the id of the member that runs it. It is nil on other nodes.
 	ObserverOf *uint64
-	// ResolvedByRelays is, on an observer, the height up to which its relays say that forks are resolved.
-	ResolvedByRelays func() uint64
 	// ServesObservers has a relay offer its feed.
 	ServesObservers bool
 	// FoundFork halts a relay that serves observers, for a proof that has been verified.

@@ -44,8 +44,6 @@ type state struct {
 	// is when that was, and is zero until any relay has spoken.
 	heardAt         time.Time
 	target, present uint64
-	// resolvedTo is that relay's word too. It is only for desks, and silences no alarm.
-	resolvedTo uint64
 	// trouble is why the last stream failed. A stream that was merely late doesn't replace a better reason.
 	trouble string
 	// alarmReported is set while trouble is a relay's word that it has raised its alarm. Only a new block replaces that.
@@ -57,17 +55,10 @@ type state struct {
 func (o *Observer) noteRelayStatus(message *v1.FollowResponse, final chain.FinalBlock) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.heardAt, o.target, o.resolvedTo = time.Now(), message.FinalHeight, message.ForksResolvedTo
+	o.heardAt, o.target = time.Now(), message.FinalHeight
 	o.present = min(message.StakePresent, o.history.Current().Table.Total())
 	// In a stall no block comes, so it is enough that the relay has the same height.
 	o.caughtUp = o.caughtUp || len(message.Block) == 0 && message.FinalHeight == final.Height
-}
-
-// ResolvedByRelays is as in api.Backend.
-func (o *Observer) ResolvedByRelays() uint64 {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.resolvedTo
 }
 
 // noteBlock takes the block that the ledger node is given next, and reports whether the observer is caught up.

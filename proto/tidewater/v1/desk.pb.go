@@ -3689,9 +3689,6 @@ type GetNetworkResponse struct {
 	Slack uint64 `protobuf:"varint,12,opt,name=slack,proto3" json:"slack,omitempty"`
 	// This validator is a relay with more stake than that.
 	Indispensable bool `protobuf:"varint,13,opt,name=indispensable,proto3" json:"indispensable,omitempty"`
-	// If the operators have given up a chain after a fork, a height by which that had ended. The numbers that it gave a
-	// member's outcomes name others in this chain.
-	ForksResolvedTo uint64 `protobuf:"varint,14,opt,name=forks_resolved_to,json=forksResolvedTo,proto3" json:"forks_resolved_to,omitempty"`
 	// The epoch whose table votes now. While a change runs it is the newer of two that vote jointly,
 	// and stake_total is the older's.
 	Epoch uint32 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -3828,13 +3825,6 @@ func (x *GetNetworkResponse) GetIndispensable() bool {
 		return x.Indispensable
 	}
 	return false
-}
-
-func (x *GetNetworkResponse) GetForksResolvedTo() uint64 {
-	if x != nil {
-		return x.ForksResolvedTo
-	}
-	return 0
 }
 
 func (x *GetNetworkResponse) GetEpoch() uint32 {
@@ -4577,7 +4567,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
-	"\x11GetNetworkRequest\"\xaf\x06\n" +
+	"\x11GetNetworkRequest\"\x89\x06\n" +
 	"\x12GetNetworkResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x125\n" +
@@ -4594,8 +4584,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\vobserver_of\x18\v \x01(\x04H\x00R\n" +
 	"observerOf\x88\x01\x01\x12\x14\n" +
 	"\x05slack\x18\f \x01(\x04R\x05slack\x12$\n" +
-	"\rindispensable\x18\r \x01(\bR\rindispensable\x12*\n" +
-	"\x11forks_resolved_to\x18\x0e \x01(\x04R\x0fforksResolvedTo\x12\x14\n" +
+	"\rindispensable\x18\r \x01(\bR\rindispensable\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05joint\x18\x15 \x01(\bR\x05joint\x12\x14\n" +
 	"\x05relay\x18\x16 \x01(\bR\x05relay\x12\x18\n" +
@@ -4603,7 +4592,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12supported_versions\x18\x18 \x03(\rR\x11supportedVersions\x122\n" +
 	"\bproposal\x18\x19 \x01(\v2\x16.tidewater.v1.ProposalR\bproposal\x12H\n" +
 	"\x10settlement_clock\x18\x1e \x01(\v2\x1d.tidewater.v1.SettlementClockR\x0fsettlementClockB\x0e\n" +
-	"\f_observer_of\"n\n" +
+	"\f_observer_ofJ\x04\b\x0e\x10\x0f\"n\n" +
 	"\x0fSettlementClock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x04R\x04time\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x16\n" +

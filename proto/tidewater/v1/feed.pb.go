@@ -193,11 +193,9 @@ type FollowResponse struct {
 	// The proof of a fork, from a relay that has halted for it. The stream then ends.
 	Fork []byte `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The file's size as a varint, and then the piece that was asked for.
-	FilePiece []byte `protobuf:"bytes,7,opt,name=file_piece,json=filePiece,proto3" json:"file_piece,omitempty"`
-	// As in GetNetworkResponse. The observer passes it on to its desks.
-	ForksResolvedTo uint64 `protobuf:"varint,8,opt,name=forks_resolved_to,json=forksResolvedTo,proto3" json:"forks_resolved_to,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	FilePiece     []byte `protobuf:"bytes,7,opt,name=file_piece,json=filePiece,proto3" json:"file_piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowResponse) Reset() {
@@ -279,13 +277,6 @@ func (x *FollowResponse) GetFilePiece() []byte {
 	return nil
 }
 
-func (x *FollowResponse) GetForksResolvedTo() uint64 {
-	if x != nil {
-		return x.ForksResolvedTo
-	}
-	return 0
-}
-
 var File_tidewater_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_feed_proto_rawDesc = "" +
@@ -305,7 +296,7 @@ const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"\tFilePiece\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\"\x83\x02\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"\xdd\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x1a\n" +
@@ -314,8 +305,7 @@ const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"\rstake_present\x18\x05 \x01(\x04R\fstakePresent\x12\x12\n" +
 	"\x04fork\x18\x06 \x01(\fR\x04fork\x12\x1d\n" +
 	"\n" +
-	"file_piece\x18\a \x01(\fR\tfilePiece\x12*\n" +
-	"\x11forks_resolved_to\x18\b \x01(\x04R\x0fforksResolvedTo2T\n" +
+	"file_piece\x18\a \x01(\fR\tfilePieceJ\x04\b\b\x10\t2T\n" +
 	"\vFeedService\x12E\n" +
 	"\x06Follow\x12\x1b.tidewater.v1.FollowRequest\x1a\x1c.tidewater.v1.FollowResponse0\x01BHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
 

@@ -69,8 +69,6 @@ type Node struct {
 	Checked, Submitted, Connections atomic.Int64
 	// Calls counts those that are no stream.
 	Calls atomic.Int64
-	// ResolvedTo is the height up to which this node alone says that forks are resolved.
-	ResolvedTo atomic.Uint64
 
 	chain  *Chain
 	server *api.Server
@@ -97,7 +95,7 @@ func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archi
 	n.fault.Store(None)
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{
-		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n, ServesObservers: true, ResolvedByRelays: n.ResolvedTo.Load,
+		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n, ServesObservers: true,
 		Interceptors: []connect.Interceptor{connect.UnaryInterceptorFunc(n.deny)},
 		Status:       n.status, Evidence: func() []chain.Evidence { return n.Evidence },
 	})
