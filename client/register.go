@@ -111,7 +111,8 @@ func (c *Client) Calendar(ctx context.Context) (genesis.Calendar, error) {
 	changes := make([]genesis.CutOffChange, len(page.GetCutOffs()))
 	for i, said := range page.GetCutOffs() {
 		change := &changes[i]
-		if errors.Join(change.Date.UnmarshalText([]byte(said.Date)), change.DvP.UnmarshalText([]byte(said.Dvp)), change.FoP.UnmarshalText([]byte(said.Fop))) != nil {
+		var badZone error
+		if change.Zone, badZone = genesis.ParseZone(said.Zone); errors.Join(badZone, change.Date.UnmarshalText([]byte(said.Date)), change.DvP.UnmarshalText([]byte(said.Dvp)), change.FoP.UnmarshalText([]byte(said.Fop))) != nil {
 			return genesis.Calendar{}, fmt.Errorf("%w: a cut-off is malformed", ErrForged)
 		}
 	}

@@ -21,6 +21,8 @@ type Calendar struct {
 	// cutOffs are those in force, and changes those that the operators have set, by date.
 	cutOffs instruction.CutOffs
 	changes []CutOffChange
+	// cutOffZone is that of the cut-offs in force, or nil if it is the genesis file's.
+	cutOffZone *Zone
 	// addedAt has the heights at which holidays were added, where those are known.
 	addedAt map[instruction.Date]uint64
 }
@@ -64,6 +66,8 @@ func (c Calendar) Before(height uint64) Calendar {
 type CutOffChange struct {
 	Date instruction.Date
 	instruction.CutOffs
+	// Zone is that of their times. If it has no name, that is the genesis file's.
+	Zone Zone
 }
 
 // Compare orders a change and a date.
@@ -81,7 +85,10 @@ func (c Calendar) CutOffChanges() []CutOffChange { return c.changes }
 // AsOf returns the calendar with the cut-offs that are in force at a time, as if they were every day's.
 func (c Calendar) AsOf(time int64) Calendar {
 	if later, _ := slices.BinarySearchFunc(c.changes, c.DateAt(time)+1, CutOffChange.Compare); later > 0 {
-		c.cutOffs, c.changes = c.changes[later-1].CutOffs, c.changes[later:]
+		inForce := &c.changes[later-1]
+		if c.cutOffs, c.cutOffZone, c.changes = inForce.CutOffs, nil, c.changes[later:]; inForce.Zone.Name != "" {
+			c.cutOffZone = &inForce.Zone
+		}
 	}
 	return c
 }
@@ -116,11 +123,22 @@ func (c Calendar) Start(date instruction.Date) int64 {
 // At returns the time at which the network's clocks show a date and a time of day. On a test network the hours are as
 // much shorter as the days.
 func (c Calendar) At(date instruction.Date, of TimeOfDay) int64 {
-	local := c.start + int64(date-c.first)*c.dayLength + int64(of)*c.dayLength/minutesPerDay
 	if c.hours == nil {
-		return local
+		return c.local(date, of)
 	}
-	return c.hours.Zone.toUTC(local)
+	return c.hours.Zone.toUTC(c.local(date, of))
+}
+
+func (c Calendar) local(date instruction.Date, of TimeOfDay) int64 {
+	return c.start + int64(date-c.first)*c.dayLength + int64(of)*c.dayLength/minutesPerDay
+}
+
+// CutOffZone returns the zone of the cut-offs that are in force. It has no name if that is UTC.
+func (c Calendar) CutOffZone() Zone {
+	if c.cutOffZone != nil {
+		return *c.cutOffZone
+	}
+	return c.zone()
 }
 
 func (c Calendar) cutOffOf(withCash bool) TimeOfDay {
@@ -135,7 +153,8 @@ func (c Calendar) HasCutOff(withCash bool) bool { return c.cutOffOf(withCash) !=
 
 // CutOff returns the first time of a date at which those trades can't settle. They must have a cut-off.
 func (c Calendar) CutOff(date instruction.Date, withCash bool) int64 {
-	return min(max(c.At(date, c.cutOffOf(withCash)), c.Start(date)+1), c.Start(date+1)-1)
+	zone := c.CutOffZone()
+	return min(max(zone.toUTC(c.local(date, c.cutOffOf(withCash))), c.Start(date)+1), c.Start(date+1)-1)
 }
 
 // NextCutOff returns the first cut-off of a business day that is after a time, or math.MaxInt64 if there are none.

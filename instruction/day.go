@@ -2,6 +2,7 @@ package instruction
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -14,7 +15,14 @@ const SetCutOffs Kind = 50
 // CutOffs are when trades with cash, and free deliveries, stop for the day.
 type CutOffs struct{ DvP, FoP TimeOfDay }
 
-func (c CutOffs) validate() error {
+// maxZoneSize is enough for a zone's name and its 1,024 offsets.
+const maxZoneSize = 24 << 10
+
+func (in *Instruction) validateCutOffs() error {
+	c, zone := in.CutOffs, in.CutOffZone
+	if len(zone) > maxZoneSize || strings.ContainsFunc(zone, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return invalid("cutoff_zone", "must be printable ASCII, of at most %d characters", maxZoneSize)
+	}
 	if last := TimeOfDay(24*60 - 1); min(c.DvP, c.FoP) == 0 || max(c.DvP, c.FoP) > last {
 		return invalid("dvp_cutoff", "it and fop_cutoff must each be a time of day from 00:01 to 23:59")
 	}

@@ -116,6 +116,9 @@ type Instruction struct {
 	// Date is an AddHoliday's or a SetCutOffs'.
 	Date    Date
 	CutOffs CutOffs
+	// CutOffZone is the zone of those times, as genesis.Zone.String writes it. If it is empty, that is the genesis file's.
+	// It needs protocol version 4.
+	CutOffZone string
 	// Change is a Modify's.
 	Change Change
 

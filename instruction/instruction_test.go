@@ -54,6 +54,7 @@ func oneOfEachKind() []Instruction {
 		{Kind: Register, By: 3, Governance: Governance{Asset: isin}, BondTerms: &BondTerms{"EUR", 0, 1, 1, MaxFaceDecimals}},
 		{Kind: Admit, By: 3, Subject: 900, Key: key, SubjectName: "Société"},
 		{Kind: AddHoliday, By: 3, Date: MaxDate},
+		{Kind: SetCutOffs, By: 3, Date: 1, CutOffs: CutOffs{DvP: 1, FoP: 1}, CutOffZone: "UTC 2027-01-01T00:00+00:00"},
 		{Kind: SetCutOffs, By: 3, Date: MaxDate, CutOffs: CutOffs{DvP: 1, FoP: 1439}},
 		{Kind: Modify, By: 3, Target: "T-1", Change: Change{new(Normal), new(true)}},
 		{Kind: Deliver, From: from, To: to, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 2, Schedule: Schedule{Links: Links{"a", "b", true}, Repo: Repo{MaxTime, 3}}},

@@ -107,7 +107,7 @@ func (in *Instruction) validatePayout() error {
 	return nil
 }
 
-// extended is a bit of the first byte. It is set if a Repay has OtherOperators, or an Admit a SubjectName.
+// extended is a bit of the first byte. It is set if a Repay has OtherOperators, an Admit a SubjectName, or a SetCutOffs a zone.
 const extended = 0x40
 
 func (in *Instruction) appendOtherOperators(b []byte) []byte {

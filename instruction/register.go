@@ -42,11 +42,6 @@ type BondTerms struct {
 // MaxFaceDecimals is as many as an ISO 20022 message can give.
 const MaxFaceDecimals = 5
 
-// HasFaceDecimals reports whether it registers a bond that is counted in fractions of face amount.
-func (in *Instruction) HasFaceDecimals() bool {
-	return in.BondTerms != nil && in.BondTerms.FaceDecimals > 0
-}
-
 // IsCurrency tells a valid currency from a valid ISIN.
 func IsCurrency(asset string) bool { return len(asset) == currencyLength }
 

@@ -69,6 +69,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"minimum", hasBondTerms, in.BondTerms != nil},
 		{"date", hasDate, in.Date != 0},
 		{"dvp_cutoff", hasCutOffs, in.CutOffs != CutOffs{}},
+		{"cutoff_zone", hasCutOffs, in.CutOffZone != ""},
 		{"priority", hasChange, in.Change != Change{}},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
@@ -134,7 +135,7 @@ func (in *Instruction) validateUsedFields() error {
 		return invalid("date", "must be between the years 1970 and 9999")
 	}
 	if uses&hasCutOffs != 0 {
-		return in.CutOffs.validate()
+		return in.validateCutOffs()
 	}
 	if uses&hasBondTerms != 0 {
 		return in.validateRegistration()

@@ -730,6 +730,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [721](bugs/bug-721-old-backups-undid-receipts.md) | the manual's way on from backups undid later receipts | mended |
 | [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
 | [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | mended |
+| [742](bugs/bug-742-cut-offs-in-utc.md) | cut-offs were in UTC for ever, and missed summer time | mended |
+| [761](bugs/bug-761-no-tables-of-zones.md) | without the machine's tables, every zone was refused | mended |
 | [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
 | [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | mended |
 | [729](bugs/bug-729-rotation-advice-in-a-circle.md) | the advice after two rotations went in a circle | mended |

@@ -68,6 +68,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Date != 0, Field{"date", in.Date.String()})
 	add(in.Kind == instruction.SetCutOffs, Field{"dvp_cutoff", in.CutOffs.DvP.String()})
 	add(in.Kind == instruction.SetCutOffs, Field{"fop_cutoff", in.CutOffs.FoP.String()})
+	add(in.CutOffZone != "", Field{"cutoff_zone", in.CutOffZone})
 	add(true, describeChange(in.Change)...)
 	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
 	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})

@@ -236,6 +236,9 @@ func (d *desk) signAll(draft *drafts.Draft, signers []instruction.Signer) error 
 func inPlainWords(fields []receipt.Field, in *instruction.Instruction, base *epoch.Epoch) (plain []receipt.Field) {
 	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
 	for _, field := range fields {
+		if field.Name == "cutoff_zone" {
+			field.Value = zoneInWords(field.Value)
+		}
 		if field.Name != "amendment" || err != nil {
 			plain = append(plain, field)
 			continue

@@ -87,15 +87,19 @@ func describeCalendar(calendar genesis.Calendar, zone *genesis.Zone, now int64) 
 	add("today", today.String())
 	add("business_day", strconv.FormatBool(calendar.IsBusinessDay(today)))
 	add("zone", cmp.Or(zone.Name, "UTC"))
+	cutOffZone := calendar.CutOffZone()
+	if cutOffZone.Name != zone.Name {
+		add("cutoff_zone", cutOffZone.Name)
+	}
 	for i, name := range []string{"dvp", "fop"} {
 		if withCash := i == 0; calendar.HasCutOff(withCash) {
 			cutOff := calendar.CutOff(calendar.AddBusinessDays(today, 0), withCash)
 			add(name+"_open", strconv.FormatBool(calendar.IsBusinessDay(today) && now < cutOff))
-			add(name+"_cutoff", local(cutOff))
+			add(name+"_cutoff", cutOffZone.Local(cutOff).Format(time.RFC3339))
 		}
 	}
 	for _, change := range calendar.CutOffChanges() {
-		add(fmt.Sprint("cutoffs_from_", change.Date), fmt.Sprintf("dvp %v, fop %v", change.DvP, change.FoP))
+		add(fmt.Sprint("cutoffs_from_", change.Date), fmt.Sprintf("dvp %v, fop %v, in %s", change.DvP, change.FoP, cmp.Or(change.Zone.Name, zone.Name, "UTC")))
 	}
 	for days := 1; days <= 2; days++ {
 		date := calendar.AddBusinessDays(today, days)
@@ -110,24 +114,6 @@ func describeCalendar(calendar genesis.Calendar, zone *genesis.Zone, now int64) 
 	}
 	add("holidays_within_a_year", cmp.Or(strings.Join(coming, " "), "none"))
 	return fields
-}
-
-func newSetCutOffsCommand() *cobra.Command {
-	var s submission
-	in := instruction.Instruction{Kind: instruction.SetCutOffs}
-	command := s.command(&in, cobra.Command{
-		Use:     "set-cutoffs --key FILE --ref REF --date DATE --dvp-cutoff TIME --fop-cutoff TIME",
-		Short:   "Set the cut-offs from a later date on",
-		Long:    "Set both cut-offs from a later date on. The times are in the genesis file's zone, or else in UTC." + operatorsHelp,
-		Example: "  tidewater set-cutoffs --key operator-a.key --ref C-1 --date 2027-03-29 --dvp-cutoff 14:00 --fop-cutoff 16:00 --draft C-1.draft",
-	})
-	flags := command.Flags()
-	flags.Func("date", "the first `DATE` that has them", func(text string) error { return in.Date.UnmarshalText([]byte(text)) })
-	flags.Func("dvp-cutoff", "the `TIME` of day, such as 16:00, from which trades with cash wait", func(text string) error { return in.CutOffs.DvP.UnmarshalText([]byte(text)) })
-	flags.Func("fop-cutoff", "the `TIME` of day from which free deliveries do", func(text string) error { return in.CutOffs.FoP.UnmarshalText([]byte(text)) })
-	cli.Require(command, "date", "dvp-cutoff", "fop-cutoff")
-	s.addFlags(command)
-	return command
 }
 
 func newAddHolidayCommand() *cobra.Command {

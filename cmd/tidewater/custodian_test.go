@@ -42,7 +42,7 @@ func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
 	expect("fund --key 2.key --ref F-3 --to 0/0 --currency EUR --amount 1000", "", "")
 	expect("share-cash --key 3.key --ref S-1 --account 3/1 --cash-account 3/0", "", "")
 	expect(fmt.Sprint("add-holiday --key 0.key --key 1.key --ref H-1 --date ", day+2), "", "")
-	expect(fmt.Sprint("set-cutoffs --key 0.key --key 1.key --ref H-3 --dvp-cutoff 09:30 --fop-cutoff 17:00 --date ", day+9), "dvp_cutoff 09:30", "")
+	expect(fmt.Sprint("set-cutoffs --key 0.key --key 1.key --ref H-3 --zone UTC --dvp-cutoff 09:30 --fop-cutoff 17:00 --date ", day+9), "dvp_cutoff 09:30", "")
 	expect("calendar", fmt.Sprint("cutoffs_from_", day+9, " dvp 09:30, fop 17:00"), "")
 	expect("calendar", fmt.Sprint("T+2 ", day+3), "")
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -46,6 +47,9 @@ relays that this command names.`,
 			charter.Parameters, err = parameters.Parameters()
 			if err != nil {
 				return err
+			}
+			if s := charter.Settlement; s.Zone.Name == "" && s.DayLength == 0 && s.DvPCutOff|s.FoPCutOff|s.DayChange != 0 {
+				return errors.New("--zone: say whose clocks the cut-offs and the day change go by, such as Europe/Brussels, or UTC, which has no summer time")
 			}
 			return found(command.OutOrStdout(), command.ErrOrStderr(), charter, out, asJSON)
 		},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	_ "time/tzdata" // For a machine that has no tables of zones.
 
 	"github.com/spf13/pflag"
 

@@ -58,11 +58,8 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 	if err := m.CheckNames(in); err != nil {
 		return err
 	}
-	if in.ClosingLeg && m.amendments.Epoch.Version == genesis.OldestVersion {
-		return instruction.Malformed.At("closing_leg", "needs protocol version 3. Until the network is upgraded, leave it out")
-	}
-	if in.HasFaceDecimals() && m.amendments.Epoch.Version < genesis.Version4 {
-		return instruction.Malformed.At("face_decimals", "needs protocol version 4")
+	if field, version := in.NewestField(); version > m.amendments.Epoch.Version {
+		return instruction.Malformed.At(field, "needs protocol version %d. Until the network is upgraded, leave it out", version)
 	}
 	switch err := m.Authorise(in); {
 	case err != nil:

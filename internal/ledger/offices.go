@@ -25,7 +25,7 @@ func (x *execution) govern(p *state.Prepared) instruction.Outcome {
 	case instruction.AddHoliday:
 		return x.AddHoliday(p.Date)
 	case instruction.SetCutOffs:
-		return x.SetCutOffs(genesis.CutOffChange{Date: p.Date, CutOffs: p.CutOffs})
+		return x.SetCutOffs(&p.Instruction)
 	case instruction.AnnounceKey:
 		return x.announceKey(p)
 	case instruction.Object:

@@ -18,7 +18,7 @@ func (x *execution) forgetRefs() {
 // execute gives an instruction its outcome. It gets none, and leaves its ref as it was, if it is malformed, is not
 // signed by those who may speak for its sender, was signed well after the block's time, can't use all its refs, or awaitsTable.
 func (x *execution) execute(p *state.Prepared, index int) {
-	if p.Malformed || p.ClosingLeg && x.Protocol < 3 || p.HasFaceDecimals() && x.Protocol < 4 || x.authorise(&p.Instruction) != nil {
+	if p.Malformed || !p.IsKnownIn(x.Protocol) || x.authorise(&p.Instruction) != nil {
 		return
 	}
 	if p.IsAheadOf(x.block.Time, x.amendments.Epoch.Parameters.ClockTolerance.Duration()) {

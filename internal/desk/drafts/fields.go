@@ -22,7 +22,7 @@ import (
 // may have that column.
 var Names = slices.Concat([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
 	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender", "closing_leg",
-	"other_operators", "maturity", "minimum", "multiple", "face_decimals", "date", "dvp_cutoff", "fop_cutoff"}, scheduleNames, userNames)
+	"other_operators", "maturity", "minimum", "multiple", "face_decimals", "date", "dvp_cutoff", "fop_cutoff", "cutoff_zone"}, scheduleNames, userNames)
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one. A transfer's sender follows from its
 // accounts. A kind that names its sender in By takes it from the field called sender, or from the sender argument if

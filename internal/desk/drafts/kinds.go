@@ -11,6 +11,7 @@ func (r *reader) ownFields(in *instruction.Instruction) {
 		in.Date = r.date("date")
 	case instruction.SetCutOffs:
 		in.Date, in.CutOffs = r.date("date"), instruction.CutOffs{DvP: r.timeOfDay("dvp_cutoff"), FoP: r.timeOfDay("fop_cutoff")}
+		in.CutOffZone = r.fields["cutoff_zone"]
 	case instruction.Modify:
 		if r.fields["priority"] != "" {
 			in.Change.Priority = new(in.Schedule.Priority)

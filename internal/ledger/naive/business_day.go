@@ -25,25 +25,27 @@ func (n *Ledger) addHoliday(date instruction.Date) instruction.Outcome {
 }
 
 func (n *Ledger) setCutOffs(in instruction.Instruction) instruction.Outcome {
+	change, err := n.file.Calendar().ChangeOfCutOffs(&in)
 	switch _, known := n.cutOffs[in.Date]; {
 	case in.Date <= n.file.Calendar().DateAt(n.now):
 		return instruction.DayHasBegun
+	case err != nil:
+		return instruction.NotPermitted
 	case !known && len(n.cutOffs) == 4096:
 		return instruction.LimitReached
 	}
 	n.cutOffs = copyOf(n.cutOffs)
-	n.cutOffs[in.Date] = in.CutOffs
+	n.cutOffs[in.Date] = change
 	return instruction.Settled
 }
 
-// hours returns the calendar that a genesis file with the present cut-offs would give.
+// hours returns the calendar with the present cut-offs.
 func (n *Ledger) hours() genesis.Calendar {
-	if n.inForce == (instruction.CutOffs{}) {
-		return n.file.Calendar()
+	calendar := n.file.Calendar()
+	if n.inForce.Date == 0 {
+		return calendar
 	}
-	file := genesis.File{Time: n.file.Time, Settlement: n.file.Settlement}
-	file.Settlement.DvPCutOff, file.Settlement.FoPCutOff = n.inForce.DvP, n.inForce.FoP
-	return file.Calendar()
+	return calendar.WithCutOffs([]genesis.CutOffChange{n.inForce}).AsOf(calendar.Start(n.inForce.Date))
 }
 
 func (n *Ledger) nextChangeOfHours(after int64) int64 {

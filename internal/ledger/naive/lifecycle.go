@@ -28,8 +28,8 @@ type lifecycle struct {
 	revokers map[uint64]bool
 	holidays []instruction.Date
 	// cutOffs has those that the operators have set, by their first date. inForce is the latest that has come, if any.
-	cutOffs map[instruction.Date]instruction.CutOffs
-	inForce instruction.CutOffs
+	cutOffs map[instruction.Date]genesis.CutOffChange
+	inForce genesis.CutOffChange
 	tidings []tiding
 	// lifted has the obstacles whose trades are to be woken, from some number on.
 	lifted map[obstacle]int

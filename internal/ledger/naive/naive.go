@@ -116,7 +116,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n.checkOffices()
 	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
-		if err == nil && n.authorised(in) && !(in.ClosingLeg && n.protocol < 3) && !(in.HasFaceDecimals() && n.protocol < 4) && (now > in.Expiry || !n.awaitsTable(in)) {
+		if err == nil && n.authorised(in) && in.IsKnownIn(n.protocol) && (now > in.Expiry || !n.awaitsTable(in)) {
 			n.take(in, now)
 		}
 	}

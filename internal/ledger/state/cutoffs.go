@@ -11,14 +11,27 @@ import (
 
 // Like an added holiday, a change of the cut-offs counts for nothing until its date has begun.
 
-const maxCutOffChanges = 4096
+// maxOffsets bounds those of all the changes' zones together, so that the calendar fits in one answer. A zone with summer
+// time has 201.
+const maxCutOffChanges, maxOffsets = 4096, 100_000
 
 // SetCutOffs changes them from a later date on, in place of any other change for that date.
-func (u *Update) SetCutOffs(change genesis.CutOffChange) instruction.Outcome {
+func (u *Update) SetCutOffs(in *instruction.Instruction) instruction.Outcome {
+	change, err := u.Calendar.ChangeOfCutOffs(in)
+	offsets := len(change.Zone.Offsets)
+	for _, other := range u.CutOffs {
+		if other.Date != change.Date {
+			offsets += len(other.Zone.Offsets)
+		}
+	}
 	at, known := slices.BinarySearchFunc(u.CutOffs, change.Date, genesis.CutOffChange.Compare)
 	switch {
 	case change.Date <= u.Calendar.DateAt(u.Time):
 		return instruction.DayHasBegun
+	case err != nil:
+		return instruction.NotPermitted
+	case offsets > maxOffsets:
+		return instruction.LimitReached
 	case known:
 		u.CutOffs = slices.Replace(slices.Clone(u.CutOffs), at, at+1, change)
 	case len(u.CutOffs) >= maxCutOffChanges:
@@ -50,16 +63,30 @@ func (u *Update) NextChangeOfHours(after int64) int64 {
 	return math.MaxInt64
 }
 
+// hasZone is set in a change's first time of day if a zone follows.
+const hasZone = 1 << 16
+
 func EncodeCutOffs(e codec.Encoder, changes []genesis.CutOffChange) {
 	e.Number(len(changes))
 	for _, change := range changes {
-		e.Numbers(uint64(change.Date), uint64(change.DvP), uint64(change.FoP))
+		isZoned := change.Zone.Name != ""
+		if e.Numbers(uint64(change.Date), uint64(change.DvP)|hasZone*codec.PackFlags(isZoned), uint64(change.FoP)); isZoned {
+			e.Sized([]byte(change.Zone.String()))
+		}
 	}
 }
 
 func DecodeCutOffs(d *codec.Decoder) (changes []genesis.CutOffChange) {
 	for range d.Count(codec.Unlimited) {
-		changes = append(changes, genesis.CutOffChange{Date: instruction.Date(d.Number()), CutOffs: instruction.CutOffs{DvP: instruction.TimeOfDay(d.Number()), FoP: instruction.TimeOfDay(d.Number())}})
+		date, dvp, fop := d.Number(), d.Number(), d.Number()
+		change := genesis.CutOffChange{Date: instruction.Date(date), CutOffs: instruction.CutOffs{DvP: instruction.TimeOfDay(dvp &^ hasZone), FoP: instruction.TimeOfDay(fop)}}
+		if dvp&hasZone != 0 {
+			var err error
+			if change.Zone, err = genesis.ParseZone(string(d.Sized())); err != nil {
+				d.Fail("the cut-offs' zone: %v", err)
+			}
+		}
+		changes = append(changes, change)
 	}
 	return changes
 }

@@ -107,7 +107,7 @@ func (s *Server) ListHolidays(ctx context.Context, _ *v1.ListHolidaysRequest) (*
 			page.HolidayHeights = append(page.HolidayHeights, final.HolidayHeight(holiday))
 		}
 		for _, change := range final.CutOffs() {
-			page.CutOffs = append(page.CutOffs, &v1.CutOffChange{Date: change.Date.String(), Dvp: change.DvP.String(), Fop: change.FoP.String()})
+			page.CutOffs = append(page.CutOffs, &v1.CutOffChange{Date: change.Date.String(), Dvp: change.DvP.String(), Fop: change.FoP.String(), Zone: change.Zone.String()})
 		}
 		return page
 	})

@@ -596,9 +596,11 @@ type CutOffChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first date, like 2027-07-21.
 	Date string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
-	// Times of day in the genesis file's zone, like 16:00.
-	Dvp           string `protobuf:"bytes,2,opt,name=dvp,proto3" json:"dvp,omitempty"`
-	Fop           string `protobuf:"bytes,3,opt,name=fop,proto3" json:"fop,omitempty"`
+	// Times of day, like 16:00.
+	Dvp string `protobuf:"bytes,2,opt,name=dvp,proto3" json:"dvp,omitempty"`
+	Fop string `protobuf:"bytes,3,opt,name=fop,proto3" json:"fop,omitempty"`
+	// Their zone: its name and then its offsets as in a genesis file, between spaces. If it is empty, that is the genesis file's.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +656,13 @@ func (x *CutOffChange) GetFop() string {
 	return ""
 }
 
+func (x *CutOffChange) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_tidewater_v1_register_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_register_proto_rawDesc = "" +
@@ -702,11 +711,12 @@ const file_tidewater_v1_register_proto_rawDesc = "" +
 	"\bholidays\x18\x02 \x03(\tR\bholidays\x125\n" +
 	"\bcut_offs\x18\x03 \x03(\v2\x1a.tidewater.v1.CutOffChangeR\acutOffs\x12'\n" +
 	"\x0fholiday_heights\x18\x04 \x03(\x04R\x0eholidayHeights\x12\"\n" +
-	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"F\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"Z\n" +
 	"\fCutOffChange\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x10\n" +
 	"\x03dvp\x18\x02 \x01(\tR\x03dvp\x12\x10\n" +
-	"\x03fop\x18\x03 \x01(\tR\x03fopBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
+	"\x03fop\x18\x03 \x01(\tR\x03fop\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zoneBHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
 	file_tidewater_v1_register_proto_rawDescOnce sync.Once

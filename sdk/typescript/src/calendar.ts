@@ -14,8 +14,8 @@ interface Rules {
   fop_cutoff?: string;
 }
 
-/** A CutOffChange gives the cut-offs from a date on. */
-export interface CutOffChange { date: string; dvp?: string; fop?: string }
+/** A CutOffChange gives the cut-offs from a date on. Its zone is a name and then offsets, between spaces. Without one it has the genesis file's. */
+export interface CutOffChange { date: string; dvp?: string; fop?: string; zone?: string }
 
 const minutesPerDay = 1440n;
 
@@ -58,9 +58,9 @@ export class Calendar {
     new Calendar(this.timeMs, { ...this.rules, holidays: [...(this.rules.holidays ?? []), ...holidays] }, changes);
 
   /** at gives the time at which the network's clocks show a day and a minute. */
-  private at(day: number, minute: bigint): bigint {
+  private at(day: number, minute: bigint, offsets = this.offsets): bigint {
     const localMs = this.origin + BigInt(day) * this.dayMs + (minute * this.dayMs) / minutesPerDay;
-    return localMs - ((this.offsets.findLast((each) => each.localMs <= localMs) ?? this.offsets[0])?.aheadMs ?? 0n);
+    return localMs - ((offsets.findLast((each) => each.localMs <= localMs) ?? offsets[0])?.aheadMs ?? 0n);
   }
 
   private startOf = (day: number): bigint => this.at(day - 1, this.dayChange);
@@ -78,9 +78,9 @@ export class Calendar {
 
   /** cutOff gives when trades with cash, or free deliveries, stop on a date. It is undefined if they never do. */
   cutOff(date: string, withCash: boolean): bigint | undefined {
-    const { dvp, fop } = this.changes.findLast((each) => each.date <= date) ?? { dvp: this.rules.dvp_cutoff, fop: this.rules.fop_cutoff };
+    const { dvp, fop, zone }: Partial<CutOffChange> = this.changes.findLast((each) => each.date <= date) ?? { dvp: this.rules.dvp_cutoff, fop: this.rules.fop_cutoff };
     const [day, minute] = [dayOf(date), minutesOf(withCash ? dvp : fop)];
-    const [at, first, last] = [this.at(day, minute), this.startOf(day) + 1n, this.startOf(day + 1) - 1n];
+    const [at, first, last] = [this.at(day, minute, zone ? zone.split(" ").slice(1).map(parseOffset) : this.offsets), this.startOf(day) + 1n, this.startOf(day + 1) - 1n];
     return minute ? (at < first ? first : at > last ? last : at) : undefined;
   }
 

@@ -43,6 +43,8 @@ interface Fields {
   /** Such as "16:00". */
   dvpCutoff: string;
   fopCutoff: string;
+  /** The zone of those times: its name and then its offsets, between spaces. It may be left out, for the genesis file's. */
+  cutoffZone: string;
   /** Of a member's key. */
   version: bigint;
   /** Of the operators' amendment. */
@@ -134,7 +136,7 @@ export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; sched
 type Optional<K extends Kind> = K extends keyof typeof extras ? Partial<Pick<Fields, (typeof extras)[K]>> : K extends "END_PLEDGE" ? Partial<Pick<Fields, "securities" | "cash">> : unknown;
 
 /** These kinds may end in one more field. A REGISTER's asset says whether it does, and for the others a bit in the kind's byte. */
-const extras = { REPAY: "otherOperators", ADMIT: "name", REGISTER: "bondTerms" } as const;
+const extras = { REPAY: "otherOperators", ADMIT: "name", SET_CUTOFFS: "cutoffZone", REGISTER: "bondTerms" } as const;
 const extraOf = (kind: Kind): keyof Fields | undefined => extras[kind as keyof typeof extras];
 const hasExtra = (terms: Terms): boolean => fieldsOf(terms)[extraOf(terms.kind)!] !== undefined;
 
@@ -264,6 +266,7 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   date: dateCodec,
   dvpCutoff: timeOfDayCodec,
   fopCutoff: timeOfDayCodec,
+  cutoffZone: { write: sized, read: (reader) => reader.text(), check: (zone) => check(/^[ -~]{1,24576}$/.test(zone), "cutoffZone must be printable ASCII, of at most 24576 characters") },
   name: nameCodec,
   bondTerms: bondTermsCodec,
   version: member,
@@ -536,7 +539,7 @@ export const readSigners = (reader: Reader, readTime: () => bigint): Body["signa
 export function readTerms(reader: Reader, afterRef?: () => void): Terms {
   const first = reader.u8();
   const kind = kindsByByte.get(first & ~(scheduled | extended));
-  check(kind && (!(first & extended) || kind === "REPAY" || kind === "ADMIT"), "the instruction's kind is unknown");
+  check(kind && (!(first & extended) || kind === "REPAY" || kind === "ADMIT" || kind === "SET_CUTOFFS"), "the instruction's kind is unknown");
   const ref = reader.text();
   afterRef?.();
   const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));

@@ -230,14 +230,14 @@ const inWords = (values: object): Record<string, string> =>
 /** describeTerms names the terms as a receipt's file does. */
 export function describeTerms(terms: Terms, progress?: Progress): Record<string, string> {
   const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, until, version, serial, role, asset, amendment } = fieldsOf(terms);
-  const { rights, policy, termsHash, name, bondTerms, date, dvpCutoff, fopCutoff, change } = fieldsOf(terms);
+  const { rights, policy, termsHash, name, bondTerms, date, dvpCutoff, fopCutoff, cutoffZone, change } = fieldsOf(terms);
   const { faceDecimals, ...bond }: Partial<BondTerms> = bondTerms ?? {};
   return inWords({
     kind: terms.kind, sender: sender(terms), ref: terms.ref,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender, closing_leg: target.closingLeg } : { target }),
     subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
-    name, ...bond, face_decimals: faceDecimals || undefined, date, dvp_cutoff: dvpCutoff, fop_cutoff: fopCutoff, ...change,
+    name, ...bond, face_decimals: faceDecimals || undefined, date, dvp_cutoff: dvpCutoff, fop_cutoff: fopCutoff, cutoff_zone: cutoffZone, ...change,
     ...describeLifecycle(terms.schedule, progress),
     unsolicited, record: describeTime(record), until: describeTime(until),
     ...(rights && describeRights(key!, rights)), roots: policy?.roots, approve_free_deliveries: policy?.approveFreeDeliveries, terms_hash: termsHash && toHex(termsHash),
