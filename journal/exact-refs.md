@@ -17,4 +17,6 @@ We then aimed 51,003 refs at the rule itself, all beginning with a letter: month
 
 **The error was the hard part.** The command can't know whether a file was sent before. "Add a prefix" would pay an old file twice. Our first wording, "submit the original", would too, if it was the spreadsheet's copy that had been sent. It now says to change nothing, and to submit the very copy that was sent.
 
-**Cost.** Numeric refs, and UUIDs that begin with a figure, need the flag. Gone are `respelt.go`, the matcher and `spellings.jsonl`: 300 lines for 80.
+**A long code may begin with a figure.** The rule at first refused most UUIDs, which the manual recommends, and most UTIs as common refs. Twenty letters and figures are too long for a date, and of 30,000 such codes in six locales no pair got through. About one random UUID in a million reads as a number, and is still refused.
+
+**Cost.** Numeric refs need the flag. Gone are `respelt.go`, the matcher and `spellings.jsonl`: 300 lines for 80.

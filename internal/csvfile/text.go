@@ -23,14 +23,19 @@ const (
 var (
 	englishDate = regexp.MustCompile(`(?i)^(` + englishMonths + `)` + dayOrYear)
 	otherDate   = regexp.MustCompile(`(?i)^(` + otherMonths + `)` + dayOrYear)
-	truthValue  = regexp.MustCompile(`(?i)^(` + truthValues + `)$`)
+	// longCode matches a UUID or a UTI. It is too long for a date, so it is a value only if it is a number.
+	longCode   = regexp.MustCompile(`^[0-9A-Za-z]{20,}$`)
+	number     = regexp.MustCompile(`^\d+([eE]\d+)?$`)
+	truthValue = regexp.MustCompile(`(?i)^(` + truthValues + `)$`)
 )
 
 // CheckStaysText says why a spreadsheet could change a name that is not empty, or could have made it of another.
 func CheckStaysText(name string) error {
 	switch first := name[0]; {
 	case !('a' <= first && first <= 'z' || 'A' <= first && first <= 'Z' || first == '~'):
-		return errors.New("doesn't begin with a letter")
+		if !longCode.MatchString(name) || number.MatchString(name) {
+			return errors.New("doesn't begin with a letter")
+		}
 	case strings.ContainsFunc(name, func(c rune) bool { return c <= ' ' || c > '~' || c == '?' }): // A letter that is lost becomes ?.
 		return errors.New("has a space, a question mark or a character beyond ASCII")
 	case englishDate.MatchString(name), otherDate.MatchString(name) && name != strings.ToUpper(name): // None writes OUT-45.
