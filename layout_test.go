@@ -292,7 +292,7 @@ func TestTheOperatorsProgramLinksNothingOfTheLabOrOfTests(t *testing.T) {
 }
 
 // A file that is written in place, or not synced, can be lost in a power cut. These keep only what can be made again.
-var mayLoseFiles = []string{"internal/csvfile", "internal/devnet/workload", "internal/devnet"}
+var mayLoseFiles = []string{"internal/csvfile", "internal/desk/book", "internal/devnet/workload", "internal/devnet"}
 
 func TestTheOperatorsProgramWritesWholeFilesOnlyDurably(t *testing.T) {
 	linked := append(readImports(t).reach(t, "cmd/tidewater"), "cmd/tidewater")
