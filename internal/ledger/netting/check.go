@@ -176,13 +176,46 @@ func (c *check) serve(number int32, due Size) bool {
 		}
 		return rank > u.Rank || c.total >= deadline || !slices.ContainsFunc(moves, func(m move) bool { return m.at == at && m.by < 0 })
 	})
-	if isServed {
-		c.looks[number] += looksPerTake
-	} else {
+	if !isServed {
 		c.undo()
+		isServed = c.isGentle && c.replaceOneJunior(number, due, deadline)
 		c.spare[u.Member] = deadline - c.total
 	}
+	if isServed {
+		c.looks[number] += looksPerTake
+	}
 	return isServed
+}
+
+// replaceOneJunior looks for a junior that is enough by itself, and that nothing depends on. A repair may have passed it by.
+func (c *check) replaceOneJunior(number int32, due Size, deadline int) bool {
+	c.resize(number, due)
+	short := slices.Clone(c.overdrawn)
+	for i := c.firstTier[short[0]+1] - 1; c.tiers[i].rank > c.Units[number].Rank; i-- {
+		for _, junior := range c.takers[c.tiers[i].first:][:c.tiers[i].count] {
+			if c.total >= deadline {
+				break
+			} else if c.isEnough(junior.unit, short) {
+				c.drop(junior.unit)
+				return c.repair(nil)
+			}
+		}
+	}
+	c.undo()
+	return false
+}
+
+// isEnough reports whether dropping a unit would leave no position overdrawn, if only those that are short now are.
+func (c *check) isEnough(number int32, short []int32) bool {
+	mended := 0
+	for _, m := range c.movesOf(number) {
+		if c.spend(2); c.net[m.at].plus(m.of(c.kept[number]) - m.of(c.settled[number])).isNegative() {
+			return false
+		} else if slices.Contains(short, m.at) {
+			mended++
+		}
+	}
+	return mended == len(short)
 }
 
 // retire ends the looks at a unit. No junior may take from its positions any more, so it can't come to be passed over.
