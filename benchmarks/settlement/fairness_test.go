@@ -15,6 +15,9 @@ import (
 func BenchmarkFairness(b *testing.B) {
 	for _, shape := range []shape{mixed, aged} {
 		for _, count := range []int{500, 2_000, 5_000, 20_000, 50_000, 200_000, 500_000} {
+			if shape == aged && count > 200_000 {
+				continue // Its held trades don't fit their members' quotas.
+			}
 			b.Run(fmt.Sprint(count, "-", shape), func(b *testing.B) {
 				for b.Loop() {
 					n := judgeDay(count, shape)

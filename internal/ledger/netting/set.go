@@ -198,23 +198,18 @@ func (s *set) cheapest(at int32, tier *tier) int32 {
 	return best.trade
 }
 
-// weigh estimates a drop: the overdraft that it removes, against the value that goes and the overdraft that it passes on.
+// weigh estimates a drop: the overdraft that it removes, against the value that goes and the overdraft of cash that it passes on.
+// To count onward sales too saves a third of the steps, but settles less of every rank (journal/checked-netting.md).
 func (s *set) weigh(at, number int32) trial {
-	const onwardSales = 16
 	u, size, kept, moves := &s.Units[number], s.settled[number], s.kept[number], s.movesOf(number)
 	s.spend(1 + len(moves))
-	value := min(size.Cash-kept.Cash, maxValue) + 1
-	this := trial{trade: number, loss: value}
+	this := trial{trade: number, loss: min(size.Cash-kept.Cash, maxValue) + 1}
 	for i := range moves {
 		m := &moves[i]
 		by, net := m.of(size)-m.of(kept), s.net[m.at].clamped()
-		switch {
-		case m.at == at:
+		if m.at == at {
 			this.relief = min(-by, -net)
-		case by <= max(net, 0):
-		case u.Securities.moves() && m.at == u.Securities.To:
-			this.loss += onwardSales * value
-		default:
+		} else if by > max(net, 0) && (!u.Securities.moves() || m.at != u.Securities.To) {
 			this.loss += min(by-max(net, 0), maxValue)
 		}
 	}
