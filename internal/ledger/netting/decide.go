@@ -6,6 +6,9 @@ type proposer func(s *set, isRanked bool) []int32
 // mostCirclePasses is more than one, since the check that follows a circle pass can break up circles too. More gain nothing.
 const mostCirclePasses = 3
 
+// leastYield ends them sooner, after one that has found less than that part of the units. A gridlock would take three times as long.
+const leastYield = 64
+
 // decide is the whole decision.
 func decide(problem *Problem, m *meter) *Plan {
 	if !problem.isSound(m) {
@@ -15,7 +18,7 @@ func decide(problem *Problem, m *meter) *Plan {
 	if len(t.open) == 0 {
 		return &Plan{Steps: m.steps()}
 	}
-	s, bounds := newSet(t), patience{looks: 128, stepsPerUnit: 300}
+	s, bounds := newSet(t), patience{looks: 48, stepsPerUnit: 300}
 	if problem.Thorough {
 		bounds.spareSteps = 1 << 22
 	}
@@ -28,13 +31,17 @@ func decide(problem *Problem, m *meter) *Plan {
 
 func (s *set) passes(propose proposer, bounds patience) {
 	s.rankedPass(propose, bounds)
-	circles := 0
-	for ; circles < mostCirclePasses && s.circlePass(propose); circles++ {
-		s.rankedPass(propose, bounds)
+	found := s.circlePass(propose)
+	if found == 0 {
+		return
 	}
-	if circles > 0 {
-		s.lastCheck(bounds)
+	for circles := 1; found > 0; circles++ {
+		if s.rankedPass(propose, bounds); circles == mostCirclePasses || found < len(s.open)/leastYield {
+			break
+		}
+		found = s.circlePass(propose)
 	}
+	s.lastCheck(bounds)
 }
 
 // takeAll takes every unit if they can all settle, which spares an easy night the search.
@@ -59,8 +66,8 @@ func (s *set) rankedPass(propose proposer, bounds patience) {
 	s.keep(everything)
 }
 
-// circlePass adds a set that can do without none of its units, and reports whether it has found one.
-func (s *set) circlePass(propose proposer) bool {
+// circlePass adds a set that can do without none of its units, and returns how many those are.
+func (s *set) circlePass(propose proposer) int {
 	s.start(propose(s, false))
 	s.keepOnlyNeeded()
 	return s.keep(everything)

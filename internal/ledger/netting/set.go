@@ -129,8 +129,8 @@ func (s *set) undo() {
 	s.trail, s.overdrawn = s.trail[:0], s.overdrawn[:0]
 }
 
-// keep makes final what some units settle, and frees the others. It reports whether that has changed anything.
-func (s *set) keep(isFinal func(number int32) bool) (changed bool) {
+// keep makes final what some units settle, and frees the others. It returns for how many that is a change.
+func (s *set) keep(isFinal func(number int32) bool) (changed int) {
 	for _, number := range s.open {
 		s.spend(1)
 		size, kept := s.settled[number], Size{}
@@ -145,7 +145,7 @@ func (s *set) keep(isFinal func(number int32) bool) (changed bool) {
 				s.file(taker{number, s.first[number] + int32(i)}, m.of(s.kept[number])-m.of(size), m.of(kept)-m.of(size))
 			}
 		}
-		s.kept[number], changed = kept, true
+		s.kept[number], changed = kept, changed+1
 	}
 	return changed
 }
