@@ -48,6 +48,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [debts-outlast-obstacles](debts-outlast-obstacles.md) | How a closing leg or a claim waits for a suspension, a freeze or a quota to pass |
 | [turns](turns.md) | What may go ahead of a clock that is behind, and the exceptions that must stay |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
+| [checked-netting](checked-netting.md) | A search proposes, a check gives seniors their cover, and slices decide nothing |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
 | [payouts](payouts.md) | Paying all holders of a bond or none, without a long block |
@@ -446,9 +447,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [410](bugs/bug-410-fifth-claim-lost.md) | a held repo lost its fifth coupon | mended |
 | [411](bugs/bug-411-undated-coupon-raised-no-claims.md) | a coupon without a record date raised no claims | mended |
 | [412](bugs/bug-412-cancel-passed-for-a-linked-trade.md) | a request to cancel let a linked trade settle alone | mended |
-| [413](bugs/bug-413-one-way-link.md) | a trade settles before a link to it arrives | **open** |
+| [413](bugs/bug-413-one-way-link.md) | a trade settles before a link to it arrives | a rule |
 | [414](bugs/bug-414-rest-past-the-cut-off.md) | covered trades rested past their cut-off | mended |
-| [415](bugs/bug-415-backlog-changed-endings.md) | a backlog changes endings | **open** |
+| [415](bugs/bug-415-backlog-changed-endings.md) | a backlog changes endings | a rule |
 | [416](bugs/bug-416-late-terms-locked-a-bond.md) | an issuer alone could lock up a bond | mended |
 | [417](bugs/bug-417-claims-filled-a-share.md) | coupons used up another member's share | mended |
 | [418](bugs/bug-418-funded-trades-waited.md) | funded trades waited for a stranger's backlog | mended |
@@ -462,20 +463,20 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [653](bugs/bug-653-links-defeated-priority.md) | links defeated priority | mended |
 | [657](bugs/bug-657-audit-called-a-true-refusal-wrong.md) | the audit called a true refusal wrong | mended |
 | [664](bugs/bug-664-a-revoked-users-claim-was-paid.md) | a revoked user's trade still paid its market claim | mended |
-| [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | **open** |
+| [665](bugs/bug-665-a-failed-trade-lost-its-place.md) | a failed trade lost its place to a younger one | mended |
 | [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | **open** |
 | [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | mended |
 | [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | mended |
 | [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | **open** |
 | [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
-| [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | **open** |
+| [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | mended |
 | [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
-| [717](bugs/bug-717-netting-passes-over-a-top-group.md) | netting gives a top group's cash to a normal payment | **open** |
-| [718](bugs/bug-718-a-senior-still-loses-its-cover.md) | an older group that is short keeps only two debits | **open** |
+| [717](bugs/bug-717-netting-passes-over-a-top-group.md) | netting gives a top group's cash to a normal payment | mended |
+| [718](bugs/bug-718-a-senior-still-loses-its-cover.md) | an older group that is short keeps only two debits | mended |
 | [726](bugs/bug-726-hopeless-seniors-refused-a-top-trade.md) | two hopeless older trades had a top trade refused | mended |
 | [704](bugs/bug-704-old-trades-halved-a-night.md) | many failed trades halved what the next night settled | mended |
 | [666](bugs/bug-666-a-night-takes-over-ten-seconds.md) | a night's trades end after more than 10 s | **open** |
-| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | **open** |
+| [659](bugs/bug-659-no-quota-bounds-claims.md) | no quota bounds market claims | mended |
 | [658](bugs/bug-658-many-repos-had-coupons-refused.md) | a holder's repos had an issuer's coupons refused | mended |
 | [617](bugs/bug-617-modify-ended-a-matched-trade.md) | one side ended a matched trade by changing it during a suspension | mended |
 | [599](bugs/bug-599-repos-took-spare-room-all-day.md) | repos took spare room at any time of day | mended |
@@ -753,6 +754,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [830](bugs/bug-830-a-late-link-was-dropped.md) | the gateway dropped an `AFTE` that the ledger would refuse | mended |
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
+| [767](bugs/bug-767-two-fixes-had-no-guard.md) | two fixes had lost their tests | mended |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |

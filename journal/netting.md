@@ -1,5 +1,7 @@
 # Netting: which waiting trades settle together
 
+From protocol version 4 this search only proposes a set: see [checked-netting](checked-netting.md).
+
 ## The problem
 
 A chain of deliveries fails by order of arrival, and a circle always does. Retrying helps chains, but not circles, nor members who

@@ -20,7 +20,7 @@ So now do a redemption, a withdrawal, a payout's cancellation, a trade beyond it
 
 Quotas and full positions [no longer show the budget](../turns.md#limits). Nor does a bond that the backlog repays. The random days had kept clear of matches and requests in such a bond, and 14 of 1,500 failed once they did not: a release settled for a trade that had ended, and a side ended late or as `lapsed`. Now all that names a frozen bond awaits its turn.
 
-**Still open.** The proofs assume three things: a block's work is bounded, so a backlog can outlast any number of blocks; memory is bounded; and a receipt is never taken back. [turns.md](../turns.md) has the design.
+**The rest is a rule:** revocations, dismissals, registrations and refusals for lack of room act in their own block. The proofs assume three things: a block's work is bounded, so a backlog can outlast any number of blocks; memory is bounded; and a receipt is never taken back. [turns.md](../turns.md) has the design.
 
 | Case | Verdict | Why |
 |---|---|---|
@@ -37,4 +37,4 @@ We tried letting an immediate side await its turn whenever it gets no spare room
 
 **Cost.** Protocol version 3. Those instructions wait for as long as the backlog lasts. Each due or held trade has entries in two more tables, and a night's first transfer has them filled.
 
-**Test.** The ledger's scripts `contests` and `limits`, `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions` and `TestTheSameHoldsOnATightDay`. The script `overtaking` now runs in protocol version 2, unchanged. `TestARevocationInABacklogSparesATradeThatWasDue` and `TestABacklogChangesNoEnding` are expected to fail.
+**Test.** The ledger's scripts `contests` and `limits`, `TestTheSameHoldsWhenInstructionsContestTheBacklogsPositions` and `TestTheSameHoldsOnATightDay`. The script `overtaking` now runs in protocol version 2, unchanged. `TestWhatActsInItsOwnBlockDoesNotWaitForABacklog`, `TestAnImmediateSideTakesTheRoomThatItsOwnBlockHas` and `TestARegistrationActsInItsOwnBlock` test the rule, on the cases that were expected to fail before.

@@ -20,7 +20,7 @@ Netting takes neither parts nor groups, and sees one window at a time. For such 
 
 **Cost.** Protocol version 3. In single runs of `BenchmarkDay/100000-aged`, the longest block took 1.2 s and the night 10 s, against 1.0 s and 8 s with no regard for age. 91.7% of the value settles, against 91.8%.
 
-**Open.** A trade against payment that can settle only in part makes no claim, since that caused [bug 730](bug-730-a-poor-buyers-claim-refused-trades.md).
+**What that left open.** A trade against payment that can settle only in part makes no claim, since that caused [bug 730](bug-730-a-poor-buyers-claim-refused-trades.md).
 
 Also, a window can't be paused, so its work must be bounded.
 
@@ -29,4 +29,6 @@ Also, a window can't be paused, so its work must be bounded.
 
 These claims caused [bug 716](bug-716-a-vain-claim-refused-a-circle.md), and left [bug 718](bug-718-a-senior-still-loses-its-cover.md). A trade that comes `after` another makes no claim until that has settled, whatever its priority or age.
 
-**Test.** The scripts `cut-offs` and `seniors`, and `TestAnOlderTradesPartGoesBeforeAYoungerTrade`. `TestAnOlderSaleInPartsGoesBeforeAYoungerTrade` and `TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge` are expected to fail.
+**Fix.** Protocol version 4 has no claims. [One checked run](../checked-netting.md) takes all that is due, groups and parts included. Versions 2 and 3 keep the bug.
+
+**Test.** The scripts `cut-offs` and `seniors`, and `TestAnOlderTradesPartGoesBeforeAYoungerTrade`. `TestAnOlderSaleInPartsGoesBeforeAYoungerTrade` and `TestAnOlderTradeKeepsItsCoverBehindManyThatAreTooLarge` fail without version 4.
