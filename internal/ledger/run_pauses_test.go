@@ -49,12 +49,13 @@ func TestATradeThatIsStoppedInTheMidstOfARunCostsNoOtherItsEnding(t *testing.T) 
 			wasInBooking := false
 			for steps := 0; ; steps++ {
 				s := newScript(t, math.MaxInt)
-				s.block("1s", "add ADD_USER by=3 user=thief role=instruct unlimited\n"+circles+
+				s.block("1s", "add ADD_USER by=3 user=thief role=instruct unlimited\n100x idle# FOP 3>77 bond=1 due=1h\n"+circles+
 					"stolen PAY 3>77 EUR=1000_00 due=2s high as=thief\nonward PAY 77>2 EUR=2000_00 due=2s high wait\n"+
 					"out FOP 2>3 bond=500 due=2s\nhome DVP 3>2 bond=500 EUR=1 due=2s\ndear DVP 2>3 bond=600 EUR=1000_00 due=2s\nreturn FOP 3>2 bond=600 due=2s")
 				if !s.pauseAfter(steps) {
 					break
 				}
+				s.play.Limits.Work = 1 // So the revocation has yet to reach the trade, when its slice comes.
 				s.play.Limits.Aside, s.play.Limits.Open, s.play.Limits.SpareOpen = 0, 0, 0
 				booked, wasStolen := s.countSettled("there", "back"), s.countSettled("stolen") == 1
 				s.play.apply(Block{Time: parseTime("3s"), Bodies: [][]byte{s.parseInstruction(strings.Fields(stop), parseTime("3s"))}})
