@@ -162,7 +162,7 @@ func BenchmarkDay(b *testing.B) {
 		least  float64
 	}{
 		{100_000, funded, 100}, {100_000, exact, 100}, {100_000, chains, 91.3}, {100_000, hurried, 91.3}, {100_000, mixed, 85},
-		{500_000, funded, 100}, {500_000, chains, 86}, {500_000, mixed, 41.0},
+		{200_000, mixed, 90}, {500_000, funded, 100}, {500_000, chains, 90}, {500_000, mixed, 90},
 		{1_000_000, funded, 100}, {1_000_000, exact, 100}, {1_000_000, payments, 100}, {1_000_000, chains, 87.0}, {1_000_000, mixed, 46.8},
 		{2_000_000, chains, 86.2}, {100_000, aged, 91.3},
 	} {
