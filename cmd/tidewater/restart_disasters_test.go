@@ -227,8 +227,9 @@ func TestARestartKeepsAReceiptThatOnlyOneDeskHas(t *testing.T) {
 		t.Errorf("the receipt is of height %d, and the draft says:\n%s", height, drafted)
 	}
 	d.finish(d.succeed("restart draft --retire-absent --wait 0s"+files), "", survivors...)
-	d.succeed("verify unseen.json")
-	d.await("status unseen --key members/1.key", "settled")
+	d.await("verify unseen.json", "unseen.json: verified") // With a warning, since most of its signers have retired.
+	d.await("status unseen --key members/1.key --receipt fresh.json", "settled")
+	d.succeed("verify fresh.json")
 	d.expectNoReceiptLost()
 
 	d.start(lost...)

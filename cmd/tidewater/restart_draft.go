@@ -181,6 +181,9 @@ func forEachReceipt(paths []string, take func(name string, text []byte) error) e
 		}
 		defer file.Close()
 		return receiptfile.Read(file, func(line int, text []byte) error {
+			if len(text) == 0 { // A submit that got no receipt leaves such a file.
+				return nil
+			}
 			name := path
 			if line > 0 {
 				name = fmt.Sprintf("line %d of %s", line, path)

@@ -49,7 +49,7 @@ func (n *Node) learn(table link.Table) error {
 	history, proposed := n.config.History, uint32(0)
 	extend := history.Recall
 	if n.config.Remote {
-		extend = history.Extend
+		extend = history.Take // A validator that learns of a restart makes a new link, so the ledger has yet to be opened.
 	}
 	for _, handover := range table.Handovers {
 		if err := extend(handover); err != nil {

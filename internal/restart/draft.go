@@ -58,7 +58,7 @@ func (s *Survey) Draft(options Options) (handovers []*epoch.Handover, losses []L
 	if history, err = follow(s.origin, handovers); err != nil {
 		return nil, nil, err
 	}
-	restart := epoch.NewRestart(s.nextNumber(), history.Latest().ID, terms)
+	restart := epoch.NewRestart(s.nextNumber(base), history.Latest().ID, terms)
 	s.addHalts(terms, history)
 	if err := s.setStakes(restart.Change, history.Latest(), options); err != nil {
 		return nil, nil, err
@@ -157,16 +157,14 @@ const Margin = 100
 
 // nextNumber returns the number of the restart's epoch. It is well above any that a lost part of the chain is likely to have
 // used, so that no electorate has two meanings.
-func (s *Survey) nextNumber() uint32 {
+func (s *Survey) nextNumber(base *chain.Header) uint32 {
 	const step = 1000
 	var highest uint32
 	for _, each := range s.sources {
 		highest = max(highest, each.history.Latest().Number)
 	}
-	for _, change := range s.changes {
-		if slices.ContainsFunc(slices.Collect(maps.Values(s.headers)), func(header chain.Header) bool { return header.Results.Change == change.Hash() }) {
-			highest = max(highest, change.Number)
-		}
+	if proposed := s.changes[base.Results.Change]; proposed != nil {
+		highest = max(highest, proposed.Number)
 	}
 	return ((highest+Margin)/step + 1) * step
 }

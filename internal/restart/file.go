@@ -81,18 +81,11 @@ func (f *File) Check(origin *epoch.History) (from, next *epoch.Epoch, err error)
 func follow(origin *epoch.History, handovers []*epoch.Handover) (*epoch.History, error) {
 	history := origin.Fork()
 	for _, handover := range handovers {
-		if err := extend(history, handover); err != nil {
+		if err := history.Take(handover); err != nil {
 			return nil, err
 		}
 	}
 	return history, nil
-}
-
-func extend(history *epoch.History, handover *epoch.Handover) error {
-	if handover.Change.Restart != nil {
-		return history.TakeRestart([]*epoch.Handover{handover})
-	}
-	return history.Extend(handover)
 }
 
 // Describe says all that a restart does, a line for each thing. It is what operators read before they sign.

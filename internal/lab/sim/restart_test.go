@@ -300,3 +300,33 @@ func TestEitherChainOfAForkCanBeKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorThatLosesAHandoverFromBeforeARestartVotesAgain(t *testing.T) {
+	w := governed(t, 4, 100, 100, 100, 100)
+	w.operators.amend(w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 101}}}))
+	expect(t, w, time.Minute, "the change is made", func() bool { return w.history.Latest().Number == 1 })
+	w.run(10 * time.Second)
+	w.halt(w.machines).finish(t, restart.Options{})
+	expectTransfer(t, w, 20*time.Second)
+	for m, number := range []int{1, 1000} {
+		release := w.machines[m].holdDown()
+		w.machines[m].harmed = true
+		must.Do(disk.WriteFile(w.machines[m].disk, fmt.Sprintf("%s/handovers/%010d", dataDirectory, number), []byte("damaged beyond repair")))
+		release()
+		w.run(2 * time.Second)
+		expect(t, w, time.Minute, "all vote", func() bool { return !slices.ContainsFunc(w.machines, isNotVoting) })
+	}
+	expectTransfer(t, w, promisedWait)
+}
+
+// The ledgers and the batches must come from the one relay that is left, and leaves must find the new relays.
+func TestLeavesTakeOverFromRelaysThatAreLost(t *testing.T) {
+	w := governed(t, 4, append([]uint64{400, 400, 400, 400}, slices.Repeat([]uint64{10}, 30)...)...)
+	expectTransfer(t, w, promisedWait)
+	for _, m := range w.machines[1:4] {
+		m.holdDown()
+	}
+	w.run(20 * time.Second)
+	w.halt(slices.Concat(w.machines[:1], w.machines[4:])).finish(t, restart.Options{RetireAbsent: true, Stakes: map[string]uint64{w.network.Genesis.Validators[0].Name: 11}})
+	expectTransfer(t, w, 30*time.Second)
+}

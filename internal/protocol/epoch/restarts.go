@@ -98,6 +98,14 @@ func (h *History) TakeRestart(list []*Handover) error {
 	return nil
 }
 
+// Take is Extend for a handover that may be a restart.
+func (h *History) Take(handover *Handover) error {
+	if handover.Change.Restart != nil {
+		return h.TakeRestart([]*Handover{handover})
+	}
+	return h.Extend(handover)
+}
+
 // tryRestart returns the first unknown restart of a list, and a history that has it.
 func (h *History) tryRestart(list []*Handover) (restart *Handover, trial *History, err error) {
 	place := slices.IndexFunc(list, func(each *Handover) bool { return each.Change.Restart != nil && !h.Knows(each.Change.Hash()) })

@@ -33,8 +33,11 @@ func StillBinding(records []Record, network *chain.Network) []Record {
 // A validator saves a restart before it signs under it. So a record that was complete in an earlier era is complete for the
 // whole of this one. So is a record that was begun by a halt, if a restart has its nonce, and so was signed later.
 func floorNow(record Record, history *epoch.History) (floor uint64, halted bool) {
-	if record.Era >= history.Latest().Restarted {
+	switch era := history.Latest().Restarted; {
+	case record.Era == era:
 		return *record.Floor, record.Halted != nil
+	case record.Era > era: // The restart's file is lost, and has to be fetched again.
+		return never, true
 	}
 	isComplete := *record.Floor != never
 	if nonce := record.Halted; nonce != nil {

@@ -159,7 +159,10 @@ func (e *Engine) handedOver(now time.Time, next *roster.Roster) {
 		e.stop(err)
 	}
 	e.stale = true
-	e.save(now, nil) // This saves the handover. Consensus asks for that too, but not while the validator is idle.
+	e.save(now, nil)                                        // This saves the handover. Consensus asks for that too, but not while the validator is idle.
+	if next.Latest.Restarted != e.roster.Latest.Restarted { // It was on disk, behind a handover that was damaged.
+		e.afterSaves(now, func(time.Time) { e.stop(&MovedError{e.self}) })
+	}
 	if err := e.config.Versions.Check(next.Latest.Version); err != nil {
 		e.afterSaves(now, func(time.Time) { e.stop(err) })
 	}
