@@ -91,7 +91,7 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 		return connect.NewClient[v1.SettleRequest, v1.SettleResponse](access.NewCaller(bytesOnly{transport}),
 			base+tidewaterv1connect.DeskServiceSettleProcedure, frugal.Options(maxAnswerBytes, maxAnswerFields))
 	}
-	n.whole = over(transport, maxBulkBytes, maxWholeFields)
+	n.whole = over(dated{transport}, maxBulkBytes, maxWholeFields)
 	n.tradePages = over(bytesOnly{transport}, 2*maxAnswerBytes, maxTradeFields)
 	n.service, n.bulk = over(bytesOnly{transport}, maxAnswerBytes, maxAnswerFields), over(bytesOnly{transport}, maxBulkBytes, maxAnswerFields)
 }
@@ -109,6 +109,17 @@ func (b bytesOnly) RoundTrip(request *http.Request) (*http.Response, error) {
 	asked, _ := request.Context().Value(nodeJudgesKey{}).(access.Moment)
 	request.Header.Set(access.SentAtHeader, asked.String())
 	return b.RoundTripper.RoundTrip(request)
+}
+
+// dated gives a call this machine's time, unless it has one.
+type dated struct{ http.RoundTripper }
+
+func (d dated) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Header.Get(access.SentAtHeader) == "" {
+		request = request.Clone(request.Context())
+		request.Header.Set(access.SentAtHeader, access.MomentOf(time.Now()).String())
+	}
+	return d.RoundTripper.RoundTrip(request)
 }
 
 // parseAddress returns a node's URL, and its key if it is an observer.
@@ -201,7 +212,7 @@ func (n *Connection) name() string {
 // Close ends the connection and every call on it.
 func (n *Connection) Close() { n.close() }
 
-// Service gives the whole API. Nothing that comes through it is verified.
+// Service gives the whole API, and dates each call. Nothing that comes through it is verified.
 func (n *Connection) Service() tidewaterv1connect.DeskServiceClient { return n.whole() }
 
 // Status returns what the node says of itself and the network, unverified.

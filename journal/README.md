@@ -60,6 +60,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them (superseded) |
 | [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer (partly superseded) |
 | [flat-tables](flat-tables.md) | A table for each account against packed pages, and matching by a hash |
+| [fresh-reads](fresh-reads.md) | A read is fresh by the certified time, or it fails, in place of five guesses |
 | [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof (partly superseded) |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound (partly superseded) |
@@ -272,7 +273,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [109](bugs/bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
 | [110](bugs/bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | mended |
 | [111](bugs/bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
-| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
+| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | mended |
 | [113](bugs/bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | mended |
 | [114](bugs/bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
 | [115](bugs/bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | mended |
@@ -651,7 +652,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [565](bugs/bug-565-volunteer-archive-not-awaited.md) | after a restart, relays didn't wait for an archive that had volunteered | mended |
 | [555](bugs/bug-555-restore-key-again.md) | `restore-key`, run again, asked for a replaced key | mended |
 | [556](bugs/bug-556-cosigners-void.md) | a cosigner's `void` succeeds for a draft or a settled trade of another's | mended |
-| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | **open** |
+| [569](bugs/bug-569-stale-answers-on-waking.md) | a node that had just woken called a confirmed transfer unknown | mended |
 | [553](bugs/bug-553-flicker-over-budget.md) | a validator verifies a few signatures more than its budget | mended |
 | [554](bugs/bug-554-survey-blames-the-relay.md) | the simulator's survey can put a wait down to the wrong node | mended |
 | [574](bugs/bug-574-late-archive-claimed-too-little.md) | an archive that came back late made relays prune the only copies | mended |
@@ -745,6 +746,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [734](bugs/bug-734-rivals-cost-too-many-checks.md) | a validator checks more signatures than its budget allows | **open** |
 | [735](bugs/bug-735-a-repeat-undid-a-later-decision.md) | a repeated command undid a later decision | mended |
 | [736](bugs/bug-736-undecided-looked-like-refused.md) | "undecided" had the exit status of a refusal | mended |
+| [737](bugs/bug-737-calendar-omitted-holidays.md) | with no node in reach, `calendar` omitted holidays | mended |
+| [744](bugs/bug-744-the-console-denied-a-block.md) | the console denied a block that it had | mended |
 | [738](bugs/bug-738-shared-cash-named-no-client.md) | with shared cash, a coupon named no client | mended |
 | [741](bugs/bug-741-replace-key-kept-a-thiefs-trades.md) | `replace-key` left a thief's trades waiting | mended |
 | [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
@@ -769,7 +772,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [705](bugs/bug-705-passed-over-relays-stayed-in-line.md) | TypeScript kept asking the relays that it passes over | mended |
 | [707](bugs/bug-707-replace-key-beside-an-observer.md) | an operator's `replace-key` failed at a desk with an observer | mended |
 | [715](bugs/bug-715-respelt-while-undecided.md) | a respelt ref pays again while its first spelling is undecided | mended |
-| [719](bugs/bug-719-an-observer-cut-off-with-a-relay.md) | an observer that is cut off together with a relay gives old positions | **open** |
+| [719](bugs/bug-719-an-observer-cut-off-with-a-relay.md) | an observer that is cut off together with a relay gives old positions | mended |
 | [720](bugs/bug-720-void-of-two-refs.md) | `void` of two refs voided only the second | mended |
 | [723](bugs/bug-723-spellings-in-an-old-history.md) | a respelt ref paid again through a node that was cut off | mended |
 | [644](bugs/bug-644-two-instructions-for-a-holiday.md) | two equal instructions for a holiday are both accepted | mended |

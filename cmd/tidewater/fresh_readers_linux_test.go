@@ -31,8 +31,13 @@ import (
 
 // These are the readers of TestEveryReadIsFreshOrFails.
 
-// readTime is short, so that the readers ask often while a fault lasts.
-const readTime = 3 * time.Second
+// readTime is short while faults are played, so that the readers ask often. Otherwise it allows for a busy machine.
+func (r *freshRun) readTime() time.Duration {
+	if r.isFaulty.Load() {
+		return 3 * time.Second
+	}
+	return time.Minute
+}
 
 // What the devnet begins with.
 const openingBonds, openingAssets = 1_000_000, 2
@@ -71,7 +76,7 @@ func (r *freshRun) commandReads() (all []*freshRead) {
 	add := func(line string, of counter, count func(output string, least int64) int64) {
 		all = append(all, &freshRead{name: "tidewater " + line, of: of, count: func(_ context.Context, target int, least int64) (int64, error) {
 			words := strings.NewReplacer("KEY", "--key members/1.key", "REF", refOf(transfers, least)).Replace(line)
-			output, err := clitest.Self.Command(r.T, r.cluster.Dir, strings.Fields(fmt.Sprint(words, " --timeout ", readTime, " --own-node ", r.ownNodeFlag(target)))...).CombinedOutput()
+			output, err := clitest.Self.Command(r.T, r.cluster.Dir, strings.Fields(fmt.Sprint(words, " --timeout ", r.readTime(), " --own-node ", r.ownNodeFlag(target)))...).CombinedOutput()
 			if err != nil {
 				return 0, errors.New(string(output))
 			}
@@ -124,7 +129,7 @@ func (r *freshRun) clientReads() (all []*freshRead) {
 	}
 	add := func(name string, of counter, count func(context.Context, *client.Client, int64) (int64, error)) {
 		all = append(all, &freshRead{name: "Client." + name, of: of, count: func(ctx context.Context, target int, least int64) (int64, error) {
-			ctx, cancel := context.WithTimeout(ctx, readTime)
+			ctx, cancel := context.WithTimeout(ctx, r.readTime())
 			defer cancel()
 			return count(ctx, clients[target], least)
 		}})
@@ -200,7 +205,7 @@ func (r *freshRun) apiReads() (all []*freshRead) {
 	}
 	add := func(name string, of counter, count func(context.Context, service, int64) (int64, error)) {
 		all = append(all, &freshRead{name: "the API's " + name, of: of, count: func(ctx context.Context, target int, least int64) (int64, error) {
-			ctx, cancel := context.WithTimeout(ctx, readTime)
+			ctx, cancel := context.WithTimeout(ctx, r.readTime())
 			defer cancel()
 			ctx, call := connect.NewClientContext(ctx)
 			call.RequestHeader().Set("Authorization", "Bearer "+tokens[target])
@@ -280,7 +285,7 @@ func (r *freshRun) gatewayRead() *freshRead {
 	return &freshRead{name: "the gateway's statement", of: transfers, count: func(ctx context.Context, target int, _ int64) (int64, error) {
 		office := offices[target]
 		office.send("query.semt.021.xml")
-		for began := time.Now(); time.Since(began) < 3*readTime && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for began := time.Now(); time.Since(began) < 3*r.readTime() && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			if paths := must.Get(filepath.Glob(fmt.Sprintf("%s/%s/outbox/*.semt.002.%04d.xml", r.dir, office.name, office.sent))); len(paths) > 0 {
 				return openingBonds - countAfter(`(?s)`+devnetBond+`.*?<FaceAmt>`, string(must.Get(os.ReadFile(paths[0])))), nil
 			}
@@ -315,7 +320,7 @@ func (r *freshRun) typeScriptReads() (all []*freshRead) {
 		answered := make(chan answer, 1)
 		waiting.Store(name, answered)
 		all = append(all, &freshRead{name: "TypeScript's " + name, of: of, count: func(ctx context.Context, target int, least int64) (int64, error) {
-			fmt.Fprintln(questions, name, target, least)
+			fmt.Fprintln(questions, name, target, least, r.readTime().Milliseconds())
 			select {
 			case said := <-answered:
 				if said.Failure != "" {

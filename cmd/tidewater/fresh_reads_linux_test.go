@@ -55,6 +55,7 @@ type freshRun struct {
 	cluster   *devnet.Cluster
 	signer    instruction.Signer
 	confirmed [counters]atomic.Int64
+	isFaulty  atomic.Bool
 	// targets are the nodes that the readers ask: two relays, and an observer.
 	targets []client.Node
 }
@@ -72,6 +73,7 @@ func TestEveryReadIsFreshOrFails(t *testing.T) {
 		desks.Go(func() { r.keepReading(ctx, read, rand.New(rand.NewPCG(*freshSeed, uint64(i+1)))) })
 	}
 	r.awaitSuccessOfAll(reads)
+	r.isFaulty.Store(true)
 	random := rand.New(rand.NewPCG(*freshSeed, 0))
 	for i, order := 0, random.Perm(kindsOfFault); i < *freshFaults && !t.Failed(); i++ {
 		if i < len(order) {
@@ -80,6 +82,7 @@ func TestEveryReadIsFreshOrFails(t *testing.T) {
 			r.playFault(random.IntN(kindsOfFault), random)
 		}
 	}
+	r.isFaulty.Store(false)
 	r.awaitSuccessOfAll(reads)
 	var answered, failed int64
 	for _, read := range reads {

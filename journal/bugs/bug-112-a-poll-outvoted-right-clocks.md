@@ -1,6 +1,12 @@
 # Bug 112: a poll outvoted right clocks, and a day that had ended stayed open
 
-**Open** for a program that calls the API itself, with an old signature and no dispatch. Its bytes are those of an instruction that was sent in time, so only the clock of the relay that takes them can tell. To demand a dispatch would end plain calls, and drafts that are submitted with no key. `TestAnOldSignatureWithNoDispatchDoesNotSettleAfterItsExpiryAtARelayWithASlowClock` and `TestNothingIsBackdatedThoughARightClockIsCutOff` are expected to fail.
+**Mended in protocol version 4,** where every submission must give its sending time: the header `Tidewater-Sent-At`, or `sent_at_ms` in `Settle`. The node then holds back what the clients always have, by the same function, `access.Moment.HoldUntil`. A signature of the last half second waits for nothing, so the header no longer costs a block. An older one waits until the chain is within the tolerance of its sending, and what has expired until the chain has passed its expiry. `Settle` answers `ask_again` and doesn't wait, so that one old envelope holds up no other.
+
+The time can't be in the signed body, since a kept body would keep its time too. So a faulty relay can ignore it, which is listed as a limit. Version 3 still takes a call without it, for the clients of release 0.2, and heeds the `fresh_until_ms` that those print. `--sign-only` no longer prints that, or looks whether its output is a pipe.
+
+`TestNothingIsBackdatedThoughEveryClockButTheCallersIsSlow` and `TestOnlyVersion3TakesASubmissionWithoutItsTime` test the node. Of the two tests that were expected to fail, the simulator's now gives the time and passes. The other ran validators without an API, where no time can be given, and the first of these replaces it. The rest of this entry is how things stood before.
+
+**It was open** for a program that calls the API itself, with an old signature and no dispatch. Its bytes are those of an instruction that was sent in time, so only the clock of the relay that takes them can tell. To demand a dispatch would end plain calls, and drafts that are submitted with no key. `TestAnOldSignatureWithNoDispatchDoesNotSettleAfterItsExpiryAtARelayWithASlowClock` and `TestNothingIsBackdatedThoughARightClockIsCutOff` are expected to fail.
 
 **Why those two must fail.** Take two runs. In the first, all clocks are right, and a desk sends at time T what expires at T + 10 s. In the second, everything happens a minute later, every clock that the deciding validators hear is a minute slow, and the desk sends the same bytes. Each of those nodes gets the same messages at the same readings of its clock, so it acts alike in both. The first run must settle, and so the second does, 50 s after the expiry. Only something that the desk adds as it sends can tell them apart. Neither test's desk adds anything, and in the second the right clock that would make a third of stake is cut off.
 

@@ -2,7 +2,7 @@ package governance
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -10,26 +10,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// ReadPresent is Read once the client has seen a final block that is dated now or later. That state, and any that the
-// client reads after it, has all that has happened so far, however far behind its own node was.
+// ReadPresent is Read for a sender, which waits through a stall for as long as its context allows.
 func ReadPresent(ctx context.Context, c *client.Client) (*State, error) {
 	return ReadSince(ctx, c, time.Now())
 }
 
 // ReadSince is ReadPresent for an earlier moment.
 func ReadSince(ctx context.Context, c *client.Client, moment time.Time) (*State, error) {
-	since := uint64(moment.UnixMilli())
-	const askAgain = 100 * time.Millisecond
 	for {
-		newest, err := c.Final(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if newest.Time >= since {
-			return Read(ctx, c)
-		}
-		if err := pause(ctx, askAgain); err != nil {
-			return nil, fmt.Errorf("the nodes are behind, or the chain has stalled, or this machine's clock is fast: %w", err)
+		if s, err := Read(client.AsOf(ctx, moment), c); !errors.Is(err, client.ErrStale) || ctx.Err() != nil {
+			return s, err
 		}
 	}
 }

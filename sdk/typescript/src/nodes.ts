@@ -145,7 +145,10 @@ export class Nodes {
 
   async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void, sentAtMs?: number): Promise<any> {
     this.stopped.throwIfAborted();
-    return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token, sentAtMs), identified).catch((error) => this.fail(node, error)));
+    const post = (headers: Record<string, string>) => this.post(urlOf(node, method), JSON.stringify(request), signal, headers, identified);
+    // A node of release 0.2 takes only whole seconds, and then waits a block. It runs only protocol versions that need no time.
+    const undated = (error: unknown) => (String(error).includes("must be a time in Unix seconds") ? post({ ...headersWith(token), "Tidewater-Sent-At": "" }) : Promise.reject(error));
+    return JSON.parse(await post(headersWith(token, sentAtMs)).catch(undated).catch((error) => this.fail(node, error)));
   }
 
   async *stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {

@@ -98,6 +98,9 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "#page h2", `Height ${settledIn.height}final`);
     await page.click("text=Next →");
     await shows(page, "#page .facts", "Closing block");
+    await shows(page, "#page nav a:focus", "Next →");
+    await search(page, "Validator7");
+    await shows(page, "#page h2", "validator7");
     await search(page, "999999");
     await shows(page, "#page", /This node has no such final block/);
     await search(page, settledIn.height);
@@ -135,6 +138,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await page.fill("#account", "1/1");
     await page.press("#account", "Enter");
     await shows(page, ".listing tr", /^1USD[\d,]+\.\d\d$/);
+    await shows(page, "#page h2 + .card", /^Positions.*which is dated .* UTC: \d+ s ago when this was read/);
   });
 
   await step("finds a ref, and calls a cancellation no settlement", async () => {
@@ -171,6 +175,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await page.click("header >> text=Desk");
     await shows(page, ".listing tr", /^901DELIVERfrom .+ \(4\), account 1to your account 1.*99.55 USDdue 2099-01-05never lapsesClosing leg/);
     await shows(page, ".listing tr", /^P-2.*held by you$/);
+    await shows(page, "#page .card", /^Pledged to you.*\(4\).*XS000000001710/);
   });
 
   const [client, seller, buyer] = [devnet.client(), devnet.signer(3), devnet.signer(4)];
@@ -260,15 +265,17 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("lists the validators", async () => {
     await page.click("header >> text=Validators");
     await shows(page, ".listing tr", /^validator0relayabsent/);
+    await shows(page, "#trouble", "Absent: validator0, validator1, validator2.");
   });
 
   await step("shows when one went", async () => {
-    await page.click("text=validator0");
+    await page.click(".listing >> text=validator0");
     await page.locator(".strip .present + .absent").first().waitFor();
   });
 
   await step("calls nobody absent on a leaf", async () => {
     await shows(leaf, "#stake-share", "≥ 70.0%");
+    await shows(leaf, "#presence-figure", /^≥ /);
     await shows(leaf, "#validator-counts", /^7 present3 unknown$/);
     await leaf.close();
   });
@@ -293,6 +300,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "[data-quorum=no] #stake-share", "60.0%");
     await shows(page, "#last-final", /1\d s ago/);
     assert.equal(await finalHeight(page), stuck);
+    await shows(page, "#clock-lag", "stopped");
   });
 
   await step("sees the chain resume", async () => {

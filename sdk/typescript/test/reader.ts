@@ -1,4 +1,4 @@
-// Makes the reads of TestEveryReadIsFreshOrFails, in cmd/tidewater. Each line of input names a call, a node and the least count that it must show.
+// Makes the reads of TestEveryReadIsFreshOrFails, in cmd/tidewater. Each line of input names a call, a node, the least count that it must show, and a time limit.
 
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
@@ -25,8 +25,8 @@ const calls: Record<string, (client: Client, at: Archive, least: number, signal:
 };
 
 for await (const line of createInterface(process.stdin)) {
-  const [name, target, least] = line.split(" ");
-  calls[name](clients[Number(target)], nodes[Number(target)], Number(least), AbortSignal.timeout(3000))
+  const [name, target, least, timeoutMs] = line.split(" ");
+  calls[name](clients[Number(target)], nodes[Number(target)], Number(least), AbortSignal.timeout(Number(timeoutMs)))
     .then((count) => ({ name, count }), (error) => ({ name, failure: String(error) }))
     .then((answer) => console.log(JSON.stringify(answer)));
 }

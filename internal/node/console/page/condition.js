@@ -1,18 +1,19 @@
 // The two answers that come first: is it confirming, and how much stake is there?
 
 import { closes, decidedBy } from "./blocks.js";
-import { ago, byId, count, percent, say, sentence, shareOf, utc } from "./elements.js";
+import { ago, byId, count, membersOf, percent, say, sentence, shareOf, utc } from "./elements.js";
 
 const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unreachable: "Node unreachable" };
 const recentBlocks = 30;
+const namedAbsent = 5;
 
-function announce(condition, reason) {
+function announce(condition, reason, absent = "") {
   document.body.dataset.condition = condition;
   document.title = `${verdicts[condition]} · Tidewater`;
   say("verdict", verdicts[condition]);
   say("reason", reason);
-  say("trouble", `${verdicts[condition]}. ${reason}`);
-  byId("trouble").hidden = !byId("overview").hidden || ["healthy", "at_risk"].includes(condition);
+  say("trouble", `${verdicts[condition]}. ${reason} ${absent}`.trim());
+  byId("trouble").hidden = !byId("overview").hidden || condition === "healthy";
 }
 
 export function drawUnreachable() {
@@ -27,6 +28,16 @@ function explain({ overview, final, network }) {
   if (recent.length === 0) return "Waiting for a block to become final.";
   const hard = recent.filter((block) => decidedBy(network, block.iteration)).length;
   return `Blocks are becoming final. ${hard || "None"} of the last ${recent.length} blocks of transfers needed emergency mode.`;
+}
+
+/** whoIsAbsent names the largest of the validators that missed the last roll call. */
+function whoIsAbsent(view) {
+  const { network, overview: { presence } } = view;
+  const isPresent = membersOf(presence.validators);
+  const absent = network.validators.filter(({ index, stake }) => stake > 0n && !isPresent(index)).toSorted((a, b) => Number(b.stake - a.stake));
+  if (!presence.roll_call || !isCounted(view) || absent.length === 0) return "";
+  const more = absent.length > namedAbsent ? ` and ${count(absent.length - namedAbsent)} more` : "";
+  return `Absent: ${absent.slice(0, namedAbsent).map(({ name }) => name).join(", ")}${more}.`;
 }
 
 function drawProposal({ overview: { proposal }, network }) {
@@ -47,7 +58,9 @@ function drawClock({ current, settlement_clock: clock }) {
 
 export function drawCondition(view) {
   const { overview } = view;
-  announce(overview.condition === "healthy" && overview.low_on_stake ? "at_risk" : overview.condition, explain(view));
+  // The count of stake can fall a moment before the node's condition does.
+  const isAtRisk = overview.low_on_stake || (overview.relay && quorumMargin(view).quorum === "no");
+  announce(overview.condition === "healthy" && isAtRisk ? "at_risk" : overview.condition, explain(view), whoIsAbsent(view));
   drawProposal(view);
   drawClock(overview);
   const final = overview.current && view.final.at(-1);

@@ -53,6 +53,13 @@ async function positions(network, me, filter) {
   return listingCard("Positions", await list("ListPositions", "positions", { account }), ["Account", "Asset", "#Quantity"], toRow, "tidewater positions");
 }
 
+/** pledged gives no card if nothing is pledged to the member, or its key may read only some accounts. */
+async function pledged(network) {
+  const listing = await list("ListPositions", "positions", { pledged: true }).catch((error) => ({ rows: ifRefusal(error) && [] }));
+  const toRow = ({ owner, account, asset, quantity }) => [firm(owner ?? "0"), account, asset, amount(network, quantity, asset)];
+  return listing.rows.length ? [listingCard("Pledged to you", listing, ["Owner", "Account", "Asset", "#Quantity"], toRow, "tidewater positions --pledged")] : [];
+}
+
 /** whyOpen says in words what a trade waits for, and from whom. */
 function whyOpen({ step, fields, closing, heldBy, cancellationRequestedBy }, me) {
   const who = (member) => (member === me ? "you" : firm(member));
@@ -204,6 +211,8 @@ export async function deskPage(view, account) {
     await learnNames();
     const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(ifRefusal(error).message)));
     const cards = [openTrades(view, me, trades), await positions(network, me, account).catch(refusal)];
+    if (account) cards.reverse(); // What was asked for comes first.
+    cards.push(...(await pledged(network)));
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [
       html("h2", {}, firm(me).replace(/^member /, "Member "), html("nav", {}, findRef(""), form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),

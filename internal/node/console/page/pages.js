@@ -27,7 +27,8 @@ export const isOverview = () => !route();
 
 /** find takes a query that could be either a height or a hash for a height only if the chain is that long. */
 function find({ network, final }, query) {
-  const named = network.validators.find((each) => each.name === query || `#${each.index}` === query);
+  const named = network.validators.find((each) => each.name === query || `#${each.index}` === query)
+    ?? network.validators.find((each) => each.name.toLowerCase() === query.toLowerCase());
   const digits = query.replaceAll(",", "");
   const isHash = /^[0-9a-f]{8,64}$/i.test(query);
   if (named) return `#/validator/${named.index}`;
@@ -48,7 +49,9 @@ async function show(view, drawOverview) {
   if (location.hash !== address) return;
   if (searched && ["block", "hash"].includes(wanted?.name)) elements.unshift(note("Or ", html("a", { href: addressOfRef(searched) }, `find the ref ${searched}`), "."));
   [searched, awaitsNode] = ["", failure instanceof NoAnswer];
+  const focused = byId("page").querySelector("nav a:focus")?.textContent;
   byId("page").replaceChildren(...elements);
+  [...byId("page").querySelectorAll("nav a")].find(({ textContent }) => textContent === focused)?.focus();
   byId("page").hidden = !wanted;
   byId("overview").hidden = Boolean(wanted);
   drawOverview();

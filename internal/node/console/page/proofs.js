@@ -8,7 +8,8 @@ const maxPositions = 50;
 export const banner = (kind, title, detail) => html("p", { class: `banner ${kind}` }, html("strong", {}, title), detail);
 
 /** What took effect and moved nothing has not "settled", in a desk's words. */
-const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", MODIFY: "changed", APPROVE: "approved" };
+const effects = { CANCEL: "the trade is cancelled", HOLD: "put on hold", RELEASE: "released", MODIFY: "changed", APPROVE: "approved",
+  AMEND: "the amendment is accepted", ADD_USER: "the user has these rights", REVOKE_USER: "the user is revoked" };
 
 /** mayHaveSwept is true of the endings that a standing sweep can have. They don't say what it has moved. */
 const mayHaveSwept = ({ kind, outcome }) => kind === "SWEEP" && ["cancelled", "lapsed", "not permitted"].includes(outcome);

@@ -24,8 +24,10 @@ export async function verdictOn(view, name, bytes) {
 }
 
 function describeAnswer({ network, overview }, { name, receipt, signers, statement, chainId, checkedBy, epoch, unchecked, problem, isGivenUp }) {
-  const shown = { ...network, firm: checkedBy === overview.chain_id ? firm : byNumber };
+  const isOfOtherChain = checkedBy !== overview.chain_id;
+  const shown = { ...network, firm: isOfOtherChain ? byNumber : firm };
   if (chainId) say("receipt-note", `Checked against your ${name}, of chain ${chainId.slice(0, 16)}.`);
+  if (problem && isOfOtherChain && !isGivenUp) return [banner("refused", "Not verified", `${sentence(problem)} It was checked against the genesis file that you dropped, which is not this node’s. Do not rely on ${name} until you know which is right.`)];
   if (problem) return [banner("refused", isGivenUp ? "Not verified: given up" : "Not verified", `${sentence(problem)} Do not rely on ${name}.`)];
   if (unchecked) return [banner("", "Not verified here", unchecked)];
   if (statement) return describeStatement(shown, statement);

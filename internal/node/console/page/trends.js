@@ -20,8 +20,9 @@ export function drawTrends({ overview, network, final, samples }) {
   // Blocks reach back to before the page was opened, and samples go on through a stall.
   const counts = [...final.map((block) => ({ at: block.final_at_ms, share: block.share_present })), ...samples].sort((a, b) => a.at - b.at);
   const presence = shown(counts.map(({ at, share }) => [at, share]).filter(([, share]) => share > 0));
-  say("presence-figure", presence.length ? percent(presence.at(-1)[1]) : "–");
-  say("presence-extreme", presence.length ? `at the last count; the chart’s lowest is ${percent(Math.min(...values(presence)))}` : "");
+  const atLeast = overview.relay ? "" : "≥ "; // Only a relay gets roll calls.
+  say("presence-figure", presence.length ? `${atLeast}${percent(presence.at(-1)[1])}` : "–");
+  say("presence-extreme", presence.length ? `at the last count; the chart’s lowest is ${atLeast}${percent(Math.min(...values(presence)))}` : "");
   drawChart("presence-chart", period, { top: 1, label: (share) => percent(share, 0), limit: 2 / 3, area: true, main: presence });
 
   if (!keepsLedger(overview)) {

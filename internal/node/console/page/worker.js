@@ -63,7 +63,7 @@ async function answer({ name, bytes }) {
     postMessage({ name, ...(await examine(bytes)), checkedBy: toHex(verifier.genesis.chainId) });
   } catch (error) {
     if (error.name === "MissingHandover") return postMessage({ name, unchecked: `It needs the handover to epoch ${error.need}, which this node has not given. First drop handovers.json.` });
-    postMessage({ name, problem: error.message, isGivenUp: error.name === "GivenUp" });
+    postMessage({ name, problem: error.message, isGivenUp: error.name === "GivenUp", checkedBy: toHex(verifier.genesis.chainId) });
     if (!["Invalid", "GivenUp"].includes(error.name)) reportError(error);
   }
 }

@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { mock, test } from "node:test";
+import { Client, type Post, Stale, Verifier } from "../src/index.js";
+import { toBase64 } from "../src/wire.js";
+import { cases, genesis } from "./files.js";
+
+const { block, file } = new Verifier(genesis).verify(cases[0].file!);
+const dueMs = Number(block.timeMs) + new Verifier(genesis).history.latest.parameters.block_interval_ms;
+const node = "https://node";
+
+/** This node's newest block is the fixture's, and it can't know whether there are later ones. */
+const postAt = (height: bigint): Post => async (url) =>
+  JSON.stringify(url.endsWith("/ListBlocks") ? { blocks: [{ finality: toBase64(Buffer.from(file.finality, "hex")) }] } : { height: String(height), members: [] });
+
+test("a read counts only until the next block is due, unless it may be stale", async (t) => {
+  const clock = mock.method(Date, "now", () => dueMs - 1);
+  t.after(() => clock.mock.restore());
+  const client = new Client({ genesis, nodes: [node], post: postAt(block.height) });
+  assert.deepEqual(await client.members(node), []);
+  await assert.rejects(new Client({ genesis, nodes: [node], post: postAt(block.height - 1n) }).members(node), /behind/);
+
+  clock.mock.mockImplementation(() => dueMs);
+  await assert.rejects(client.members(node, AbortSignal.timeout(500)), (error) => error instanceof Stale && error.newest?.height === block.height);
+  const dashboard = new Client({ genesis, nodes: [node], post: postAt(block.height), allowStale: true });
+  assert.equal((await dashboard.newest()).timeMs, block.timeMs);
+  assert.deepEqual(await dashboard.members(node), []);
+});
