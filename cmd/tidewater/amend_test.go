@@ -69,7 +69,7 @@ func TestARefStandsForOneAmendment(t *testing.T) {
 }
 
 func TestAnAmendmentIsNotCalledRetractedOnTheWordOfANodeThatIsBehind(t *testing.T) {
-	chain := apitest.Start(t, 4)
+	chain := apitest.Start(t, 4, withTrueInterval)
 	expect := openDeskOn(t, chain)
 	first := expect("set-stake --ref B 1=110 --key 0.key --key 1.key"+ownNode(chain, 3), "outcome settled", "")
 	chain.Nodes[3].Fail(apitest.CutOff)

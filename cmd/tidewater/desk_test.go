@@ -30,6 +30,9 @@ func openDesk(t *testing.T, adjustments ...func(*genesis.File)) (chain *apitest.
 	return chain, openDeskOn(t, chain)
 }
 
+// withTrueInterval gives the chain the interval at which openDeskOn makes blocks. Without it, an old block is fresh for 2 s.
+func withTrueInterval(file *genesis.File) { file.Parameters.BlockInterval = 50 }
+
 func openDeskOn(t *testing.T, chain *apitest.Chain) (expect func(line, printed, failure string) string) {
 	chain.Run(50 * time.Millisecond)
 	return deskFor(t, chain)

@@ -147,7 +147,7 @@ var mutants = []mutant{
 	{"an amendment that is run again is made twice", "internal/desk/governance/once.go",
 		` && r.Instruction.Target == reserve.Target:`, `:`, []string{"cmd/tidewater"}},
 	{"a member is taken for no operator on the word of a node that is behind", "internal/desk/governance/accepted.go",
-		`newest.Time >= since {`, `newest.Time >= since || true {`, []string{"cmd/tidewater"}},
+		`client.AsOf(ctx, moment)`, `client.AllowStale(ctx)`, []string{"cmd/tidewater"}},
 	{"a statement ends before its day does", "internal/desk/statement/draw.go",
 		`case !isOver && period`, `case (!isOver || true) && period`, []string{"cmd/tidewater"}},
 	{"a statement opens before the day before has ended", "internal/desk/statement/draw.go",
