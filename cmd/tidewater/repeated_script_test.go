@@ -49,7 +49,7 @@ func scriptOfEveryCommand(publicKey func(arguments string) string) []string {
 		"announce-key" + ninth, "object --key 9.key", "announce-key" + ninth, "void --key 0.key --ref PAUSE", "restore-key" + ninth,
 		"replace-key --key 9-1.key --new-key 9-2.key --keep-waiting",
 		"suspend --member 9" + operators, "reinstate --member 9" + operators, "suspend --member 9" + operators,
-		"add-holiday --date 2999-01-02" + operators, "set-cutoffs --date 2999-01-03 --dvp-cutoff 14:00 --fop-cutoff 16:00" + operators,
+		"add-holiday --date 2999-01-02" + operators, "set-cutoffs --zone UTC --date 2999-01-03 --dvp-cutoff 14:00 --fop-cutoff 16:00" + operators,
 		"add-validator --name west --stake 5 --peer west:7400 --public-key " + publicKey("validator --out west.key") + operators,
 		"set-stake 1=400" + operators, "set-stake 1=300 --key 0.key --draft raise", "cosign raise --key 3.key --submit", "set-stake 1=100" + operators,
 		"upgrade --parameter observers=true" + operators, "retract --serial 0" + operators,
