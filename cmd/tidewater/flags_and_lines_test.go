@@ -86,6 +86,9 @@ func TestEveryKindWithEveryPairOfOptionsIsTheSameAsFlagsAndAsALine(t *testing.T)
 			signers = append(signers, instruction.Signer{Member: uint64(key[0] - '0')})
 		}
 		lines, ofLine := bulk.Read(strings.NewReader(w.file()), signers, calendars)
+		if len(signers) > 1 {
+			w.flags += " --cosigner-ref C"
+		}
 		printed, ofFlags := runLine(t.Context(), w.flags+" --ref R --sign-only")
 		if (ofLine == nil) != (ofFlags == nil) {
 			t.Errorf("%s gives %v, and its line %v", w.flags, ofFlags, ofLine)
