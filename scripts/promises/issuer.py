@@ -35,7 +35,7 @@ class Issuer:
         """Running a command again is promised to be safe, so this does until there is an answer."""
         while True:
             answer = self.desk.run(*map(str, arguments), "--json", "--timeout", "10s", member=member)
-            if answer.strip().endswith("}"):
+            if answer.strip().endswith("}") and json.loads(answer).get("status") != "undecided":
                 return json.loads(answer)
             time.sleep(AGAIN_SECONDS)
 

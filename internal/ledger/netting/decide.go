@@ -25,7 +25,7 @@ func decide(problem *Problem, m *meter) *Plan {
 	if !s.takeAll() {
 		s.passes(bySearch, bounds)
 	}
-	slices := s.slice(4 * max(problem.Slice, usualSlice))
+	slices := s.slice(largestCircle)
 	return &Plan{slices, m.steps()}
 }
 

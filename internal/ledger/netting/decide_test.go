@@ -259,7 +259,7 @@ func TestNeitherSlicesNorPausesChangeWhatSettles(t *testing.T) {
 			t.Fatalf("seed %d: pausing has changed the plan, or its steps", seed)
 		}
 		whole := p
-		whole.Slice = usualSlice
+		whole.Slice = largestCircle
 		if inOne := Decide(whole).Within(math.MaxInt); len(inOne.Slices) > 1 || !slices.Equal(book(t, &whole, inOne), book(t, &p, plan)) {
 			t.Fatalf("seed %d: slices of %d change what settles", seed, p.Slice)
 		}

@@ -103,7 +103,7 @@ func (u *Unit) partFor(held int64) Size {
 // A Plan is what a run settles. Booked in order, each slice leaves every position between zero and its most.
 type Plan struct {
 	// Slices have each unit once at most, and each has its units in order. How they are cut changes nothing about the set.
-	// A circle that can't be cut is one slice, however large.
+	// A circle that can't be cut is one slice, up to largestCircle.
 	Slices [][]Booking
 	// Steps is the work that the decision took.
 	Steps int

@@ -1,7 +1,7 @@
 package netting
 
-// usualSlice is the ledger's. A smaller one doesn't lower the limit on circles, so that it changes nothing that settles.
-const usualSlice = 1 << 15
+// largestCircle is the most trades that are booked as one. It doesn't depend on the size of slices, so that decides nothing.
+const largestCircle = 1 << 17
 
 // A slicer cuts a set into pieces that can be booked one after another. A piece starts with one unit. While it overdraws a position,
 // it takes another of the set's credits to that position. There always is one, since the whole set overdraws nothing. And whichever
