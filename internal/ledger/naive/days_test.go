@@ -66,11 +66,13 @@ func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
 
 func TestTheSameHoldsOnADayThatIsUpgradedHalfway(t *testing.T) {
 	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
-	for day := range *days / 4 {
+	for day := range *days / 2 {
 		t.Run(fmt.Sprint(*firstDay+day), func(t *testing.T) {
 			t.Parallel()
 			d := newDay(*firstDay+day, validators)
-			d.file.Version = genesis.OldestVersion
+			if d.file.Version = genesis.OldestVersion; day >= *days/4 {
+				d.file.Version = genesis.Version3
+			}
 			d.blocks[14].Bodies = append(d.blocks[14].Bodies, ledgertest.Upgrade(d.file, d.blocks[14].Time))
 			d.blocks[16].Starts, d.blocks[18].Retires = 1, true
 			d.blocks[18].calm = true // What a backlog has left undone comes under the new rules.
