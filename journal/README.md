@@ -83,6 +83,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [deep-return](deep-return.md) | Where a return to 20 million positions spends its time; packing pieces |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return (superseded) |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
+| [large-books](large-books.md) | How a million open trades are listed in bounded memory, at any round trip |
 | [cosigners-refs](cosigners-refs.md) | Why a cosigner signs under a ref of its own |
 | [exact-refs](exact-refs.md) | Refusing a file's refs that a spreadsheet could respell, in place of searching for them |
 | [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
@@ -751,6 +752,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [738](bugs/bug-738-shared-cash-named-no-client.md) | with shared cash, a coupon named no client | mended |
 | [741](bugs/bug-741-replace-key-kept-a-thiefs-trades.md) | `replace-key` left a thief's trades waiting | mended |
 | [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
+| [745](bugs/bug-745-a-large-book-far-away.md) | a large book disabled `void`, `trades` and a new gateway | mended |
 | [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
 | [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
 | [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |

@@ -21,4 +21,5 @@ We did not sign them under another domain: a client would then have to know the 
 **What is left.** A program that signs with no time and no ref still makes a cosignature that lasts until its expiry, if the sender gives no time either. An HSM without a clock needs that, and nothing claims to withdraw it.
 And whoever signs together with the sender has no ref to void. If that trade is open, `void` finds it by name and fails.
 
-**Cost.** The usual body has the same bytes as before. `cosign` reserves its ref, which takes a block, or warns after 5 s if it is offline.
+**Cost.** The usual body has the same bytes as before. In three alternate runs without AVX-512 on a shared Xeon, checking an envelope of 1,000 trades took 1.22 to 1.33 ms before and 1.14 to 1.24 after, and sealing it 1.60 to 1.70 and 1.68 to 1.83. Executing them was not timed.
+`cosign` reserves its ref, which takes a block, or warns after 5 s if it is offline.
