@@ -50,6 +50,10 @@ func (s *Session) Close() {
 // FirstUse returns the newest receipt of whatever has used an instruction's ref, or nil. It is how the simulator's desks
 // read their histories, and asks for no token.
 func (s *Server) FirstUse(in *instruction.Instruction) []byte {
+	if len(in.Signatures) == 0 { // It is about to be signed. The ledger is asked only about valid ones, which name their sender.
+		in = new(*in)
+		in.Signatures = []instruction.Signature{{Member: in.Sender()}}
+	}
 	place := s.backend.Ledger.CheckRef(in).Place
 	if place.Height == 0 {
 		return nil
