@@ -276,6 +276,7 @@ func TestARestartKeepsEveryReceiptThoughEveryRecordIsLost(t *testing.T) {
 	}
 	d.finish(drafted, "", d.homes...)
 	d.expectNoReceiptLost()
+	d.succeed("rotate-keys --timeout 3m --home validators/2")
 }
 
 // Bug 518.

@@ -96,6 +96,9 @@ func (d *desk) copyHandovers(data string) error {
 	if _, err := roster.ReadHandovers(disk.OS{}, data, verifier.History(), slog.New(slog.DiscardHandler)); err != nil {
 		return err
 	}
+	for _, restart := range verifier.History().Restarts() { // The validator goes by them already, and has no receipts to lose.
+		d.confirming = append(d.confirming, restart.Change.Hash())
+	}
 	return verifier.SaveHandovers(d.handoversPath())
 }
 

@@ -55,7 +55,10 @@ func (r *registry) checkCosigners(in *instruction.Instruction, protocol uint32, 
 }
 
 func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
-	checked := r.believed(in.Checked, &in.Signatures[0], in.Expiry)
+	checked := in.Checked
+	if len(in.Signatures) > 0 { // A desk may ask about a ref before it signs.
+		checked = r.believed(checked, &in.Signatures[0], in.Expiry)
+	}
 	if r.users.VouchesFor(in) {
 		return max(checked, r.refs.Horizon(in.By))
 	}
