@@ -53,4 +53,4 @@ So on loopback the cost is lost in the noise. Across regions a block is under wa
 
 `TestEveryReadIsFreshOrFails` runs four validators and an observer as processes. A desk makes six kinds of change without pause. 44 kinds of read, through the commands, both clients, the API and the gateway, each trust one node that is paused, killed, cut off, or stranded with another.
 
-With the rule switched off it fails within 4 s, before the first fault: even a healthy node is behind another for a moment.
+With 25 faults, 6,692 reads were answered, none of them stale, and 948 failed. With the rule switched off it fails within 4 s, before the first fault: even a healthy node is behind another for a moment.
