@@ -79,7 +79,7 @@ func (n *Ledger) tradesOfRun(isRegular bool) (trades []*trade, isPartial bool) {
 	if isRegular {
 		room += size / 8
 	}
-	if news > size || older <= room {
+	if news > 4*size || older <= room {
 		return slices.Concat(queued, due), false
 	}
 	if sweeps && len(queued) <= size {

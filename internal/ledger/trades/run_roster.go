@@ -18,6 +18,10 @@ import (
 // listedAtOnce is how many trades one step lists or copies, so that their memory can be fetched together.
 const listedAtOnce = 256
 
+// mostWindows bounds a partial run's fresh trades, since its search can't pause. Ten members' shares hold fewer, so they can't
+// have a deep book netted whole in every cycle.
+const mostWindows = 4
+
 // mostSeekings is how often a partial run looks for seniors outside it. Those that it finds may cover further ones.
 const mostSeekings = 2
 
@@ -48,13 +52,13 @@ func (r roster) fork() roster {
 // chooseTrades begins a run. It reports false if that must wait for another block.
 func (x *Run) chooseTrades(n *nettingRun) bool {
 	r, size := x.register, x.Limits.Window
-	fresh, older := x.queues.fresh.Len()+x.countDue(size+1), x.queues.short.Len()-x.queues.fresh.Len()
+	fresh, older := x.queues.fresh.Len()+x.countDue(mostWindows*size+1), x.queues.short.Len()-x.queues.fresh.Len()
 	room, sweeps := fresh, r.cycle == RegularCycle && x.Now >= r.nextSweep
 	if r.cycle == RegularCycle {
 		room += size / 8
 	}
 	switch {
-	case fresh > size || older <= room:
+	case fresh > mostWindows*size || older <= room:
 		n.stage = listingQueued
 	case sweeps && x.queues.short.Len() <= size:
 		n.stage, r.nextSweep = listingQueued, x.Now+int64(older/sweptPerMillisecond)
