@@ -683,7 +683,7 @@ var mutants = []mutant{
 	{"held claims stop a monthly coupon", ledger + "/trades/claim_limits.go",
 		`leastCouponGap = 16, 25`, `leastCouponGap = 16, 2500`, []string{ledger}},
 	{"a run takes the search's word", ledger + "/netting/decide.go",
-		`newCheck(s, bounds, false).run()`, `_ = bounds`, []string{ledger + "/netting"}},
+		`newCheck(s, s.open, bounds, false).run()`, `_ = bounds`, []string{ledger + "/netting"}},
 	{"a circle pass keeps a junior that it doesn't need", ledger + "/netting/decide.go",
 		`s.keepOnlyNeeded()`, `_ = s`, []string{ledger + "/netting"}},
 	{"a senior that the check has no more looks for is passed over", ledger + "/netting/check.go",

@@ -190,8 +190,10 @@ func (t *trade) park() {
 	t.step, t.failing, t.queued, t.fresh, t.wakes, t.obstacles, t.groupsPriority = instruction.AwaitingLink, 0, false, false, 0, nil, 0
 }
 
-func (n *Ledger) isReady(t *trade) bool {
-	return len(t.after) == 0 && !slices.ContainsFunc(t.tiedTo(), func(link name) bool { return n.tradeNamed(link) == nil }) &&
+func (n *Ledger) isReady(t *trade) bool { return len(t.after) == 0 && n.isReadyButForLeaders(t) }
+
+func (n *Ledger) isReadyButForLeaders(t *trade) bool {
+	return !slices.ContainsFunc(t.tiedTo(), func(link name) bool { return n.tradeNamed(link) == nil }) &&
 		t.step != instruction.Unmatched && t.progress.Held == 0 && !n.overdue(t) && t.revoked == 0 &&
 		t.due <= n.now && !(t.due != 0 && n.isOnHoliday(t.due)) && n.now < n.cutOffOf(t) && t.wakes <= n.now
 }

@@ -60,7 +60,7 @@ func (n *Ledger) run(isRegular bool) {
 	var listed []unit
 	for _, t := range trades {
 		if u := n.unitOf(t); u != nil && !isListed(u, listed) {
-			listed = append(listed, u)
+			listed = n.listWithFollowers(listed, u)
 		}
 	}
 	set, worst := n.decideOn(listed, isRegular)
@@ -107,6 +107,39 @@ func (n *Ledger) unitOf(t *trade) unit {
 	return nil
 }
 
+// listWithFollowers looks at the first eight links of the kind after that name a unit, or lead on from its followers.
+func (n *Ledger) listWithFollowers(listed []unit, u unit) []unit {
+	listed = append(listed, u)
+	for leaders, left := slices.Clone(u), 8; len(leaders) > 0; leaders = leaders[1:] {
+		for _, side := range leaders[0].sides {
+			for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.after, nameOf(side)) }) {
+				if left--; left >= 0 && n.awaitsOnlyLeaders(n.groupOf(t)) {
+					if leaders = append(leaders, n.groupOf(t)...); !isListed(n.groupOf(t), listed) {
+						listed = append(listed, n.groupOf(t))
+					}
+				}
+			}
+		}
+	}
+	return listed
+}
+
+func (n *Ledger) awaitsOnlyLeaders(u unit) bool {
+	return !slices.ContainsFunc(u, func(t *trade) bool {
+		return !n.isReadyButForLeaders(t) || slices.ContainsFunc(t.after, func(ref name) bool { return n.tradeNamed(ref) == nil })
+	})
+}
+
+// leadersOf returns the numbers of the first trades of the units that a unit comes after.
+func (n *Ledger) leadersOf(u unit) (numbers []uint64) {
+	for _, t := range u {
+		for _, ref := range t.after {
+			numbers = append(numbers, uint64(n.groupOf(n.tradeNamed(ref))[0].number))
+		}
+	}
+	return numbers
+}
+
 func isListed(u unit, listed []unit) bool {
 	return slices.ContainsFunc(listed, func(other unit) bool { return other[0] == u[0] })
 }
@@ -122,7 +155,7 @@ func (n *Ledger) fetchSeniors(listed *[]unit, set []share, worst rank) (found bo
 	for _, t := range n.sorted(n.byQueue, (*trade).isQueued) {
 		if u := n.unitOf(t); t.need <= available[t.lacks()] && byRank(rank{t.priority(), t.day}, worst) < 0 && u != nil && !isListed(u, *listed) {
 			if n.miss(t); t.wakes == 0 {
-				*listed, found = append(*listed, u), true
+				*listed, found = n.listWithFollowers(*listed, u), true
 			}
 		}
 	}
@@ -160,7 +193,7 @@ func (n *Ledger) decideOn(listed []unit, isRegular bool) (set [][]share, worst r
 func (n *Ledger) isReadyForRun(u unit) bool {
 	t := u[0]
 	if t.hasLinks() {
-		return n.unitOf(t) != nil
+		return n.awaitsOnlyLeaders(u)
 	}
 	if !n.hasFallenDue(t) {
 		n.reprice(t)
@@ -228,7 +261,9 @@ func (n *Ledger) mayEnterRun(u unit, started *[]position) bool {
 			}
 		}
 	}
-	*started = reserved
+	if n.leadersOf(u) == nil {
+		*started = reserved
+	}
 	return true
 }
 
@@ -249,28 +284,31 @@ type place struct {
 }
 
 func (p *problem) add(u unit) {
-	first, added := u[0], netting.Unit{}
+	first, added := u[0], netting.Unit{After: p.leadersOf(u)}
 	if last := len(p.units) - 1; last >= 0 {
 		added.Rank = p.Units[last].Rank + uint32(byRank(u.rank(), p.units[last].rank()))
 	}
 	payer := first.terms().Sender()
-	if first.hasLinks() {
+	switch {
+	case len(first.with) > 0:
 		for _, t := range u {
 			added.Group = append(added.Group, netting.Trade{Securities: p.leg(t.legs()[0]), Cash: p.leg(t.legs()[1])})
 		}
-	} else {
+	case first.hasLinks():
+		added.Trade = netting.Trade{Securities: p.loneLeg(first.legs()[0]), Cash: p.loneLeg(first.legs()[1])}
+	default:
 		queued := *first
 		if p.hasFallenDue(first) {
 			queued.joinQueue()
 		}
 		added.Trade, payer = netting.Trade{Securities: p.loneLeg(first.legs()[0]), Cash: p.loneLeg(first.legs()[1])}, queued.lacks().account.Member
 	}
-	if done := first.progress.Total; !first.hasLinks() && first.allowsParts() && first.legs()[0].quantity > 0 {
+	if done := first.progress.Total; len(first.with) == 0 && first.allowsParts() && first.legs()[0].quantity > 0 {
 		added.Parts = &netting.Parts{Least: int64(first.least(true)), Minimum: int64(first.unit.Minimum), Multiple: int64(first.unit.Multiple),
 			Done: netting.Size{Securities: int64(done.Quantity), Cash: int64(done.Amount) * min(added.Cash.Quantity, 1)}}
 	}
 	added.Member = uint32(slices.Index(p.admitted, payer))
-	p.units, p.Units = append(p.units, u), append(p.Units, added)
+	p.units, p.Units, p.Names = append(p.units, u), append(p.Units, added), append(p.Names, uint64(first.number))
 }
 
 func (p *problem) loneLeg(l leg) netting.Leg {

@@ -43,11 +43,12 @@ type patience struct {
 // looksPerTake is what taking a unit counts for, since that may drop many others.
 const looksPerTake = 7
 
-func newCheck(s *set, bounds patience, isGentle bool) *check {
+// newCheck starts from some of a set's units.
+func newCheck(s *set, units []int32, bounds patience, isGentle bool) *check {
 	c := &check{set: s, work: newWorklist(len(s.Units), len(s.Positions), s.meter), isGentle: isGentle, looks: make([]uint8, len(s.Units)),
 		mostLooks: bounds.looks, spare: map[uint32]int{}, bars: slices.Repeat([]uint32{math.MaxUint32}, len(s.Positions))}
 	s.spend(len(s.Positions))
-	for _, number := range s.open {
+	for _, number := range units {
 		if s.spend(2); s.kept[number] != s.Units[number].whole() {
 			c.spare[s.Units[number].Member] += bounds.stepsPerUnit
 		}

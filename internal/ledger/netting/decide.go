@@ -22,9 +22,11 @@ func decide(problem *Problem, m *meter) *Plan {
 	if problem.Thorough {
 		bounds.spareSteps = 1 << 22
 	}
+	followers := s.takeOutFollowers()
 	if !s.takeAll() {
 		s.passes(bySearch, bounds)
 	}
+	s.leaveCoverFor(followers, bounds)
 	slices := s.slice(largestCircle)
 	return &Plan{slices, m.steps()}
 }
@@ -62,7 +64,7 @@ func (s *set) takeAll() bool {
 // rankedPass adds a set that passes no senior over, unless the senior's cover depends on its juniors.
 func (s *set) rankedPass(propose proposer, bounds patience) {
 	s.start(propose(s, true))
-	newCheck(s, bounds, false).run()
+	newCheck(s, s.open, bounds, false).run()
 	s.keep(everything)
 }
 
@@ -77,7 +79,7 @@ func (s *set) circlePass(propose proposer) int {
 // nothing but a unit's own juniors, so it undoes no earlier check's work.
 func (s *set) lastCheck(bounds patience) {
 	s.keep(nothing)
-	newCheck(s, bounds, true).run()
+	newCheck(s, s.open, bounds, true).run()
 }
 
 func (s *set) start(proposed []int32) {

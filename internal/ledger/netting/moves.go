@@ -46,6 +46,9 @@ func newTable(problem *Problem, m *meter) *table {
 		if t.addMoves(&problem.Units[number]) {
 			t.open = append(t.open, int32(number))
 		}
+		if own := t.moves[t.first[number]:]; problem.Units[number].isFollower() {
+			t.moves = t.moves[:int(t.first[number])+len(slices.DeleteFunc(own, func(m move) bool { return m.by > 0 }))]
+		}
 		t.first = append(t.first, int32(len(t.moves)))
 	}
 	t.leaveOutHopeless()

@@ -11,6 +11,8 @@ type Problem struct {
 	Positions []Position
 	// Units come by rank. Their order within a rank only breaks ties.
 	Units []Unit
+	// Names has the number by which followers know each unit. It may be nil if there are none.
+	Names []uint64
 	// Thorough adds a fixed number of steps to those that the units pay for.
 	Thorough bool
 	// Slice is how many trades a slice should have at most.
@@ -21,6 +23,9 @@ type Problem struct {
 func (p *Problem) isSound(m *meter) bool {
 	for i := range p.Units {
 		if m.spend(p.Units[i].trades()); !p.Units[i].isSound() || i > 0 && p.Units[i].Rank < p.Units[i-1].Rank {
+			return false
+		}
+		if p.Units[i].isFollower() && len(p.Names) != len(p.Units) {
 			return false
 		}
 	}
@@ -46,6 +51,8 @@ type Unit struct {
 	Group []Trade
 	// Parts is nil unless the trade may settle in part.
 	Parts *Parts
+	// After has the names of the units that must settle first. It makes the unit a follower.
+	After []uint64
 }
 
 // trades is how many trades the unit has.

@@ -169,12 +169,13 @@ func (s *set) lastTier(at int32) *tier {
 	return nil
 }
 
-// repair has each overdrawn position give up its most junior debits. It stops and reports false if mayDrop refuses one.
+// repair has each overdrawn position give up its most junior debits. It stops and reports false if mayDrop refuses one,
+// or all are kept.
 func (s *set) repair(mayDrop func(at int32, rank uint32) bool) bool {
 	for i := 0; i < len(s.overdrawn); i++ {
 		for at := s.overdrawn[i]; s.net[at].isNegative(); {
 			tier := s.lastTier(at)
-			if mayDrop != nil && !mayDrop(at, tier.rank) {
+			if mayDrop != nil && (tier == nil || !mayDrop(at, tier.rank)) {
 				return false
 			}
 			s.drop(s.cheapest(at, tier))

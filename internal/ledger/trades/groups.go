@@ -81,8 +81,12 @@ func (x *Run) awaitedBy(group []*trade) []*trade {
 
 // isReady reports whether a trade could settle now, but for its positions and the rest of its group.
 func (x *Run) isReady(t *trade) bool {
+	return !slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after }) && x.isReadyButForLinks(t)
+}
+
+func (x *Run) isReadyButForLinks(t *trade) bool {
 	return t.step != instruction.Unmatched && t.held == 0 && max(t.due, t.wakes) <= x.Now && !x.IsAddedHoliday(t.due) && (t.cutOff == 0 || x.Now < t.cutOff) &&
-		!slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after }) && x.isLive(t)
+		x.isLive(t)
 }
 
 func (x *Run) readyGroupOf(t *trade) (group []*trade, isReady bool) {

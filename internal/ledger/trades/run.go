@@ -111,7 +111,8 @@ const leastGrant = 1 << 12
 // decide spends the rest of the block's budget on the decision, or what that still takes.
 func (x *Run) decide(n *nettingRun) {
 	if n.decision == nil {
-		n.decision = netting.Decide(netting.Problem{Positions: n.input.positions, Units: n.input.units, Thorough: x.register.cycle == RegularCycle, Slice: min(x.Limits.Window, usualSlice)})
+		n.decision = netting.Decide(netting.Problem{Positions: n.input.positions, Units: n.input.units, Names: n.input.numbers,
+			Thorough: x.register.cycle == RegularCycle, Slice: min(x.Limits.Window, usualSlice)})
 	}
 	grant := max(x.Budget.Left()/state.NettingWork, leastGrant)
 	plan := n.decision.Within(n.paid + grant)

@@ -137,7 +137,8 @@ func (d *registerDecoder) input(in *input) {
 }
 
 func encodeUnit(e codec.Encoder, u *netting.Unit, number uint64) {
-	e.Numbers(number, uint64(u.Rank), uint64(u.Member), uint64(len(u.Group)), codec.PackFlags(u.Parts != nil))
+	e.Numbers(number, uint64(u.Rank), uint64(u.Member), uint64(len(u.Group)), codec.PackFlags(u.Parts != nil), uint64(len(u.After)))
+	e.Numbers(u.After...)
 	encodeLegs(e, u.Trade)
 	for _, t := range u.Group {
 		encodeLegs(e, t)
@@ -152,6 +153,9 @@ func (d *registerDecoder) unit(positions int) (u netting.Unit, number uint64) {
 	number, u.Rank, u.Member = d.Number(), uint32(d.Number()), uint32(d.Number())
 	size := d.Count(instruction.MaxGroup)
 	d.Flags(&hasParts)
+	for range d.list {
+		u.After = append(u.After, d.Number())
+	}
 	u.Trade = d.legs(positions)
 	for range size {
 		u.Group = append(u.Group, d.legs(positions))

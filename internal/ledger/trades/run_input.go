@@ -46,8 +46,8 @@ func (in *input) seal() {
 
 // equals reports whether package netting would find no difference between two inputs.
 func (in *input) equals(other *input) bool {
-	return slices.Equal(in.positions, other.positions) && slices.EqualFunc(in.units, other.units, func(a, b netting.Unit) bool {
-		return a.Trade == b.Trade && a.Rank == b.Rank && a.Member == b.Member && slices.Equal(a.Group, b.Group) &&
+	return slices.Equal(in.positions, other.positions) && slices.Equal(in.numbers, other.numbers) && slices.EqualFunc(in.units, other.units, func(a, b netting.Unit) bool {
+		return a.Trade == b.Trade && a.Rank == b.Rank && a.Member == b.Member && slices.Equal(a.Group, b.Group) && slices.Equal(a.After, b.After) &&
 			(a.Parts == b.Parts || a.Parts != nil && b.Parts != nil && *a.Parts == *b.Parts)
 	})
 }
@@ -84,12 +84,17 @@ func (x *Run) copyTrade(n *nettingRun, t *trade, rank uint32) {
 	if !isReady {
 		return
 	}
-	if met, isAdmitted := x.enterRun(n, []*trade{t}); !isAdmitted {
+	if met, isAdmitted := x.enterRun(n, []*trade{t}, true); !isAdmitted {
 		x.noteLeftOut(t, met)
 		return
 	}
+	x.addTrade(n, t, netting.Unit{Rank: rank, Member: t.lacks().Member})
+}
+
+// addTrade completes the unit of a trade that is in no group, and adds it.
+func (x *Run) addTrade(n *nettingRun, t *trade, unit netting.Unit) {
 	in, legs := &n.input, t.legs()
-	unit := netting.Unit{Trade: netting.Trade{Securities: x.copyOwnLeg(n, legs[0]), Cash: x.copyOwnLeg(n, legs[1])}, Rank: rank, Member: t.lacks().Member}
+	unit.Trade = netting.Trade{Securities: x.copyOwnLeg(n, legs[0]), Cash: x.copyOwnLeg(n, legs[1])}
 	if lot := t.extra().lot; t.partial && legs[0].quantity > 0 {
 		unit.Parts = &netting.Parts{Least: int64(t.leastPart()), Minimum: int64(lot.Minimum), Multiple: int64(lot.Multiple), Done: netting.Size{Securities: int64(t.total.Quantity)}}
 		if unit.Cash.Quantity > 0 {
@@ -100,15 +105,19 @@ func (x *Run) copyTrade(n *nettingRun, t *trade, rank uint32) {
 }
 
 func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
-	group, isReady := x.readyGroupOf(first)
+	group, leaders, isReady := x.groupForRun(first)
 	if !isReady {
 		return
 	}
 	x.Charge((len(group) - 1) * state.CopyWork)
-	if _, isAdmitted := x.enterRun(n, group); !isAdmitted {
+	if _, isAdmitted := x.enterRun(n, group, leaders == nil); !isAdmitted {
 		return
 	}
-	in, unit, numbers := &n.input, netting.Unit{Rank: rank, Member: first.sides[0].Sender}, make([]uint64, 0, len(group))
+	in, unit, numbers := &n.input, netting.Unit{Rank: rank, Member: first.sides[0].Sender, After: leaders}, make([]uint64, 0, len(group))
+	if !first.isGrouped() {
+		x.addTrade(n, first, unit)
+		return
+	}
 	for _, t := range group {
 		legs := t.legs()
 		unit.Group, numbers = append(unit.Group, netting.Trade{Securities: x.copyLeg(n, legs[0]), Cash: x.copyLeg(n, legs[1])}), append(numbers, t.number)
@@ -118,8 +127,8 @@ func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
 }
 
 // enterRun reports whether nothing but a shortage could keep a unit from settling, and otherwise any obstacle that it has met. It
-// assumes that every unit which enters will settle, so the quotas hold whichever of them do.
-func (x *Run) enterRun(n *nettingRun, unit []*trade) (met obstruction, isAdmitted bool) {
+// assumes that every unit which may settle will, so the quotas hold whichever of them do.
+func (x *Run) enterRun(n *nettingRun, unit []*trade, maySettle bool) (met obstruction, isAdmitted bool) {
 	for _, t := range unit {
 		if n.isStruckOut(t.members[0]) || n.isStruckOut(t.members[1]) {
 			return 0, false
@@ -154,7 +163,9 @@ func (x *Run) enterRun(n *nettingRun, unit []*trade) (met obstruction, isAdmitte
 		}
 	}
 	for _, at := range started {
-		n.input.start(at.Figure())
+		if maySettle {
+			n.input.start(at.Figure())
+		}
 	}
 	return 0, true
 }

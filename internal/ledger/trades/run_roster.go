@@ -136,6 +136,7 @@ func (x *Run) listAll(r *roster, trades []*trade) (any bool) {
 	for _, t := range x.warmed(&trades) {
 		if unit, isReady := x.unitOf(t); isReady {
 			r.units.Add(unit)
+			x.listFollowers(r, t)
 		}
 	}
 	return len(trades) > 0
@@ -150,12 +151,16 @@ func (x *Run) unitOf(t *trade) (unit precedence, isReady bool) {
 	if !isReady {
 		return unit, false
 	}
-	unit = group[0].precedence()
+	return unitKey(group), true
+}
+
+func unitKey(group []*trade) precedence {
+	unit := group[0].precedence()
 	unit[0] = classOf(group[0].priority, group[0].day)
 	for _, other := range group[1:] {
 		unit[0] = min(unit[0], classOf(other.priority, other.day))
 	}
-	return unit, true
+	return unit
 }
 
 func (r *roster) mayLackSeniors() bool { return r.isPartial && r.seekings < mostSeekings }
@@ -217,6 +222,7 @@ func (x *Run) fetchSenior(r *roster, old *trade) {
 	x.countMiss(t)
 	if x.replace(old, t); t.wakes == 0 {
 		r.units.Add(unit)
+		x.listFollowers(r, t)
 		r.hasGrown = true
 	}
 }

@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// Member 0 has 100 bonds. Each case names all the trades that move anything.
+func TestARunLeavesItsCoverToASeniorThatComesAfterOneOfItsTrades(t *testing.T) {
+	const lead, junior = "lead FOP 0>2 bond=10 due=5s\n", "junior FOP 0>1 bond=90 due=5s wait\n"
+	for name, c := range map[string]struct{ trades, moved string }{
+		"that is due with it":      {lead + junior + "senior FOP 0>3 bond=90 top after=lead due=5s", "lead senior"},
+		"that has waited":          {lead + junior + "senior FOP 0>3 bond=90 top after=lead wait", "lead senior"},
+		"that allows parts":        {lead + junior + "senior FOP 0>3 bond=500 top after=lead partial", "lead senior"},
+		"in a group":               {lead + junior + "senior FOP 0>3 bond=90 top with=cash wait\ncash PAY 0>3 EUR=1 with=senior after=lead wait", "cash lead senior"},
+		"after a group":            {"cash PAY 0>3 EUR=1 due=5s with=lead\nlead FOP 0>2 bond=10 due=5s with=cash\n" + junior + "senior FOP 0>3 bond=90 top after=lead wait", "cash lead senior"},
+		"in a chain":               {lead + junior + "next PAY 0>3 EUR=1 top after=lead wait\nsenior FOP 0>3 bond=90 top after=next wait", "lead next senior"},
+		"and the rest to a circle": {"lead FOP 0>2 bond=10 due=5s top\nsenior FOP 0>3 bond=80 top after=lead wait\n" + junior + "there FOP 0>77 bond=510 due=5s\nback FOP 77>0 bond=500 due=5s", "back lead senior there"},
+		"not if it is hopeless":    {lead + junior + "senior FOP 0>3 bond=91 top after=lead wait", "junior lead"},
+		"not if it is held":        {lead + junior + "senior FOP 0>3 bond=90 top after=lead hold", "junior lead"},
+		"not if its leader is short": {"lead PAY 0>2 EUR=9000_00 due=5s wait\nsenior FOP 0>3 bond=100 top after=lead wait\nthere FOP 0>1 bond=600 due=5s\nback FOP 1>0 bond=500 due=5s",
+			"back there"},
+		"not its leader's own": {lead + junior + "senior FOP 0>3 bond=100 top after=lead wait", "junior lead"},
+		"not if its leader needs the junior": {"lead DVP 0>1 bond=10 EUR=5000_00 due=5s\njunior DVP 0>1 bond=90 EUR=1 due=5s\nfund PAY 0>1 EUR=4500_00 due=5s\nsenior PAY 0>3 EUR=1600_00 top after=lead wait",
+			"fund junior lead"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, budget := range []int{math.MaxInt, 1} {
+				s := newScript(t, budget)
+				s.block("1s", c.trades+"\nowed FOP 0>1 bond=100 due=1h")
+				s.block("5s", "")
+				s.play.catchUp()
+				var moved []string
+				for ref, fate := range s.play.fates {
+					if strings.Contains(fate, "settled") {
+						moved = append(moved, ref)
+					}
+				}
+				if slices.Sort(moved); strings.Join(moved, " ") != c.moved {
+					t.Errorf("at a budget of %d: %v", budget, s.play.fates)
+				}
+			}
+		})
+	}
+}
