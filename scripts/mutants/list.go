@@ -910,7 +910,7 @@ var mutants = []mutant{
 	{"an observer follows a retired table's seal", observer + "/ancestry.go",
 		`!o.history.First().HasRetired(proof.Seal.Electorate)`, `true`, []string{observer}},
 	{"an observer trusts the later headers in a retired table's proof", observer + "/ancestry.go",
-		`genuine != last`, `genuine.Parent != proof.Headers[len(proof.Headers)-1].Parent`, []string{observer}},
+		`genuine != last`, `genuine.Parent != last.Parent`, []string{observer}},
 	{"an observer relies on its first survey for ever", observer + "/survey.go",
 		`o.clock().Sub(then).Abs() < surveyLife`, `!then.IsZero()`, []string{observer}},
 	{"a survey takes a failed call for an answer", observer + "/survey.go",

@@ -33,6 +33,11 @@ export class Devnet {
     return new Devnet(directory, output, child);
   }
 
+  async quit(): Promise<void> {
+    this.child.stdin.end("quit\n");
+    await once(this.child, "close");
+  }
+
   obey(command: string): void {
     this.child.stdin.write(`${command}\n`);
   }

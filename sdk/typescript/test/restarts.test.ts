@@ -2,9 +2,11 @@ import assert from "node:assert/strict";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { GivenUp, Invalid, MissingHandover, UnconfirmedRestart, Verifier, parseGenesis, verifyAuthorisation, verifyStatement } from "../src/index.js";
-import { loadVerifier } from "../src/pinned.js";
+import { Client, GivenUp, Invalid, MissingHandover, type Terms, UnconfirmedRestart, Verifier, parseGenesis, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { loadVerifier, pinnedPost } from "../src/pinned.js";
+import { trade } from "./devnet.js";
 import { inRepository, temporaryDirectory } from "./files.js";
+import { undoneTrade } from "./undone.js";
 
 interface Step { name: string; verdict: string; afresh?: boolean; confirm?: string[]; handovers?: string[]; compact?: string; authorisation?: string; statement?: string }
 
@@ -61,4 +63,35 @@ test("a restart is saved at once, and only the owner's own file confirms it", ()
   writeFileSync(join(path, "../handovers.confirmed"), `${verifier.history.restarts[0].id}\r\n`);
   verifier = loadVerifier(path);
   assert.equal(judge(named("a receipt of the new table")), "accepted");
+});
+
+test("on a real network, a client stops at a restart, and what was undone settles once", { timeout: 300_000 }, async (t) => {
+  const { devnet, keys, kept, undone, restart } = await undoneTrade(t);
+  const connect = () => {
+    const saved = loadVerifier(join(devnet.directory, "genesis.json"));
+    return new Client({ verifier: saved, nodes: { addresses: devnet.read("addresses.csv") }, post: pinnedPost(saved) });
+  };
+  const [running, own] = [connect(), devnet.nodes().map((node, validator) => ({ node, validator }))];
+  const drain = async (pages: AsyncIterable<unknown>) => { for await (const _ of pages); };
+  let onStep!: () => void;
+  const isOpen = new Promise<void>((resolve) => (onStep = resolve));
+  const held = running.transfer({ ...trade("held", 1n), schedule: { hold: true } } as Terms, keys, { signal: t.signal, onStep });
+  const outstanding = [held, drain(running.feed(keys[0], { follow: true }))].map((call) => assert.rejects(call, UnconfirmedRestart));
+  await isOpen;
+  const { id } = await restart();
+  await Promise.all(outstanding);
+
+  const calls: ((client: Client) => Promise<unknown>)[] = [
+    (client) => client.newRef(), (client) => client.members(own[0].node), (client) => client.openTrades(own, keys[0]), (client) => drain(client.feed(keys[0])),
+    (client) => client.statement(own[0], keys[0], undone.block.height), (client) => client.void(keys[0], "void"), (client) => client.cosigner(keys[0], "cosigned"),
+  ];
+  for (const call of calls) for (const client of [running, devnet.client()]) await assert.rejects(call(client), UnconfirmedRestart, String(call));
+  assert.throws(connect, new RegExp(`restart confirm ${id}`));
+
+  devnet.run("restart", "confirm", id);
+  const client = connect();
+  assert.throws(() => client.verifier.verify(JSON.stringify(undone.file)), GivenUp);
+  assert.equal(client.verifier.verify(JSON.stringify(kept.file)).block.height, kept.block.height);
+  for (const _ of [1, 2]) for (const [ref, quantity] of [["kept", 1n], ["undone", 20n]] as const) await client.transfer(trade(ref, quantity), keys);
+  assert.match(devnet.run("positions", "--key", "members/2.key"), /XS0000000017 +1000021\n/);
 });

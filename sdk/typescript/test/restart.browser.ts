@@ -1,0 +1,29 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "../src/index.js";
+import { pinnedPost } from "../src/pinned.js";
+import { openBrowser, shows, visitOnceListening } from "./browser.js";
+import { trade } from "./devnet.js";
+import { undoneTrade } from "./undone.js";
+
+test("the console after a restart", { timeout: 300_000 }, async (t) => {
+  const { keys, kept, undone, restart } = await undoneTrade(t);
+  const [{ id, restarted }, errors] = [await restart(), [] as string[]];
+  const client = new Client({ genesis: restarted.genesis(), nodes: restarted.nodes(), post: pinnedPost(restarted.genesis()), confirmedRestarts: [id] });
+  const again = await client.transfer(trade("undone", 20n), keys);
+  const page = await (await openBrowser(t, errors)).newPage();
+  await visitOnceListening(t, page, /console +(\S+)/.exec(restarted.greeting)![1]);
+  await shows(page, "#restart", new RegExp(`rests on the operators alone[^]*${id}`));
+  for (const [{ file }, verdict] of [[undone, /^Not verified: given up/], [kept, /^Verified: settled(?![^]*restart)/], [again, new RegExp(`rests on the restart ${id}`)]] as const) {
+    await page.setInputFiles("#receipt-input", { name: "receipt.json", mimeType: "application/json", buffer: Buffer.from(JSON.stringify(file)) });
+    await shows(page, "#receipt-result", verdict);
+  }
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/restart.png` });
+  const [{ base }] = client.verifier.history.restarts;
+  for (const height of [base - 1n, base, base + 1n]) {
+    await page.evaluate((hash) => (location.hash = hash), `#/block/${height}`);
+    await shows(page, "#page h2", String(height));
+    assert.doesNotMatch(await page.innerText("#page"), /NaN|undefined/);
+  }
+  assert.deepEqual(errors, []);
+});
