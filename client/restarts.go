@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -45,6 +48,13 @@ func (c *Client) Err() error { return context.Cause(c.ctx) }
 
 // Restarts returns those that the client knows of, oldest first. Once it has verified anything, it has all the confirmed ones.
 func (c *Client) Restarts() []receipt.Restart { return c.receipts.Restarts() }
+
+// withRestart has a call tell the node of the client's last restart, so that nothing is sent past one that it has yet to meet.
+func (c *Client) withRestart(ctx context.Context) context.Context {
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(access.RestartHeader, fmt.Sprint(c.receipts.History().Latest().Restarted))
+	return ctx
+}
 
 // take adds a page of the node's handovers. If they don't follow the client's, a restart may have given those up.
 func (n *Connection) take(ctx context.Context, page *v1.ListHandoversResponse) error {

@@ -57,6 +57,11 @@ func TestEveryCallOfAClientThatHasNotConfirmedARestartSaysSo(t *testing.T) {
 				}
 			}
 		}
+		for _, node := range chain.Nodes {
+			if taken := node.Submitted.Load(); taken > 0 {
+				t.Errorf("a node has taken %d of its instructions", taken)
+			}
+		}
 	})
 }
 

@@ -12,17 +12,8 @@ import (
 // Two chains number a member's outcomes alike, so an export that went on from a number of a chain that was given up
 // would omit movements of the kept one. It goes on only from a cursor, which has a hash of the history too.
 
-var errGivenUp = errors.New("it is of a chain that was given up, or of another network")
-
-// givenUp says how to go on from a cursor that is not of this chain.
-func givenUp(verifier *receipt.Verifier) error {
-	restarts := verifier.Restarts()
-	if len(restarts) == 0 {
-		return errGivenUp
-	}
-	return fmt.Errorf("%w. `tidewater restart lost` lists what you have lost. Drop your rows above height %d, and go on from the cursor of the last that is left",
-		errGivenUp, restarts[len(restarts)-1].Common)
-}
+var errGivenUp = errors.New("it is of a chain that was given up, or of another network. After a restart, give your export to `tidewater restart lost`, " +
+	"drop your rows above the height that it names, and go on from the cursor of the last that is left")
 
 // A mark is the start of the root over a member's history, up to and including one block.
 type mark [16]byte

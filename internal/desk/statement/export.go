@@ -48,9 +48,7 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 	}
 	found, isKept := e.After == nil, e.After != nil
 	var last *receipt.FeedPage // with entries
-	errShort := func() error {
-		return fmt.Errorf("the history does not reach movement %v: %w", after, givenUp(c.Verifier()))
-	}
+	errShort := fmt.Errorf("the history does not reach movement %v: %w", after, errGivenUp)
 	began := milliseconds(time.Now())
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		if last != nil && page.Before != last.After {
@@ -66,11 +64,11 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		switch {
 		case found:
 		case len(marks) > 0 && marks[0] != after.chain:
-			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, givenUp(c.Verifier()))
+			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, errGivenUp)
 		case len(marks) > 0:
 			found = true
 		case page.Head.Time > began: // No movement that was exported before can be still to come.
-			return errShort()
+			return errShort
 		}
 		for i, outcome := range page.Outcomes {
 			if outcome.Receipt == nil {
@@ -83,7 +81,7 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		return to.Flush()
 	})
 	if err == nil && !found {
-		return errShort()
+		return errShort
 	}
 	return err
 }

@@ -39,9 +39,9 @@ type Losses struct {
 	verifier *receipt.Verifier
 	member   uint64
 	// common is the last height of which the desk's records can't have lost anything.
-	// lastCommon is that of the last restart, which is all that an export is compared after.
-	common, lastCommon uint64
-	all                []*Loss
+	common   uint64
+	restarts []receipt.Restart
+	all      []*Loss
 	// byFact has those that the history has yet to bear out. seen has the records that have been added, which files may repeat.
 	byFact map[fact][]*Loss
 	seen   map[string]bool
@@ -59,8 +59,7 @@ func NewLosses(verifier *receipt.Verifier, member uint64) (*Losses, error) {
 	if len(restarts) == 0 {
 		return nil, errors.New("the network has not been restarted")
 	}
-	common := restarts[len(restarts)-1].Common
-	return &Losses{verifier: verifier, member: member, common: common, lastCommon: common, byFact: map[fact][]*Loss{}, seen: map[string]bool{}}, nil
+	return &Losses{verifier: verifier, member: member, common: restarts[len(restarts)-1].Common, restarts: restarts, byFact: map[fact][]*Loss{}, seen: map[string]bool{}}, nil
 }
 
 // Common returns the last height up to which all of the desk's records stand.
@@ -96,7 +95,7 @@ func IsExport(opening []byte) bool {
 	return bytes.HasPrefix(opening, []byte("entry")) || bytes.HasPrefix(opening, []byte(`{"entry"`))
 }
 
-// AddExport adds the rows of an export, in CSV or JSON Lines, that lie above the last restart's common block.
+// AddExport adds an export, in CSV or JSON Lines.
 func (l *Losses) AddExport(export io.Reader, isJSON bool) error {
 	if !isJSON {
 		return csvfile.Read(export, columns, l.addRow)
@@ -128,10 +127,14 @@ func (l *Losses) addRow(row *csvfile.Row) {
 	l.addMovement(row.Text("id"), of, &Loss{Kind: row.Text("kind"), Height: row.Uint("height"), Date: date})
 }
 
+// addMovement adds a row that a restart may have undone. Unlike a receipt, a row doesn't name its table. So a restart before the
+// last counts for rows up to its own date, and the history since need not be read for later ones.
 func (l *Losses) addMovement(id string, of fact, loss *Loss) {
-	if loss.Height > l.lastCommon {
-		loss.Sender, loss.Ref, loss.Was = of.sender, of.ref, of.what
-		l.add(fmt.Sprint(id, loss.Height, of), of, loss)
+	for i, restart := range l.restarts {
+		if loss.Height > restart.Common && (i == len(l.restarts)-1 || loss.Date <= l.verifier.Genesis().Calendar().DateAt(int64(restart.Time))) {
+			loss.Sender, loss.Ref, loss.Was, l.common = of.sender, of.ref, of.what, min(l.common, restart.Common)
+			l.add(fmt.Sprint(id, loss.Height, of), of, loss)
+		}
 	}
 }
 

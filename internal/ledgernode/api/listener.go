@@ -136,7 +136,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		defer s.open.RUnlock()
 		from, inProgress := connectionOf(r.Context()), s.streams
 		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, account: &from.account, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
-		c.sentAt = r.Header.Get(access.SentAtHeader)
+		c.sentAt, c.restart = r.Header.Get(access.SentAtHeader), r.Header.Get(access.RestartHeader)
 		defer c.held.release()
 		switch r.URL.Path {
 		case tidewaterv1connect.DeskServiceSettleProcedure:
@@ -177,8 +177,8 @@ type call struct {
 	manyRequests bool
 	// bytesOnly says that the caller wants only canonical bytes, without the decoded fields.
 	bytesOnly bool
-	// sentAt is the caller's access.SentAtHeader.
-	sentAt string
+	// sentAt and restart are the caller's access.SentAtHeader and access.RestartHeader.
+	sentAt, restart string
 	// received is the size so far of the request that is being read.
 	received int
 	// stopTiming is nil unless a request has begun.

@@ -58,7 +58,7 @@ type session struct {
 
 // Settle implements the schema.
 func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
-	if err := s.checkSettling(); err != nil {
+	if err := cmp.Or(s.checkRestart(ctx), s.checkSettling()); err != nil {
 		return err
 	}
 	woken := make(chan struct{}, 1)

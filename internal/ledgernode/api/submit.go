@@ -16,7 +16,7 @@ import (
 func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
 	sent := new(submission)
 	err := sent.read(request.Instructions, func(bytes int) error { return hold(ctx, bytes) })
-	if err := cmp.Or(err, checkWait(request.WaitMs)); err != nil {
+	if err := cmp.Or(err, checkWait(request.WaitMs), s.checkRestart(ctx)); err != nil {
 		return nil, err
 	}
 	if refusal := s.checkServing(); refusal != nil {

@@ -131,7 +131,6 @@ export class History {
       }
     } finally {
       if (this.latest !== before) this.onExtend?.();
-      this.stopIfUnconfirmed();
     }
   }
 
@@ -183,6 +182,7 @@ export class History {
     const place = { height: header.height, timeMs: header.timeMs, cut: { terms, restart } };
     this.entries = [...trial, ...(started ? [{ ...place, table: started }] : []), { ...place, table, handover: bytes }];
     this.forgetAbove(restart.common);
+    this.stopIfUnconfirmed();
   }
 
   /** read extends the history with the text of handovers.json. The file needs no trust, since all of it is checked. */

@@ -145,10 +145,15 @@ export class Nodes {
 
   async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void, sentAtMs?: number): Promise<any> {
     this.stopped.throwIfAborted();
-    const post = (headers: Record<string, string>) => this.post(urlOf(node, method), JSON.stringify(request), signal, headers, identified);
+    // With this a node takes nothing that would be sent past a restart which the client has yet to meet.
+    const restart = method === "Submit" && { "Tidewater-Restart": String(this.verifier.history.restarts.at(-1)?.epoch ?? 0) };
+    const post = (headers: Record<string, string>) => this.post(urlOf(node, method), JSON.stringify(request), signal, { ...headers, ...restart }, identified);
     // A node of release 0.2 takes only whole seconds, and then waits a block. It runs only protocol versions that need no time.
     const undated = (error: unknown) => (String(error).includes("must be a time in Unix seconds") ? post({ ...headersWith(token), "Tidewater-Sent-At": "" }) : Promise.reject(error));
-    return JSON.parse(await post(headersWith(token, sentAtMs)).catch(undated).catch((error) => this.fail(node, error)));
+    return JSON.parse(await post(headersWith(token, sentAtMs)).catch(undated).catch(async (error) => {
+      if (String(error).includes("Tidewater-Restart")) await this.fetchHandovers(node, signal);
+      this.fail(node, error);
+    }));
   }
 
   async *stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {
@@ -259,6 +264,7 @@ export class Nodes {
 
   /** awaitTime reports whether a final block was proven to be dated after a time. It asks one node after another, without waiting for a silent one. */
   async awaitTime(timeMs: bigint, signal: AbortSignal): Promise<boolean> {
+    this.stopped.throwIfAborted();
     const ask = (node: string) => this.learnNewest(node, AbortSignal.timeout(waitMs), { mayBeBehind: true });
     while (this.chainTimeMs <= timeMs) {
       this.stopped.throwIfAborted();

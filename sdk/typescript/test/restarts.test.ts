@@ -80,10 +80,13 @@ test("on a real network, a client stops at a restart, and what was undone settle
   await isOpen;
   const { id } = await restart();
   await Promise.all(outstanding);
+  const confirmed = new Client({ genesis: devnet.genesis(), nodes: own, post: pinnedPost(devnet.genesis()), confirmedRestarts: [id] });
+  await confirmed.transfer(trade("new", 300n), keys);
+  for (const at of own) await confirmed.members(at.node); // So each has a block of the new table.
 
   const calls: ((client: Client) => Promise<unknown>)[] = [
     (client) => client.newRef(), (client) => client.members(own[0].node), (client) => client.openTrades(own, keys[0]), (client) => drain(client.feed(keys[0])),
-    (client) => client.statement(own[0], keys[0], undone.block.height), (client) => client.void(keys[0], "void"), (client) => client.cosigner(keys[0], "cosigned"),
+    (client) => client.statement(own[0], keys[0], undone.block.height), (client) => client.transfer(trade("unsent", 4000n), keys), (client) => client.cosigner(keys[0], "cosigned"),
   ];
   for (const call of calls) for (const client of [running, devnet.client()]) await assert.rejects(call(client), UnconfirmedRestart, String(call));
   assert.throws(connect, new RegExp(`restart confirm ${id}`));
@@ -93,5 +96,5 @@ test("on a real network, a client stops at a restart, and what was undone settle
   assert.throws(() => client.verifier.verify(JSON.stringify(undone.file)), GivenUp);
   assert.equal(client.verifier.verify(JSON.stringify(kept.file)).block.height, kept.block.height);
   for (const _ of [1, 2]) for (const [ref, quantity] of [["kept", 1n], ["undone", 20n]] as const) await client.transfer(trade(ref, quantity), keys);
-  assert.match(devnet.run("positions", "--key", "members/2.key"), /XS0000000017 +1000021\n/);
+  assert.match(devnet.run("positions", "--key", "members/2.key"), /XS0000000017 +1000321\n/);
 });
