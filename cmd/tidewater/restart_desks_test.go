@@ -20,7 +20,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
-// A forkedNetwork is four validators and an observer, each a process.
+// A forkedNetwork is four validators and two observers, each a process.
 type forkedNetwork struct {
 	*testing.T
 	dir     string
@@ -29,7 +29,8 @@ type forkedNetwork struct {
 
 var fourValidators = []string{"validators/0", "validators/1", "validators/2", "validators/3"}
 
-const theObserver = "observers/0"
+// haltedObserver sees both chains of the fork.
+const theObserver, haltedObserver = "observers/0", "observers/1"
 
 func (n forkedNetwork) succeed(line string) string {
 	n.Helper()
@@ -116,14 +117,15 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	testkit.Slow(t)
 	t.Parallel()
 	n := forkedNetwork{t, t.TempDir(), map[string]*exec.Cmd{}}
-	n.running["devnet"] = startProcess(t, n.dir, "devnet.log", "devnet --data . --validators 4 --observers 1 --block-interval 250ms --round-trips 0s --parameter checkpoint_interval=8")
+	n.running["devnet"] = startProcess(t, n.dir, "devnet.log", "devnet --data . --validators 4 --observers 2 --block-interval 250ms --round-trips 0s --parameter checkpoint_interval=8")
 	n.await("status --timeout 2s", "healthy")
 	n.submit("common", 1)
-	observer := " --own-node " + regexp.MustCompile(`observer +(\S+@\S+)`).FindStringSubmatch(n.read("devnet.log"))[1]
+	addresses := regexp.MustCompile(`observer +(\S+@\S+)`).FindAllStringSubmatch(n.read("devnet.log"), 2)
+	observer, halted := " --own-node "+addresses[0][1], " --own-node "+addresses[1][1]
 	n.stop("devnet")
 	n.shell("cp -a validators kept")
 
-	n.start(append(fourValidators, theObserver)...)
+	n.start(append(fourValidators, theObserver, haltedObserver)...)
 	n.startGateway("gateway", "--replay-from "+recentMonday)
 	n.submit("lost", 2, 40, 500)
 	n.succeed("set-stake 0=77 --ref S-1 --key members/1.key")
@@ -135,7 +137,7 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.succeed("status T-500 --key members/1.key --receipt again.json" + observer)
 	exported := n.succeed("export --key members/2.key")
 	clitest.WriteText(t, n.dir, "exported.csv", exported+"\n")
-	n.stop(append(fourValidators, theObserver, "gateway")...)
+	n.stop(append(fourValidators, theObserver, haltedObserver, "gateway")...)
 
 	n.shell("mv validators lost; mv kept validators; mv handovers.json lost.handovers")
 	for _, home := range fourValidators {
@@ -143,6 +145,9 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	}
 	n.start(fourValidators...)
 	n.submit("kept", 2, 6000)
+	n.start(haltedObserver)
+	waitFor(t, func() bool { return strings.Contains(n.read(haltedObserver+".log"), "ALARM") }, func() string { return n.read(haltedObserver + ".log") })
+	n.stop(haltedObserver)
 	n.stop(fourValidators...)
 	n.shell("mv lost.handovers handovers.json; rm -r validators/0; mv lost/0 validators/0")
 
@@ -171,7 +176,7 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 
 	rows := strings.Split(exported, "\n")
 	cursorOf := func(row string) string { return row[strings.LastIndex(row, ",")+1:] }
-	n.fail("export --key members/2.key --since "+cursorOf(rows[len(rows)-1]), "given up", "Drop your rows above height")
+	n.fail("export --key members/2.key --since "+cursorOf(rows[len(rows)-1]), "given up", "restart lost")
 	n.fail("iso20022 gateway gateway --key members/2.key", "given up", "--replay-from")
 	want, report := []string{"T-40", "T-500"}, lossReport{}
 	for records, member := range map[string]int{"common.jsonl kept.jsonl lost.jsonl signed.json again.json positions.json": 1, "exported.csv": 2, "gateway/receipts": 2} {
@@ -192,6 +197,8 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	if since := rowsOf(n.succeed("export --key members/2.key --since "+cursorOf(rows[1])), "movement", "ref"); len(since) != 4 {
 		t.Errorf("since the common block come %v", since)
 	}
-	n.start(theObserver)
-	n.await("positions --key members/2.key --timeout 5s"+observer, " 1006543")
+	n.start(theObserver, haltedObserver)
+	for _, node := range []string{observer, halted} {
+		n.await("positions --key members/2.key --timeout 5s"+node, " 1006543")
+	}
 }
