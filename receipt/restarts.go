@@ -41,8 +41,8 @@ type Restart struct {
 type UnconfirmedRestartError struct{ Restart }
 
 func (e *UnconfirmedRestartError) Error() string {
-	return fmt.Sprintf("the network was restarted on %s, from height %d, and you have not confirmed that. %v If the operators have announced this very id, run: tidewater restart confirm %v",
-		time.UnixMilli(int64(e.Time)).UTC().Format(time.RFC3339), e.Base, e.Trust, e.ID)
+	return fmt.Sprintf("the network was restarted on %s, with the common height %d, and you have not confirmed that. %v If the operators have announced this very id, run: tidewater restart confirm %v",
+		time.UnixMilli(int64(e.Time)).UTC().Format(time.RFC3339), e.Common, e.Trust, e.ID)
 }
 
 // Restarts returns those among the verifier's handovers, oldest first.

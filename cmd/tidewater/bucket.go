@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -123,14 +122,20 @@ func askOwnNodeForHandovers(ctx context.Context, verifier *receipt.Verifier, lis
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	host, port, _ := net.SplitHostPort(listen)
-	c, err := client.New(client.Options{Genesis: verifier.Genesis(), Nodes: []client.Node{{Address: net.JoinHostPort(cmp.Or(host, "localhost"), port)}}})
-	if err != nil {
+	options := client.Options{Genesis: verifier.Genesis(), Nodes: []client.Node{{Address: net.JoinHostPort(cmp.Or(host, "localhost"), port)}}}
+	for {
+		c, err := client.New(options)
+		if err != nil {
+			return
+		}
+		err = c.FetchHandovers(ctx)
+		c.Close()
+		if met, isRestart := errors.AsType[*receipt.UnconfirmedRestartError](err); isRestart { // A node needs no owner's consent.
+			options.ConfirmedRestarts = append(options.ConfirmedRestarts, met.ID)
+			continue
+		}
+		_ = verifier.ReadHandovers(c.Verifier().MarshalHandovers())
 		return
-	}
-	defer c.Close()
-	_ = c.FetchHandovers(ctx)
-	for _, handover := range c.Verifier().History().Handovers(verifier.Epoch(), math.MaxInt) {
-		_ = verifier.History().Extend(handover)
 	}
 }
 

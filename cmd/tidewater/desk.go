@@ -95,13 +95,13 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 		Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory(), Dispatchers: dispatchers, ConfirmedRestarts: d.confirming,
 	})
 	if err != nil {
-		return err
+		return d.withOwnFiles(err)
 	}
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()
 	if err = d.read(ctx, command, c, act); err != nil && c.Err() != nil { // It has stopped at a restart.
-		return c.Err()
+		return d.withOwnFiles(c.Err())
 	} else if errors.Is(err, client.ErrUnconfirmed) && !d.usesAddresses() {
 		return fmt.Errorf("%w. Give more nodes, or if one is yours, give it with --own-node", err)
 	}

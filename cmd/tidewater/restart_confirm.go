@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -42,6 +43,14 @@ when that next starts. No node is asked if handovers.json has the restart alread
 	}
 	d.addFlags(command)
 	return command
+}
+
+// withOwnFiles completes the command that an error advises for confirming a restart, unless the desk's files are the usual ones.
+func (d *desk) withOwnFiles(err error) error {
+	if !errors.As(err, new(*receipt.UnconfirmedRestartError)) || d.genesis == "genesis.json" && d.handovers == "" {
+		return err
+	}
+	return fmt.Errorf("%w --genesis %s --handovers %s", err, d.genesis, d.handoversPath())
 }
 
 // findRestart returns a restart that is in the file of handovers, where it puts it if it must.

@@ -162,6 +162,7 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	n.await("positions --key members/1.key", "restart confirm "+id)
 	n.fail("transfer --key members/1.key --ref NEW --from 1/1 --to 2/1 --isin XS0000000017 --quantity 70000", "restart confirm "+id)
 	n.fail("iso20022 gateway gateway --key members/2.key", "restart confirm "+id)
+	n.fail("members --handovers new.json", "restart confirm "+id+" --genesis genesis.json --handovers new.json")
 	n.fail("restart confirm "+strings.Repeat("0", 64), id)
 	n.running[theObserver].Wait()
 	n.fail("node --home "+theObserver, "restart confirm "+id)

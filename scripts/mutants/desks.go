@@ -111,3 +111,21 @@ var deskMutants = []mutant{
 	{"desk: an old answer passes in silence", "cmd/tidewater/stale.go",
 		`if !d.stale {`, `if ctx = client.AllowStale(ctx); !d.stale {`, []string{"cmd/tidewater"}},
 }
+
+func init() { mutants = append(mutants, confirmingMutants...) }
+
+// confirmingMutants each carry a desk past a restart in silence.
+var confirmingMutants = []mutant{
+	{"confirming: a verifier believes any restart", "receipt/restarts.go",
+		`cut.Epoch <= number && !slices.Contains(v.confirmed, made.ID)`, `cut.Epoch <= number && made == nil`, []string{"receipt"}},
+	{"confirming: a confirmed restart may be withheld", "receipt/restarts.go",
+		`if !v.history.Knows(id) {`, `if false {`, []string{"receipt"}},
+	{"confirming: former operators' restart is taken", "receipt/restarts.go",
+		`err != nil && !slices.Contains(v.confirmed, id)`, `false`, []string{"receipt"}},
+	{"confirming: a client sends past a restart", api + "/restarts.go",
+		`known == "" ||`, `true ||`, []string{client}},
+	{"confirming: a gateway skips the heights that are used again", gateway + "/restarts.go",
+		`min(p.Cursor.Height, restart.Base+1)`, `p.Cursor.Height`, []string{gateway}},
+	{"confirming: a gateway goes on from the lost chain", gateway + "/restarts.go",
+		`if mayDiffer {`, `if false {`, []string{gateway}},
+}
