@@ -46,8 +46,7 @@ func everyCall(c *Client, chain *apitest.Chain) map[string]func(context.Context)
 func TestEveryCallOfAClientThatHasNotConfirmedARestartSaysSo(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		chain := startChain(t, 2)
-		chain.Restart()
-		chain.Run(testInterval)
+		chain.Restart() // No block of the new table has come yet, so no proof gives the restart away.
 		for name := range everyCall(nil, chain) {
 			c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
 			for _, when := range []string{"first", "again"} {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
@@ -48,7 +48,11 @@ func checkResults(t *testing.T, dir string, faults int) {
 	if len(receipts) < 100 {
 		t.Errorf("only %d receipts", len(receipts))
 	}
-	clitest.Build(t, "tidewater").Succeed(t, dir, "verify --genesis out/receipts/genesis.json "+strings.Join(receipts, " "))
+	verify := clitest.Build(t, "tidewater").Command(t, dir, append([]string{"verify", "--quiet", "--genesis", "out/receipts/genesis.json"}, receipts...)...)
+	// Those of a table that has retired since have a status of their own.
+	if output, err := verify.CombinedOutput(); err != nil && verify.ProcessState.ExitCode() != int(cli.Unreliable) {
+		t.Errorf("%v\n%s", err, output)
+	}
 }
 
 func TestBenchSettlesThroughFaults(t *testing.T) {

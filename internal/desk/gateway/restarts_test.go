@@ -52,8 +52,11 @@ func TestAGatewayThatLostNothingReadsTheHeightsThatAreUsedAgain(t *testing.T) {
 		o.run(2)
 		base := *o.network
 		o.run(9)
+		o.send("junk", []byte("<junk/>")) // Its refusal has the cursor saved.
+		o.run(1)
 		o.goBack(base)
 		o.offer(o.gift("after", 1))
+		before = len(o.received)
 		if o.run(3); len(o.received) != before+1 || o.gateway.Health() != nil {
 			t.Errorf("it has %d confirmations of %d, and says %v", len(o.received), before+1, o.gateway.Health())
 		}

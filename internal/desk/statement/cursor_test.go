@@ -33,7 +33,9 @@ func forkWith(t *testing.T, refs ...string) *past {
 }
 
 func (p *past) export(e Export) (got []Movement, _ error) {
-	err := e.Run(p.past(), p.client, p.signer(1), eachMovement(func(m *Movement) { got = append(got, *m) }))
+	ctx, cancel := context.WithTimeout(p.past(), time.Minute) // That only turns a hang into a failure.
+	defer cancel()
+	err := e.Run(ctx, p.client, p.signer(1), eachMovement(func(m *Movement) { got = append(got, *m) }))
 	return got, err
 }
 

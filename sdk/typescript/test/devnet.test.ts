@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Undecided, Verifier, openKeyFile, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
@@ -172,7 +172,8 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const verifier = loadVerifier(genesis, handovers);
     const receipt = await new Client({ verifier, nodes: [devnet.nodes()[1]], post: pinnedPost(verifier) }).submit(await devnet.sign(trade("T-6", 1n), 1, 2));
     const input = [first, receipt].map(({ file }) => JSON.stringify(file)).join("\n");
-    assert.equal(execFileSync(program, ["verify", "--quiet", "--genesis", genesis, "--handovers", handovers, "-"], { input }).toString(), "2 verified\n");
+    const { status, stdout } = spawnSync(program, ["verify", "--quiet", "--genesis", genesis, "--handovers", handovers, "-"], { input, encoding: "utf8" });
+    assert.match(`${status} ${stdout}`, /^4 [^]*has retired[^]*\n2 verified\n$/);
   });
 
   await t.test("a trade settles while the first two nodes are frozen and dead", async () => {
