@@ -18,6 +18,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [twins](twins.md) | One rule for which of a relay's two ledger nodes is active |
 | [restart](restart.md) | One signed restart for forks, restores, lost records and a lost third, in place of three procedures |
+| [confirming-a-restart](confirming-a-restart.md) | How verifiers, clients, gateways and observers stop at a restart, and a desk lists what it lost |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
@@ -753,6 +754,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [741](bugs/bug-741-replace-key-kept-a-thiefs-trades.md) | `replace-key` left a thief's trades waiting | mended |
 | [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
 | [745](bugs/bug-745-a-large-book-far-away.md) | a large book disabled `void`, `trades` and a new gateway | mended |
+| [746](bugs/bug-746-an-undone-receipt-verified.md) | the receipt of an undone transfer still verified | mended |
 | [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
 | [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
 | [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |

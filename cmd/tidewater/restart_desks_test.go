@@ -12,8 +12,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
@@ -117,12 +119,17 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	testkit.Slow(t)
 	t.Parallel()
 	n := forkedNetwork{t, t.TempDir(), map[string]*exec.Cmd{}}
-	n.running["devnet"] = startProcess(t, n.dir, "devnet.log", "devnet --data . --validators 4 --observers 2 --block-interval 250ms --round-trips 0s --parameter checkpoint_interval=8")
-	n.await("status --timeout 2s", "healthy")
+	parameters := genesis.DefaultParameters()
+	parameters.BlockInterval, parameters.CheckpointInterval = 250, 8
+	clitest.WriteText(t, n.dir, "stakes", "100\n100\n100\n100\n")
+	workload := must.Get(devnetWorkload("", cli.StakeFlags{Shape: filepath.Join(n.dir, "stakes")}))
+	cluster := must.Get(devnet.Found(devnet.Options{Dir: filepath.Join(n.dir, "net"), Parameters: parameters, Workload: workload, Observers: 2}))
+	t.Cleanup(cluster.Close) // Until then it keeps other tests off its ports.
+	n.dir = cluster.Dir
+	observer, halted := " --own-node "+cluster.ObserverNodes()[0].Address, " --own-node "+cluster.ObserverNodes()[1].Address
+	n.start(fourValidators...)
 	n.submit("common", 1)
-	addresses := regexp.MustCompile(`observer +(\S+@\S+)`).FindAllStringSubmatch(n.read("devnet.log"), 2)
-	observer, halted := " --own-node "+addresses[0][1], " --own-node "+addresses[1][1]
-	n.stop("devnet")
+	n.stop(fourValidators...)
 	n.shell("cp -a validators kept")
 
 	n.start(append(fourValidators, theObserver, haltedObserver)...)
