@@ -53,7 +53,7 @@ func TestAGatewayThatLostNothingReadsTheHeightsThatAreUsedAgain(t *testing.T) {
 		base := *o.network
 		o.run(9)
 		o.send("junk", []byte("<junk/>")) // Its refusal has the cursor saved.
-		o.run(1)
+		o.run(3)
 		o.goBack(base)
 		o.offer(o.gift("after", 1))
 		before = len(o.received)
