@@ -62,6 +62,9 @@ func (in *Instruction) validateAccounts() error {
 			return err
 		}
 	}
+	if in.Kind == Pledge && len(in.To.ID) > MaxAccountIDLength && in.To == in.From.PledgedTo(in.Subject) {
+		return invalid("from_account", "is too long to pledge from, since %s would have over %d characters: move the bonds to an account with a shorter name", in.To.ID, MaxAccountIDLength)
+	}
 	if in.Kind.HasTo() {
 		if err := checkAccountID("to_account", in.To.ID); err != nil {
 			return err

@@ -30,6 +30,33 @@ func TestTheRegisterRefusesWhatItDoesNotKnow(t *testing.T) {
 	expect("members", "9 Alder active", "")
 }
 
+func TestMendingABondsTermsKeepsItsUnitUnlessThatIsGiven(t *testing.T) {
+	_, expect := openDesk(t)
+	const register, assign = "register --key 1.key --currency EUR --isin XS2027000012 --ref ", "assign --key 0.key --key 1.key --member 1 --asset XS2027000012 --ref "
+	expect(register+"B-1", "outcome settled", "")
+	expect(assign+"A-1", "outcome settled", "")
+	expect(register+"B-2 --face-decimals 2", "outcome settled", "")
+	expect(assign+"A-2", "outcome settled", "")
+	expect(register+"B-3 --maturity 2032-03-15", "", "--face-decimals: the register has 2")
+	expect(register+"B-1", "outcome settled", "") // It is a repeat.
+	expect("assets XS2027000012", "active 2", "")
+	expect(register+"B-3 --face-decimals 0", "outcome settled", "")
+}
+
+func TestOpenTradesHaveTheirDatesInJSON(t *testing.T) {
+	_, expect := openDesk(t)
+	date := func(days int) string { return time.Now().UTC().AddDate(0, 0, days).Format(time.DateOnly) }
+	opens, closes := date(2), date(9)
+	expect("transfer --key 1.key --key 2.key --no-wait --closing-amount 991.00 --settlement-date "+opens+" --closing-date "+closes+" "+smallSale, "awaiting date", "")
+	expect("trades --key 1.key --json", `"settlement_date": "`+opens, "")
+	expect("trades --key 1.key --json", `"closing_date": "`+closes, "")
+}
+
+func TestAnAccountThatIsTooLongToPledgeFromIsNamedAsTheCause(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("pledge --key 1.key --ref P --from 1/CLIENT-PENSIONFUND-NL-000123 --taker 2"+bonds+"5", "", "is too long to pledge from")
+}
+
 func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
 	const dayLength = 4 * time.Hour
 	chain, expect := openDesk(t, func(file *genesis.File) {

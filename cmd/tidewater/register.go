@@ -36,6 +36,9 @@ until the bond is issued. A bond that was issued without terms can be given them
 				terms.Multiple = cmp.Or(terms.Multiple, 1)
 				terms.Minimum, in.BondTerms = cmp.Or(terms.Minimum, terms.Multiple), &terms
 			}
+			if isin != "" && !command.Flags().Changed("face-decimals") && !s.signOnly {
+				s.consult = checkUnitStays
+			}
 			return s.run(command, in)
 		},
 	}
@@ -49,6 +52,26 @@ until the bond is issued. A bond that was issued without terms can be given them
 	cli.Require(command, "currency")
 	s.addFlags(command)
 	return command
+}
+
+// checkUnitStays keeps a registration that says nothing of a bond's unit from taking its decimals away. After an assignment
+// the ledger would allow that, and gateways would then move a hundredth of each face amount.
+func checkUnitStays(ctx context.Context, c *client.Client, in *instruction.Instruction, signer instruction.Signer) error {
+	switch found, err := c.Assets(ctx, in.Asset); {
+	case err == nil && (len(found) == 0 || found[0].Terms == nil || found[0].Terms.FaceDecimals == 0):
+		return nil
+	case hasReceipt(ctx, c, signer, in.Ref): // A repeat changes nothing.
+		return nil
+	case err != nil:
+		return fmt.Errorf("without --face-decimals, the register must say whether the bond has any: %w", err)
+	default:
+		return fmt.Errorf("--face-decimals: the register has %d for this bond, so give that, or the new number", found[0].Terms.FaceDecimals)
+	}
+}
+
+func hasReceipt(ctx context.Context, c *client.Client, signer instruction.Signer, ref string) bool {
+	status, _ := c.Status(ctx, signer, ref)
+	return status.Receipt != nil
 }
 
 func newAssetsCommand() *cobra.Command {

@@ -28,6 +28,7 @@ func newRotateKeysCommand() *cobra.Command {
 	var dir, key string
 	var keepKeys bool
 	var addresses epoch.Addresses
+	var after uint64
 	command := &cobra.Command{
 		Use:   "rotate-keys --home DIR",
 		Short: "Replace a validator's keys or its addresses, while it runs",
@@ -56,13 +57,14 @@ sends so much in its name that this is refused, have an operator send it with --
 			}
 			d.findFrom(command, dir, home)
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				return d.rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
+				return d.rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses, after)
 			})
 		},
 	}
 	command.Flags().StringVar(&dir, "home", "", "the validator's home `DIR`")
 	command.Flags().BoolVar(&keepKeys, "keep-keys", false, "change only the addresses")
 	command.Flags().StringVar(&key, "key", "", "send it as the operator with this key `FILE`")
+	command.Flags().Uint64Var(&after, "after", 0, "to go back to earlier addresses: the `SERIAL` of the last rotation, which the refusal names")
 	addAddressFlags(command, &addresses)
 	cli.Require(command, "home")
 	d.addFlags(command)
@@ -104,17 +106,15 @@ func (d *desk) copyHandovers(data string) error {
 
 // rotate replaces a validator's keys or addresses, unless an earlier run's rotation to the same end is under way, and
 // waits until that is in force. operator sends it, if it has a key.
-func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, operator instruction.Signer, newKeys bool, to epoch.Addresses) error {
+func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, operator instruction.Signer, newKeys bool, to epoch.Addresses, after uint64) error {
 	now, err := governance.Read(ctx, c)
 	if err != nil {
 		return err
 	}
-	rotation, err := governance.Rotate(now, keyring, newKeys, to)
-	if errors.Is(err, governance.ErrNothingNew) { // Nodes that are behind may not know that they have changed since.
-		if now, err = governance.ReadPresent(ctx, c); err == nil {
-			rotation, err = governance.Rotate(now, keyring, newKeys, to)
-		}
+	if err := governance.CheckNoReturn(now, keyring, to, after); err != nil {
+		return err
 	}
+	rotation, err := governance.Rotate(now, keyring, newKeys, to)
 	if errors.Is(err, governance.ErrNothingNew) {
 		command.PrintErrf("This makes nothing new: %v.\n", err)
 		return nil

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +14,27 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
+
+func TestARepeatedRotationBringsNoOldAddressBack(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 1 --block-interval 250ms")
+	const moveTo = "rotate-keys --home validators/0 --keep-keys --region "
+	refused := func(line string) (advice string) {
+		said, err := clitest.Self.Command(t, dir, strings.Fields(line)...).CombinedOutput()
+		if advice = regexp.MustCompile(` --after \d+`).FindString(string(said)); err == nil || advice == "" {
+			t.Fatalf("%s: %v\n%s", line, err, said)
+		}
+		return advice
+	}
+	clitest.Self.Succeed(t, dir, moveTo+"north")
+	clitest.Self.Succeed(t, dir, moveTo+"south")
+	back := moveTo + "north" + refused(moveTo+"north")
+	clitest.Self.Succeed(t, dir, back)
+	clitest.Self.Succeed(t, dir, back)
+	clitest.Self.Succeed(t, dir, moveTo+"east")
+	refused(back)
+}
 
 // Two validators put their addresses on the chain. The third has never run a command, and its list is out of date.
 func TestKeysAreRotatedThoughNoNodeIsAtTheFoundersAddresses(t *testing.T) {

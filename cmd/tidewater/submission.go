@@ -34,6 +34,8 @@ type submission struct {
 	schedule map[string]string
 	// complete, unless it is nil, fills in the terms that follow from others.
 	complete func(*instruction.Instruction)
+	// consult, unless it is nil, finds the faults that only the network can show.
+	consult func(context.Context, *client.Client, *instruction.Instruction, instruction.Signer) error
 }
 
 // command returns a command that submits the given instruction, once its flags have filled it in.
@@ -81,6 +83,11 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	}
 	if err := s.check(in, signers); err != nil {
 		return err
+	}
+	if s.consult != nil {
+		if err := s.desk.run(command, func(ctx context.Context, c *client.Client) error { return s.consult(ctx, c, &in, signers[0]) }); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
 	}
 	if lines := []bulk.Line{{Instruction: in, Leeway: s.leeway}}; isPostponedSide(lines[0]) {
 		err := s.desk.run(command, func(ctx context.Context, c *client.Client) error { return meetEarlierSides(ctx, c, signers[0], lines) })

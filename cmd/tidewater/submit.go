@@ -129,9 +129,9 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		return err
 	}
 	if f.allReceipts != nil {
-		defer func() { err = errors.Join(err, f.allReceipts.Close()) }()
+		defer func() { err = errors.Join(err, receiptsNotKept(f.allReceipts.Close())) }()
 	} else if f.folder != nil {
-		defer func() { err = errors.Join(err, f.folder.Close()) }()
+		defer func() { err = errors.Join(err, receiptsNotKept(f.folder.Close())) }()
 	}
 	f.tally, f.options.Patience = tally{fileTotals: sums, Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
 	f.options.Progress = func(answered int) { command.PrintErrf("%d of %d answered\n", answered, len(lines)) }
@@ -269,11 +269,19 @@ func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, ans
 
 func (f *fileSubmission) keep(line *lineOutcome, r *receipt.Receipt) error {
 	if r != nil && f.allReceipts != nil {
-		return f.allReceipts.Add(r)
+		return receiptsNotKept(f.allReceipts.Add(r))
 	} else if r != nil && f.folder != nil {
-		return f.folder.Add(fmt.Sprint("line-", line.Line), r)
+		return receiptsNotKept(f.folder.Add(fmt.Sprint("line-", line.Line), r))
 	}
 	return nil
+}
+
+// receiptsNotKept marks a failure to save receipts. To fail as a refusal does would have their lines paid again.
+func receiptsNotKept(err error) error {
+	if err == nil {
+		return nil
+	}
+	return undecided("", fmt.Errorf("some receipts were not kept, so run the same command again: %w", err))
 }
 
 func (t *tally) noteReceipt(line *lineOutcome, r *receipt.Receipt) {

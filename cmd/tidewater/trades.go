@@ -114,9 +114,9 @@ func (l *tradeList) nearMiss(t *client.OpenTrade) *nearmiss.Miss {
 // writeJSON writes what cli.PrintJSON would.
 func (l *tradeList) writeJSON(output io.Writer) error {
 	fmt.Fprintf(output, "{\n  \"final_height\": %d,\n  \"trades\": [", l.open.Height)
-	separator, end := "", "]"
+	separator, end, calendar := "", "]", l.file.Calendar()
 	err := l.open.Each(func(t *client.OpenTrade) error {
-		text, err := json.MarshalIndent(describeTrade(t, l.nearMiss(t)), "    ", "  ")
+		text, err := json.MarshalIndent(describeTrade(t, l.nearMiss(t), calendar), "    ", "  ")
 		if err == nil {
 			_, err = fmt.Fprintf(output, "%s\n    %s", separator, text)
 		}
@@ -129,8 +129,14 @@ func (l *tradeList) writeJSON(output io.Writer) error {
 	return err
 }
 
-func describeTrade(t *client.OpenTrade, miss *nearmiss.Miss) map[string]string {
+func describeTrade(t *client.OpenTrade, miss *nearmiss.Miss, calendar genesis.Calendar) map[string]string {
 	standing := []receipt.Field{{Name: "step", Value: t.Step.String()}, {Name: "lapses", Value: formatTime(t.Lapse)}}
+	if due := t.Instruction.Schedule.Due; due != 0 {
+		standing = append(standing, receipt.Field{Name: "settlement_date", Value: calendar.DateAt(due).String()})
+	}
+	if due := t.Instruction.Schedule.Repo.Due; due != 0 {
+		standing = append(standing, receipt.Field{Name: "closing_date", Value: calendar.DateAt(due).String()})
+	}
 	if t.SellersAmount > 0 {
 		standing = append(standing, receipt.Field{Name: "sellers_amount", Value: fmt.Sprint(t.SellersAmount)})
 	}

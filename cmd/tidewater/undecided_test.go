@@ -2,12 +2,14 @@ package main
 
 import (
 	"encoding/json"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func TestWithoutAnAnswerEverySendingCommandSaysUndecided(t *testing.T) {
@@ -40,11 +42,14 @@ func TestOnlyARefusalOrBadInputFailsPlainly(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("user add --key 2.key --ref U --name rita --role read --public-key "+expect("keygen user --plain --member 2 --out rita.key", "", ""), "settled", "")
 	clitest.WriteText(t, ".", "day.csv", fundingHeader+"F-1,FUND,2,0,USD,1\n")
+	clitest.WriteText(t, ".", "kept.csv", fundingHeader+"F-2,FUND,2,0,USD,1\n")
+	must.Succeed(t, os.MkdirAll("receipts/line-2.json", 0o700))
 	const pay = "pay --key 1.key --from 1/0 --to 1/0 --currency USD"
 	for line, want := range map[string]cli.Status{
 		"transfer --key 1.key --ref A --from 1/0 --to 2/7 --quantity 999999999999999999 --isin " + apitest.Bond: cli.Failed,
 		pay + " --ref B --amount 0":                                      cli.Failed,
 		"transfer --ref C --receipt absent/C.json " + fiveOfTheBond:      cli.Undecided, // It has settled.
+		"submit kept.csv --key 2.key --receipts receipts":                cli.Undecided, // So has this.
 		"submit day.csv --key rita.key":                                  cli.Undecided, // Relays turn it away, which proves nothing.
 		"fund --key rita.key --ref D --to 2/0 --currency USD --amount 1": cli.Undecided,
 	} {

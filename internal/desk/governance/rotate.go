@@ -39,7 +39,7 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 		return nil, err
 	}
 	from := s.Base().Validators[validator].Addresses
-	to = epoch.Addresses{Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region), Ledger: cmp.Or(to.Ledger, from.Ledger)}
+	to = filledFrom(from, to)
 	if earlier := s.rotationOf(validator); earlier != nil {
 		return s.resume(earlier, keyring, newKeys, to)
 	}
@@ -57,6 +57,33 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 	rotation.Amendment = s.New(&epoch.RotateKeys{Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey, Addresses: to})
 	rotation.Amendment.SignAsValidator(s.Epoch.Chain, chain.BLS(), bls.NewSecretKey(present.Vote), bls.NewSecretKey(next.Vote), next.Network.Ed25519())
 	return rotation, nil
+}
+
+func filledFrom(from, to epoch.Addresses) epoch.Addresses {
+	return epoch.Addresses{Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region), Ledger: cmp.Or(to.Ledger, from.Ledger)}
+}
+
+// CheckNoReturn refuses addresses that the validator has had and replaced, since an old command that is run again would ask
+// for just those. A validator has no refs to tell a repeat by. So to go back it names its last rotation, as after.
+func CheckNoReturn(s *State, keyring string, to epoch.Addresses, after uint64) error {
+	validator, _, err := identify(s.Base(), keyring)
+	if err != nil {
+		return err
+	}
+	present := s.Base().Validators[validator]
+	if filledFrom(present.Addresses, to) == present.Addresses || after == present.Serial {
+		return nil
+	}
+	for number := range s.Base().Number {
+		table, has := s.history.Epoch(number)
+		if !has || int(validator) >= len(table.Validators) {
+			continue
+		}
+		if then := table.Validators[validator].Addresses; filledFrom(then, to) == then {
+			return fmt.Errorf("nothing was sent: validator %d had those addresses in epoch %d, and has replaced them since. To go back to them, add --after %d", validator, number, present.Serial)
+		}
+	}
+	return nil
 }
 
 // resume returns a rotation that is under way, if it does what is asked for now.
