@@ -9,7 +9,7 @@
 | `add-validator`, `set-stake`, `set-operators`, `upgrade` | bring back what was retracted or undone | needs `--ref`, or `--after` |
 | the list that `restore-key` sends | the same | its ref follows from the restoration's |
 | `hold`, `cancel`, `user revoke`, `total`, `convict` | only stop something, or read | no ref, since these are typed in a hurry |
-| `rotate-keys` | make newer keys, or set the validator's own address back | no ref: a validator has no history to check one in |
+| `rotate-keys` | make newer keys, or set the validator's own address back | no ref: a validator has no history to check one in. To go back to an address takes `--after`: [bug 851](bugs/bug-851-a-repeat-set-an-address-back.md) |
 | `permit`, `token` | write another file, which lasts longer | nothing is sent |
 
 **A ref made from the terms** would have broken no script. But then a second release that is meant, after a second hold, gets the first receipt and status 0 while the trade stays held. The command can't tell the two apart, so the desk has to.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheRegisterRefusesWhatItDoesNotKnow(t *testing.T) {
@@ -55,6 +56,28 @@ func TestOpenTradesHaveTheirDatesInJSON(t *testing.T) {
 func TestAnAccountThatIsTooLongToPledgeFromIsNamedAsTheCause(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("pledge --key 1.key --ref P --from 1/CLIENT-PENSIONFUND-NL-000123 --taker 2"+bonds+"5", "", "is too long to pledge from")
+}
+
+func TestAnyAccountCanPledge(t *testing.T) {
+	if openbug.Fails(t, 762, "is too long to pledge from") {
+		return
+	}
+	_, expect := openDesk(t)
+	const account = "1/CLIENT-PENSIONFUND-NL-000123"
+	expect("open --key 1.key --ref O --account "+account, "outcome settled", "")
+	expect("transfer --key 1.key --ref T --from 1/0 --to "+account+bonds+"5", "outcome settled", "")
+	expect("pledge --key 1.key --ref P --taker 2 --from "+account+bonds+"5", "outcome settled", "")
+}
+
+func TestOpenTradesNameTheirCashAccountInJSON(t *testing.T) {
+	if openbug.Fails(t, 763, "cash_account") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect("open --key 2.key --ref O --account 2/POOL", "outcome settled", "")
+	expect("share-cash --key 2.key --ref S --account 2/0 --cash-account 2/POOL", "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key --no-wait --hold "+smallSale, "on hold", "")
+	expect("trades --key 2.key --json", `"to_cash_account": "POOL"`, "")
 }
 
 func TestADayOfCollateralAndCashAddsUp(t *testing.T) {
