@@ -126,6 +126,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [machines](machines.md) | The simulator charges for work: what was measured, what was fitted, and what it still misses |
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
+| [review-of-commands](review-of-commands.md) | A model-run review of refs, statuses, units, zones and the upgrade to version 4 |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -758,6 +759,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
 | [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
 | [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |
+| [762](bugs/bug-762-a-long-account-cannot-pledge.md) | a long account can't pledge | **open** |
+| [763](bugs/bug-763-open-trades-lack-their-cash-account.md) | `trades --json` lacks the cash account | **open** |
+| [850](bugs/bug-850-mending-terms-dropped-the-unit.md) | mending a bond's terms dropped its unit | mended |
+| [851](bugs/bug-851-a-repeat-set-an-address-back.md) | a repeated `rotate-keys` set an address back | mended |
+| [852](bugs/bug-852-a-settled-file-failed-like-a-refusal.md) | a settled file failed like a refusal | mended |
 | [830](bugs/bug-830-a-late-link-was-dropped.md) | the gateway dropped an `AFTE` that the ledger would refuse | mended |
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |

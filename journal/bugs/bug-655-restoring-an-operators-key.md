@@ -28,6 +28,6 @@ The list is still accepted first, so a restoration can't leave the lost key in t
 
 We weighed three other ways. A restoration that carries its list would be atomic, but changes the instruction's bytes, its draft and both verifiers. An epoch that remembers the former key would let a lost key sign for leaves. Restoring first would reopen bug 472.
 
-**Cost.** While such a list waits, the operators' other changes of the table are refused, with the reason. To queue them behind it would have delayed an urgent `set-stake` in silence. After the restoration, a list can still be retracted in the seconds before it starts, as any list can. `restore-key` waits for the start, and proposes it again.
+**Cost.** While such a list waits, the operators' other changes of the table are refused, with the reason. To queue them behind it would have delayed an urgent `set-stake` in silence. After the restoration, a list can still be retracted in the seconds before it starts, as any list can. `restore-key` waits for the start, and otherwise prints the `set-operators` that is needed.
 
 **Test.** `TestAnOperatorThatObjectsLateKeepsItsSeat`, unchanged but for its mark, and the others in `announced_keys_test.go`. The seeded series play both versions.
