@@ -88,7 +88,8 @@ class Network:
                    *"-master.volumeSizeLimitMB=1024 -volume.max=200 -volume.minFreeSpace=1GiB -s3 -s3.config=s3.json -s3.ip.bind=127.0.0.1".split(),
                    *"-s3.port.iceberg=0 -s3.localSocket=s3.socket -filer.localSocket=filer.socket".split())
         create = f"curl -sf --noproxy * -X PUT --aws-sigv4 aws:amz:us-east-1:s3 --user a:only-for-a-test http://{STORE}/history"
-        wait_until("the store runs", lambda: subprocess.run(create.split(), check=False, capture_output=True).returncode == 0)
+        for request in [create] + 3 * [f"{create}/probe -d probe -H x-amz-content-sha256:UNSIGNED-PAYLOAD"]:  # A new store may stall after one object.
+            wait_until("the store runs", lambda line=request: subprocess.run(line.split(), check=False, capture_output=True).returncode == 0)
 
     def found(self, positions: int) -> None:
         keys = [self.run(f"keygen validator --plain --out v{node}.key") for node in NODES]
@@ -108,7 +109,7 @@ class Network:
         settings = Path("v0/config.toml")
         for name, value in {"endpoint": f"http://{STORE}", "name": "history", "credentials": os.path.abspath("credentials")}.items():
             settings.write_text(re.sub(rf"(?m)^{name} = .*$", f'{name} = "{value}"', settings.read_text()))
-        wait_until("the bucket is prepared", lambda: self.attempt("bucket init --home v0 --recovery-key recovery.txt").returncode == 0)
+        self.run("bucket init --home v0 --recovery-key recovery.txt")
 
     def start(self) -> None:
         for node in NODES:
