@@ -23,6 +23,8 @@ type Status struct {
 	Unsure bool
 	// Fetched means that the node has every final block that its validator knows of.
 	Fetched bool
+	// MayBeRestored means that the node must serve no desk, whatever its condition: see mayBeRestored.
+	MayBeRestored bool
 	// ArchivedStake is the stake that is known to keep the whole history. LacksArchive means that it has long been too little.
 	ArchivedStake uint64
 	LacksArchive  bool
@@ -98,6 +100,12 @@ func (n *Node) isSure() bool {
 	return validator.NonceAt > 0 && final+2 >= validator.NonceAt && final >= n.floor && final <= validator.Final
 }
 
+// mayBeRestored reports whether the validator has no signing record to go by, and has not seen the chain move. Its ledger may
+// then be a backup of a chain that a restart has given up, and the peers that it has reached may be as old. So it serves no desk.
+func (n *Node) mayBeRestored() bool {
+	return n.relay && !n.standing.Voting && n.standing.NonceAt == 0
+}
+
 func (n *Node) assess() Status {
 	// A validator that is joining the table serves no desk before the handover. If the change that adds it is
 	// withdrawn, nobody tells it so, and its ledger goes stale.
@@ -106,11 +114,12 @@ func (n *Node) assess() Status {
 	fetched := usable && n.final.Height >= n.standing.Final
 	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
 	status := Status{
-		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, standsBy: n.standsBy(), Unsure: !n.isSure() || n.standsBy() || n.halted(), Fetched: fetched && n.standing.Connected,
+		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, standsBy: n.standsBy(), Unsure: !n.isSure() || n.standsBy() || n.halted(), Fetched: fetched && n.standing.Connected && !n.mayBeRestored(),
 		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), lacking: n.lackingInStall(), seated: seated,
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
+	status.MayBeRestored = n.mayBeRestored()
 	status.becomesArchive, status.doubtsFiles = n.becomesArchive, n.catchUp.MayLackFiles()
 	status.lacksInherited, status.doubtsBucket = n.replica.LacksInherited(), n.replica.DoubtsBucket()
 	switch {

@@ -141,3 +141,13 @@ func TestANodeStaysAnArchiveWhenItsBucketIsTakenAway(t *testing.T) {
 		t.Error("it has become a relay that prunes")
 	}
 }
+
+func TestARelayWithoutItsSigningRecordServesNoDeskInAStall(t *testing.T) {
+	n := newTestNode(t)
+	for _, hasRecord := range []bool{false, true} {
+		n.Notify(n.now, link.Standing{Condition: condition.Stalled, Reason: "no quorum", Connected: true, Voting: hasRecord})
+		if status := n.Status(); status.Condition != condition.Stalled || status.MayBeRestored == hasRecord || status.Fetched != hasRecord || status.Reason() != "no quorum" {
+			t.Errorf("with a record: %v. It is %v, because of %q", hasRecord, status.Condition, status.Reason())
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (l *ledgerProcess) describe() api.Status {
 	return l.withClock(api.Status{
 		Condition: apiConditions[status.Condition], Reason: l.withShortage(l.older.qualify(status.Reason())), Voting: validator.Voting && !halted, StakePresent: validator.Present,
 		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
-		Unsure:  status.Unsure, Fetched: status.Fetched, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
+		Unsure:  status.Unsure, Fetched: status.Fetched, MayBeRestored: status.MayBeRestored, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
 	})
 }

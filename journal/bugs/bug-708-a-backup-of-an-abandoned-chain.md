@@ -8,6 +8,8 @@
 
 **The fix.** A restart says that, and every node has it with the handovers. Before a ledger is opened, the last block before each gap and every checkpoint are compared with it, and [whatever is given up is set aside](../going-back.md). A store still compares the block below a gap with its child, and fails if that disowns it.
 
-**What remains.** A node that has yet to hear of the restart can't know. It answers nothing until its validator has reached a peer, so that takes a peer which is as ignorant.
+A backup has yet to hear of the restart. It answered nothing until it had reached a peer, but two such backups that reached only each other took that for a stall, and served their chain. So a relay without a signing record now serves no desk until it has seen the chain move.
 
-`TestAnArchiveOfAChainThatWasGivenUpEndsWithTheKeptOneAlone`, `TestBlocksThatWereGivenUpAreNotServedFromBelowAGap`. The second replaces a test that asked a store to refuse such a block with nothing to go by.
+**What remains.** A relay with a sound record that has been cut off since before the restart can't tell that from a stall, and gives its old receipts. So does a snapshot of a whole machine, unless its record is removed as the manual says. A desk that has the restart refuses them.
+
+`TestARelayWithoutItsSigningRecordServesNoDeskInAStall`, `TestAnArchiveOfAChainThatWasGivenUpEndsWithTheKeptOneAlone`, `TestBlocksThatWereGivenUpAreNotServedFromBelowAGap`. The last replaces a test that asked a store to refuse such a block with nothing to go by.

@@ -96,6 +96,8 @@ var historyMutants = []mutant{
 		`found && !IsParent(parent`, `found && parent.repaired && !IsParent(parent`, []string{"internal/ledgernode/store"}},
 	{"history: a backup of an abandoned chain skips to a checkpoint", "internal/ledgernode/catchup/descent.go",
 		`descentPatience) && !s.disownIfUnproven()`, `descentPatience)`, []string{"internal/ledgernode/catchup"}},
+	{"history: a restored relay serves desks in a stall", ledgerNode + "/status.go",
+		`status.MayBeRestored = n.mayBeRestored()`, ``, []string{ledgerNode}},
 	{"history: blocks that were given up below a gap stay", "internal/ledgernode/replica/given_up.go",
 		`ends = append(ends, gap.First-1)`, `ends = append(ends, gap.Last*0)`, []string{"internal/ledgernode/bucket"}},
 	{"history: members' histories that were given up stay", "internal/ledgernode/histories/log.go",

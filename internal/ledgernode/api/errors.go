@@ -98,13 +98,15 @@ func (s *Server) checkSure() error {
 	return s.checkServing()
 }
 
-// checkServing fails while the node is catching up, or has halted. It is enough for taking instructions.
+// checkServing fails while the node is catching up, has halted, or may be an old backup. It is enough for taking instructions.
 func (s *Server) checkServing() error {
 	switch status := s.status(); {
 	case status.Halted:
 		return retryError(connect.CodeUnavailable, status.Reason, catchUpPause)
 	case status.Condition == CatchingUp:
 		return retryError(connect.CodeUnavailable, "this node is catching up", catchUpPause)
+	case status.MayBeRestored:
+		return retryError(connect.CodeUnavailable, "this node has lost its signing record, and has not seen the chain move since", catchUpPause)
 	}
 	return nil
 }

@@ -57,6 +57,8 @@ type Status struct {
 	// Fetched means that the node has every final block that its peers have told it of. It may still be catching up,
 	// while it makes sure that there are no newer blocks.
 	Fetched bool
+	// MayBeRestored means that the ledger may be a backup of a chain that was given up.
+	MayBeRestored bool
 	// KnownFinal is the highest height that the node knows to be final. Its ledger may have yet to get there.
 	KnownFinal uint64
 	// Halted means that the node answers nothing about the chain. Stopped is set too if the reason is that it can't

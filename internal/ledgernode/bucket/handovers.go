@@ -18,7 +18,7 @@ func handoverName(of *epoch.Handover) string {
 	return fmt.Sprintf("%010d-%s", of.Change.Number, shortHash(of.Change.Hash()))
 }
 
-// giveHandovers adds those that the bucket lacks.
+// giveHandovers adds those that the bucket lacks. It also reads one of the others each time, so that damage doesn't last.
 func (u *uploader) giveHandovers() error {
 	history := epoch.HistoryOf(u.network)
 	latest := history.Latest()
@@ -29,17 +29,23 @@ func (u *uploader) giveHandovers() error {
 	if err != nil {
 		return err
 	}
-	for _, handover := range history.Handovers(0, math.MaxInt) {
+	all := history.Handovers(0, math.MaxInt)
+	for i, handover := range all {
 		name := handoverName(handover)
-		if _, found := slices.BinarySearch(listed, name); found {
+		if _, found := slices.BinarySearch(listed, name); found && (i != u.turn%len(all) || u.isReadable(handoverFolder+"/"+name)) {
 			continue
 		}
 		if err := ignoreRewritten(u.vault.Put(u.vault.Draft(handoverFolder + "/" + name).Finish(handover.Append(nil)))); err != nil {
 			return err
 		}
 	}
-	u.epoch = latest.ID
+	u.epoch, u.turn = latest.ID, u.turn+1
 	return nil
+}
+
+func (u *uploader) isReadable(name string) bool {
+	_, err := u.vault.Fetch(name)
+	return err == nil
 }
 
 // LearnHandovers extends the chain's history with the bucket's handovers. It passes over any that is damaged or doesn't fit, and

@@ -26,6 +26,8 @@ const (
 	lookPause, uploadPause = 200 * time.Millisecond, time.Second
 	// relistPause is how often it sees which of those objects the bucket has.
 	relistPause = time.Minute
+	// gapPause is how often it goes back to blocks that its disk lacked. A restore can't get past those.
+	gapPause = 3 * time.Second
 )
 
 // A run names an object of recent blocks, which has a frame for each. Two chains of a fork never share a name.
@@ -80,9 +82,14 @@ type uploader struct {
 	volumes uint64
 	// epoch is the newest whose handover the bucket has.
 	epoch chain.Hash
+	// turn counts the times that it has seen to the handovers.
+	turn int
 	// next is the lowest height that it has not come to since the last listing.
 	next               uint64
 	relistAt, uploadAt time.Time
+	// passedOver is the lowest height that the disk lacked, or 0. It is tried again at returnAt.
+	passedOver uint64
+	returnAt   time.Time
 }
 
 // step adds one run, if one is due.
@@ -96,6 +103,9 @@ func (u *uploader) step() (worked bool, err error) {
 	final := u.config.Replica.Final().Height
 	if err := u.giveHandovers(); err != nil {
 		return false, err
+	}
+	if u.passedOver > 0 && !u.config.Now().Before(u.returnAt) {
+		u.next, u.passedOver = min(u.next, u.passedOver), 0
 	}
 	first, last := u.nextHole(final)
 	if first > last || last == final && !u.isDue(first, last) {
@@ -173,7 +183,7 @@ func (u *uploader) nextHole(final uint64) (first, last uint64) {
 	return first, final
 }
 
-// give adds a run of some of these heights. It passes over those that the disk lacks, until the next listing.
+// give adds a run of some of these heights. It passes over those that the disk lacks, for now.
 func (u *uploader) give(first, last uint64) error {
 	var frames [][]byte
 	made := run{first: first, isSigned: true}
@@ -188,7 +198,9 @@ func (u *uploader) give(first, last uint64) error {
 		made.last, made.hash, made.isSigned = height, shortHash(block.Final.Hash()), made.isSigned && isSigned
 	}
 	if len(frames) == 0 {
-		u.next = u.afterGap(first)
+		if u.next = u.afterGap(first); u.passedOver == 0 {
+			u.passedOver, u.returnAt = first, u.config.Now().Add(gapPause)
+		}
 		return nil
 	}
 	if !slices.Contains(u.held, made) {

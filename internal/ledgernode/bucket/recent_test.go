@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
@@ -112,6 +113,20 @@ func TestALostRunIsReportedByARestoreAndPutAgainByItsArchive(t *testing.T) {
 	}
 }
 
+func TestARestoreSaysSoIfTheNewestBlocksAreDamaged(t *testing.T) {
+	t.Parallel()
+	a := withRuns(t)
+	runs := must.Get(a.keeper.runs())
+	last := runs[len(runs)-1]
+	harms["altered"](a.world, last.name(), "")
+	if _, restored, err := a.restore(a.bucket); err != nil || restored.Final.Height != last.first-1 || restored.Beyond != last.last {
+		t.Errorf("it gives %+v: %v", restored, err)
+	}
+	if err := a.inspect(); !names(err, last.name()) {
+		t.Errorf("a check says %v", err)
+	}
+}
+
 func TestARestoreThatIsCutShortAtAnyRequestCanBeRunAgain(t *testing.T) {
 	t.Parallel()
 	a := withRuns(t)
@@ -141,6 +156,9 @@ func TestTheBucketHasTheHandovers(t *testing.T) {
 		for a.keeper.upload() {
 		}
 	}
+	harms["altered"](w, handoverFolder+"/"+handoverName(w.History.Handovers(0, 1)[0]), "")
+	a.settle()
+	a.settle()
 	must.Succeed(t, Open(t.Context(), w.bucket, founded.First(), w.key).LearnHandovers())
 	if founded.Latest().ID != w.History.Latest().ID {
 		t.Errorf("it gives epoch %d", founded.Latest().Number)
@@ -162,5 +180,27 @@ func TestACheckpointGoesUpAfterItsWitnessThoughNewerOnesKeepComing(t *testing.T)
 	w.grow(8, a)
 	if must.Get(a.keeper.giveCheckpoint()); len(must.Get(a.keeper.manifests())) == 0 {
 		t.Error("it waits for the next block again")
+	}
+}
+
+func TestBlocksThatAnArchiveHasSkippedGoUpAsSoonAsItHasThem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, new(objects.Memory), 64)
+	a, now := w.newArchive(w.bucket), standingClock()
+	a.keeper.recent.config.Now = func() time.Time { return now }
+	upload := func() {
+		for now = now.Add(gapPause); a.keeper.upload(); now = now.Add(uploadPause) {
+		}
+	}
+	w.grow(2, a)
+	w.grow(12)
+	a.skipToCheckpointOf(w.plain)
+	w.grow(1, a)
+	upload()
+	a.askPeers()
+	upload()
+	upload()
+	if _, restored, err := w.restore(w.bucket); err != nil || restored.Final.Header != a.Final().Header {
+		t.Errorf("at height %d the bucket gives %+v: %v", a.Final().Height, restored, err)
 	}
 }

@@ -138,6 +138,9 @@ func (r *restorer) takeRuns(volumesEnd uint64) error {
 					return err
 				}
 			}
+			if errors.Is(err, vault.ErrDamaged) {
+				r.beyond = max(r.beyond, some[i].last)
+			}
 			if err := r.passOver(err); err != nil {
 				return err
 			}
