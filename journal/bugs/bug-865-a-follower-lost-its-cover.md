@@ -14,7 +14,8 @@
 | Decide again once the set is known to have a leader | One link would double a night's decision, and the second set may lack the leader |
 
 **Fix.** A run lists its units' followers. After the passes, a last check gives those whose leaders settle the cover that their juniors have taken, and never drops a leader. The follower then settles in the drain, as before.
+We first listed them together with their leaders. In a partial run that step can't pause, and by our count members could have made it take seconds.
 
-**What remains.** Eight links are looked at for each unit. A follower doesn't net with others, and a junior stays if a trade of the follower's rank or above depends on it.
+**What remains.** Eight followers are looked at for each unit. A follower doesn't net with others, and a junior stays if a trade of the follower's rank or above depends on it.
 
 **Test.** `TestARunLeavesItsCoverToASeniorThatComesAfterOneOfItsTrades`, and the random days of the plain ledger.

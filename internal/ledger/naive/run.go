@@ -107,17 +107,18 @@ func (n *Ledger) unitOf(t *trade) unit {
 	return nil
 }
 
-// listWithFollowers looks at the first eight links of the kind after that name a unit, or lead on from its followers.
+// listWithFollowers looks at the groups that come after a unit, or after its followers, until it has seen eight trades.
 func (n *Ledger) listWithFollowers(listed []unit, u unit) []unit {
 	listed = append(listed, u)
 	for leaders, left := slices.Clone(u), 8; len(leaders) > 0; leaders = leaders[1:] {
 		for _, side := range leaders[0].sides {
 			for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.after, nameOf(side)) }) {
-				if left--; left >= 0 && n.awaitsOnlyLeaders(n.groupOf(t)) {
+				if left > 0 && n.awaitsOnlyLeaders(n.groupOf(t)) {
 					if leaders = append(leaders, n.groupOf(t)...); !isListed(n.groupOf(t), listed) {
 						listed = append(listed, n.groupOf(t))
 					}
 				}
+				left -= len(n.groupOf(t))
 			}
 		}
 	}

@@ -75,7 +75,7 @@ func (x *Run) stepRun() bool {
 			n.stage = copying
 		}
 	case copying:
-		if !x.copyNext(n) {
+		if !x.listNextFollowers(&n.roster) && !x.copyNext(n) {
 			x.beginDecision(n)
 		}
 	case deciding:

@@ -74,6 +74,10 @@ func (r *roster) encode(e codec.Encoder) {
 	for unit := range r.units.All() {
 		e.Numbers(unit[0], ^unit[1], ^unit[2], unit[3])
 	}
+	e.Number(r.leaders.Len())
+	for leader := range r.leaders.All() {
+		e.Numbers(leader[0])
+	}
 	e.Number(r.sought.Len())
 	for key, cover := range r.sought.All() {
 		e.Numbers(key[0], key[1], key[2], key[3], cover.quantity, cover.junior)
@@ -87,6 +91,9 @@ func (d *registerDecoder) roster(r *roster) {
 	d.Flags(&r.isPartial, &r.hasGrown)
 	for range d.list {
 		r.units.Add(precedence{d.Number(), ^d.Number(), ^d.Number(), d.Number()})
+	}
+	for range d.list {
+		r.leaders.Add([1]uint64{d.Number()})
 	}
 	for range d.list {
 		r.sought.Put(shortKey{d.Number(), d.Number(), d.Number(), d.Number()}, cover{d.Number(), d.Number()})

@@ -10,50 +10,63 @@ import (
 // A follower is a unit that waits only for the trades which it comes after. It can't settle in their run, but is tried right
 // after that. So the run takes it in, and leaves it the cover that its juniors would take.
 
-// mostFollowers bounds the links that are looked at for one unit, since any number of trades may name it.
+// mostFollowers bounds the trades that are looked at for one unit, since any number may name it.
 const mostFollowers = 8
 
-// listFollowers lists those of a trade's unit, and theirs in turn.
-func (x *Run) listFollowers(r *roster, t *trade) {
-	if !t.followed && !t.hasLinks() || x.queues.links.keys.Len() == 0 {
-		return
+// list adds a trade's unit.
+func (r *roster) list(unit precedence, t *trade) {
+	if r.units.Add(unit); t.followed || t.hasLinks() {
+		r.leaders.Add([1]uint64{unit.number()})
 	}
-	leaders, _ := x.groupOf(t)
+}
+
+// listNextFollowers lists those of one more unit, and theirs in turn. It reports false if no unit is left.
+func (x *Run) listNextFollowers(r *roster) bool {
+	first, _, found := r.leaders.First()
+	if !found {
+		return false
+	}
+	r.leaders.Remove(first)
+	var leaders []*trade
+	if t := x.register.trade(first[0]); t != nil {
+		leaders, _ = x.groupOf(t)
+	}
 	for left := mostFollowers; len(leaders) > 0; leaders = leaders[1:] {
 		for _, side := range leaders[0].instructions() {
 			x.Charge(state.SeekWork)
 			for key := range x.queues.links.from(link{key: side.Newest.Key, after: true}) {
-				if left--; left < 0 {
-					return
-				}
 				x.Charge(state.ListWork)
-				if group, _, isReady := x.groupForRun(x.register.trade(key.number())); isReady {
+				group, isReady := x.groupForRun(x.register.trade(key.number()))
+				if isReady {
 					r.units.Add(unitKey(group))
 					leaders = append(leaders, group...)
 				}
+				if left -= len(group); left <= 0 {
+					return true
+				}
 			}
 		}
 	}
+	return true
 }
 
-// groupForRun is readyGroupOf, but allows for links of the kind after to open trades. It returns the numbers of their units.
-func (x *Run) groupForRun(t *trade) (group []*trade, leaders []uint64, isReady bool) {
+// groupForRun returns a trade's group, and whether that is ready but for links of the kind after to open trades.
+func (x *Run) groupForRun(t *trade) (group []*trade, isReady bool) {
 	group, whole := x.groupOf(t)
-	if !whole || len(group) > instruction.MaxGroup || slices.ContainsFunc(group, func(t *trade) bool { return !x.isReadyButForLinks(t) }) {
-		return nil, nil, false
-	}
+	return group, whole && len(group) <= instruction.MaxGroup && !slices.ContainsFunc(group, func(t *trade) bool {
+		return !x.isReadyButForLinks(t) || slices.ContainsFunc(t.extra().links, func(l link) bool { return l.after && x.follow(l) == nil })
+	})
+}
+
+// leadersOf returns the numbers of the units that such a group comes after.
+func (x *Run) leadersOf(group []*trade) (numbers []uint64) {
 	for _, t := range group {
 		for _, l := range t.extra().links {
-			if !l.after {
-				continue
+			if l.after {
+				leader, _ := x.groupOf(x.follow(l))
+				numbers = append(numbers, leader[0].number)
 			}
-			leader := x.follow(l)
-			if leader == nil {
-				return nil, nil, false
-			}
-			unit, _ := x.groupOf(leader)
-			leaders = append(leaders, unit[0].number)
 		}
 	}
-	return group, leaders, true
+	return numbers
 }

@@ -105,11 +105,12 @@ func (x *Run) addTrade(n *nettingRun, t *trade, unit netting.Unit) {
 }
 
 func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
-	group, leaders, isReady := x.groupForRun(first)
+	group, isReady := x.groupForRun(first)
 	if !isReady {
 		return
 	}
 	x.Charge((len(group) - 1) * state.CopyWork)
+	leaders := x.leadersOf(group)
 	if _, isAdmitted := x.enterRun(n, group, leaders == nil); !isAdmitted {
 		return
 	}
