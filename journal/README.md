@@ -797,6 +797,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [680](bugs/bug-680-permit-overwrote-a-key.md) | `permit --out` overwrote a key | mended |
 | [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
 | [865](bugs/bug-865-a-follower-lost-its-cover.md) | a junior took the cover of a trade that came after another | mended |
+| [866](bugs/bug-866-a-later-unit-held-a-claim.md) | in a backlog, a later unit of face amount held a claim | mended |
 
 | What no design can mend | |
 |---|---|

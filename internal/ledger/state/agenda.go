@@ -83,6 +83,8 @@ const (
 	BorrowedFigure
 	SpareFigure
 	UnagreedFigure
+	// decimalsFigure is a bond's face decimals.
+	decimalsFigure
 )
 
 func (at Place) Figure() Figure {

@@ -212,10 +212,16 @@ func (u *Update) Register(p *Prepared, isBeingIssued bool) instruction.Outcome {
 		u.SetSupply(asset, Supply{})
 	}
 	if given != nil {
+		u.noteChange(decimalsFigure|Figure(asset), int64(given.FaceDecimals)-int64(u.Terms.Of(asset).FaceDecimals))
 		u.Terms.Set(asset, Terms{Lot: Lot{given.Minimum, given.Multiple}, Maturity: uint32(given.Maturity), Currency: uint16(AssetCode(given.Currency)),
 			FaceDecimals: given.FaceDecimals, Fixed: true})
 	}
 	return instruction.Settled
+}
+
+// FaceDecimalsOf returns a bond's, as of the time of whoever asks.
+func (u *Update) FaceDecimalsOf(bond uint32) uint8 {
+	return uint8(u.AsOfNow(decimalsFigure|Figure(bond), int(u.Terms.Of(bond).FaceDecimals)))
 }
 
 // mayChangeIssued reports whether a bond that somebody holds may get some terms. A minimum could lock its holders in, so

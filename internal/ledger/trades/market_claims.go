@@ -59,7 +59,7 @@ func (x *Run) raiseClaims(t *trade, coupons []*instruction.Instruction) {
 		claim, isOwed := coupon.ClaimOn(&terms, t.remaining().Quantity, t.closing)
 		if key := claim.RefKey(); isOwed && (len(own.claims) < maxClaims || x.Protocol >= 3) && !x.hasRaised(t, key) {
 			own.claims = own.claims[max(len(own.claims)+1-maxClaims, 0):]
-			own.claims, own.claimed = append(own.claims, key), min(own.claimed+atPar(&claim, x.Terms.Of(x.Assets.Index(t.bond)).FaceDecimals), t.whole.Quantity+1)
+			own.claims, own.claimed = append(own.claims, key), min(own.claimed+atPar(&claim, x.FaceDecimalsOf(x.Assets.Index(t.bond))), t.whole.Quantity+1)
 			x.raise(&claim, t, t.closing, link{key: coupon.RefKey(), after: true})
 		}
 	}
