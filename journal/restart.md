@@ -18,6 +18,8 @@
 
 **`override-record` has gone.** A restart ends the same stalls with the same bound on malicious stake, and says what it rests on. An override after a restore undid receipts in silence. The price is high for a small loss: the owners of two-thirds of stake must each run a command, and every desk must confirm.
 
+**Measured,** in one run each, on four shared cores. With four to six validators, a transfer settled 1.4 to 2.0 s after the last signature. With 40 validators, 16 relays and blocks of 2 s, five with 37% of stake were killed under files of 4,000 payments. The 35 halts took 1.6 s in all, and the draft 0.9 s. The restart was installed on one relay, a transfer settled 3.6 s after the signature, and each of 24,000 payments settled once.
+
 ## What we had wrong
 
 - **The parent's iteration.** We first let a base stand in for a tip's parent if its iteration was no higher. Writing the model showed that a sealed child of iteration 5 makes that block final, though iteration 2 was ratified too. The code had been written before the model was extended, and had this flaw for some commits. `spec/checks/restart-wrongly.smt2` now finds the run.
