@@ -22,6 +22,8 @@ The uploads have a goroutine of their own. The keeper does one duty at a time, a
 - A restored ledger must be able to offer a checkpoint, which takes a later block that vouches for it. So a checkpoint goes up only after that block. Our first version looked at the newest checkpoint each time, and with quick blocks that was always too new. And a ledger that replays now saves a checkpoint only once it is vouched for. Otherwise, if the chain stopped just then, its only recent checkpoint was one that no peer could check.
 - An archive leaves only whole volumes to its bucket. The first restore lacked the blocks between a volume's start and a checkpoint within it, and asked peers for them that did not exist.
 
+**Measured** with `scripts/wipe.py`, after nearly four minutes of load, so that the bucket's checkpoint was about as old as it gets. Sampled each second, the bucket was level with the ledger as a rule, and two heights behind at most. In the first run the restore took 10 s, a transfer settled after 36 s, and every relay was healthy after 217 s. We did not trace why that last step took so long. The store was on loopback, and a real one adds the time to fetch the checkpoint.
+
 ## Replicated disks
 
 The bucket bounds what the loss of every disk costs. Against the loss of some, we added no signing rule, and the manual asks for synchronous replication. In a model-run study of four validators, a copy that lags by one vote, a lease, and asking peers for one's votes each allowed a fork. With 30% of stake away, one run each gave a p99 of 2.64 s, 2.63 s with 5 ms added to every sync, and 3.71 s with 80 ms. No real replication was tried.
