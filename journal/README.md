@@ -50,6 +50,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [turns](turns.md) | What may go ahead of a clock that is behind, and the exceptions that must stay |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [checked-netting](checked-netting.md) | A search proposes, a check gives seniors their cover, and slices decide nothing |
+| [one-run](one-run.md) | How a run pauses, outlives a revocation, and stays fair on a deep book |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
 | [payouts](payouts.md) | Paying all holders of a bond or none, without a long block |
