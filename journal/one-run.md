@@ -16,7 +16,7 @@ A node that loads a checkpoint takes the paid steps again, in one block. That is
 
 The copy has balances as of the clock's time, and not what later transfers have left. So the search is the same at any budget. Those transfers leave enough for all due trades, and each slice is checked against the real positions anyway.
 
-Due trades join no queue until the run is over, which saves filing all those that settle. We first numbered the positions in a tree, since that undoes itself. That was a quarter of the copying, so it is now a table that checks its entries against a list.
+Due trades join no queue until the run is over, which saves filing all those that settle. We first numbered the positions in a tree, since that undoes itself. That was over a third of the copying, so it is now a table that checks its entries against a list.
 
 Slices have 8,192 trades, and not 32,768, so that one fits into a block with instructions. A slice starts only if it fits, or is a closing block's first work.
 
@@ -60,7 +60,7 @@ The first night of version 4 had the check before its tuning. These are too few 
 
 ## Hostile members
 
-No block is given more work than its budget, but for one slice of up to 131,072 trades. In `BenchmarkWorstBlock`, with the spare room full:
+By its count of work, a block overruns its budget only by one step, or by one slice of up to 131,072 trades. In `BenchmarkWorstBlock`, with the spare room full:
 
 | Day | Longest block, for one member and ten | The clock is behind by |
 |---|---|---|
