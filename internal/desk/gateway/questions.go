@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // maxQuestions bounds the questions of one sort that are under way.
@@ -19,6 +21,7 @@ var errWait = errors.New("not yet")
 type questions[Key comparable, Answer any] map[Key]*question[Answer]
 
 type question[Answer any] struct {
+	posedAt time.Time
 	done    chan struct{}
 	answer  Answer
 	err     error
@@ -30,7 +33,7 @@ func (all questions[Key, Answer]) pose(g *Gateway, key Key, ask func(context.Con
 	if all[key] != nil || len(all) >= maxQuestions {
 		return
 	}
-	q, ctx := &question[Answer]{done: make(chan struct{})}, g.running
+	q, ctx := &question[Answer]{posedAt: g.now(), done: make(chan struct{})}, g.running
 	all[key], g.hasAsked = q, true
 	g.start(func() {
 		defer close(q.done)
@@ -41,7 +44,7 @@ func (all questions[Key, Answer]) pose(g *Gateway, key Key, ask func(context.Con
 }
 
 // answer poses a question, and returns errWait if it has no answer yet. Only a turn that has posed a new question waits
-// at all, and for no longer than turnPatience.
+// at all, and for no longer than turnPatience. A message gets no answer to a question that was posed before it came.
 func (all questions[Key, Answer]) answer(g *Gateway, key Key, ask func(context.Context, Key) (Answer, error)) (none Answer, _ error) {
 	all.pose(g, key, ask)
 	q := all[key]
@@ -57,7 +60,9 @@ func (all questions[Key, Answer]) answer(g *Gateway, key Key, ask func(context.C
 	if !q.isDone() {
 		return none, errWait
 	}
-	q.wasRead = true
+	if q.wasRead = true; g.taking != nil && q.posedAt.Before(g.taking.listedAt) {
+		return none, errWait
+	}
 	return q.answer, q.err
 }
 
@@ -81,29 +86,43 @@ func (all questions[Key, Answer]) endTurn() {
 // facts are questions about the ledger's state, whose answers are kept until another block is final. A message
 // gets one only once that block is fresh for it.
 type facts[Key comparable, Answer any] struct {
-	asked  questions[Key, Answer]
+	asked  questions[Key, fact[Answer]]
 	known  map[Key]Answer
 	height uint64
 }
 
-func newFacts[Key comparable, Answer any]() facts[Key, Answer] {
-	return facts[Key, Answer]{asked: questions[Key, Answer]{}, known: map[Key]Answer{}}
+// A fact is true as of the block that was final when its question was posed. Others may have become final since.
+type fact[Answer any] struct {
+	answer Answer
+	asOf   *receipt.Block
 }
 
-func (f *facts[Key, Answer]) answer(g *Gateway, key Key, ask func(context.Context, Key) (Answer, error)) (none Answer, err error) {
+func newFacts[Key comparable, Answer any]() facts[Key, Answer] {
+	return facts[Key, Answer]{asked: questions[Key, fact[Answer]]{}, known: map[Key]Answer{}}
+}
+
+func (f *facts[Key, Answer]) answer(g *Gateway, key Key, ask func(context.Context, Key) (Answer, error)) (none Answer, _ error) {
+	final := g.final
 	if g.taking != nil && !g.isFreshFor(g.taking) {
 		return none, errWait
 	}
-	asOfFinal := func(ctx context.Context, key Key) (Answer, error) { return ask(client.AllowStale(ctx), key) }
-	if f.height != g.final.Height {
-		f.height = g.final.Height
+	if f.height != final.Height {
+		f.height = final.Height
 		clear(f.known)
 	}
-	answer, isKnown := f.known[key]
-	if !isKnown {
-		if answer, err = f.asked.answer(g, key, asOfFinal); err == nil {
-			f.known[key] = answer
-		}
+	if answer, isKnown := f.known[key]; isKnown {
+		return answer, nil
 	}
-	return answer, err
+	found, err := f.asked.answer(g, key, func(ctx context.Context, key Key) (fact[Answer], error) {
+		answer, err := ask(client.AllowStale(ctx), key)
+		return fact[Answer]{answer, final}, err
+	})
+	switch {
+	case err != nil:
+	case found.asOf.Height == final.Height:
+		f.known[key] = found.answer
+	case g.taking != nil && !g.Network.IsFresh(found.asOf, g.taking.listedAt):
+		return none, errWait
+	}
+	return found.answer, err
 }

@@ -20,9 +20,12 @@ type testCore struct {
 	chain *chaintest.Network
 }
 
-func newTestCore(t *testing.T, self stake.Index) *testCore {
+func newTestCore(t *testing.T, self stake.Index, adjustments ...func(*genesis.Parameters)) *testCore {
 	network := chaintest.New(t, []uint64{20, 20, 20, 20, 10, 10}, func(file *genesis.File) {
 		file.Parameters.MinimumRelays, file.Parameters.SequentialIterations, file.Parameters.IterationTimeout = 4, 2, 600
+		for _, adjust := range adjustments {
+			adjust(&file.Parameters)
+		}
 	})
 	c := &testCore{chain: network}
 	c.Core = New(Config{History: network.History, Self: self, Keyring: network.Keyring}, &timer.Clock{Now: time.UnixMilli(int64(network.Genesis.Time))})

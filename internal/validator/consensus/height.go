@@ -115,7 +115,10 @@ func (h *height) inherit(left *height, stalled bool) {
 // nextSlot returns when the next block of transfers is due: one block interval after the time in the
 // tip. So all validators follow the same timetable, which we call the grid. But a proposer could date
 // its block ahead to keep desks waiting. So a slot is never more than an interval and waits.Slip after
-// the last one.
+// the last one, unless the last block was merely late.
+//
+// Readers take a block to be the newest until an interval after its time: see access.Moment. A block that was late is
+// dated at least the clock tolerance before it was made, and up to such a time the grid always holds.
 func (h *height) nextSlot() time.Time {
 	now := h.clock.Now
 	slot := h.enteredAt.Add(h.waits.Interval())
@@ -125,7 +128,8 @@ func (h *height) nextSlot() time.Time {
 		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(h.waits.Interval()).Sub(h.clocks.Time().Earliest)))
 	}
 	if !h.lastSlot.IsZero() {
-		slot = timer.Earlier(slot, h.lastSlot.Add(h.waits.Interval()+h.waits.Slip()))
+		latest := timer.Later(h.lastSlot.Add(h.waits.Slip()), h.enteredAt.Add(-h.network.Parameters.ClockTolerance.Duration()))
+		slot = timer.Earlier(slot, latest.Add(h.waits.Interval()))
 	}
 	return timer.Later(h.enteredAt, slot)
 }

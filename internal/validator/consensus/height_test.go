@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
 func TestARefusalIsNewsOnceAndOnlyAfterAStall(t *testing.T) {
@@ -25,5 +27,24 @@ func TestAStallIsRememberedForOneMoreBlockOfTransfers(t *testing.T) {
 			t.Errorf("candidates of height %d must jump: %t", h.number, !want)
 		}
 		left = h
+	}
+}
+
+// The tip is dated 0, and blocks are 10 s apart. Readers take it to be the newest until then.
+func TestNoHeightOpensWhileALateBlockCountsAsFresh(t *testing.T) {
+	for name, test := range map[string]struct{ wasDue, ratified, want time.Duration }{
+		"on time":                      {0, 300 * ms, 10_000 * ms},
+		"after a stall":                {-time.Minute, 2300 * ms, 10_000 * ms},
+		"dated ahead by its proposer":  {-2000 * ms, -1700 * ms, 8150 * ms},
+		"late, and dated ahead of all": {-time.Minute, -1700 * ms, 6300 * ms},
+	} {
+		c := newTestCore(t, aRelay, func(p *genesis.Parameters) { p.BlockInterval = 10_000 })
+		dated := c.clock.Now
+		c.wait(test.ratified)
+		h := c.newHeight(1)
+		h.lastSlot = dated.Add(test.wasDue)
+		if got := h.nextSlot().Sub(dated); got != test.want {
+			t.Errorf("%s: the next height opens at %v, not %v", name, got, test.want)
+		}
 	}
 }

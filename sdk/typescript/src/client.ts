@@ -175,6 +175,12 @@ export class Client {
     return this.nodes.freshness();
   }
 
+  /** freshHeight gives the least height of which a read may be true. */
+  private async freshHeight(node: string, signal?: AbortSignal): Promise<bigint> {
+    await this.beginRead().reach(signal, [node]);
+    return this.allowStale ? 1n : this.verifier.history.verifiedHeight;
+  }
+
   /** outcomes follows the feed receipt by receipt. To resume after one, start from its number + 1. */
   async *outcomes(signer: Signer, from: Cursor, signal?: AbortSignal): AsyncGenerator<FeedOutcome> {
     for await (const page of this.feed(signer, { from, detail: "receipts", follow: true, signal })) yield* page.outcomes;
@@ -228,9 +234,11 @@ export class Client {
 
   /**
    * statement fetches the signer's positions from a relay or an observer, and verifies that they are true and complete. It waits until they
-   * are of at least the given height. Only checkpoints have proofs, so that takes up to one and a half of their intervals.
+   * are of at least the given height, or else of a fresh block. Only checkpoints have proofs, so that takes up to one and a half of their intervals.
+   * With the height 1 it takes the node's newest, however old.
    */
-  async statement(from: Archive, signer: Signer, atLeastHeight = 1n, given?: AbortSignal): Promise<Statement> {
+  async statement(from: Archive, signer: Signer, least?: bigint, given?: AbortSignal): Promise<Statement> {
+    const atLeastHeight = least ?? (await this.freshHeight(from.node, given));
     const within = (ms: number) => given ?? AbortSignal.timeout(ms); // In AbortSignal.any, Node 20 may collect a timeout before it fires.
     const [waiting, whole] = [within(statementWaitMs), within(statementPagesMs)];
     const ask = async (height: bigint | string, skip: number) => {

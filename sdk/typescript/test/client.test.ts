@@ -236,7 +236,7 @@ test("doesn't read a very long list again if its proof is another member's", asy
   };
   const client = new Client({ genesis, nodes: ["https://node"], post });
   t.mock.method(client.verifier, "verifyBlock", () => ({ ...ours.block, state }));
-  await assert.rejects(client.statement({ node: "https://node", validator: 0 }, signer), /another member's/);
+  await assert.rejects(client.statement({ node: "https://node", validator: 0 }, signer, 1n), /another member's/);
 });
 
 test("gives each page of a statement its own time, though garbage is collected meanwhile", async (t) => {
@@ -254,7 +254,7 @@ test("gives each page of a statement its own time, though garbage is collected m
     signal.throwIfAborted();
     return behaviours.silent(signal);
   };
-  await assert.rejects(new Client({ genesis, nodes: ["https://node"], post }).statement({ node: "https://node", validator: 0 }, signer), { name: "TimeoutError" });
+  await assert.rejects(new Client({ genesis, nodes: ["https://node"], post }).statement({ node: "https://node", validator: 0 }, signer, 1n), { name: "TimeoutError" });
   assert.deepEqual([asked, whole.aborted], [3, false]);
 });
 

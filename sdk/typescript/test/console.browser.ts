@@ -190,7 +190,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   let statement: { file: object };
   await step("verifies a statement, and passes no verdict on what it can't check", async () => {
     assert.match(await drop(page, `${JSON.stringify(settledIn)}\n`.repeat(2)), /^Not verified here\s+This page can’t check/);
-    statement = await client.statement(archive, seller);
+    statement = await client.statement(archive, seller, 1n);
     assert.match(await verdictOn(statement), /^Verified: a statement(?![^]*has retired)\s+It has all that .+ \(3\) held[^]*XS0000000017\s+1,000,000/);
   });
 

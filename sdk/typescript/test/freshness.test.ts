@@ -25,3 +25,16 @@ test("a read counts only until the next block is due, unless it may be stale", a
   assert.equal((await dashboard.newest()).timeMs, block.timeMs);
   assert.deepEqual(await dashboard.members(node), []);
 });
+
+test("a statement for which no height is given is of a fresh block", async (t) => {
+  const clock = mock.method(Date, "now", () => dueMs - 1);
+  t.after(() => clock.mock.restore());
+  const post: Post = (url, body, ...rest) =>
+    url.endsWith("/GetStatement") ? Promise.reject(new Error(`it asks for height ${JSON.parse(body).height}.`)) : postAt(block.height)(url, body, ...rest);
+  const signer = { member: 1n, keyVersion: 0n, sign: () => new Uint8Array(64) };
+  const ask = (allowStale: boolean) => new Client({ genesis, nodes: [node], post, allowStale }).statement({ node, validator: 0 }, signer, undefined, AbortSignal.timeout(500));
+  await assert.rejects(ask(false), { message: `it asks for height ${block.height}.` });
+  clock.mock.mockImplementation(() => dueMs);
+  await assert.rejects(ask(false), Stale);
+  await assert.rejects(ask(true), { message: "it asks for height 1." });
+});

@@ -50,7 +50,7 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
     for (const impostor of [leaf, table.relays[1]]) {
       let stolen = "";
       const at = { ...relay, node: await listenAs(t, devnet, impostor, (token) => ((stolen ||= token), '{"height":"1"}')) };
-      await Promise.allSettled([client.openTrades(at, desk), client.statement(at, desk), client.authorisation(at, desk, { sender: 1n, ref: "T-1" })]);
+      await Promise.allSettled([client.openTrades(at, desk), client.statement(at, desk, 1n), client.authorisation(at, desk, { sender: 1n, ref: "T-1" })]);
       assert.equal(stolen, "", `validator ${impostor} has member 1's token for relay ${relay.validator}`);
     }
   });
