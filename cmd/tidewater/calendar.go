@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -50,20 +48,6 @@ in reach, it goes by the genesis file alone.`,
 	d.addFlags(command)
 	d.addStale(command)
 	return command
-}
-
-// calendars are for working out the dates of instructions. They wait for the network as long as the sending would.
-// A stale one will do, since a holiday may as well be added just after the sending. So a repeat gets its receipts in a stall.
-func (d *desk) calendars(command *cobra.Command, file *genesis.File) drafts.Calendars {
-	return drafts.Calendars{Calendar: file.Calendar(), Current: sync.OnceValues(func() (calendar genesis.Calendar, err error) {
-		err = d.run(command, func(ctx context.Context, c *client.Client) (err error) {
-			if err = c.Ready(ctx); err == nil {
-				calendar, err = c.Calendar(client.AllowStale(ctx))
-			}
-			return err
-		})
-		return calendar, err
-	})}
 }
 
 // currentCalendar adds the operators' holidays to the genesis file's calendar.

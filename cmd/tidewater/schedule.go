@@ -60,7 +60,8 @@ func (s *submission) readTimes(command *cobra.Command, in *instruction.Instructi
 	if err != nil {
 		return err
 	}
-	calendars := s.calendars(command, file)
+	s.days = s.businessDays(command, file)
+	calendars := s.days.Calendars
 	s.leeway = drafts.LeewayOf(s.schedule, calendars)
 	if err := cmp.Or(drafts.ToMinorUnits(s.schedule, in.Currency), drafts.ResolveDates(s.schedule, calendars)); err != nil {
 		return err

@@ -32,6 +32,8 @@ type submission struct {
 	makesUpRef bool
 	// schedule has the flags of addSchedule, by the names of their fields.
 	schedule map[string]string
+	// days is nil unless there is a schedule.
+	days *businessDays
 	// complete, unless it is nil, fills in the terms that follow from others.
 	complete func(*instruction.Instruction)
 	// consult, unless it is nil, finds the faults that only the network can show.
@@ -89,7 +91,11 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 	}
-	if lines := []bulk.Line{{Instruction: in, Leeway: s.leeway}}; isPostponedSide(lines[0]) {
+	lines := []bulk.Line{{Instruction: in, Leeway: s.leeway}}
+	if err := s.days.confirm(lines, signers); err != nil {
+		return fmt.Errorf("nothing was signed: %w", err)
+	}
+	if isPostponedSide(lines[0]) {
 		err := s.desk.run(command, func(ctx context.Context, c *client.Client) error { return meetEarlierSides(ctx, c, signers[0], lines) })
 		if in = lines[0].Instruction; err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)

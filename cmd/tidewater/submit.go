@@ -200,11 +200,15 @@ func (f *fileSubmission) read(command *cobra.Command, path string) ([]bulk.Line,
 	if err != nil {
 		return nil, err
 	}
-	lines, err := bulk.Read(bytes.NewReader(text), signers, f.calendars(command, network))
+	days := f.businessDays(command, network)
+	lines, err := bulk.Read(bytes.NewReader(text), signers, days.Calendars)
 	if errors.Is(err, drafts.ErrNoCalendar) {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
+	}
+	if err := days.confirm(lines, signers); err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	if f.exactRefs {
 		return lines, nil
