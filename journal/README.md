@@ -128,6 +128,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [review-of-commands](review-of-commands.md) | A model-run review of refs, statuses, units, zones and the upgrade to version 4 |
+| [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -799,6 +800,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
 | [865](bugs/bug-865-a-follower-lost-its-cover.md) | a junior took the cover of a trade that came after another | mended |
 | [866](bugs/bug-866-a-later-unit-held-a-claim.md) | in a backlog, a later unit of face amount held a claim | mended |
+| [880](bugs/bug-880-t-plus-n-by-an-old-calendar.md) | T+N was counted without a holiday that had been confirmed | mended |
+| [881](bugs/bug-881-an-answer-from-before-the-message.md) | the gateway gave a message an answer from before it came | mended |
+| [882](bugs/bug-882-an-old-statement-by-default.md) | TypeScript's `statement` gave old positions by default | mended |
+| [883](bugs/bug-883-a-height-opened-while-its-parent-was-fresh.md) | with long intervals, a height could open while its parent counted as fresh | mended |
 
 | What no design can mend | |
 |---|---|

@@ -28,7 +28,7 @@ The clients verify such a block, and take no answer from below it. They tell the
 ## What we had to get right
 
 - **Receipts come first.** A status or an admission is asked for at once, and waits only if the answer has no proof. A feed gives its pages, and waits only at its end, so a closed statement never waits.
-- **Sending reads stale.** The ref check vouches only up to a height, and a holiday can as well be added just after the sending. The exception is the search for a counterparty's waiting side, since a stale one would leave two sides unmatched.
+- **Sending reads stale.** The ref check vouches only up to a height. One exception is the search for a counterparty's waiting side, since a stale one would leave two sides unmatched. The other is the calendar for T+N, which we first got [wrong](bugs/bug-880-t-plus-n-by-an-old-calendar.md).
 - **The gateway can't wait at each turn.** With blocks slower than their interval, the newest is never fresh for *now*. So each message remembers when it came, and a query waits until the final block is fresh for that.
 - **`final_time_ms` is left out for our own clients.** Release 0.2 compares nodes' pages field by field, unknown ones included, so nodes at different heights would have ceased to agree.
 - **The genesis block is never fresh.** Its date can be anything, and the chain doesn't wait for it.
@@ -45,7 +45,7 @@ Reads fail in a stall, or while the chain's time is over 10 s behind the reader'
 | Release 0.2, which made no check | 51 and 49 ms | 65 and 63 ms |
 | With the check | 44 and 45 ms | 48 and 61 ms |
 
-So on loopback the cost is lost in the noise. Across regions a block is under way for longer, and a read can wait for all of that. We have not measured it.
+So on loopback the cost is lost in the noise. Across regions a block is under way for longer, and a read can wait for all of that. [The review](review-of-fresh-reads.md) measured that.
 
 **What is left.** A reader whose clock is slow can get an answer that is old by as much. It still takes nothing from below a block that it has verified.
 
