@@ -129,6 +129,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [review-of-commands](review-of-commands.md) | A model-run review of refs, statuses, units, zones and the upgrade to version 4 |
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
+| [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -804,6 +805,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [881](bugs/bug-881-an-answer-from-before-the-message.md) | the gateway gave a message an answer from before it came | mended |
 | [882](bugs/bug-882-an-old-statement-by-default.md) | TypeScript's `statement` gave old positions by default | mended |
 | [883](bugs/bug-883-a-height-opened-while-its-parent-was-fresh.md) | with long intervals, a height could open while its parent counted as fresh | mended |
+| [895](bugs/bug-895-an-undated-cosignature-outlived-the-upgrade.md) | an undated cosignature of version 3 could settle after `void` had succeeded | mended |
+| [896](bugs/bug-896-no-ref-without-the-handovers.md) | a machine without the handovers cosigned with no ref on an upgraded network | mended |
+| [897](bugs/bug-897-void-saved-no-receipt.md) | `void` saved no receipt before version 4 | mended |
 
 | What no design can mend | |
 |---|---|

@@ -48,6 +48,7 @@ func newSeedsCommand() *cobra.Command {
 	flags.BoolVar(&options.Rivals, "rivals", false, "also hold up votes so that rival blocks are ratified, and empty validators' directories")
 	flags.BoolVar(&options.Grey, "grey", false, "also have validators freeze for moments, lose packets, and lose single links")
 	flags.BoolVar(&options.Forgetful, "forgetful", false, "have the ledger remember few refs, and send refs in no order, voids and reservations")
+	flags.BoolVar(&options.CosignerRefs, "cosigner-refs", false, "with --forgetful, have cosigners sign under refs of their own")
 	flags.StringVar((*string)(&options.Without), "without", "", "leave out a signing rule (once, lock, seal), to see a promise break")
 	return command
 }

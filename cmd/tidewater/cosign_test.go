@@ -93,6 +93,7 @@ func TestVoidFailsWhileAnOlderCosignatureCouldSettle(t *testing.T) {
 	expect("cosign sale --key 2.key --ref B-1", "", "needs protocol version 4")
 	expect("cosign sale --key 2.key", "yet_to_sign nobody", "")
 	must.Succeed(t, os.RemoveAll(os.Getenv("XDG_CACHE_HOME")))
-	expect("void --key 2.key --ref T-1", "", "can still settle")
+	expect("void --key 2.key --ref T-1 --receipt own.json", "", "can still settle")
+	expect("verify own.json", "outcome cancelled kind VOID", "")
 	expect("cosign sale --submit", "outcome settled", "")
 }

@@ -40,7 +40,7 @@ func (own cosignerRef) check(signer instruction.Signer, version uint32) error {
 // A machine that is offline can still sign, which is as safe.
 func (own cosignerRef) under(command *cobra.Command, d *desk, signer instruction.Signer, in *instruction.Instruction, reserve bool) (instruction.Signer, error) {
 	if own.ref == "" {
-		return signer, nil
+		return signer, own.checkNotUpgraded(command, d, signer)
 	}
 	var checked instruction.Signer
 	err := d.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) {
@@ -57,6 +57,20 @@ func (own cosignerRef) under(command *cobra.Command, d *desk, signer instruction
 	}
 	command.PrintErrf("warning: member %d's ref is not checked or reserved (%s). If the draft is then turned away with COSIGN_AGAIN, cosign it again online.\n", signer.Member, printable(err.Error()))
 	return signer.Under(own.ref, client.MadeUpAt(own.ref)), nil
+}
+
+// checkNotUpgraded is check by the network's version. The genesis file gives only the first, and the handovers may be missing.
+func (own cosignerRef) checkNotUpgraded(command *cobra.Command, d *desk, signer instruction.Signer) error {
+	var version uint32
+	err := d.ifOnline(command, func(ctx context.Context, c *client.Client) error {
+		err := c.FetchHandovers(ctx)
+		version = c.ProtocolVersion()
+		return err
+	})
+	if err != nil && version < genesis.Version4 {
+		command.PrintErrf("warning: if the network is in protocol version 4, member %d's signature won't count without %s. No node has said (%s).\n", signer.Member, own.flag, printable(err.Error()))
+	}
+	return own.check(signer, version)
 }
 
 var errNoCosignerRefs = errors.New("own ref needs protocol version 4. Until the network is upgraded, leave it out: only the sender can then stop the draft")

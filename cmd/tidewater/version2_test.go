@@ -45,6 +45,12 @@ func TestTheRecordedNetworkOfVersion2ReplaysUpgradesAndClosesItsRepo(t *testing.
 	clitest.Self.Succeed(t, devnet, "upgrade --ref G-12 --version 4 --timeout 3m --key members/1.key")
 	waitFor(t, func() bool { return !isAdvised() }, func() string { return "the upgrade has not been made" })
 
+	// The genesis file of a machine that has no handovers says that a cosigner needs no ref.
+	const sale = "transfer --key members/2.key --ref drafted --from 2/1 --to 3/1 --isin XS0000000017 --quantity 1 --currency USD --amount 1 --draft ../sale"
+	clitest.Self.Succeed(t, devnet, sale)
+	clitest.Self.Fail(t, devnet, "cosign ../sale --key members/3.key --handovers ../none.json", "give --ref a new ref")
+	clitest.Self.Fail(t, devnet, sale+" --key members/3.key --handovers ../none-either.json", "give --cosigner-ref a new ref")
+
 	for _, held := range []string{"~claim-ec375f20727a7f4f3a491284 --target-sender 3", "repo"} {
 		m.expect("2", "release --ref R-"+held+" --target "+held, settledReceipt)
 	}

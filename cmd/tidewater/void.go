@@ -31,7 +31,8 @@ To stop a trade that is open, use cancel. For the draft of an amendment, it with
 of that draft, and of any earlier one.
 
 To withdraw your signature from another member's draft, void the ref that you gave to cosign. Before
-protocol version 4 a cosigner has no ref, so until a day after that upgrade this says so, and fails.`,
+protocol version 4 a cosigner has no ref, so until a day after that upgrade this says so, and fails.
+Your own ref is void all the same, and --receipt saves the proof.`,
 		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return v.void(command) },
@@ -56,8 +57,8 @@ func (v *voiding) void(command *cobra.Command) error {
 			return err
 		}
 		verdict := newJudge(ctx, c, signer, v.ref).void(ctx, r)
-		if verdict != nil && !errors.Is(verdict, errNotVoided) { // Its "cancelled" would mislead.
-			return verdict
+		if verdict != nil && !errors.Is(verdict, errNotVoided) { // To print its "cancelled" would mislead.
+			return errors.Join(verdict, saveJSON(v.receipt, r))
 		}
 		return errors.Join(v.show(command, c, r), verdict)
 	})

@@ -41,6 +41,9 @@ type Ledger struct {
 	// signatures can be checked while a block is being executed.
 	membership atomic.Pointer[Membership]
 
+	// firstProtocol is the version in which the chain began.
+	firstProtocol uint32
+
 	mutex  sync.Mutex
 	store  *state.Store
 	queues *trades.Queues
@@ -120,6 +123,7 @@ type Effects struct {
 
 func newLedger(file *genesis.File, first *layer, books []*state.Book, queues *trades.Queues) *Ledger {
 	l := &Ledger{Limits: state.LimitsOf(file), Scheme: chain.BLS(), store: state.NewStore(file, &first.Version, books), queues: queues}
+	l.firstProtocol = file.Version.Number()
 	l.layers = []*layer{first}
 	l.publishMembership(first)
 	return l

@@ -167,7 +167,7 @@ func (c *council) run(block Block, instructions ...instruction.Instruction) (out
 	c.Helper()
 	block.Time, c.serial = c.now, max(c.serial, uint64(c.now))
 	for _, in := range instructions {
-		block.Bodies = append(block.Bodies, c.body(in))
+		block.Bodies = append(block.Bodies, ledgertest.SignedTogether(c.body(in), c.now))
 	}
 	before := encode(c.Snapshot())
 	c.Apply(block)

@@ -32,9 +32,9 @@ func (r *registry) checkRef(name refs.Name, checked, height uint64) error {
 	return nil
 }
 
-// checkCosigners is checkRef for an instruction's cosigners. now is the block's time.
-func (r *registry) checkCosigners(in *instruction.Instruction, protocol uint32, now int64, height uint64) error {
-	if err := in.CheckCosigners(protocol, now); err != nil {
+// checkCosigners is checkRef for an instruction's cosigners. first is the chain's first protocol version, and now the block's time.
+func (r *registry) checkCosigners(in *instruction.Instruction, first, protocol uint32, now int64, height uint64) error {
+	if err := cmp.Or(in.CheckCosigners(protocol, now), checkUndated(in, first, protocol, now)); err != nil {
 		return err
 	}
 	for i := 1; i < len(in.Signatures); i++ {
@@ -89,6 +89,8 @@ func (r *registry) IsTaken(sender uint64, ref string) bool {
 type FinalRefs struct {
 	Height uint64
 	state  *registry
+	// firstProtocol is the Ledger's.
+	firstProtocol uint32
 }
 
 // FinalRefs describes the last committed block.
@@ -96,7 +98,7 @@ func (l *Ledger) FinalRefs() FinalRefs {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	final := l.layers[l.final]
-	return FinalRefs{final.Height, new(final.registry)}
+	return FinalRefs{final.Height, new(final.registry), l.firstProtocol}
 }
 
 // CheckedLead is how far above its final height a node admits a Checked. A desk may have seen a block or two at another
@@ -113,7 +115,7 @@ func (f FinalRefs) CheckCosigners(in *instruction.Instruction) error {
 	if len(in.Signatures) < 2 {
 		return nil
 	}
-	return f.state.checkCosigners(in, f.state.amendments.Epoch.Version, f.state.Time, f.Height+CheckedLead+1)
+	return f.state.checkCosigners(in, f.firstProtocol, f.state.amendments.Epoch.Version, f.state.Time, f.Height+CheckedLead+1)
 }
 
 // CheckedOf returns the Checked by which to judge an instruction: its own, or a higher one that the ledger vouches for.

@@ -53,7 +53,7 @@ func (s *script) run(t *testing.T, command *datadriven.TestData) string {
 		command.ScanArgs(t, "at", &at)
 		block := Block{Time: parseTime(at)}
 		for _, words := range linesOf(command.Input) {
-			block.Bodies = append(block.Bodies, s.parseInstruction(words, block.Time))
+			block.Bodies = append(block.Bodies, ledgertest.SignedTogether(s.parseInstruction(words, block.Time), block.Time))
 		}
 		if command.HasArg("undone") {
 			s.play.Apply(block)

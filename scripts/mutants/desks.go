@@ -32,6 +32,8 @@ var deskMutants = []mutant{
 		`x.useCosignerRefs(&p.Instruction)`, ``, []string{ledger}},
 	{"desk: a cosigner's void ref is used again", ledger + "/once.go",
 		`len(p.Signatures) > 1 && x.checkCosigners`, `false && x.checkCosigners`, []string{ledger}},
+	{"desk: an undated cosignature outlives the upgrade", ledger + "/cosignatures_version3.go",
+		`first < 4 && protocol >= 4`, `false`, []string{ledger}},
 	{"desk: a cosigner's ref is left out of its history", "internal/ledgernode/histories/cutter.go",
 		`cosigner.Member == party`, `false`, []string{"cmd/tidewater"}},
 	{"desk: a draft shares its change with the caller", "client/sealing.go",

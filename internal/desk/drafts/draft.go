@@ -112,9 +112,19 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	case d.SendLater && signer.Member == d.Sender():
 		return d.Instruction.Sign(d.Epoch.Chain, signer.SendingLater())
 	case !d.HasSignatureOf(signer) || d.lacksRefOf(signer):
-		return d.Instruction.Sign(d.Epoch.Chain, signer.At(time.Now()))
+		return d.Instruction.Sign(d.Epoch.Chain, signer.At(d.ownMoment()))
 	}
 	return nil
+}
+
+// ownMoment returns the present, or just after it if a signature has that time. The ledger takes equal times for keys that
+// sign as they send, whose cosigners need no ref. A draft is kept, and so must not pass for that.
+func (d *Draft) ownMoment() time.Time {
+	now := time.Now().UnixMilli()
+	for slices.ContainsFunc(d.Signatures, func(s instruction.Signature) bool { return s.SignedAt == now }) {
+		now++
+	}
+	return time.UnixMilli(now)
 }
 
 // HasSignatureOf reports whether this very key has signed the draft as it stands. Ed25519 signs the same way each time.

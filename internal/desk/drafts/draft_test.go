@@ -3,11 +3,15 @@ package drafts
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 var network = &epoch.Epoch{Chain: epoch.Hash{1}}
@@ -38,6 +42,17 @@ func TestADraftSurvivesItsFile(t *testing.T) {
 	for _, draft := range drafts() {
 		survives(t, draft)
 	}
+}
+
+func TestKeysThatSignADraftAtOnceDoNotPassForKeysThatSignAsTheySend(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) { // Its clock stands still.
+		draft := &Draft{Epoch: network, Instruction: instruction.Instruction{Kind: instruction.DVP, Ref: "T", Expiry: 1 << 46,
+			From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{Member: 2, ID: "0"}}}
+		must.Succeed(t, errors.Join(draft.Sign(ledgertest.Signer(2, 0)), draft.Sign(ledgertest.Signer(1, 0))))
+		if err := draft.CheckCosigners(4, time.Now().UnixMilli()); err != instruction.ErrNeedsCosignerRef {
+			t.Errorf("the ledger says %v", err)
+		}
+	})
 }
 
 func FuzzParseDraft(f *testing.F) {

@@ -44,9 +44,11 @@ type desks struct {
 	history            usedRefs
 	// reused counts the orders whose refs other terms had used, and signedAgain those that needed a higher Checked.
 	reused, signedAgain int
-	receipts            int
-	longestWait         time.Duration
-	slowest             *order
+	// withdrawn counts those of which a cosigner had voided or used its ref.
+	withdrawn   int
+	receipts    int
+	longestWait time.Duration
+	slowest     *order
 }
 
 // An order is an instruction, and what has come of it.
@@ -109,6 +111,9 @@ func (d *desks) issue(most int) {
 	var orders []*order
 	for _, body := range d.source.Block(most, dawn.Add(d.now+promisedWait).UnixMilli(), d.keyVersions()) {
 		if in, err := instruction.DecodeBody(body); err == nil {
+			if d.CosignerRefs {
+				d.source.PutUnderOwnRefs(&in)
+			}
 			orders = append(orders, &order{Instruction: in, issuedAfter: d.judge.highest, isRandom: true})
 		}
 	}
@@ -178,7 +183,7 @@ func (d *desks) rejected(p *process, o *order, rejection error) {
 	switch {
 	case errors.Is(rejection, instruction.ErrBadSignature):
 		d.fail("%v rejects %v: %v", p, o, rejection)
-	case errors.Is(rejection, ledger.ErrCheckHistory):
+	case errors.Is(rejection, ledger.ErrCheckHistory), o.HasCosignerRefs() && hasReason(rejection, instruction.CosignAgain):
 		d.consultHistory(o)
 	case errors.Is(rejection, ledger.ErrUsed):
 		if !d.consultHistory(o) && p.ledger.Replica().Final().Height <= d.history.height {
@@ -188,6 +193,11 @@ func (d *desks) rejected(p *process, o *order, rejection error) {
 		o.Kind == instruction.Repay && (isStranger(o.Subject) || isAbout(rejection, "signatures")): // It is not approved.
 		d.finish(o)
 	}
+}
+
+func hasReason(rejection error, reason instruction.Reason) bool {
+	named, ok := errors.AsType[*instruction.FieldError](rejection)
+	return ok && named.Reason == reason
 }
 
 func isAbout(rejection error, field string) bool {

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
 )
 
 // A firstUse is the first outcome under a ref.
@@ -27,19 +29,33 @@ func (d *desks) checkOnce() {
 		h.height++
 		for _, leaf := range d.judge.leaves[h.height] {
 			in, _ := instruction.DecodeBody([]byte(leaf.Body)) // Only a valid instruction gets a leaf.
-			first, used := h.uses[in.RefKey()]
-			switch {
-			case in.Kind.IsProceeds():
+			if in.Kind.IsProceeds() {
 				continue
-			case !used:
-				first = firstUse{height: h.height, body: leaf.Body}
-			case first.ended || first.body != leaf.Body:
-				d.fail("%q of member %d was used at height %d, and is %v at height %d", in.Ref, in.Sender(), first.height, leaf.Outcome, h.height)
 			}
-			first.ended = leaf.Outcome.Ended()
-			h.uses[in.RefKey()] = first
+			d.noteUse(in.Sender(), in.Ref, leaf)
+			for _, cosigner := range instruction.CosignersWithRefs([]byte(leaf.Body)) {
+				d.noteUse(cosigner.Member, cosigner.Ref, leaf)
+			}
 		}
 	}
+}
+
+func (d *desks) noteUse(member uint64, ref string, leaf naive.Leaf) {
+	h, key := &d.history, instruction.KeyOfRef(member, ref)
+	first, used := h.uses[key]
+	switch {
+	case !used:
+		first = firstUse{height: h.height, body: leaf.Body}
+	case first.ended || first.body != leaf.Body:
+		d.fail("%q of member %d was used at height %d, and is %v at height %d", ref, member, first.height, leaf.Outcome, h.height)
+	}
+	first.ended = leaf.Outcome.Ended()
+	h.uses[key] = first
+}
+
+func (h *usedRefs) hasRefOf(cosigner instruction.Signature) bool {
+	_, used := h.uses[instruction.KeyOfRef(cosigner.Member, cosigner.Ref)]
+	return used && cosigner.Ref != ""
 }
 
 // consultHistory does what a desk does when a relay says that an order's ref is used, or may be. It reports whether it is.
@@ -47,8 +63,16 @@ func (d *desks) consultHistory(o *order) bool {
 	d.checkOnce()
 	first, used := d.history.uses[o.RefKey()]
 	switch {
+	case !used && slices.ContainsFunc(o.Signatures, d.history.hasRefOf):
+		d.withdrawn++
+		d.finish(o)
 	case !used:
 		d.signedAgain++
+		for i, signature := range o.Signatures {
+			if signature.Ref != "" {
+				o.Signatures[i].Checked = d.history.height
+			}
+		}
 		signedAt := o.signedAt
 		o.Checked, o.encoded = d.history.height, nil
 		d.sign(o)

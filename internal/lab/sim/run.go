@@ -59,6 +59,9 @@ type Options struct {
 	// Forgetful makes the ledger remember few refs, and has desks send refs in no order, voids and reservations. It is
 	// off by default, as Changes is. Turn it on after work on refs. See journal/refs-once.md.
 	Forgetful bool
+	// CosignerRefs adds to Forgetful that cosigners sign under refs of their own, which collide with their voids. It needs
+	// protocol version 4, and is off by default, as Changes is. Turn it on with Forgetful. See journal/cosigners-refs.md.
+	CosignerRefs bool
 	// Grey adds validators that are slow or freeze for moments, lose packets, or lose one link. It is off by default, so
 	// that the seeds which tests name keep their meaning. Turn it on after work on routing. See journal/work-budget.md.
 	Grey bool
@@ -92,7 +95,8 @@ type Result struct {
 	// how many changes one validator slept through.
 	Handovers, RoleChanges, SleptThrough int
 	// SignedAgain counts the instructions that needed a higher Checked, and Reused those whose refs other terms had used.
-	SignedAgain, Reused int
+	// Withdrawn counts those of which a cosigner had voided or used its ref.
+	SignedAgain, Reused, Withdrawn int
 	// Version is the protocol version at the end.
 	Version uint32
 }
@@ -128,7 +132,7 @@ func (o Options) Run(seed uint64) (result Result, err error) {
 	}
 	w.audit()
 	result.Heights, result.Receipts, result.Unsealed = len(w.judge.leaves)-1, w.desks.receipts, w.judge.longestUnsealed
-	result.SignedAgain, result.Reused = w.desks.signedAgain, w.desks.reused
+	result.SignedAgain, result.Reused, result.Withdrawn = w.desks.signedAgain, w.desks.reused, w.desks.withdrawn
 	result.Handovers, result.RoleChanges, result.SleptThrough = w.judge.handovers, w.judge.roleChanges, w.judge.longestSleep
 	result.PartedTables, result.RivalTransitions = w.judge.partedTables, w.judge.rivalTransitions
 	result.Version = w.history.Latest().Version

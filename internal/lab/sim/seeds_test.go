@@ -66,6 +66,14 @@ func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
 	}
 }
 
+func TestCosignersRefsAmongTheFaultsBreakNoPromise(t *testing.T) {
+	results, err := Each(0, 20, Options{Forgetful: true, CosignerRefs: true, Schedules: true, Collateral: true}.Run)
+	must.Succeed(t, err)
+	if !slices.ContainsFunc(results, func(r Result) bool { return r.Withdrawn > 0 }) {
+		t.Error("no cosigner had voided or used its ref")
+	}
+}
+
 func TestValidatorsThatAreUnwellAmongTheFaultsBreakNoPromise(t *testing.T) {
 	_, err := Each(0, 30, Options{Grey: true}.Run)
 	must.Succeed(t, err)

@@ -63,7 +63,8 @@ func (o *order) signerOf(signature instruction.Signature) instruction.Signer {
 	if o.ownKey != nil {
 		secret = o.ownKey
 	}
-	return instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret}.At(time.UnixMilli(signature.SignedAt))
+	return instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret}.
+		At(time.UnixMilli(signature.SignedAt)).Under(signature.Ref, signature.Checked)
 }
 
 // enclose returns the envelopes for some signed orders. An order that is sent again may get other company, so relays see

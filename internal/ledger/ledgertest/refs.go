@@ -41,6 +41,25 @@ func (s *Source) withCosignerRefs(body []byte, now int64) []byte {
 	return in.AppendBody(nil)
 }
 
+// SignedTogether dates a cosigned body's signatures, unless they have a time. A chain that has been upgraded needs that.
+func SignedTogether(body []byte, now int64) []byte {
+	in, err := instruction.DecodeBody(body)
+	if err != nil || len(in.Signatures) < 2 || in.SignedAt() != 0 {
+		return body
+	}
+	for i := range in.Signatures {
+		in.Signatures[i].SignedAt = now
+	}
+	return in.AppendBody(nil)
+}
+
+// PutUnderOwnRefs gives most cosigners a ref. Some of those come again, as a Void's or another instruction's.
+func (s *Source) PutUnderOwnRefs(in *instruction.Instruction) {
+	for i := 1; i < len(in.Signatures); i++ {
+		in.Signatures[i].Ref = pick(s, []string{"", s.oddRef(), fmt.Sprint("~own-", s.Uint32()), fmt.Sprint("B-", s.IntN(1000))})
+	}
+}
+
 // oddRef draws from few refs, so that they come again. They have more stems than get a series each.
 func (s *Source) oddRef() string {
 	if s.IntN(2) == 0 {

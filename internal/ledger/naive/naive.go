@@ -37,8 +37,8 @@ type Ledger struct {
 	payouts    []*payout // oldest first
 	notices    map[uint64]notice
 	Amendments PendingAmendments
-	// protocol is the version whose rules the block follows.
-	protocol uint32
+	// protocol is the version whose rules the block follows, and firstProtocol the one in which the chain began.
+	protocol, firstProtocol uint32
 }
 
 // Limits, Member and Holding can be converted to and from the real ledger's.
@@ -76,6 +76,7 @@ func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 		owners: map[string]uint64{}, bonds: map[string]bond{}, made: map[uint64]int{}, extraRoom: map[uint64]int{}, pastKeys: map[uint64][]instruction.Key{},
 		notices: map[uint64]notice{}}
 	n.Amendments = PendingAmendments{Scheme: chain.BLS(), Epoch: epoch.First(file), fullAt: map[uint64]int64{}, keysFullAt: map[uint64]int64{}, replacedAt: map[uint64]int64{}}
+	n.firstProtocol = n.Amendments.Epoch.Version
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
 	}

@@ -157,7 +157,7 @@ func (d *day) add(in instruction.Instruction, operators ...uint64) {
 		in.Signatures = append(in.Signatures, instruction.Signature{Member: member})
 	}
 	must.Do(in.Validate())
-	d.next.Bodies = append(d.next.Bodies, in.AppendBody(nil))
+	d.next.Bodies = append(d.next.Bodies, ledgertest.SignedTogether(in.AppendBody(nil), d.next.Time))
 	if in.Kind == instruction.Coupon {
 		d.coupon = in
 	}

@@ -188,7 +188,7 @@ func (n *Ledger) countsAsCosignature(s instruction.Signature, in instruction.Ins
 		checked := n.believed(s.Checked, s, in)
 		return n.protocol >= 4 && checked < n.refs.height && !n.isUsed(own) && checked >= n.refs.bar(own)
 	}
-	isTogether, isRecent := s.SignedAt == in.Signatures[0].SignedAt, s.SignedAt == 0 || now <= s.SignedAt+24*60*60*1000
+	isTogether, isRecent := s.SignedAt == in.Signatures[0].SignedAt, s.SignedAt == 0 && n.firstProtocol >= 4 || s.SignedAt != 0 && now <= s.SignedAt+24*60*60*1000
 	return n.protocol < 4 || now > in.Expiry || isTogether && isRecent
 }
 
