@@ -3,7 +3,7 @@
 One file for each key decision: the problem, what was tried, the numbers, and what we had wrong. Entries are history, so the older ones use
 older words and commands. One that has been superseded says so in its first line. [The documents](../docs/architecture.md) describe the system as it is.
 
-**The baseline** is `e26da0c`, tagged `baseline`: the first commit that did the main job from end to end.
+**The baseline** is `e26da0c`: the first commit that did the main job from end to end.
 In three runs of 64 validators on one 32-core machine, at 3,000 transfers a second for two minutes, every row was answered, with a p99 of
 4.50, 4.47 and 4.52 s and 4.72 s at worst. A validator took 0.063 to 0.069 core and 119 MB, and received 440 KB/s.
 
@@ -17,6 +17,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [twins](twins.md) | One rule for which of a relay's two ledger nodes is active |
+| [version-4](version-4.md) | One version for all new rules, a recording before it, and what a new chain id did to the seeds |
 | [restart](restart.md) | One signed restart for forks, restores, lost records and a lost third, in place of three procedures |
 | [confirming-a-restart](confirming-a-restart.md) | How verifiers, clients, gateways and observers stop at a restart, and a desk lists what it lost |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
@@ -739,6 +740,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [722](bugs/bug-722-a-lost-rotation-said-damaged.md) | the loser of two rotations was told that the bucket is damaged | mended |
 | [724](bugs/bug-724-ready-without-the-links.md) | a change completes though its new ledger nodes can't reach each other | mended |
 | [742](bugs/bug-742-cut-offs-in-utc.md) | cut-offs were in UTC for ever, and missed summer time | mended |
+| [755](bugs/bug-755-folders-on-two-volumes.md) | a gateway with folders on two volumes settled trades, and could not reply | mended |
+| [756](bugs/bug-756-the-last-try-of-a-pin.md) | an old PIN file locked a token in three runs | mended |
 | [761](bugs/bug-761-no-tables-of-zones.md) | without the machine's tables, every zone was refused | mended |
 | [730](bugs/bug-730-a-poor-buyers-claim-refused-trades.md) | a poor buyer's claim had covered trades refused | mended |
 | [728](bugs/bug-728-a-settled-file-fails-in-a-stall.md) | in a stall, a settled file with numeric refs gets no receipts | mended |

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -77,6 +78,18 @@ func (f folders) prepare() (io.Closer, error) {
 		}
 	}
 	return f.fs.Lock(f.path(stateFolder, "lock"))
+}
+
+// checkOneVolume fails if files can't be renamed between the folders. Otherwise the first trade would settle unreported.
+// Linux says so before it looks for the file, so no file is needed that the back office might see.
+func checkOneVolume(root string) error {
+	for _, move := range [][2]string{{inboxFolder, readFolder}, {stagedFolder, outboxFolder}, {stagedFolder, receiptsFolder}} {
+		from, to := filepath.Join(root, move[0]), filepath.Join(root, move[1])
+		if err := os.Rename(filepath.Join(from, ".absent"), filepath.Join(to, ".absent")); errors.Is(err, syscall.EXDEV) {
+			return fmt.Errorf("no file can be moved from %s to %s: put all the gateway's folders on one volume, in one mount", from, to)
+		}
+	}
+	return nil
 }
 
 // checkCounts fails if the folders hold files that the journal has not counted, which means that it has been lost or

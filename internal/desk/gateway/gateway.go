@@ -168,6 +168,9 @@ func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err er
 	if g.lock, err = g.folders.prepare(); err != nil {
 		return nil, err
 	}
+	if err := checkOneVolume(options.Directory); err != nil {
+		return nil, errors.Join(err, g.lock.Close())
+	}
 	if err := g.recover(); err != nil {
 		return nil, errors.Join(err, g.Close())
 	}

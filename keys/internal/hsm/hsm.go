@@ -142,6 +142,9 @@ func (k *key) logIn() error {
 		k.wrongPIN = wrongPIN
 		return wrongPIN
 	}
+	if err := k.uri.spareLastTry(token); err != nil {
+		return err
+	}
 	flags := uint(pkcs11.CKF_SERIAL_SESSION)
 	if token.Flags&pkcs11.CKF_WRITE_PROTECTED == 0 {
 		flags |= pkcs11.CKF_RW_SESSION
@@ -154,6 +157,7 @@ func (k *key) logIn() error {
 		return nil
 	case pkcs11.Error(pkcs11.CKR_PIN_INCORRECT):
 		k.wrongPIN, refusedPINs[name] = wrongPIN, k.pin
+		k.uri.noteRefusal(token)
 		return wrongPIN
 	case nil:
 		delete(refusedPINs, name)

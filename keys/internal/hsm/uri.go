@@ -41,17 +41,20 @@ func (u uri) pin(token string) (string, error) {
 	if pin, given := u.GetQueryAttribute("pin-value", false); given {
 		return pin, nil
 	}
-	path, found := u.GetQueryAttribute("pin-source", false)
-	if !found {
-		path, found = keyfile.Credential(pinCredential)
-	}
-	switch {
+	switch path, found := u.pinFile(); {
 	case found:
-		return keyfile.ReadSecret(strings.TrimPrefix(path, "file:"))
+		return keyfile.ReadSecret(path)
 	case keyfile.CanAsk():
 		return keyfile.Ask("PIN of " + token)
 	}
 	return "", errors.New("it needs a PIN: give pin-source=FILE in the URI or the systemd credential " + pinCredential + ", or run this at a terminal")
+}
+
+func (u uri) pinFile() (path string, found bool) {
+	if path, found = u.GetQueryAttribute("pin-source", false); found {
+		return strings.TrimPrefix(path, "file:"), true
+	}
+	return keyfile.Credential(pinCredential)
 }
 
 // findToken returns the one token that the URI fits. To try a PIN on any other could lock that one.
