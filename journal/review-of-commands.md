@@ -34,4 +34,4 @@ It covered bugs 655, 681, 715, 724, 728, 731, 735, 736, 738, 739, 741 to 743, 75
 | `TestAChangeThatIsNotReadyHoldsUpNoUpgrade`, the operators' series, and the tests of amendments that are run again | Confirmed. The series play both versions. |
 | The gateway's random sequences | Confirmed. `INVL` is allowed only for a late link of an instruction that the ledger never had. |
 | Three fault tests that keep version 3's draws | As strict as before. With version 4's draws they fail, which is listed under bugs 272, 522 and 689, and not traced. |
-| The seeds of bugs 733 and 734 | **Weaker.** Both pass now, with no fix, and `MayFail` checks nothing. |
+| The seeds of bugs 733 and 734 | **Weaker.** Both pass now, with no fix, so neither bug has a test that shows it. 700 new seeds with changes and few refs broke no promise. The two were marked `MayFail`, which passes on any failure, and now fail on any but their own. |

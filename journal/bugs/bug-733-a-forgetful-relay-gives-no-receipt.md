@@ -6,4 +6,4 @@
 
 **Cause.** Not traced, and no fix was tried. `a91b0975` fails on that seed too.
 
-**Test.** `TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug, and is marked `MayFail`.
+**Test.** `TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas` fails at `76608ced`. Its seed has gone another way since, so it no longer shows the bug. It must still break no other promise.

@@ -1,29 +1,31 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-// A seed goes another way whenever the nodes send other messages, so these two may no longer reach their bugs.
+// A seed goes another way whenever the nodes send other messages, so it may no longer reach its open bug. It must break
+// no other promise.
+func expectNothingBut(t *testing.T, bug int, symptom string, err error) {
+	if err != nil && strings.Contains(err.Error(), symptom) {
+		t.Logf("bug %d is open: %v", bug, err)
+		return
+	}
+	must.Succeed(t, err)
+}
 
 func TestAForgetfulRelayFindsEveryReceiptWhoseBlockItHas(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, 733, "has no receipt for") {
-		return
-	}
 	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Changes: true, Forgetful: true}.Run(796136001393)
-	must.Succeed(t, err)
+	expectNothingBut(t, 733, "has no receipt for", err)
 }
 
 func TestRivalBlocksCostNoMoreChecksThanTheBudget(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, 734, "over its budget of signature checks") {
-		return
-	}
 	_, err := Options{Version: genesis.Version3, Liars: true, Schedules: true, Rivals: true}.Run(796136003911)
-	must.Succeed(t, err)
+	expectNothingBut(t, 734, "over its budget of signature checks", err)
 }
