@@ -74,7 +74,7 @@ func (v *validator) hasBeenRelay(self stake.Index) bool {
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
 func (l *ledgerProcess) describe() api.Status {
 	status := l.node.Status()
-	if toldAt := l.toldAt.Load(); toldAt != nil && time.Since(*toldAt) > standingLife {
+	if l.isValidatorSilent() {
 		status = status.WithSilentValidator()
 	}
 	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
@@ -84,6 +84,11 @@ func (l *ledgerProcess) describe() api.Status {
 		Unsure:  status.Unsure, Fetched: status.Fetched, MayBeRestored: status.MayBeRestored, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
 	})
+}
+
+func (l *ledgerProcess) isValidatorSilent() bool {
+	toldAt := l.toldAt.Load()
+	return toldAt != nil && time.Since(*toldAt) > standingLife
 }
 
 func (f *front) describeProposal(proposed *epoch.Epoch, final, ready uint64) *v1.Proposal {
@@ -121,7 +126,9 @@ func (l *ledgerProcess) consoleStatus(context.Context) (console.Status, error) {
 	}) {
 		return console.Status{}, errStopped
 	}
-	return l.showStatus(presence, status.Validator.LowOnStake), nil
+	shown := l.showStatus(presence, status.Validator.LowOnStake)
+	shown.ValidatorSilent = status.Relay && !status.StandsBy() && l.isValidatorSilent() && shown.Condition == conditions[api.CatchingUp]
+	return shown, nil
 }
 
 // showStatus is the node's status in the console's terms.

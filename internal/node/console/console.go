@@ -43,6 +43,8 @@ type Status struct {
 	Current    bool     `json:"current"`
 	Presence   Presence `json:"presence"`
 	LowOnStake bool     `json:"low_on_stake"`
+	// ValidatorSilent says that this is a ledger node which is not catching up, but hears nothing from its validator.
+	ValidatorSilent bool `json:"validator_silent,omitempty"`
 	// Proposal is nil unless a change is waiting for stake to be ready.
 	Proposal *v1.Proposal `json:"proposal,omitempty"`
 	// SettlementClock is nil on a node that keeps no ledger.

@@ -3,7 +3,7 @@
 import { closes, decidedBy } from "./blocks.js";
 import { ago, byId, count, membersOf, percent, say, sentence, shareOf, utc } from "./elements.js";
 
-const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unreachable: "Node unreachable" };
+const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", silent: "Its validator is silent", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unreachable: "Node unreachable" };
 const recentBlocks = 30;
 const namedAbsent = 5;
 
@@ -60,7 +60,8 @@ export function drawCondition(view) {
   const { overview } = view;
   // The count of stake can fall a moment before the node's condition does.
   const isAtRisk = overview.low_on_stake || (overview.relay && quorumMargin(view).quorum === "no");
-  announce(overview.condition === "healthy" && isAtRisk ? "at_risk" : overview.condition, explain(view), whoIsAbsent(view));
+  const condition = overview.validator_silent ? "silent" : overview.condition;
+  announce(condition === "healthy" && isAtRisk ? "at_risk" : condition, explain(view), whoIsAbsent(view));
   drawProposal(view);
   drawClock(overview);
   const final = overview.current && view.final.at(-1);

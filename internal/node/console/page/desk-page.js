@@ -5,7 +5,10 @@ import { firm, learnNames } from "./members.js";
 import { NoAnswer, call } from "./node.js";
 import { verdictOn } from "./receipt.js";
 
-const maxRows = 500;
+const rowsAtOnce = 500;
+
+/** How many rows each list shows. */
+let maxRows = rowsAtOnce;
 
 /** The token stays in this page's memory, and goes only to the node that it was made for. */
 let token = "";
@@ -39,8 +42,14 @@ async function list(method, field, request) {
   return listing;
 }
 
+function showMore() {
+  maxRows += rowsAtOnce;
+  dispatchEvent(new CustomEvent("hashchange", { detail: { top: scrollY } }));
+}
+
 function listingCard(title, { rows, height, timeMs }, columns, toRow, command) {
-  const more = rows.length > maxRows ? [` These are the first ${maxRows}: `, html("code", {}, command), " lists them all."] : [];
+  const button = Object.assign(html("button", {}, "Show more"), { onclick: showMore });
+  const more = rows.length > maxRows ? [` These are the first ${count(maxRows)}: `, html("code", {}, command), " lists them all. ", button] : [];
   return card(title,
     rows.length ? table(columns, rows.slice(0, maxRows).map(toRow)) : html("p", {}, "None."),
     note(...asOf(height, timeMs), ...more));
@@ -168,7 +177,7 @@ function showAgain(account = "") {
 }
 
 function openWith(newToken) {
-  token = newToken;
+  [token, maxRows] = [newToken, rowsAtOnce];
   dispatchEvent(new Event("hashchange"));
 }
 

@@ -39,7 +39,7 @@ function find({ network, final }, query) {
 /** searched is the last query, until its page is shown. awaitsNode says that the page on show is to be tried again. */
 let [searched, awaitsNode] = ["", false];
 
-async function show(view, drawOverview) {
+async function show(view, drawOverview, top = 0) {
   const [address, wanted] = [location.hash, route()];
   const section = { validator: "#/validators", validators: "#/validators", desk: "#/desk", ref: "#/desk" }[wanted?.name] ?? "#/";
   for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === section ? "page" : null;
@@ -56,7 +56,7 @@ async function show(view, drawOverview) {
   byId("overview").hidden = Boolean(wanted);
   drawOverview();
   if (address === "#receipt") byId("receipt").scrollIntoView({ block: "nearest" });
-  else scrollTo(0, 0);
+  else scrollTo(0, top);
 }
 
 /** refreshPage draws a page that shows presence again, or one that an outage has spoilt. */
@@ -69,7 +69,7 @@ export async function refreshPage(view) {
 }
 
 export function startPages(view, drawOverview) {
-  addEventListener("hashchange", () => show(view, drawOverview));
+  addEventListener("hashchange", (event) => show(view, drawOverview, event.detail?.top));
   byId("search").onsubmit = (event) => {
     event.preventDefault();
     const query = event.target.query.value.trim();

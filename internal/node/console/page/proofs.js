@@ -16,6 +16,7 @@ const mayHaveSwept = ({ kind, outcome }) => kind === "SWEEP" && ["cancelled", "l
 
 function headline({ outcome, step, progress, file }) {
   if (outcome === "settled" && !file.quantity && !file.amount) return banner("settled", `Verified: ${effects[file.kind] ?? "done"}`, "It took effect, and moved nothing itself.");
+  if (outcome === "settled" && progress?.closing) return banner("settled", "Verified: settled", "This is the repo’s closing leg. It is final, and can never be undone.");
   if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
   if (step === "repo opened") return banner("settled", "Verified: repo opened", "The opening leg is final. The closing leg was still to come.");
   if (progress?.closing && outcome) return banner("unsettled", `Verified: ${outcome}`, "The repo opened, and its closing leg will never settle.");
@@ -48,7 +49,7 @@ function figures(network, { instruction: { terms }, progress, moved, step, outco
   }
   const [now, inAll, instructed] = [moved, progress?.total ?? moved, { ...securities, ...cash, ...(progress?.closing && { amount: terms.schedule.closingAmount }) }].map(both);
   const { closingDue, closingAmount } = terms.schedule ?? {};
-  return [["Leg", progress?.closing && "the closing leg, so all goes the other way"], ["Closes", closingDue && `${utc(closingDue)}, for ${money(closingAmount)}`],
+  return [["Leg", progress?.closing && "the closing leg"], ["Closes", closingDue && `${utc(closingDue)}, for ${money(closingAmount)}`],
     ["Moved", now || "nothing"], ["In all", inAll !== now && inAll], ["Instructed", instructed !== now && instructed]];
 }
 
@@ -61,12 +62,13 @@ const ifRestarted = ({ restart }) =>
 export function describeReceipt(network, receipt, signers = []) {
   const { file, block, progress } = receipt;
   const account = (member, number) => member && `${network.firm(member)}, account ${number}`;
+  const [from, to] = progress?.closing ? ["to", "from"] : ["from", "to"]; // A repo's terms are those of its opening leg.
   return [headline(receipt), ifRetired(receipt, "A party to it can get a fresh proof with tidewater status."), ifRestarted(receipt), facts([
     ["Instruction", `${file.kind} “${file.ref}” by ${network.firm(file.sender)}`],
-    ["From", account(file.from_member, file.from_account)],
-    ["To", account(file.to_member, file.to_account)],
+    ["From", account(file[`${from}_member`], file[`${from}_account`])],
+    ["To", account(file[`${to}_member`], file[`${to}_account`])],
     ...figures(network, receipt),
-    ["Settles with", file.with], ["Settles after", file.after], ["From’s cash account", file.from_cash_account], ["To’s cash account", file.to_cash_account],
+    ["Settles with", file.with], ["Settles after", file.after], ["From’s cash account", file[`${from}_cash_account`]], ["To’s cash account", file[`${to}_cash_account`]],
     ["Target", file.target], ["Subject", file.subject && network.firm(file.subject)], ["Name", file.name], ["Asset", file.asset],
     ["Terms", file.minimum && [`in ${file.currency}`, file.maturity && `maturing ${file.maturity}`, `at least ${count(BigInt(file.minimum))}`, `in multiples of ${count(BigInt(file.multiple))}`].filter(Boolean).join(", ")],
     ["Key", file.key],
