@@ -23,9 +23,11 @@ The manual blamed only a desk's slow clock for old answers. A chain whose time h
 
 **Blocks slower than their interval.** With an interval of 200 ms, three regions and every height in emergency mode, `members` took 0.95 s at the median, and 1.5 s with 30% killed. None failed.
 
+**Full blocks.** While a file of 300,000 lines filled blocks of 1 MiB, and then 16,384 trades fell due, 452 reads took at most 1 s each. None failed, and none of the 334 whose contents were checked was stale.
+
 **A stall.** Every read of the present failed after 10 s, through the commands and curl. Receipts, `authorisation`, a closed statement and the repeats of twelve kinds of command gave their answers. A kept request was not taken, with or without the header, and one that had settled got its receipt. The repeat of a `void` that had worked is undecided in a stall, since it looks for cosigned trades.
 
-**Mixed builds.** Today's commands and TypeScript client read and send through nodes of release 0.2, and fail as stale when those stall.
+**Mixed builds.** Today's commands and TypeScript client read and send through nodes of release 0.2, and fail as stale when those stall. The commands of 0.2 do so through today's nodes, and in a stall get their receipts and no positions.
 
 ## The fault tests that were changed
 
@@ -38,6 +40,12 @@ The manual blamed only a desk's slow clock for old answers. A chain whose time h
 | API tests that send the time 1 | They test other things, and that time holds nothing back. |
 | Stale reads of stopped chains, and the bench's read-back | They assert what they did before. |
 
+Each of four fixes was undone in turn, and a test failed: the client's wait for a fresh block, the node's, the node's holding back of old signatures, and the rule for that in the simulator.
+
+## The console
+
+Three faults of bug 766 were left. A ledger node whose validator has frozen now warns of that, a list goes on past 500 rows, and a closing leg is shown in its own direction. `console-desk.browser.ts` tries each in Chromium. A list still gives no total, since nodes don't count it.
+
 ## Not tried
 
-Wrong clocks and a lying node on real processes, a settlement backlog, full blocks, a million rows, and `make test-promises`. The gateway on real processes was left to `TestEveryReadIsFreshOrFails`.
+Wrong clocks and a lying node on real processes, a backlog of more than a few seconds, a million rows, and `make test-promises`. The gateway on real processes was left to `TestEveryReadIsFreshOrFails`.
