@@ -129,6 +129,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [engine](engine.md) | The validator as one state machine, and what simulating all of it found |
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [review-of-commands](review-of-commands.md) | A model-run review of refs, statuses, units, zones and the upgrade to version 4 |
+| [review-of-restarts](review-of-restarts.md) | A model-run review of the restart's model, Halt, draft and signing |
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
 | [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
@@ -811,6 +812,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [895](bugs/bug-895-an-undated-cosignature-outlived-the-upgrade.md) | an undated cosignature of version 3 could settle after `void` had succeeded | mended |
 | [896](bugs/bug-896-no-ref-without-the-handovers.md) | a machine without the handovers cosigned with no ref on an upgraded network | mended |
 | [897](bugs/bug-897-void-saved-no-receipt.md) | `void` saved no receipt before version 4 | mended |
+| [925](bugs/bug-925-signers-took-the-drafters-word.md) | those who sign a restart had to trust whoever drafted it | mended |
+| [926](bugs/bug-926-an-old-fork-was-taken-as-common.md) | a fork from before the halt files begin was taken as common | mended |
+| [927](bugs/bug-927-a-second-halt-undid-the-first.md) | halting again without the last restart's file undid the halt | mended |
+| [928](bugs/bug-928-drafts-without-a-time-after-a-restart.md) | after a restart, a signature without a time was believed too soon, or never | mended |
+| [929](bugs/bug-929-a-restart-claimed-too-much.md) | a restart claimed to withstand over a third of liars, and an old draft cut the desks' wait | mended |
 
 | What no design can mend | |
 |---|---|

@@ -325,3 +325,26 @@ func TestTheRecordedNetworkOfVersion3RestartsAndThenUpgrades(t *testing.T) {
 	d.succeed("governance --wait --timeout 3m")
 	m.checkWhatWasOpenInVersion3()
 }
+
+func TestARestartEndsAStallAfterAHaltByMistakeWasTakenBack(t *testing.T) {
+	d := foundDisaster(t, 500, 1, 1, 1, 1)
+	d.start(d.homes...)
+	stopLoad := d.load()
+	d.stop(d.homes[3])
+	d.succeed("restart draft --retire-absent --wait 0s" + d.halt(d.homes[3])) // This and the Halt are left lying about.
+	d.shell("rm -r validators/3/data/signing")
+	d.start(d.homes[3])
+	d.succeed("rotate-keys --timeout 3m --home validators/3")
+	d.kill(d.homes...)
+	stopLoad()
+
+	survivors := d.homes[:3]
+	files := d.halt(survivors...)
+	d.start(survivors...)
+	if drafted := d.succeed("restart draft 3.halt 0.halt 1.halt"); !strings.Contains(drafted, "50.0% of stake has signed Halt") {
+		t.Errorf("the draft says:\n%s", drafted)
+	}
+	d.fail("restart sign restart.json --key members/1.key", "desks may show receipts until") // Bug 929.
+	d.finish(d.succeed("restart draft --wait 0s"+files), "", survivors...)
+	d.expectNoReceiptLost()
+}

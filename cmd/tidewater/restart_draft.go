@@ -74,6 +74,9 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 		return withRemedy(err)
 	}
 	drafted := &checkedRestart{File: &restart.File{Handovers: handovers}}
+	if drafted.Ancestry, err = survey.Prove(handovers); err != nil {
+		return err
+	}
 	if drafted.from, drafted.next, err = drafted.Check(origin); err != nil {
 		return err
 	}
@@ -95,6 +98,8 @@ func withRemedy(err error) error {
 	switch {
 	case errors.Is(err, restart.ErrForked):
 		return fmt.Errorf("%w. Choose a chain, and name the file of one of its relays with --keep", err)
+	case errors.Is(err, restart.ErrTooShort):
+		return fmt.Errorf("%w. Halt a relay of each chain again, with more --heights", err)
 	case errors.Is(err, restart.ErrLoss):
 		return fmt.Errorf("%w. Find a relay or a backup that has the later blocks, or else add --declare-loss", err)
 	case errors.Is(err, restart.ErrNoQuorum):
@@ -103,14 +108,14 @@ func withRemedy(err error) error {
 	return err
 }
 
-// signAfter returns when the desks' time ends. That began with the first draft.
+// signAfter returns when the desks' time ends. That began with the first draft since the chain last moved.
 func (d *drafting) signAfter(command *cobra.Command, drafted *checkedRestart, origin *epoch.History) (time.Time, error) {
 	earlier, err := readRestart(d.out, origin)
 	switch {
 	case err != nil:
 	case len(earlier.Restart().Change.Restart.Approvals) > 0:
 		return time.Time{}, fmt.Errorf("%s has operators' signatures, so it is not replaced: choose another name with --out", d.out)
-	case earlier.from.Restarted == drafted.from.Restarted && !command.Flags().Changed("wait"):
+	case earlier.from.Restarted == drafted.from.Restarted && drafted.Restart().Header.Time <= earlier.Restart().Change.Restart.Time && !command.Flags().Changed("wait"):
 		return earlier.SignAfter, nil
 	}
 	return d.options.Now.Add(d.wait), nil

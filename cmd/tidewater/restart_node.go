@@ -26,8 +26,8 @@ func newRestartHaltCommand() *cobra.Command {
 		Short: "Stop a validator voting until a restart, and write down what it knows",
 		Long: `Sign Halt for a stopped validator, and write a file for "tidewater restart draft". That has no secrets and no instructions.
 
-There is no way back: the validator votes again only after a restart. You may start it meanwhile, and it
-then learns the restart from its peers. A validator without a sound signing record signs no Halt, and begins a new record.`,
+The validator votes again only after a restart; docs/recovery.md says what to do after a mistake. You may start it
+meanwhile, and it then learns the restart from its peers. A validator without a sound signing record signs no Halt, and begins a new record.`,
 		Example: "  sudo -u tidewater tidewater restart halt --home /var/lib/tidewater --out /tmp/bank-a.halt",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

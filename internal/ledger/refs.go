@@ -66,10 +66,13 @@ func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
 }
 
 // believed returns how far a signer's claim to have checked its ref holds. Before a restart it may have checked blocks that are
-// given up. A signature without a time is taken to last for a day.
+// given up. A signature without a time is taken to be as old as a reservation lets it be.
 func (r *registry) believed(checked uint64, signature *instruction.Signature, expiry int64) uint64 {
-	const day = 24 * 60 * 60 * 1000
-	if r.amendments.PrecedesRestart(cmp.Or(signature.SignedAt, expiry-day)) {
+	signedAt := signature.SignedAt
+	if signedAt <= instruction.SentLater {
+		signedAt = expiry - refs.LongestReservation.Milliseconds()
+	}
+	if r.amendments.PrecedesRestart(signedAt) {
 		checked = min(checked, r.amendments.Epoch.CommonHeight)
 	}
 	return checked

@@ -16,9 +16,11 @@ func TestACopyThatWasCheckedOnALostChainDoesNotPayAgain(t *testing.T) {
 	parameters.RefsKept = 64
 	l := openedWith(parameters)
 	const restartedAt, now = 1_000_000, 2_000_000
+	const day = 24 * 60 * 60 * 1000
+	expiry := int64(2 * now)
 	pay := func(ref string, checked uint64, signedAt int64) (outcomes int) {
 		in := payment(ref, 0, 2, 1, instruction.Schedule{})
-		in.Checked, in.Expiry = checked, 2*now
+		in.Checked, in.Expiry = checked, expiry
 		must.Do(in.ParseBody(ledgertest.Body(in, nil)))
 		in.Signatures[0].SignedAt = signedAt
 		defer l.Commit()
@@ -41,5 +43,13 @@ func TestACopyThatWasCheckedOnALostChainDoesNotPayAgain(t *testing.T) {
 	}
 	if pay("~b", 390, now) != 1 {
 		t.Error("a copy that was checked after the restart is not believed")
+	}
+
+	// Bug 928.
+	if expiry = restartedAt + 30*day; pay("~a", 390, 0)+pay("~a", 390, instruction.SentLater) != 0 {
+		t.Error("a draft without a time has paid again")
+	}
+	if expiry = now + 33*day; pay("~c", 390, instruction.SentLater) != 1 {
+		t.Error("a draft that is to be sent later is never believed again")
 	}
 }

@@ -32,6 +32,7 @@ func Halt(home config.Home, origin *epoch.History, heights int) (report *restart
 		held, err := InspectLedger(home, history, heights)
 		if err == nil {
 			report.AddLedger(held.Final, held.Headers, held.Blocks, held.Batches, held.Change)
+			report.MayHaveOlder = len(held.Headers) == heights
 		}
 		return err
 	})

@@ -119,6 +119,8 @@ type Loss struct {
 	Source string
 	// IsRival is set if the block is irrevocable, and yet the base's chain has another at that height, or below it.
 	IsRival bool
+	// isTraced is set if it is known where its ancestors join the base's.
+	isTraced bool
 }
 
 func (l Loss) String() string {
@@ -168,10 +170,10 @@ func (s *Survey) losses(network *chain.Network, kept line) (losses []Loss, commo
 			continue
 		}
 		if !isKnown {
-			meeting = max(kept[len(kept)-1].Height, 1) - 1
+			meeting = max(kept[min(len(kept)-1, epoch.MaxKept)].Height, 1) - 1
 		}
 		named[claimed.Block], common = true, min(common, meeting)
-		losses = append(losses, Loss{epoch.LostBlock{Height: claimed.Height, Block: claimed.Block}, claimed.source, isRival})
+		losses = append(losses, Loss{epoch.LostBlock{Height: claimed.Height, Block: claimed.Block}, claimed.source, isRival, isKnown})
 	}
 	return losses, common
 }

@@ -31,6 +31,7 @@ type Options struct {
 // Why there is no draft. The error says more.
 var (
 	ErrForked   = errors.New("the chain has forked")
+	ErrTooShort = errors.New("the reports don't reach back to the fork")
 	ErrLoss     = errors.New("receipts would be lost")
 	ErrNoQuorum = errors.New("the new table could not go on")
 )
@@ -106,8 +107,9 @@ func (s *Survey) declare(terms *epoch.Restart, network *chain.Network, options O
 	if len(losses) > 0 && !options.DeclareLoss {
 		return losses, fmt.Errorf("%w: the best block that the survivors can go on from is of height %d", ErrLoss, terms.Base.Height)
 	}
-	if lowest := kept[len(kept)-1].Height; options.Keep != "" && common < lowest && lowest > network.Origin.Height+1 && s.partsBelow(network, kept) {
-		return losses, fmt.Errorf("the chains may have parted below height %d, where the reports end: halt a relay of each again, with more --heights", lowest)
+	if lowest := kept[len(kept)-1].Height; lowest > network.Origin.Height+1 &&
+		(options.Keep != "" && common < lowest && s.partsBelow(network, kept) || s.forksBelow(network, lowest) || s.mayReachFurther(kept, losses)) {
+		return losses, fmt.Errorf("%w: the chains may have parted below height %d", ErrTooShort, lowest)
 	}
 	if terms.Base.Height-1-common > epoch.MaxKept {
 		return losses, fmt.Errorf("the chains parted over %d heights before the base", epoch.MaxKept)
@@ -131,6 +133,28 @@ func (s *Survey) partsBelow(network *chain.Network, kept line) bool {
 		_, isKnown, differs := s.meets(kept, each.Ledger[len(each.Ledger)-1].Height, each.ledgerHash())
 		return differs && !isKnown
 	})
+}
+
+// forksBelow reports whether a source proves a fork below a height, which no restart has ended.
+func (s *Survey) forksBelow(network *chain.Network, height uint64) bool {
+	return slices.ContainsFunc(s.sources, func(each *source) bool {
+		return each.provesFork && each.Fork.Lower.Height < height && !each.Fork.IsResolved(network)
+	})
+}
+
+// mayReachFurther reports whether the line could be longer, and has to be, since nothing shows where a rival has left it.
+func (s *Survey) mayReachFurther(kept line, losses []Loss) bool {
+	isRival := func(loss Loss) bool { return loss.IsRival }
+	if !slices.ContainsFunc(losses, isRival) || len(kept) >= epoch.MaxKept ||
+		slices.ContainsFunc(losses, func(loss Loss) bool { return loss.IsRival && loss.isTraced }) {
+		return false
+	}
+	for _, header := range slices.Backward(kept) { // The ledger that is listed furthest back decides.
+		if longest := slices.IndexFunc(s.sources, func(each *source) bool { return len(each.Ledger) > 0 && each.Ledger[0] == header }); longest >= 0 {
+			return s.sources[longest].MayHaveOlder
+		}
+	}
+	return false
 }
 
 // handoversTo returns the handovers of the base's chain, and the change that is running at the base without one.

@@ -15,6 +15,7 @@ import (
 type File struct {
 	// Handovers lead from the genesis to the restart, which is the last.
 	Handovers []*epoch.Handover
+	Ancestry  *Ancestry
 	// SignAfter is when the desks' time to show receipts ends.
 	SignAfter time.Time
 }
@@ -26,6 +27,7 @@ type restartFile struct {
 	ChainID   genesis.Hash    `json:"chain_id"`
 	SignAfter int64           `json:"sign_after_ms"`
 	Handovers []genesis.Bytes `json:"handovers"`
+	Ancestry  genesis.Bytes   `json:"ancestry"`
 }
 
 // Restart returns the last handover.
@@ -33,7 +35,7 @@ func (f *File) Restart() *epoch.Handover { return f.Handovers[len(f.Handovers)-1
 
 // Marshal returns the file's text.
 func (f *File) Marshal(chainID chain.Hash) []byte {
-	file := restartFile{Format: fileFormat, ChainID: chainID, SignAfter: f.SignAfter.UnixMilli()}
+	file := restartFile{Format: fileFormat, ChainID: chainID, SignAfter: f.SignAfter.UnixMilli(), Ancestry: f.Ancestry.append(nil)}
 	for _, handover := range f.Handovers {
 		file.Handovers = append(file.Handovers, handover.Append(nil))
 	}
@@ -49,7 +51,11 @@ func ParseFile(text []byte, chainID chain.Hash) (*File, error) {
 	if file.ChainID != chainID {
 		return nil, fmt.Errorf("it is of another chain than %v", chainID)
 	}
-	parsed := &File{SignAfter: time.UnixMilli(file.SignAfter)}
+	ancestry, err := decodeAncestry(file.Ancestry)
+	if err != nil {
+		return nil, fmt.Errorf("ancestry: %w", err)
+	}
+	parsed := &File{Ancestry: ancestry, SignAfter: time.UnixMilli(file.SignAfter)}
 	for i, encoded := range file.Handovers {
 		handover, err := epoch.DecodeHandover(encoded)
 		if err != nil {
@@ -73,6 +79,9 @@ func (f *File) Check(origin *epoch.History) (from, next *epoch.Epoch, err error)
 	from = history.Latest()
 	if next, _, err = from.Restart(history.Scheme(), f.Restart().Change); err != nil {
 		return nil, nil, err
+	}
+	if err := f.Ancestry.verify(f.Restart().Change.Restart, history); err != nil {
+		return nil, nil, fmt.Errorf("its base is not proven: %w", err)
 	}
 	return from, next, history.VerifyUnsigned(f.Restart())
 }

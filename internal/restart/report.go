@@ -36,6 +36,8 @@ type Report struct {
 	Fork *chain.Fork
 	// Ledger has the headers of its ledger's last final blocks, lowest first, and is empty if it has no ledger.
 	Ledger []chain.Header
+	// MayHaveOlder is set if Ledger has all the headers that were asked for, so that there may be more.
+	MayHaveOlder bool
 	// Blocks and Batches are those that it holds beyond its ledger.
 	Blocks  []*chain.Block
 	Batches []chain.Hash
@@ -83,7 +85,7 @@ func (r *Report) Marshal(chainID chain.Hash) []byte {
 	out = appendList(chain.AppendOptional(out, r.Tip), r.Proofs, (*chain.Finality).Append)
 	out = appendOptional(out, r.Fork, (*chain.Fork).Append)
 	out = appendList(out, r.Ledger, func(header chain.Header, out []byte) []byte { return header.Append(out) })
-	out = chain.AppendHashes(appendList(out, r.Blocks, (*chain.Block).Append), r.Batches)
+	out = chain.AppendHashes(appendList(wire.AppendBool(out, r.MayHaveOlder), r.Blocks, (*chain.Block).Append), r.Batches)
 	return marshal(reportFile{reportFormat, chainID, appendOptional(out, r.Change, (*epoch.Change).Append)})
 }
 
@@ -103,7 +105,7 @@ func ParseReport(text []byte, chainID chain.Hash) (*Report, error) {
 	report.Handovers = readList(r, epoch.ReadHandover)
 	report.Halt = readOptional(r, func(r *wire.Reader) *epoch.Halt { return new(epoch.ReadHalt(r)) })
 	report.Tip, report.Proofs, report.Fork = chain.ReadOptional(r), readList(r, chain.ReadFinality), readOptional(r, chain.ReadFork)
-	report.Ledger, report.Blocks = readList(r, chain.ReadHeader), readList(r, chain.ReadBlock)
+	report.Ledger, report.MayHaveOlder, report.Blocks = readList(r, chain.ReadHeader), r.Bool(), readList(r, chain.ReadBlock)
 	report.Batches, report.Change = chain.ReadHashes(r, math.MaxInt), readOptional(r, epoch.ReadChange)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("it is damaged: %w", err)

@@ -29,6 +29,9 @@ type source struct {
 	// history has the source's own handovers, and is nil until the source is checked.
 	history *epoch.History
 	claims  []claim
+	// certificates are those behind its claims. provesFork is set if its Fork has been verified.
+	certificates []*chain.Certificate
+	provesFork   bool
 }
 
 // A claim is a block that a certificate or a proof shows to be ratified.
@@ -115,10 +118,10 @@ func (s *Survey) lineOf(handovers []*epoch.Handover) (*epoch.History, error) {
 
 func (s *Survey) gather(from *source) error {
 	all, _ := s.lineOf(from.Handovers) // findLine has checked them.
-	from.claims = nil
+	from.claims, from.certificates = nil, nil
 	for _, handover := range all.Handovers(0, math.MaxInt) {
 		s.note(handover.Header)
-		from.claims = append(from.claims, claim{handover.Seal.Statement, true})
+		from.show(handover.Seal)
 	}
 	for _, proof := range from.Proofs {
 		if err := s.verify(from, proof.Verify); err != nil {
@@ -128,18 +131,20 @@ func (s *Survey) gather(from *source) error {
 			return fmt.Errorf("its proof of height %d: %w", proof.Header().Height, err)
 		}
 		s.note(proof.Headers...)
-		from.claims = append(from.claims, claim{proof.Header().Statement(chain.Seal), true}, claimOf(proof.Seal), claimOf(proof.Latest()))
+		from.claims = append(from.claims, claim{proof.Header().Statement(chain.Seal), true})
+		from.show(proof.Seal, proof.Latest())
 	}
 	if tip := from.Tip; tip != nil {
 		if err := s.verify(from, func(network *chain.Network) error { return network.VerifyCertificate(tip) }); err != nil || !tip.Kind.ShowsRatified() {
 			return errors.Join(fmt.Errorf("its tip, of height %d, is not proven", tip.Height), err)
 		}
-		from.claims = append(from.claims, claimOf(tip))
+		from.show(tip)
 	}
 	// A node keeps the proof of a fork even if it can no longer check it.
 	if fork := from.Fork; fork != nil && (fork.Verify(all.First()) == nil || s.verify(from, fork.Verify) == nil) {
 		s.note(fork.Between...)
-		from.claims = append(from.claims, claimOf(fork.Lower), claimOf(fork.Higher))
+		from.show(fork.Lower, fork.Higher)
+		from.provesFork = true
 	}
 	for _, block := range from.Blocks {
 		s.note(block.Header)
@@ -152,8 +157,11 @@ func (s *Survey) gather(from *source) error {
 	return nil
 }
 
-func claimOf(certificate *chain.Certificate) claim {
-	return claim{certificate.Statement, certificate.Kind == chain.Seal}
+// show adds the claims of certificates that have been verified.
+func (s *source) show(certificates ...*chain.Certificate) {
+	for _, certificate := range certificates {
+		s.claims, s.certificates = append(s.claims, claim{certificate.Statement, certificate.Kind == chain.Seal}), append(s.certificates, certificate)
+	}
 }
 
 func (s *source) ledgerHash() chain.Hash {

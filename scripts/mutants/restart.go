@@ -16,6 +16,10 @@ var restartMutants = []mutant{
 		`number < h.latest().Restarted {`, `false {`, []string{epoch}},
 	{"restart: a loss needs no declaration", "internal/restart/draft.go",
 		`len(losses) > 0 && !options.DeclareLoss`, `false`, []string{sim}},
+	{"restart: signers take the drafter's word for the base", "internal/restart/ancestry.go",
+		`return history.First().VerifyCertificate(a.Certificate)`, `return nil`, []string{"internal/restart"}},
+	{"restart: a fork below the reports is taken as common", "internal/restart/draft.go",
+		` || s.forksBelow(network, lowest)`, ``, []string{"internal/restart"}},
 	{"restart: a copy that was checked on the lost chain is believed", "internal/ledger/refs.go",
 		`min(checked, r.amendments.Epoch.CommonHeight)`, `checked + 0`, []string{"internal/ledger"}},
 }

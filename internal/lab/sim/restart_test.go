@@ -74,6 +74,9 @@ func (r *restarting) finish(t *testing.T, options restart.Options) *epoch.Handov
 	handovers, err := r.draft(options)
 	must.Succeed(t, err)
 	signed := handovers[len(handovers)-1]
+	file := restart.File{Handovers: handovers, Ancestry: must.Get(r.survey.Prove(handovers))}
+	_, _, err = must.Get(restart.ParseFile(file.Marshal(r.network.ID), r.network.ID)).Check(r.founded)
+	must.Succeed(t, err)
 	for _, member := range operatorMembers {
 		must.Do(signed.Change.Approve(r.network.ID, member, spareSecret))
 	}

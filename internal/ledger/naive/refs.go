@@ -174,8 +174,8 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 
 // believed is what counts of a claim that was signed before a restart.
 func (n *Ledger) believed(checked uint64, s instruction.Signature, in instruction.Instruction) uint64 {
-	if s.SignedAt == 0 {
-		s.SignedAt = in.Expiry - day
+	if s.SignedAt == 0 || s.SignedAt == instruction.SentLater {
+		s.SignedAt = in.Expiry - 32*day
 	}
 	if e := n.Amendments.Epoch; e.Restarted > 0 && (n.Amendments.resumedAt == 0 || s.SignedAt < n.Amendments.resumedAt+int64(e.Parameters.ClockTolerance)) {
 		return min(checked, e.CommonHeight)

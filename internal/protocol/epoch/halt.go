@@ -121,5 +121,6 @@ func (t Trust) String() string {
 	case t.OperatorsAlone:
 		return fmt.Sprintf("This restart rests on the operators alone, since only %.1f%% of stake has signed Halt. It may undo a receipt that nobody showed them.", halted)
 	}
-	return fmt.Sprintf("%.1f%% of stake has signed Halt. No receipt is undone, unless over %.1f%% of stake has lied.", halted, halted-100.0/3)
+	// A third that lies can make a fork, however many halt.
+	return fmt.Sprintf("%.1f%% of stake has signed Halt. No receipt is undone, unless over %.1f%% of stake has lied.", halted, min(halted-100.0/3, 100.0/3))
 }

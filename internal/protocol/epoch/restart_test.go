@@ -124,7 +124,7 @@ func TestARestartSaysWhatItRestsOn(t *testing.T) {
 	w := newWorld(t)
 	tip := epoch.Halt{Height: 4}
 	for want, restart := range map[string]*epoch.Restart{
-		"unless over 41.7% of stake has lied":   {Halts: []epoch.Halts{w.Halt(tip, 0, 1), w.Halt(epoch.Halt{}, 2)}},
+		"unless over 33.3% of stake has lied":   {Halts: []epoch.Halts{w.Halt(tip, 0, 1), w.Halt(epoch.Halt{}, 2)}},
 		"alone, since only 25.0%":               {Halts: []epoch.Halts{w.Halt(tip, 0)}},
 		"alone. They declare that it undoes re": {Halts: []epoch.Halts{w.Halt(tip, 0, 1, 2, 3)}, Lost: []epoch.LostBlock{{Height: 5}}},
 	} {

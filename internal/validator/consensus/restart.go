@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
@@ -87,6 +88,8 @@ func Halt(records []Record, history *epoch.History, nonce chain.Nonce) (halted R
 	// Votes that the record lacks are below its floor. The tip covers those only if it is as high.
 	floor, hasHalted := floorNow(last, history)
 	switch {
+	case last.Era > history.Latest().Restarted: // That restart's file is lost. It must not end this halt when it is back.
+		return Record{Floor: new(uint64(never)), Era: last.Era, Halted: cmp.Or(last.Halted, &nonce)}, tip, nil
 	case hasHalted:
 		nonce = *last.Halted
 	case floor <= halt.Height && !last.Override:

@@ -45,4 +45,13 @@ func TestOnlyASoundRecordSignsHaltAndOnlyItOrANamedNonceVotesAfterTheRestart(t *
 			t.Errorf("a record that is %s has the floor %d after the restart", name, floor)
 		}
 	}
+
+	// Bug 927: the validator halts again while the restart's file is lost.
+	halted, _, _ := Halt([]Record{FirstRecord()}, n.History, other)
+	for _, last := range []Record{halted, {Floor: new(uint64(6)), Era: restart.Change.Number}} {
+		saved, _, halt := Halt([]Record{last}, before, other)
+		if _, isHalted := floorNow(saved, n.History); halt != nil || !isHalted {
+			t.Errorf("it signs %v, and is halted once the file is back: %v", halt, isHalted)
+		}
+	}
 }

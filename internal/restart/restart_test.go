@@ -1,0 +1,115 @@
+package restart
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+type world struct{ *chaintest.Network }
+
+func newWorld(t *testing.T) world { return world{chaintest.New(t, []uint64{1, 1, 1, 1})} }
+
+// grow returns a chain up to a height. Chains with different marks are rivals.
+func (w world) grow(blocks []*chain.Block, height int, mark byte) []*chain.Block {
+	if blocks = slices.Clone(blocks); blocks == nil {
+		blocks = append(blocks, w.Origin.Block)
+	}
+	for len(blocks) <= height {
+		blocks = append(blocks, w.Child(blocks[len(blocks)-1], chain.Results{State: chain.Hash{mark}}))
+	}
+	return blocks
+}
+
+func (w world) lastFinal(blocks []*chain.Block) chain.FinalBlock {
+	return w.Finalize(blocks[len(blocks)-2], blocks[len(blocks)-1])
+}
+
+// report is that of a sound validator whose tip is a chain's last block, with so many of its ledger's headers.
+func (w world) report(validator int, blocks []*chain.Block, heights int) *Report {
+	final, key := w.lastFinal(blocks), w.VoteKeys[validator]
+	halt := &epoch.Halt{Height: final.Height + 1}
+	report := &Report{Key: key.Public(), Halt: halt, Signature: key.Sign(halt.Message(w.ID)), Tip: final.Seal(), Proofs: []*chain.Finality{final.Finality}}
+	for _, block := range blocks[max(1, len(blocks)-1-heights) : len(blocks)-1] {
+		report.Ledger = append(report.Ledger, block.Header)
+	}
+	report.MayHaveOlder = len(report.Ledger) == heights
+	return must.Get(ParseReport(report.Marshal(w.ID), w.ID))
+}
+
+func (w world) survey(blocks []*chain.Block, heights int) *Survey {
+	survey := NewSurvey(w.History.Fork())
+	for validator, name := range []string{"a", "b", "c"} {
+		survey.AddReport(name, w.report(validator, blocks, heights))
+	}
+	return survey
+}
+
+// Bug 925.
+func TestSignersNeedNotTrustWhoeverDrafts(t *testing.T) {
+	w := newWorld(t)
+	blocks := w.grow(nil, 10, 0)
+	for name, falsify := range map[string]func(*epoch.Restart, *Ancestry){
+		"":              func(*epoch.Restart, *Ancestry) {},
+		"other results": func(terms *epoch.Restart, _ *Ancestry) { terms.Base.Results.State[0]++ },
+		"other results in the proof too": func(terms *epoch.Restart, proof *Ancestry) {
+			terms.Base.Results.State[0]++
+			proof.Headers[0] = terms.Base
+		},
+		"a certificate that no quorum has signed": func(terms *epoch.Restart, proof *Ancestry) {
+			terms.Base.Results.State[0]++
+			proof.Headers[0], proof.Certificate = terms.Base, w.Certify(terms.Base.Statement(chain.Ratify), 0, 1)
+		},
+		"a block that is only validated": func(_ *epoch.Restart, proof *Ancestry) { proof.Certificate = blocks[10].Validation },
+		"a false ancestor":               func(terms *epoch.Restart, _ *Ancestry) { terms.Kept = []chain.Hash{{1}} },
+		"an ancestor without proof":      func(terms *epoch.Restart, _ *Ancestry) { terms.Kept = []chain.Hash{{1}, blocks[9].Hash()} },
+	} {
+		survey := w.survey(blocks, 100)
+		handovers, _, err := survey.Draft(Options{})
+		must.Succeed(t, err)
+		proof, change := must.Get(survey.Prove(handovers)), handovers[0].Change
+		falsify(change.Restart, proof)
+		file := File{Handovers: []*epoch.Handover{epoch.NewRestart(change.Number, change.Base, change.Restart)}, Ancestry: proof}
+		_, _, err = must.Get(ParseFile(file.Marshal(w.ID), w.ID)).Check(w.History)
+		if name == "" && err != nil || name != "" && (err == nil || !strings.Contains(err.Error(), "not proven")) {
+			t.Errorf("with %q: %v", name, err)
+		}
+	}
+}
+
+// Bug 926.
+func TestAForkFromBeforeTheReportsBeginIsNotTakenAsCommon(t *testing.T) {
+	w := newWorld(t)
+	common := w.grow(nil, 4, 0)
+	kept, rival := w.grow(common, 40, 1), w.grow(common, 40, 2)
+	for name, showRival := range map[string]func(*Survey, int){
+		"a desk's last receipt": func(s *Survey, _ int) { s.AddReceipt("receipt", w.lastFinal(rival).Finality, nil) },
+		"a short chain's relay": func(s *Survey, heights int) {
+			report := w.report(3, rival[:9], heights)
+			report.Fork = chain.FindFork(w.lastFinal(rival[:9]).Lineage(), w.lastFinal(kept[:9]).Lineage())
+			s.AddReport("d", report)
+		},
+	} {
+		draft := func(heights int) ([]*epoch.Handover, error) {
+			survey := w.survey(kept, heights)
+			showRival(survey, heights)
+			handovers, _, err := survey.Draft(Options{Keep: "a", DeclareLoss: true})
+			if err == nil {
+				_, err = survey.Prove(handovers)
+			}
+			return handovers, err
+		}
+		if _, err := draft(10); !errors.Is(err, ErrTooShort) {
+			t.Errorf("with %s and short reports: %v", name, err)
+		}
+		if terms := must.Get(draft(100))[0].Change.Restart; terms.Keeps(5, rival[5].Hash()) || len(terms.Lost) == 0 {
+			t.Errorf("with %s, the other chain's first block is kept, or no loss is declared", name)
+		}
+	}
+}
