@@ -97,3 +97,24 @@ func TestVoidFailsWhileAnOlderCosignatureCouldSettle(t *testing.T) {
 	expect("verify own.json", "outcome cancelled kind VOID", "")
 	expect("cosign sale --submit", "outcome settled", "")
 }
+
+func TestACosignersVoidEndsATradeThatAwaitsEitherSidesApproval(t *testing.T) {
+	_, expect := openDesk(t)
+	expect(fundBuyer, "outcome settled", "")
+	for name, member := range map[string]string{"anna": "1", "ben": "2"} {
+		key := expect("keygen user --plain --member "+member+" --out "+name+".key", "", "")
+		expect("user add --ref U --role instruct --accounts 0 --prefix B- --key "+member+".key --name "+name+" --public-key "+key, "settled", "")
+	}
+	for _, test := range []struct{ ref, sender, cosigner, approval string }{
+		{"B-1", "anna", "2", "--key 1.key"}, {"B-2", "1", "ben", "--key 2.key --sender 1"}, {"B-3", "anna", "ben", "--key 1.key"},
+	} {
+		expect("transfer --key "+test.sender+".key --draft sale "+smallSale+" --ref "+test.ref, "", "")
+		expect("cosign sale --submit --no-wait --key "+test.cosigner+".key --ref "+test.ref+"-own", "awaiting approval", "")
+		moveToAnotherMachine(t)
+		expect("void --key "+test.cosigner+".key --ref "+test.ref+"-own", "outcome cancelled kind DVP", "")
+		expect("approve "+test.ref+" "+test.approval, "", "cancelled")
+		expect("status "+test.ref+" --key 1.key", "outcome cancelled", "")
+	}
+	expect("transfer --key 1.key --draft sale "+smallSale, "", "")
+	expect("cosign sale --submit --key ben.key --ref X-1", "", `must begin with "B-"`)
+}
