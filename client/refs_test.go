@@ -312,6 +312,18 @@ func TestASenderSignsAnothersCheckedOnlyIfItsHistoryBearsThatOut(t *testing.T) {
 	})
 }
 
+func TestOnlyItsHistoryTellsACosignerOfARefThatTheLedgerHasForgotten(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain := startChainWithArchives(t, 4, 1, keeping(0))
+		settleDirectly(chain, signedBy(chain, sale(chain, "sale", 0), payer, buyer.Under("B-1", 0)))
+		chain.Run(testInterval / 2)
+		c := warmClient(t, chain, []Node{startPruned(t, chain, 0, nil), startPruned(t, chain, 1, noFeed), startPruned(t, chain, 2, noFeed)})
+		if r, err := c.Void(testContext(t), buyer, "B-1"); err != nil || r.Instruction.Ref != "sale" {
+			t.Errorf("the void gets %+v, %v", r, err)
+		}
+	})
+}
+
 // The sender has the buyer sign twice, the second time with a false Checked. A relay shows the buyer the first refusal.
 func TestACosignerIsNotShownAnotherCopysRefusal(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {

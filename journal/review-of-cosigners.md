@@ -12,6 +12,11 @@ The naive ledger's random days, the bench and its audit still make none. The led
 - A network that 0.2 had founded was upgraded. A cosigner with no cache and no handovers voided its ref, and the draft was refused. Its `void` of a settled trade failed, with that trade's receipt.
 - A member with 76,000 open trades listed them twelve times, while another added to them and validators were killed or paused. Each listing was whole, and had all that was confirmed before. In six, two of the four validators ran 0.2. Those took up to 26 s.
 - That member's gateway was killed 14 times at random, once from nothing and once from a state of 0.2. It gave notice of each of 8,700 and 10,440 allegements once. Each of 28 holds and cancellations of listed trades was carried out, and answered once.
+- With a million open trades, twelve validators and a round trip of 160 ms, in one run on four shared cores, `void` took 2 s and 35 MB, `trades` 19 s and 104 MB, and a new gateway 24 s and 387 MB.
+
+**Mutants.** Six of the fixes' seven were killed. The one that leaves a cosigner's ref out of its history passed the test that was written for it, whose nodes could still find the ref without that history. `TestOnlyItsHistoryTellsACosignerOfARefThatTheLedgerHasForgotten` kills it.
+
+**Changed tests.** Most only gained a cosigner's ref. Those of the search of history went with it, as the design says. So a key that has signed together with the sender can void the sender's ref as its own, with status 0, after that trade has settled.
 
 **Judged, and left.**
 

@@ -35,7 +35,7 @@ var deskMutants = []mutant{
 	{"desk: an undated cosignature outlives the upgrade", ledger + "/cosignatures_version3.go",
 		`first < 4 && protocol >= 4`, `false`, []string{ledger}},
 	{"desk: a cosigner's ref is left out of its history", "internal/ledgernode/histories/cutter.go",
-		`cosigner.Member == party`, `false`, []string{"cmd/tidewater"}},
+		`cosigner.Member == party`, `false`, []string{client}},
 	{"desk: a draft shares its change with the caller", "client/sealing.go",
 		`copyOf(in.Change.Partial)`, `in.Change.Partial`, []string{client}},
 	{"desk: a buyer is shown its own amount", "internal/desk/statement/leg.go",
