@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"time"
 
@@ -15,14 +16,25 @@ type Cursor struct {
 	Height uint64
 	// Order is the least receipt.Receipt.Order still to come in that block.
 	Order uint32
+	// Restarts counts those that the network had had when the cursor was made. Store it with the rest.
+	Restarts int
+}
+
+// checkKept refuses a cursor whose block a restart may have replaced. One that is only a height has followed no receipt.
+func (c Cursor) checkKept(restarts []receipt.Restart) error {
+	for i, restart := range restarts {
+		if i >= c.Restarts && c.Order > 0 && c.Height > restart.Common {
+			return fmt.Errorf("the cursor is from before the restart %v, so it may be that %w: take back what you have booked from height %d on, and read on from that height",
+				restart.ID, receipt.ErrGivenUp, restart.Common)
+		}
+	}
+	return nil
 }
 
 // before reports whether a receipt is still to come.
 func (c Cursor) before(r *receipt.Receipt) bool {
 	return r.Height > c.Height || r.Height == c.Height && r.Order >= c.Order
 }
-
-func after(r *receipt.Receipt) Cursor { return Cursor{r.Height, r.Order + 1} }
 
 // Outcomes calls the function each with every verified receipt that the signer is a party to, in the ledger's order,
 // and with the cursor from which to resume after that receipt. It goes on until ctx ends or each returns an error.
@@ -45,12 +57,16 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 	}
 	var next Cursor
 	return c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: from.Height}, Detail: receipt.Receipts}, func(page *receipt.FeedPage) (bool, error) {
+		restarts := c.Restarts()
+		if err := from.checkKept(restarts); err != nil {
+			return true, err
+		}
 		for _, outcome := range page.Outcomes {
 			r := outcome.Receipt
 			if r.IsByHistory() && r.Height == next.Height { // Its block has no tree, so we count instead.
 				r.Order = next.Order
 			}
-			if next = after(r); r.Height > last || ctx.Err() != nil {
+			if next = (Cursor{r.Height, r.Order + 1, len(restarts)}); r.Height > last || ctx.Err() != nil {
 				return true, ctx.Err()
 			}
 			if from.before(r) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -47,15 +48,20 @@ func TestEveryCallOfAClientThatHasNotConfirmedARestartSaysSo(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		chain := startChain(t, 2)
 		chain.Restart() // No block of the new table has come yet, so no proof gives the restart away.
-		for name := range everyCall(nil, chain) {
-			c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
-			for _, when := range []string{"first", "again"} {
-				ctx := testContext(t)
-				if err := everyCall(c, chain)[name](ctx); !isStopped(err) || ctx.Err() != nil {
-					t.Errorf("%s, %s: %v", name, when, err)
+		expectStops := func() {
+			for name := range everyCall(nil, chain) {
+				c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
+				for _, when := range []string{"first", "again"} {
+					ctx := testContext(t)
+					if err := everyCall(c, chain)[name](ctx); !isStopped(err) || ctx.Err() != nil {
+						t.Errorf("%s, %s: %v", name, when, err)
+					}
 				}
 			}
 		}
+		expectStops()
+		chain.Run(testInterval)
+		expectStops()
 		for _, node := range chain.Nodes {
 			if taken := node.Submitted.Load(); taken > 0 {
 				t.Errorf("a node has taken %d of its instructions", taken)
@@ -163,6 +169,32 @@ func TestANodeGainsNothingByWithholdingAConfirmedRestart(t *testing.T) {
 			if err := call(testContext(t)); err == nil && name != "FetchHandovers" {
 				t.Errorf("%s takes the lost chain's answer", name)
 			}
+		}
+	})
+}
+
+func TestACursorOfTheLostChainIsRefused(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var desk Options
+		lost, kept, id := fork(t, &desk)
+		first := func(c *Client, from Cursor) (next Cursor, err error) {
+			err = c.Outcomes(testContext(t), payer, from, func(_ *receipt.Receipt, at Cursor) error { next = at; return io.EOF })
+			return next, err
+		}
+		c := startClient(t, desk)
+		undone := must.Get(c.Transfer(testContext(t), lost.Transfer("undone", 1)))
+		stale, _ := first(c, Cursor{Height: undone.Height})
+		c.Close()
+
+		desk.ConfirmedRestarts, desk.Nodes = []genesis.Hash{id}, nodesOf(kept)
+		c = startClient(t, desk)
+		if _, err := first(c, stale); !errors.Is(err, receipt.ErrGivenUp) {
+			t.Errorf("it goes on from %+v, past the receipt of \"kept\": %v", stale, err)
+		}
+		must.Get(c.Transfer(testContext(t), kept.Transfer("later", 1)))
+		rewound, _ := first(c, Cursor{Height: 1})
+		if _, err := first(c, rewound); rewound.Order == 0 || err != io.EOF {
+			t.Errorf("from %+v, which is of the kept chain, it gives %v", rewound, err)
 		}
 	})
 }

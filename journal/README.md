@@ -130,6 +130,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [review-of-commands](review-of-commands.md) | A model-run review of refs, statuses, units, zones and the upgrade to version 4 |
 | [review-of-restarts](review-of-restarts.md) | A model-run review of the restart's model, Halt, draft and signing |
+| [review-of-desks-at-a-restart](review-of-desks-at-a-restart.md) | A model-run review of how verifiers, clients, exports and gateways take a restart |
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
 | [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
@@ -763,6 +764,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [743](bugs/bug-743-tokens-sent-to-anyone.md) | the manual sent tokens to whoever answered | mended |
 | [745](bugs/bug-745-a-large-book-far-away.md) | a large book disabled `void`, `trades` and a new gateway | mended |
 | [746](bugs/bug-746-an-undone-receipt-verified.md) | the receipt of an undone transfer still verified | mended |
+| [910](bugs/bug-910-an-unconfirmed-restart-proved-a-receipt.md) | a restart that nobody had confirmed could prove a receipt | mended |
+| [911](bugs/bug-911-an-old-client-paid-past-a-restart.md) | a client of 0.2 paid past a restart | mended |
+| [912](bugs/bug-912-typescript-read-across-a-restart.md) | TypeScript read across a restart | mended |
+| [913](bugs/bug-913-restart-lost-was-not-exact.md) | `restart lost` listed too little, or too much | mended |
+| [914](bugs/bug-914-a-draft-passed-over-old-receipts.md) | a draft passed over receipts that were older than its files | mended |
+| [915](bugs/bug-915-a-programs-cursor-skipped-outcomes.md) | after a restart, a program's cursor skipped outcomes | mended |
 | [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
 | [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
 | [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |

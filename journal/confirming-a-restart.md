@@ -20,10 +20,12 @@
 - **A gateway that has lost nothing can still miss settlements.** Its cursor lay above the base, and the new table uses those heights again. It now goes back to the base.
 - **We expected the cache of refs to need the restart's id.** It doesn't. It claims no height until a proven page continues it, and is thrown away if none does.
 
+The [review](review-of-desks-at-a-restart.md) found more.
+
 ## Figures
 
 `restart lost` with 990,000 undone transfers, once each, on four cores of a Xeon that it shared with four validators: 11 s from a CSV export, 16 s from one in JSON, and 107 s from a file of receipts. Each took 1.1 to 1.3 GB, since it keeps what may be lost in memory. With 1,000 each took under 0.2 s.
 
 ## Limits
 
-A desk can list only what it has a record of. A verifier that has never been given the restart can't know of it. A row of an export names no table, so a restart before the last is applied only to rows up to its own date. A program's own cursor in the feed is a number, so its owner must take it back to the common height. A caller of the bare API that leaves out the header is not stopped. The console has no owner, so it names the restart under a proof, and doesn't stop.
+A desk can list only what it has a record of. A verifier that has never been given the restart can't know of it. A row of an export names no table, so a restart before the last is applied only to rows up to its own date. A cursor of Go's `Feed` or of the bare API is a number, so its owner must take it back to the common height. A caller of the bare API that leaves out the header can send nothing, but can read. The console has no owner, so it names the restart under a proof, and doesn't stop.

@@ -42,6 +42,7 @@ type Block struct {
 
 	outcomes, state merkle.Hash
 	finality        []byte
+	restsOn         uint32 // see chain.Finality.RestsOn
 	isFormat1       bool
 	calendar        *genesis.Calendar
 }

@@ -17,7 +17,7 @@ import (
 
 // A restart is a handover that the operators sign in place of the old table, and it may undo receipts. So the two things
 // that it says are believed at different times. That blocks are given up is believed at once, since refusing a proof can't
-// mislead anyone. That the new table's blocks are final is believed only once the verifier's owner has confirmed the restart.
+// mislead anyone. That its base and the new table's blocks are final is believed only once the owner has confirmed it.
 
 // ErrGivenUp means that a proof is of a chain that a restart has given up. What it says did not happen, unless another
 // proof shows it.
@@ -78,7 +78,7 @@ func (v *Verifier) checkConfirmedUpTo(number uint32) error {
 
 // checkRestarts refuses a block that rests on a restart which is not confirmed, or that a confirmed one may give up unseen.
 func (v *Verifier) checkRestarts(block *Block) error {
-	if err := v.checkConfirmedUpTo(block.Electorate.Epoch()); err != nil {
+	if err := v.checkConfirmedUpTo(block.restsOn); err != nil {
 		return err
 	}
 	for _, id := range v.confirmed {

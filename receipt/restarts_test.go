@@ -47,7 +47,7 @@ func TestSharedRestarts(t *testing.T) {
 	var steps []restartStep
 	if *update {
 		s := &forkedChain{t: t}
-		for _, add := range []func(){s.fork, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange} {
+		for _, add := range []func(){s.fork, s.forgingOperators, s.falseRestarts, s.rivalHandovers, s.replacedOperators, s.runningChange} {
 			s.begin()
 			add()
 		}
@@ -140,7 +140,11 @@ func (s *forkedChain) fork() {
 	statement := (&changingChain{forge: s.forge}).statement(9, 8, s.lost[8].Time, Position{"a", "USD", 500})
 	byRestart := chain.Finality{Headers: []chain.Header{s.kept[5].Header, s.kept[6].Header}, Validation: s.kept[5].Validation, Seal: restart.Seal}
 	must.Do(s.History.TakeRestart([]*epoch.Handover{restart}))
-	later, vouched := s.receiptAt(s.grow(s.kept, 8, 3), 7), Join(byRestart.Append(nil), s.inclusion(0))
+	resumed := s.grow(s.kept, 8, 3)
+	later, vouched := s.receiptAt(resumed, 7), Join(byRestart.Append(nil), s.inclusion(0))
+	byNewTable := s.Finalize(resumed[7], resumed[8]).Finality
+	byNewTable.Headers, byNewTable.Validation = append(byRestart.Headers, byNewTable.Headers...), byRestart.Validation
+	sealedLater := Join(byNewTable.Append(nil), s.inclusion(0))
 
 	s.afresh("a desk that has not confirmed the restart")
 	s.show("the lost chain's receipt, before the restart is known", accepted, beyond)
@@ -150,6 +154,8 @@ func (s *forkedChain) fork() {
 	s.show("the lost chain's receipt, though the restart is not confirmed", givenUp, beyond)
 	s.show("a kept receipt, though the restart is not confirmed", accepted, kept)
 	s.show("a receipt of the new table, while the restart is not confirmed", unconfirmed, later)
+	s.show("a receipt that only the restart seals, while that is not confirmed", unconfirmed, vouched)
+	s.show("a kept receipt that only the new table seals, while the restart is not confirmed", unconfirmed, sealedLater)
 
 	s.afresh("a desk that has confirmed the restart", restart)
 	s.show("the lost chain's receipt, while the confirmed restart is withheld", tooShort, beyond)
@@ -157,6 +163,7 @@ func (s *forkedChain) fork() {
 	s.show("a receipt from before the fork", accepted, common)
 	s.show("a receipt of the kept side", accepted, kept)
 	s.show("a receipt that only the restart seals", accepted, vouched)
+	s.show("a kept receipt that only the new table seals", accepted, sealedLater)
 	s.show("a receipt of the new table", accepted, later)
 	s.show("a rival's receipt at a kept height", givenUp, rival)
 	s.show("a receipt above the base", givenUp, beyond)
@@ -167,6 +174,17 @@ func (s *forkedChain) fork() {
 	second := s.SignRestart(must.Get(epoch.NewHistory(s.Genesis, chain.BLS())).Latest(), &epoch.Restart{Base: s.lost[10].Header}, operators...)
 	s.give("a second restart of the same table", refused, second)
 	s.show("the lost chain's receipt, after that", givenUp, beyond)
+}
+
+// No validator has seen the base, which has results of the operators' own choice.
+func (s *forkedChain) forgingOperators() {
+	base := s.kept[6].Header
+	base.Results.State = chain.Hash{9}
+	restart := s.SignRestart(s.History.Latest(), &epoch.Restart{Base: base}, operators...)
+	forged := chain.Finality{Headers: []chain.Header{s.kept[5].Header, base}, Validation: s.kept[5].Validation, Seal: restart.Seal}
+	s.afresh("an auditor who is given a receipt, with handovers from whoever has the operators' keys")
+	s.give("a restart that was never announced", accepted, restart)
+	s.show("a receipt that no validator has vouched for", unconfirmed, Join(forged.Append(nil), s.inclusion(0)))
 }
 
 func (s *forkedChain) falseRestarts() {

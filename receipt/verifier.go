@@ -143,6 +143,6 @@ func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 	return &Block{
 		ChainID: v.network.ID, Height: header.Height, Iteration: header.Iteration, BlockHash: header.Hash(), Time: header.Time,
 		Electorate: header.Electorate, outcomes: finality.Results().Outcomes, state: finality.Results().State, finality: encoded,
-		isFormat1: v.format1 != nil, calendar: new(v.Genesis().Calendar()),
+		restsOn: finality.RestsOn(v.network), isFormat1: v.format1 != nil, calendar: new(v.Genesis().Calendar()),
 	}, nil
 }

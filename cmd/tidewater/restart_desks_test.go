@@ -186,8 +186,9 @@ func TestAfterARealForkEachDeskStopsListsWhatItLostAndSettlesItOnce(t *testing.T
 	cursorOf := func(row string) string { return row[strings.LastIndex(row, ",")+1:] }
 	n.fail("export --key members/2.key --since "+cursorOf(rows[len(rows)-1]), "given up", "restart lost")
 	n.fail("iso20022 gateway gateway --key members/2.key", "given up", "--replay-from")
+	n.shell("ln -s gateway/receipts link")
 	want, report := []string{"T-40", "T-500"}, lossReport{}
-	for records, member := range map[string]int{"common.jsonl kept.jsonl lost.jsonl signed.json again.json positions.json": 1, "exported.csv": 2, "gateway/receipts": 2} {
+	for records, member := range map[string]int{"common.jsonl kept.jsonl lost.jsonl signed.json again.json positions.json": 1, "exported.csv": 2, "gateway/receipts": 2, "link": 2} {
 		var refs []string
 		if refs, report = n.lost(member, records); !slices.Equal(refs, want) {
 			t.Errorf("by %s, member %d has lost %v", records, member, refs)

@@ -80,6 +80,12 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 	if drafted.from, drafted.next, err = drafted.Check(origin); err != nil {
 		return err
 	}
+	if names, lowest := survey.Unjudged(&drafted.Restart().Header); len(names) > 0 || d.options.Keep != "" && lowest > origin.First().Origin.Height+1 {
+		for _, name := range names {
+			command.PrintErrf("Not compared: %s.\n", name)
+		}
+		command.PrintErrf("The files end at height %d, and every older receipt will go on verifying. If a fork may be older, halt a relay again, with more --heights.\n", lowest)
+	}
 	if len(drafted.from.Operators) == 0 {
 		return errors.New("this network has no operators, so nobody could sign a restart")
 	}

@@ -84,13 +84,18 @@ func (r *records) visit(path string, entry fs.DirEntry, err error) error {
 	if err != nil || entry.IsDir() {
 		return err
 	}
+	if target, err := os.Stat(path); err == nil && target.IsDir() { // It is a link to one.
+		return filepath.WalkDir(path+string(filepath.Separator), r.visit)
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	input := bufio.NewReader(file)
-	if opening, _ := input.Peek(16); statement.IsExport(opening) {
+	if opening, failure := input.Peek(16); failure != nil && failure != io.EOF {
+		return failure
+	} else if statement.IsExport(opening) {
 		err = r.losses.AddExport(input, opening[0] == '{')
 	} else if len(opening) > 0 { // An export of JSON without a movement is empty.
 		err = receiptfile.Read(input, func(line int, data []byte) error {

@@ -184,3 +184,16 @@ func (s *Survey) isFinal(block chain.Hash) bool {
 		return slices.ContainsFunc(each.Proofs, func(proof *chain.Finality) bool { return proof.Header().Hash() == block })
 	})
 }
+
+// Unjudged names the receipts that are older than any block which the reports list of a base's chain, and returns that block's
+// height. A draft takes them to be kept, though they may be of a chain that parted earlier.
+func (s *Survey) Unjudged(base *chain.Header) (names []string, lowest uint64) {
+	kept := s.ancestry(base.Hash())
+	lowest = kept[len(kept)-1].Height
+	for _, each := range s.sources {
+		if each.isReceipt && each.Proofs[0].Header().Height+1 < lowest {
+			names = append(names, each.name)
+		}
+	}
+	return names, lowest
+}

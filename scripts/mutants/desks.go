@@ -133,7 +133,7 @@ var confirmingMutants = []mutant{
 	{"confirming: former operators' restart is taken", "receipt/restarts.go",
 		`err != nil && !slices.Contains(v.confirmed, id)`, `false`, []string{"receipt"}},
 	{"confirming: a client sends past a restart", api + "/restarts.go",
-		`known == "" ||`, `true ||`, []string{client}},
+		`history == nil || known ==`, `true || known ==`, []string{client}},
 	{"confirming: a gateway skips the heights that are used again", gateway + "/restarts.go",
 		`min(p.Cursor.Height, restart.Base+1)`, `p.Cursor.Height`, []string{gateway}},
 	{"confirming: a gateway goes on from the lost chain", gateway + "/restarts.go",

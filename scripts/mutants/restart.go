@@ -20,6 +20,8 @@ var restartMutants = []mutant{
 		`return history.First().VerifyCertificate(a.Certificate)`, `return nil`, []string{"internal/restart"}},
 	{"restart: a fork below the reports is taken as common", "internal/restart/draft.go",
 		` || s.forksBelow(network, lowest)`, ``, []string{"internal/restart"}},
+	{"restart: its base is believed before it is confirmed", "receipt/restarts.go",
+		`v.checkConfirmedUpTo(block.restsOn)`, `v.checkConfirmedUpTo(block.Electorate.Epoch())`, []string{"receipt"}},
 	{"restart: a copy that was checked on the lost chain is believed", "internal/ledger/refs.go",
 		`min(checked, r.amendments.Epoch.CommonHeight)`, `checked + 0`, []string{"internal/ledger"}},
 }

@@ -42,8 +42,8 @@ type Losses struct {
 	common   uint64
 	restarts []receipt.Restart
 	all      []*Loss
-	// byFact has those that the history has yet to bear out. seen has the records that have been added, which files may repeat.
-	byFact map[fact][]*Loss
+	// byFact has those that the history has yet to bear out, for each era. seen has the records that have been added, which files may repeat.
+	byFact []map[fact][]*Loss
 	seen   map[string]bool
 }
 
@@ -59,15 +59,31 @@ func NewLosses(verifier *receipt.Verifier, member uint64) (*Losses, error) {
 	if len(restarts) == 0 {
 		return nil, errors.New("the network has not been restarted")
 	}
-	return &Losses{verifier: verifier, member: member, common: restarts[len(restarts)-1].Common, restarts: restarts, byFact: map[fact][]*Loss{}, seen: map[string]bool{}}, nil
+	l := &Losses{verifier: verifier, member: member, common: sureOf(restarts[len(restarts)-1]), restarts: restarts, seen: map[string]bool{}}
+	for range len(restarts) + 1 {
+		l.byFact = append(l.byFact, map[fact][]*Loss{})
+	}
+	return l, nil
+}
+
+// sureOf returns the last height whose outcomes a restart can't have undone. Those of a block of transfers are in its child,
+// which two builds may have made differently.
+func sureOf(restart receipt.Restart) uint64 { return restart.Common &^ 1 }
+
+// eraAt counts the restarts before a time. What was undone and sent again has a record in each of two eras, and is one event.
+func (l *Losses) eraAt(time uint64) (era int) {
+	for era < len(l.restarts) && l.restarts[era].Time/1000 < time/1000 { // CSV has whole seconds.
+		era++
+	}
+	return era
 }
 
 // Common returns the last height up to which all of the desk's records stand.
 func (l *Losses) Common() uint64 { return l.common }
 
-func (l *Losses) add(record string, of fact, loss *Loss) {
-	if !l.seen[record] {
-		l.seen[record], l.all, l.byFact[of] = true, append(l.all, loss), append(l.byFact[of], loss)
+func (l *Losses) add(record string, of fact, time uint64, loss *Loss) {
+	if byFact := l.byFact[l.eraAt(time)]; !l.seen[record] {
+		l.seen[record], l.all, byFact[of] = true, append(l.all, loss), append(byFact[of], loss)
 	}
 }
 
@@ -77,10 +93,16 @@ func (l *Losses) AddReceipt(claim receipt.Claim, by receipt.Restart) error {
 	if !in.Concerns(l.member) {
 		return fmt.Errorf("member %d is no party to it, so its history can't show what became of it", l.member)
 	}
-	if claim.Height > by.Common { // Otherwise it was only proven by a later block.
+	sure := sureOf(by)
+	for _, later := range l.restarts {
+		if later.Epoch > by.Epoch {
+			sure = min(sure, sureOf(later))
+		}
+	}
+	if claim.Height > sure { // Otherwise it was only proven by a later block.
 		of, date := factOfOutcome(in, claim.Outcome, claim.Progress), l.verifier.Genesis().Calendar().DateAt(int64(claim.Time))
-		l.add(fmt.Sprint(claim.Height, of), of, &Loss{Sender: of.sender, Ref: in.Ref, Kind: in.Kind.String(), Height: claim.Height, Date: date, Was: claim.Outcome.String()})
-		l.common = min(l.common, by.Common)
+		l.add(fmt.Sprint(claim.Height, of), of, claim.Time, &Loss{Sender: of.sender, Ref: in.Ref, Kind: in.Kind.String(), Height: claim.Height, Date: date, Was: claim.Outcome.String()})
+		l.common = min(l.common, sure)
 	}
 	return nil
 }
@@ -95,19 +117,25 @@ func IsExport(opening []byte) bool {
 	return bytes.HasPrefix(opening, []byte("entry")) || bytes.HasPrefix(opening, []byte(`{"entry"`))
 }
 
+// comparedColumns are all that an export needs, since earlier releases wrote fewer than this one.
+var comparedColumns = []string{"entry", "id", "height", "time", "date", "kind", "sender", "ref", "account", "asset", "quantity", "counterparty"}
+
 // AddExport adds an export, in CSV or JSON Lines.
 func (l *Losses) AddExport(export io.Reader, isJSON bool) error {
 	if !isJSON {
-		return csvfile.Read(export, columns, l.addRow)
+		return csvfile.Read(export, comparedColumns, l.addRow)
 	}
 	for rows, number := json.NewDecoder(export), 1; ; number++ {
 		var m Movement
-		if err := rows.Decode(&m); err == io.EOF {
+		err := rows.Decode(&m)
+		if err == io.EOF {
 			return nil
-		} else if err != nil {
+		} else if err == nil {
+			err = l.addMovement(&m, factOfMovement(&m))
+		}
+		if err != nil {
 			return fmt.Errorf("line %d: %w", number, err)
 		}
-		l.addMovement(m.ID.String(), factOfMovement(&m), &Loss{Kind: m.Kind, Height: m.Height, Date: m.Date})
 	}
 }
 
@@ -119,32 +147,45 @@ func (l *Losses) addRow(row *csvfile.Row) {
 	if units, err := instruction.ParseAmount(asset, strings.TrimPrefix(quantity, "-")); err != nil || !strings.HasSuffix(quantity, instruction.FormatAmount(asset, units)) {
 		row.Fail("quantity", "is not as export wrote it")
 	}
-	date, err := instruction.ParseDate(row.Text("date"))
-	if err != nil {
+	m := Movement{Kind: row.Text("kind"), Height: row.Uint("height")}
+	var badDate error
+	m.Date, badDate = instruction.ParseDate(row.Text("date"))
+	if badDate != nil {
 		row.Fail("date", "is not as export wrote it")
+	} else if m.Time.UnmarshalText([]byte(row.Text("time"))) != nil {
+		row.Fail("time", "is not as export wrote it")
+	} else if m.ID.UnmarshalText([]byte(row.Text("id"))) != nil {
+		row.Fail("id", "is not as export wrote it")
 	}
-	of := fact{row.ID("sender"), row.Text("ref"), describeMovement(quantity, asset, row.Text("account"))}
-	l.addMovement(row.Text("id"), of, &Loss{Kind: row.Text("kind"), Height: row.Uint("height"), Date: date})
+	of := fact{row.ID("sender"), row.Text("ref"), describeMovement(quantity, asset, row.Text("account"), row.Uint("counterparty"))}
+	if err := l.addMovement(&m, of); err != nil {
+		row.Refuse(err)
+	}
 }
 
 // addMovement adds a row that a restart may have undone. Unlike a receipt, a row doesn't name its table. So a restart before the
 // last counts for rows up to its own date, and the history since need not be read for later ones.
-func (l *Losses) addMovement(id string, of fact, loss *Loss) {
+func (l *Losses) addMovement(m *Movement, of fact) error {
+	if m.ID.Member != l.member {
+		return fmt.Errorf("movement %v is member %d's, and the key is member %d's", m.ID, m.ID.Member, l.member)
+	}
 	for i, restart := range l.restarts {
-		if loss.Height > restart.Common && (i == len(l.restarts)-1 || loss.Date <= l.verifier.Genesis().Calendar().DateAt(int64(restart.Time))) {
-			loss.Sender, loss.Ref, loss.Was, l.common = of.sender, of.ref, of.what, min(l.common, restart.Common)
-			l.add(fmt.Sprint(id, loss.Height, of), of, loss)
+		if m.Height > sureOf(restart) && (i == len(l.restarts)-1 || m.Date <= l.verifier.Genesis().Calendar().DateAt(int64(restart.Time))) {
+			loss := &Loss{Sender: of.sender, Ref: of.ref, Kind: m.Kind, Height: m.Height, Date: m.Date, Was: of.what}
+			l.add(fmt.Sprint(m.ID, m.Height, of), of, milliseconds(m.Time), loss)
+			l.common = min(l.common, sureOf(restart))
 		}
 	}
+	return nil
 }
 
 // factOfMovement has the texts of a row of CSV.
 func factOfMovement(m *Movement) fact {
-	return fact{m.Sender, harmless(m.Ref), describeMovement(m.signedAmount(), m.Asset, harmless(m.Account))}
+	return fact{m.Sender, harmless(m.Ref), describeMovement(m.signedAmount(), m.Asset, harmless(m.Account), m.Counterparty)}
 }
 
-func describeMovement(quantity, asset, account string) string {
-	return "moved " + quantity + " " + asset + " in account " + account
+func describeMovement(quantity, asset, account string, counterparty uint64) string {
+	return "moved " + quantity + " " + asset + " in account " + account + ", with member " + decimal(counterparty)
 }
 
 // Find reads the member's history since the chains parted. It returns what that lacks, in the order of the old chain, and the
@@ -158,10 +199,10 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 	err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: l.common + 1}}, func(page *receipt.FeedPage) error {
 		for _, o := range page.Outcomes {
 			since = min(since, o.BusinessDate())
-			l.bearOut(factOfOutcome(&o.Instruction, o.Outcome, o.Progress))
+			l.bearOut(factOfOutcome(&o.Instruction, o.Outcome, o.Progress), o.Time)
 			moved, supplied := Describe(o, l.member, calendar)
 			for _, m := range slices.Concat(moved, supplied) {
-				l.bearOut(factOfMovement(&m))
+				l.bearOut(factOfMovement(&m), milliseconds(m.Time))
 			}
 			for _, ref := range []string{o.Instruction.Ref, harmless(o.Instruction.Ref)} {
 				name := fact{sender: o.Instruction.Sender(), ref: ref}
@@ -184,9 +225,12 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 	return lost, since, err
 }
 
-// bearOut takes one record of a fact off the list. There can be several, as of a trade that settled in equal parts.
-func (l *Losses) bearOut(of fact) {
-	if records := l.byFact[of]; len(records) > 0 {
-		records[0].isKept, l.byFact[of] = true, records[1:]
+// bearOut takes a record of a fact off the list, for its own era and each before. An era can have several, as of a trade that
+// settled in equal parts.
+func (l *Losses) bearOut(of fact, time uint64) {
+	for _, byFact := range l.byFact[:l.eraAt(time)+1] {
+		if records := byFact[of]; len(records) > 0 {
+			records[0].isKept, byFact[of] = true, records[1:]
+		}
 	}
 }

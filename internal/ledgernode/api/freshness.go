@@ -25,6 +25,9 @@ func (s *Server) keepFresh(next connect.UnaryFunc) connect.UnaryFunc {
 		if !isRead {
 			return next(ctx, request)
 		}
+		if err := s.checkRestartOfReader(ctx); err != nil {
+			return nil, err
+		}
 		asked, err := s.askedAt(ctx, question)
 		if err != nil {
 			return nil, err

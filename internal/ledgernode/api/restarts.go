@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,10 +14,20 @@ import (
 // checkRestart refuses a submission from a caller that has not met the last restart. It may be acting on a receipt that is
 // undone, and would otherwise find that out only from the receipt of what it has sent.
 func (s *Server) checkRestart(ctx context.Context) error {
-	history, known := epoch.HistoryOf(s.backend.Network), callOf(ctx).restart
-	if history == nil || known == "" || known == fmt.Sprint(history.Latest().Restarted) {
+	history, known := epoch.HistoryOf(s.backend.Network), cmp.Or(callOf(ctx).restart, "0")
+	if history == nil || known == fmt.Sprint(history.Latest().Restarted) {
 		return nil
 	}
 	return connect.NewError(connect.CodeFailedPrecondition,
-		fmt.Errorf("%s: nothing was taken, since this node's last restart is that of epoch %d: see ListHandovers", access.RestartHeader, history.Latest().Restarted))
+		fmt.Errorf("%s: the call is refused, since this node's last restart of the network is that of epoch %d, and the caller names another or none: "+
+			`see "After a restart" in docs/desk.md`, access.RestartHeader, history.Latest().Restarted))
+}
+
+// checkRestartOfReader refuses a read that names another restart. Heights are used again, so the reader can't tell by
+// an answer's height that it is of a chain which was given up.
+func (s *Server) checkRestartOfReader(ctx context.Context) error {
+	if callOf(ctx).restart == "" {
+		return nil
+	}
+	return s.checkRestart(ctx)
 }

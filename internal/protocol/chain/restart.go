@@ -91,6 +91,28 @@ func (n *Network) hasVotedAfter(parent *Header, electorate Electorate) bool {
 		slices.ContainsFunc(n.Cuts(), func(cut Cut) bool { return cut.Base == *parent && Alone(cut.Epoch) == electorate })
 }
 
+// RestsOn returns the latest epoch on whose word a verified proof rests. That may be later than its block's: a new table can
+// seal an old block, and a restart vouches for its own base, with the results in it.
+func (f *Finality) RestsOn(network *Network) uint32 {
+	latest := f.Headers[len(f.Headers)-1].Electorate.Epoch()
+	for _, certificate := range []*Certificate{f.Validation, f.Seal} {
+		if cut := network.vouching(certificate); cut != nil {
+			latest = max(latest, cut.Epoch)
+		}
+	}
+	return latest
+}
+
+// vouching returns the first restart that vouches for a certificate in place of signers, or nil.
+func (n *Network) vouching(certificate *Certificate) *Cut {
+	for _, cut := range n.Cuts() {
+		if certificate.isUnsigned() && cut.Base.Statement(certificate.Kind) == certificate.Statement {
+			return &cut
+		}
+	}
+	return nil
+}
+
 // isUnsigned reports whether a certificate has the form of those that a restart vouches for.
 func (c *Certificate) isUnsigned() bool {
 	return (c.Kind == Seal || c.Kind == Execute) && c.Signers.Len() == 0 && c.Sum == Certificate{}.Sum
@@ -98,7 +120,7 @@ func (c *Certificate) isUnsigned() bool {
 
 // verifyUnsigned checks that a restart vouches for a certificate that has no signers.
 func (n *Network) verifyUnsigned(certificate *Certificate) error {
-	if slices.ContainsFunc(n.Cuts(), func(cut Cut) bool { return cut.Base.Statement(certificate.Kind) == certificate.Statement }) {
+	if n.vouching(certificate) != nil {
 		return nil
 	}
 	return fmt.Errorf("the %s certificate has no signers, and no known restart vouches for it: %w", certificate.Kind, ErrUnknownElectorate)

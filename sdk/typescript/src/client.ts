@@ -149,7 +149,9 @@ export class Client {
     if (!options.signal) checkRecord(options, "options");
     checkNames(options, "options", ["from", "detail", "follow", "signal"]);
     checkRecord(options.from ?? {}, "from");
-    checkNames(options.from ?? {}, "a cursor", ["number", "height", "timeMs"]);
+    checkNames(options.from ?? {}, "a cursor", ["number", "height", "timeMs", "restarts"]);
+    check(!options.from?.number || (options.from.restarts ?? 0) >= this.verifier.history.confirmedCount,
+      "the cursor is from before a restart, or lacks `restarts`: take back what you have booked from the restart's common height on, and read on from that height");
     checkKept(this.verifier.genesis, options.from ?? {});
     const freshness = this.beginRead();
     if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
@@ -181,9 +183,11 @@ export class Client {
     return this.allowStale ? 1n : this.verifier.history.verifiedHeight;
   }
 
-  /** outcomes follows the feed receipt by receipt. To resume after one, start from its number + 1. */
-  async *outcomes(signer: Signer, from: Cursor, signal?: AbortSignal): AsyncGenerator<FeedOutcome> {
-    for await (const page of this.feed(signer, { from, detail: "receipts", follow: true, signal })) yield* page.outcomes;
+  /** outcomes follows the feed receipt by receipt. To resume after one, start from its `next`. */
+  async *outcomes(signer: Signer, from: Cursor, signal?: AbortSignal): AsyncGenerator<FeedOutcome & { next: Cursor }> {
+    for await (const page of this.feed(signer, { from, detail: "receipts", follow: true, signal })) {
+      for (const outcome of page.outcomes) yield { ...outcome, next: { ...page.next, number: outcome.number + 1n } };
+    }
   }
 
   /** assets lists the register's bonds and currencies, or only one. It needs no key, and is only that node's word. */

@@ -6,10 +6,13 @@ import { type Detail, type Mark, openPage } from "./page.js";
 import { type Receipt, type Verifier, receiptByHistory } from "./receipt.js";
 import { check } from "./wire.js";
 
-/** A Cursor is a place in a member's history: the first outcome whose number, height and block time are at least these. {} is the start. */
-export interface Cursor { number?: bigint; height?: bigint; timeMs?: bigint }
+/**
+ * A Cursor is a place in a member's history: the first outcome whose number, height and block time are at least these. {} is the start.
+ * A restart uses numbers again, so `restarts` counts those that the network had had when the cursor was made.
+ */
+export interface Cursor { number?: bigint; height?: bigint; timeMs?: bigint; restarts?: number }
 
-/** A FeedOutcome is one of a member's outcomes. They are numbered from 0, for ever. */
+/** A FeedOutcome is one of a member's outcomes. They are numbered from 0. */
 export interface FeedOutcome { number: bigint; receipt: Receipt }
 
 /** A FeedPage is a verified stretch of a member's history, from the cursor that it was opened with. */
@@ -48,11 +51,11 @@ export function openFeed(verifier: Verifier, finality: Uint8Array, encoded: Uint
   const page = openPage(encoded, head);
   const [{ member, start, entries, atHead }, { number: first = 0n, height, timeMs }] = [page, from];
   check(hasPassed(from, start) && !(entries.length > 0 && hasPassed(from, entries[0].to)), "the page does not start at the cursor");
-  const last = entries.at(-1);
+  const [last, restarts] = [entries.at(-1), verifier.history.confirmedCount];
   const end = (last?.to ?? start).outcomes;
   const opened: FeedPage = {
     member, outcomes: [], withheld: [], keys: [], entries: entries.length, reached: end, head, atHead,
-    next: { number: end > first ? end : first, ...(height !== undefined && { height }), ...(timeMs !== undefined && { timeMs }) },
+    next: { number: end > first ? end : first, ...(height !== undefined && { height }), ...(timeMs !== undefined && { timeMs }), ...(restarts > 0 && { restarts }) },
     complete: last && !atHead
       ? { height: last.to.height - 1n, timeMs: last.to.timeMs, clockMs: last.clockMs }
       : { height: head.height, timeMs: head.timeMs, clockMs: page.clockMs },

@@ -1,7 +1,7 @@
 // The proof that a block is final: docs/specification/receipts.md.
 
 import { type Certificate, type Header, type Quorum, isUnsigned, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
-import type { History } from "./history.js";
+import { type History, epochOf } from "./history.js";
 import { maxTime } from "./schedule.js";
 import { Reader, check, equal, hash, u8 } from "./wire.js";
 
@@ -18,6 +18,8 @@ export interface FinalBlock {
   timeMs: bigint;
   /** Which stake table voted on it, or which two. */
   electorate: number;
+  /** The latest epoch on whose word the proof rests. A new table can seal an old block, and a restart vouches for its own base. */
+  restsOn: number;
   /** The Merkle root of this block's own outcomes. */
   outcomes: Uint8Array;
   /** The hash of the state after this block. */
@@ -43,13 +45,17 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
   // The last first, so that a history that is too short is told all that it lacks.
   for (const header of headers.toReversed()) electorateOf(header);
   check(headers.slice(1).every((child, i) => history.hasVotedAfter(headers[i], child.electorate)), "a header is not voted on by those whom its parent names");
-  const verify = (certificate: Certificate, kind: Quorum["kind"], header: Header) =>
-    (isUnsigned(certificate) ? history.checkVouchedFor(certificate, kind, header) : [verifyCertificate(chainId, electorateOf(header), certificate, kind, header)]);
+  let restsOn = epochOf(last.electorate);
+  const verify = (certificate: Certificate, kind: Quorum["kind"], header: Header): Quorum[] => {
+    if (!isUnsigned(certificate)) return [verifyCertificate(chainId, electorateOf(header), certificate, kind, header)];
+    restsOn = Math.max(restsOn, history.checkVouchedFor(certificate, kind, header));
+    return [];
+  };
   const quorums = [...verify(validation, validationKind(first), first), ...verify(seal, "seal", attestation ? first : last)];
   if (attestation) quorums.push(...verify(attestation, "attest", last));
   if (first.height > history.verifiedHeight) history.verifiedHeight = first.height;
   const { height, iteration, timeMs, electorate } = first;
-  return { height, iteration, hash: first.hash, timeMs, electorate, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
+  return { height, iteration, hash: first.hash, timeMs, electorate, restsOn, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
 }
 
 /** validationKind says which certificate validates a block: its committee's, or one that stands in for that. */

@@ -78,6 +78,16 @@ export class History {
     return this.cuts.map(({ restart }) => restart);
   }
 
+  /** The epoch of the last of those, or 0. */
+  get lastRestart(): number {
+    return this.restarts.at(-1)?.epoch ?? 0;
+  }
+
+  /** How many restarts are confirmed. A client that gives any answer has just those. */
+  get confirmedCount(): number {
+    return this.confirmed.size;
+  }
+
   private get cuts(): NonNullable<Entry["cut"]>[] {
     return this.entries.flatMap(({ cut, handover }) => (cut && handover ? [cut] : []));
   }
@@ -106,10 +116,10 @@ export class History {
   }
 
   /** checkConfirmed throws if a block rests on a restart that is not confirmed, or if a restart that is might give it up. */
-  checkConfirmed({ electorate }: { electorate: number }): void {
+  checkConfirmed({ restsOn }: { restsOn: number }): void {
     const { restarts, latest } = this;
     const missing = [...this.confirmed].find((id) => !restarts.some((restart) => restart.id === id));
-    const unconfirmed = restarts.find(({ id, epoch }) => epoch <= epochOf(electorate) && !this.confirmed.has(id));
+    const unconfirmed = restarts.find(({ id, epoch }) => epoch <= restsOn && !this.confirmed.has(id));
     if (unconfirmed) throw new UnconfirmedRestart(unconfirmed);
     if (missing) throw new MissingHandover(latest.epoch, latest.epoch + 1, `the restart ${missing} is confirmed`);
   }
@@ -151,7 +161,7 @@ export class History {
   }
 
   private isGivenUp({ change }: Handover): boolean {
-    const [base, restarted] = [this.entries[placeOf(this.entries, change.base)], this.restarts.at(-1)?.epoch ?? 0];
+    const [base, restarted] = [this.entries[placeOf(this.entries, change.base)], this.lastRestart];
     return (base ? base.table.epoch : change.epoch) < restarted;
   }
 
@@ -243,7 +253,7 @@ export class History {
   /** findRestart gives the handovers that a node has and this history lacks, if they lead to a restart. */
   private async findRestart(listAfter: (epoch: number) => Promise<{ handovers: Uint8Array[]; more?: boolean }>): Promise<Uint8Array[] | undefined> {
     const unknown: Uint8Array[] = [];
-    for (let after = this.restarts.at(-1)?.epoch ?? 0, size = 0; size < maxRivalBytes;) {
+    for (let after = this.lastRestart, size = 0; size < maxRivalBytes;) {
       const { handovers, more } = await listAfter(after);
       for (const { bytes, id, change, terms } of handovers.map(readHandover)) {
         check(change.epoch > after, "the handovers are out of order");
@@ -292,10 +302,11 @@ export class History {
       this.cuts.some(({ terms }) => electorate === 2 * terms.epoch && equal(parent.hash, terms.base.hash));
   }
 
-  /** checkVouchedFor throws unless a certificate without signers is of a restart's base. It gives no quorum. */
-  checkVouchedFor(certificate: Certificate, kind: Quorum["kind"], header: Header): Quorum[] {
+  /** checkVouchedFor throws unless a certificate without signers is of a restart's base. It gives the first such restart's epoch. */
+  checkVouchedFor(certificate: Certificate, kind: Quorum["kind"], header: Header): number {
     check(["seal", "execute"].includes(kind) && equal(certificate.statement, statement(kind, header)), `the ${kind} certificate has no signers`);
-    if (this.cuts.some(({ terms }) => equal(terms.base.hash, header.hash))) return [];
+    const cut = this.cuts.find(({ terms }) => equal(terms.base.hash, header.hash));
+    if (cut) return cut.terms.epoch;
     throw new MissingHandover(this.latest.epoch, this.latest.epoch + 1, "only a restart can vouch for it");
   }
 }

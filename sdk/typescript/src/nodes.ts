@@ -145,15 +145,16 @@ export class Nodes {
 
   async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void, sentAtMs?: number): Promise<any> {
     this.stopped.throwIfAborted();
-    // With this a node takes nothing that would be sent past a restart which the client has yet to meet.
-    const restart = method === "Submit" && { "Tidewater-Restart": String(this.verifier.history.restarts.at(-1)?.epoch ?? 0) };
+    // With this a node neither takes nor says anything across a restart that one of the two has yet to meet.
+    const { lastRestart } = this.verifier.history;
+    const restart = { "Tidewater-Restart": String(lastRestart) };
     const post = (headers: Record<string, string>) => this.post(urlOf(node, method), JSON.stringify(request), signal, { ...headers, ...restart }, identified);
     // A node of release 0.2 takes only whole seconds, and then waits a block. It runs only protocol versions that need no time.
     const undated = (error: unknown) => (String(error).includes("must be a time in Unix seconds") ? post({ ...headersWith(token), "Tidewater-Sent-At": "" }) : Promise.reject(error));
-    return JSON.parse(await post(headersWith(token, sentAtMs)).catch(undated).catch(async (error) => {
+    return post(headersWith(token, sentAtMs)).catch(undated).then(JSON.parse, async (error) => {
       if (String(error).includes("Tidewater-Restart")) await this.fetchHandovers(node, signal);
-      this.fail(node, error);
-    }));
+      return this.verifier.history.lastRestart === lastRestart ? this.fail(node, error) : this.call(node, method, request, signal, token, identified, sentAtMs);
+    });
   }
 
   async *stream(node: string, method: string, request: object, signal: AbortSignal, token: string, identified: (key: string) => void): AsyncGenerator<any, never> {

@@ -45,7 +45,7 @@ interface Proven {
   /** Only once there is something to say: of a one-sided or scheduled trade, a payout, or the settlement clock. */
   progress?: Progress;
   /** If a later block proves the receipt through a member's history, this has its own height and time, that block's voters, and no more. */
-  block: Pick<FinalBlock, "height" | "timeMs" | "electorate" | "quorums"> & Partial<FinalBlock>;
+  block: Pick<FinalBlock, "height" | "timeMs" | "electorate" | "restsOn" | "quorums"> & Partial<FinalBlock>;
   /** JSON.stringify this to get a file that any verifier reads. */
   file: Record<string, string>;
 }
@@ -180,9 +180,9 @@ export function checkClaims(file: Record<string, unknown>, proven: Record<string
 }
 
 /** receiptByHistory gives the receipt of an outcome in a page that has been opened under a head. */
-export function receiptByHistory(genesis: Genesis, { electorate, quorums }: FinalBlock, finality: Uint8Array, page: Page, entry: number, item: number): Receipt {
+export function receiptByHistory(genesis: Genesis, { electorate, restsOn, quorums }: FinalBlock, finality: Uint8Array, page: Page, entry: number, item: number): Receipt {
   const { to: { height, timeMs }, items } = page.entries[entry];
-  return receiptOf(genesis, items[item].leaf, { height, timeMs, electorate, quorums }, finality, () => join([u8(byHistory), page.narrow(entry, item)]));
+  return receiptOf(genesis, items[item].leaf, { height, timeMs, electorate, restsOn, quorums }, finality, () => join([u8(byHistory), page.narrow(entry, item)]));
 }
 
 /** receiptOf reads a leaf that has been proven. Few receipts are ever saved, so the file is made only when it is asked for. */

@@ -19,6 +19,7 @@ export interface Statement {
   timeMs: bigint;
   /** Which stake table has proved it, or which two. */
   electorate: number;
+  restsOn: number;
   positions: Position[];
   /** Save this as JSON: `tidewater verify` and verifyStatement check it offline. */
   file: Record<string, unknown>;
@@ -39,7 +40,7 @@ export async function readList(first: Page, next: (skip: number) => Promise<Page
 }
 
 /** openProof verifies that a member's list of positions has a hash. */
-export function openProof(verifier: Verifier, proof: Uint8Array, listHash: Uint8Array): Pick<Statement, "member" | "height" | "timeMs" | "electorate"> {
+export function openProof(verifier: Verifier, proof: Uint8Array, listHash: Uint8Array): Pick<Statement, "member" | "height" | "timeMs" | "electorate" | "restsOn"> {
   const { finality, state, salt, height, timeMs, member, path } = Reader.whole(proof, "the proof", (reader) => ({
     finality: reader.sized(), state: verifier.genesis.format === 1 ? readOldState(reader) : readState(reader), salt: reader.take(saltSize),
     height: reader.u64(), timeMs: reader.u64(), member: reader.u64(), path: readPath(reader),
@@ -50,18 +51,18 @@ export function openProof(verifier: Verifier, proof: Uint8Array, listHash: Uint8
   check(isInState, "the positions are not exactly those that the chain has for this member");
   // The leaf's height and time are its signers' word, and only those of the block are held to their table's term.
   check(height <= block.height && timeMs <= block.timeMs, "the positions are dated after the block that proves them");
-  return { member, height, timeMs, electorate: block.electorate };
+  return { member, height, timeMs, electorate: block.electorate, restsOn: block.restsOn };
 }
 
 /** openStatement takes the two parts as the API gives them. */
 export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8Array): Statement {
-  const { member, height, timeMs, electorate } = openProof(verifier, proof, hash(list));
+  const { member, height, timeMs, electorate, restsOn } = openProof(verifier, proof, hash(list));
   const positions = decodeList(list);
   const file = {
     format: verifier.label("statement"), member: String(member), height: String(height), block_time: new Date(Number(timeMs)).toJSON(), chain_id: toHex(verifier.genesis.chainId),
     positions: positions.map((each) => ({ ...each, quantity: String(each.quantity) })), proof: toHex(proof),
   };
-  return { member, height, timeMs, electorate, positions, file };
+  return { member, height, timeMs, electorate, restsOn, positions, file };
 }
 
 /** verifyStatement checks the text of a statement's file, and that it says exactly what its proof does. */

@@ -89,6 +89,9 @@ test("on a real network, a client stops at a restart, and what was undone settle
     (client) => client.statement(own[0], keys[0], undone.block.height), (client) => client.transfer(trade("unsent", 4000n), keys), (client) => client.cosigner(keys[0], "cosigned"),
   ];
   for (const call of calls) for (const client of [running, devnet.client()]) await assert.rejects(call(client), UnconfirmedRestart, String(call));
+  const staleReader = (confirmedRestarts: string[]) => new Client({ genesis: devnet.genesis(), nodes: own, post: pinnedPost(devnet.genesis()), allowStale: true, confirmedRestarts });
+  await assert.rejects(staleReader([]).members(own[0].node), UnconfirmedRestart);
+  assert.notEqual((await staleReader([id]).members(own[0].node)).length, 0);
   assert.throws(connect, new RegExp(`restart confirm ${id}`));
 
   devnet.run("restart", "confirm", id);
@@ -96,5 +99,8 @@ test("on a real network, a client stops at a restart, and what was undone settle
   assert.throws(() => client.verifier.verify(JSON.stringify(undone.file)), GivenUp);
   assert.equal(client.verifier.verify(JSON.stringify(kept.file)).block.height, kept.block.height);
   for (const _ of [1, 2]) for (const [ref, quantity] of [["kept", 1n], ["undone", 20n]] as const) await client.transfer(trade(ref, quantity), keys);
+  await assert.rejects(drain(client.feed(keys[0], { from: { number: 2n } })), /from before a restart/);
+  const { value: first } = await client.outcomes(keys[0], { height: kept.block.height }, t.signal).next();
+  assert.equal((await client.outcomes(keys[0], first.next, t.signal).next()).value.number, first.number + 1n);
   assert.match(devnet.run("positions", "--key", "members/2.key"), /XS0000000017 +1000321\n/);
 });

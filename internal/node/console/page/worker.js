@@ -24,7 +24,7 @@ async function fetchHandovers() {
 
 const isByRetiredTable = ({ electorate }) => epochOf(electorate) < verifier.history.latest.epoch;
 /** A page has no owner to confirm a restart. So it takes any that the operators have signed, and names the last that a proof rests on. */
-const restartUnder = ({ electorate }) => verifier.history.restarts.findLast(({ epoch }) => epoch <= epochOf(electorate))?.id;
+const restartUnder = ({ restsOn }) => verifier.history.restarts.findLast(({ epoch }) => epoch <= restsOn)?.id;
 const caveatsOf = (block) => ({ isByRetiredTable: isByRetiredTable(block), restart: restartUnder(block) });
 const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt), ...caveatsOf(receipt.block) });
 
@@ -50,8 +50,8 @@ async function examine(bytes) {
   await fetchHandovers();
   verifier.history.confirm(...verifier.history.restarts.map(({ id }) => id));
   if (kind === "statement") {
-    const { member, height, timeMs, positions, electorate } = verifyStatement(verifier, textOf(bytes, "the statement"));
-    return { statement: { member, height, timeMs, positions, ...caveatsOf({ electorate }) } };
+    const { member, height, timeMs, positions, electorate, restsOn } = verifyStatement(verifier, textOf(bytes, "the statement"));
+    return { statement: { member, height, timeMs, positions, ...caveatsOf({ electorate, restsOn }) } };
   }
   if (kind !== "authorisation") return { receipt: withMoved(verifier.verify(bytes)) };
   const authorisation = verifyAuthorisation(verifier, bytes);

@@ -1,0 +1,85 @@
+package statement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// restartedWith returns a chain that has been restarted after some transfers, and a desk that has confirmed that.
+func restartedWith(t *testing.T, refs ...string) *past {
+	p := forkWith(t, refs...)
+	p.stepAt(2*time.Hour, 4)
+	confirmed := []genesis.Hash{p.Restart()}
+	p.stepAt(3*time.Hour, 4)
+	p.client.Close()
+	p.client = must.Get(client.New(client.Options{Genesis: p.Genesis, Nodes: []client.Node{{Address: p.Nodes[0].Address}}, ConfirmedRestarts: confirmed}))
+	must.Get(p.client.Final(p.past()))
+	return p
+}
+
+func (p *past) exportText() string {
+	var out strings.Builder
+	must.Succeed(p.t, Export{}.Run(p.past(), p.client, p.signer(1), NewExportTable(&out)))
+	return out.String()
+}
+
+func (p *past) losses(exports ...string) *Losses {
+	losses := must.Get(NewLosses(p.client.Verifier(), 1))
+	losses.restarts[0].Time = milliseconds(p.began.Add(2 * time.Hour))
+	for _, export := range exports {
+		must.Succeed(p.t, losses.AddExport(strings.NewReader(export), false))
+	}
+	return losses
+}
+
+func (p *past) expectLost(losses *Losses, want ...string) {
+	p.t.Helper()
+	lost, _, err := losses.Find(p.past(), p.client, p.signer(1))
+	var refs []string
+	for _, loss := range lost {
+		refs = append(refs, loss.Ref)
+	}
+	if err != nil || !slices.Equal(slices.Compact(refs), want) {
+		p.t.Errorf("%v are lost, want %v: %v", refs, want, err)
+	}
+}
+
+func TestWhatWasSentAgainIsNotLostThoughItIsExportedTwice(t *testing.T) {
+	before, kept := forkWith(t, "both", "again", "lost").exportText(), restartedWith(t, "both")
+	kept.expectLost(kept.losses(before), "again", "lost")
+	kept.Offer(kept.Transfer("again", 7).Encode())
+	kept.stepAt(4*time.Hour, 4)
+	kept.expectLost(kept.losses(before, kept.exportText()), "lost")
+}
+
+func TestAnExportOfRelease02ShowsWhatWasLost(t *testing.T) {
+	var old strings.Builder
+	for line := range strings.Lines(forkWith(t, "both", "lost").exportText()) {
+		old.WriteString(strings.Join(strings.Split(line, ",")[:slices.Index(columns, "counterparty_client")+1], ",") + "\n")
+	}
+	kept := restartedWith(t, "both")
+	kept.expectLost(kept.losses(old.String()), "lost")
+}
+
+func TestAnotherMembersExportIsRefused(t *testing.T) {
+	kept := restartedWith(t, "kept")
+	if err := must.Get(NewLosses(kept.client.Verifier(), 2)).AddExport(strings.NewReader(kept.exportText()), false); err == nil {
+		t.Error("all of its rows would be listed as lost")
+	}
+}
+
+// Two builds can give a block that both chains have different results, in its child.
+func TestAReceiptOfTheLastCommonBlockCanBeLost(t *testing.T) {
+	kept := restartedWith(t)
+	losses := kept.losses()
+	losses.restarts[0].Common, losses.common = 3, 3
+	must.Succeed(t, losses.AddReceipt(receipt.Claim{Instruction: *kept.Transfer("wrong", 7), Height: 3}, losses.restarts[0]))
+	kept.expectLost(losses, "wrong")
+}
