@@ -80,7 +80,7 @@ func (d *drafting) draft(command *cobra.Command, reports []string) error {
 	if drafted.from, drafted.next, err = drafted.Check(origin); err != nil {
 		return err
 	}
-	if names, lowest := survey.Unjudged(&drafted.Restart().Header); len(names) > 0 || d.options.Keep != "" && lowest > origin.First().Origin.Height+1 {
+	if names, lowest := survey.Unjudged(&drafted.Restart().Header); len(names) > 0 {
 		for _, name := range names {
 			command.PrintErrf("Not compared: %s.\n", name)
 		}
