@@ -782,6 +782,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
 | [767](bugs/bug-767-two-fixes-had-no-guard.md) | two fixes had lost their tests | mended |
+| [757](bugs/bug-757-an-answer-too-large-for-grpc.md) | a `Submit` settled, and gRPC refused its answer | mended |
+| [768](bugs/bug-768-containers.md) | a node refused a mounted key, and overlooked a container's limits | mended |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |
 | [661](bugs/bug-661-founding-took-mistakes-in-silence.md) | `init` and `genesis` took mistakes in silence | mended |
 | [662](bugs/bug-662-idle-connections-took-all-files.md) | idle connections took all of a ledger node's files | mended |

@@ -59,10 +59,14 @@ func readText(file *os.File) ([]byte, error) {
 }
 
 // CheckPrivate fails if a file's mode gives other users access. Windows and systemd guard files with access lists, so
-// there the mode says nothing.
+// there the mode says nothing. On a read-only mount its group may read it: that is how a container is given a secret,
+// and nobody in the container can change the mode.
 func CheckPrivate(path string, info fs.FileInfo) error {
 	mode := info.Mode().Perm()
-	if mode&0o077 == 0 || runtime.GOOS == "windows" || filepath.Dir(path) == os.Getenv(credentialsVariable) {
+	if mode&0o037 == 0 && (mode&0o040 == 0 || isOnReadOnlyMount(path)) {
+		return nil
+	}
+	if runtime.GOOS == "windows" || filepath.Dir(path) == os.Getenv(credentialsVariable) {
 		return nil
 	}
 	return fmt.Errorf("%s: other users have access to this secret key (mode %04o); run `chmod 600 %s`", path, mode, path)

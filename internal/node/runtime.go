@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
 )
 
 const (
@@ -52,10 +54,12 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 		return nil
 	}
 	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	// Half of a container's memory is left for the other process, and for what is not on the heap.
+	roomy := min(roomyHeap, pressure.OwnLimits().Memory/2)
 	for percent := 0; ; {
 		runtimemetrics.Read(heap)
 		live, slack := heap[0].Value.Uint64(), f.slack(heap[1].Value.Uint64())
-		slack = min(slack, max(roomyHeap-min(live, roomyHeap), live/tightParts))
+		slack = min(slack, max(roomy-min(live, roomy), live/tightParts))
 		if wanted := int(max(100*slack/max(live, slack), leastSlackPercent)); wanted != percent {
 			percent = wanted
 			tuning.Lock()

@@ -28,7 +28,7 @@ func (p *process) awaitTurn() {
 // watchPressure does as a node does: a process judges whether it is short of cores, and tells its state machine how much that slows it.
 func (p *process) watchPressure() {
 	ran, waited := p.program.Usage()
-	p.gauge.Update(pressure.Usage{At: dawn.Add(p.world.now), Ran: ran, Waited: waited, CoresAllowed: p.threads}, 0)
+	p.gauge.Update(pressure.Usage{At: dawn.Add(p.world.now), Ran: ran, Waited: waited, CoresAllowed: float64(p.threads)}, 0)
 	reading, play := p.gauge.Reading(), p.world.play
 	if p.engine != nil {
 		p.post(true, func(time.Time) { p.engine.SlowDown(reading.Slowdown()) })

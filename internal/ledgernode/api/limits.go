@@ -160,6 +160,9 @@ const (
 
 // Limits on one answer, or on one message of a stream.
 const (
+	// maxGRPCBytes is the largest message that gRPC's libraries take by default.
+	maxGRPCBytes = 4 << 20
+
 	positionsPerPage = 8192
 	tradesPerPage    = 2048
 	evidencePerPage  = 256

@@ -189,7 +189,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 func (s *Server) handler(pages http.Handler) http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithInterceptors(stopInterceptor{}, connect.UnaryInterceptorFunc(markServed), connect.UnaryInterceptorFunc(addFieldsToAnswer)),
+		connect.WithInterceptors(stopInterceptor{}, connect.UnaryInterceptorFunc(markServed)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(abridgeForGRPC), connect.UnaryInterceptorFunc(addFieldsToAnswer)),
 		connect.WithInterceptors(s.backend.Interceptors...), connect.WithInterceptors(connect.UnaryInterceptorFunc(s.keepFresh)),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(frugal.Codec{MaxFields: maxFields}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))

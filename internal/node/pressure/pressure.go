@@ -73,7 +73,7 @@ func (r Reading) Shortage() string {
 type Usage struct {
 	At           time.Time
 	Ran, Waited  time.Duration
-	CoresAllowed int
+	CoresAllowed float64
 }
 
 // Slowdown is as for a Reading.
@@ -81,8 +81,9 @@ func (u Usage) Slowdown() float64 {
 	return Reading{Running: u.Ran.Seconds(), Waiting: u.Waited.Seconds()}.Slowdown()
 }
 
-// coresAllowed is read at the start, since a ledger node then allows itself more threads than cores.
-var coresAllowed = runtime.GOMAXPROCS(0)
+// coresAllowed is read at the start, since a ledger node then allows itself more threads than cores. Go rounds a quota
+// up, to two cores at least.
+var coresAllowed = min(float64(runtime.GOMAXPROCS(0)), OwnLimits().Cores)
 
 // OwnUsage is this process's. It counts nothing on a system without Linux's /proc.
 func OwnUsage() Usage {
@@ -131,7 +132,7 @@ func (g *Gauge) Update(usage Usage, congested float64) {
 	share := func(spent time.Duration) float64 { return max(0, float64(spent)/float64(usage.At.Sub(last.At))) }
 	reading.Running += newest * (share(usage.Ran-last.Ran) - reading.Running)
 	reading.Waiting += newest * (share(usage.Waited-last.Waited) - reading.Waiting)
-	reading.Wanted = (reading.Running + reading.Waiting) / float64(usage.CoresAllowed)
+	reading.Wanted = (reading.Running + reading.Waiting) / usage.CoresAllowed
 	reading.Congested += newest * (congested - reading.Congested)
 	g.reading.Store(&reading)
 }

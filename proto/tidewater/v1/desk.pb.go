@@ -422,6 +422,8 @@ type InstructionStatus struct {
 	// From GetStatus, if unknown: the least "checked" with which the ledger takes the ref. An archive forgets
 	// nothing, but the ledger does.
 	LeastChecked uint64 `protobuf:"varint,12,opt,name=least_checked,json=leastChecked,proto3" json:"least_checked,omitempty"`
+	// Its receipt is left out, so that the answer fits in gRPC's default of 4 MiB. Ask for it in a smaller call.
+	Abridged bool `protobuf:"varint,13,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// With either receipt: what it says of the instruction and its outcome, such as "kind", "isin" and
 	// "quantity". The names and values are those of a receipt's file. They are unproven until it is verified.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -534,6 +536,13 @@ func (x *InstructionStatus) GetLeastChecked() uint64 {
 		return x.LeastChecked
 	}
 	return 0
+}
+
+func (x *InstructionStatus) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
 }
 
 func (x *InstructionStatus) GetFields() map[string]string {
@@ -4271,7 +4280,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
 	"\titeration\x18\x03 \x01(\rR\titeration\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\tR\x04hash\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xfe\x03\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x9a\x04\n" +
 	"\x11InstructionStatus\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12)\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x126\n" +
@@ -4284,7 +4293,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\tfirst_use\x18\n" +
 	" \x01(\fR\bfirstUse\x12)\n" +
 	"\x10forgotten_height\x18\v \x01(\x04R\x0fforgottenHeight\x12#\n" +
-	"\rleast_checked\x18\f \x01(\x04R\fleastChecked\x12C\n" +
+	"\rleast_checked\x18\f \x01(\x04R\fleastChecked\x12\x1a\n" +
+	"\babridged\x18\r \x01(\bR\babridged\x12C\n" +
 	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.InstructionStatus.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package keyfile
+
+func isOnReadOnlyMount(string) bool { return false }
