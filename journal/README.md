@@ -7,19 +7,30 @@ older words and commands. One that has been superseded says so in its first line
 In three runs of 64 validators on one 32-core machine, at 3,000 transfers a second for two minutes, every row was answered, with a p99 of
 4.50, 4.47 and 4.52 s and 4.72 s at worst. A validator took 0.063 to 0.069 core and 119 MB, and received 440 KB/s.
 
+| The newest decisions, of release 0.3 | |
+|---|---|
+| [version-4](version-4.md) | One version for all new rules, a recording before it, and what a new chain id did to the seeds |
+| [restart](restart.md) | One signed restart for forks, restores, lost records and a lost third, in place of three procedures |
+| [confirming-a-restart](confirming-a-restart.md) | How verifiers, clients, gateways and observers stop at a restart, and a desk lists what it lost |
+| [checked-netting](checked-netting.md) | A search proposes, a check gives seniors their cover, and slices decide nothing |
+| [one-run](one-run.md) | How a run pauses, outlives a revocation, and stays fair on a deep book |
+| [fresh-reads](fresh-reads.md) | A read is fresh by the certified time, or it fails, in place of five guesses |
+| [large-books](large-books.md) | How a million open trades are listed in bounded memory, at any round trip |
+| [cosigners-refs](cosigners-refs.md) | Why a cosigner signs under a ref of its own |
+| [exact-refs](exact-refs.md) | Refusing a file's refs that a spreadsheet could respell, in place of searching for them |
+| [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
+| [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
+| [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
+
 | The main job | |
 |---|---|
 | [closing-block](closing-block.md) | The later block comes at once: with a proposer or without |
-| [wait](wait.md) | Where a transfer's wait went before that, and what shrank it (superseded) |
 | [signing-rules](signing-rules.md) | Why all stake votes, and the three rules that make it safe |
 | [relays](relays.md) | One static backbone, instead of sampled collectors and signature checks everywhere (partly superseded) |
 | [anchors](anchors.md) | One way for votes, with a bound on time and on work, against sending every vote to hubs (partly superseded) |
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [twins](twins.md) | One rule for which of a relay's two ledger nodes is active |
-| [version-4](version-4.md) | One version for all new rules, a recording before it, and what a new chain id did to the seeds |
-| [restart](restart.md) | One signed restart for forks, restores, lost records and a lost third, in place of three procedures |
-| [confirming-a-restart](confirming-a-restart.md) | How verifiers, clients, gateways and observers stop at a restart, and a desk lists what it lost |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
@@ -41,7 +52,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [order-first](order-first.md) | Votes that wait for no ledger, against relays that check and execute before they vote |
 | [two-processes](two-processes.md) | The validator and its ledger node as parent and child, and what the second process costs |
 | [hung-ledger-nodes](hung-ledger-nodes.md) | Replacing a ledger node that hangs, and never one that is only slow |
-| [leaves](leaves.md) | What a leaf was sent while it still had a ledger (superseded) |
 | [measurements](measurements.md) | Earlier runs on 2,000 validators and on one machine, and each design against the last |
 | [throughput](throughput.md) | What limited the rate, before every relay batched (partly superseded) |
 | [cometbft](cometbft.md) | Making the comparison fair |
@@ -50,8 +60,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [debts-outlast-obstacles](debts-outlast-obstacles.md) | How a closing leg or a claim waits for a suspension, a freeze or a quota to pass |
 | [turns](turns.md) | What may go ahead of a clock that is behind, and the exceptions that must stay |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
-| [checked-netting](checked-netting.md) | A search proposes, a check gives seniors their cover, and slices decide nothing |
-| [one-run](one-run.md) | How a run pauses, outlives a revocation, and stays fair on a deep book |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
 | [payouts](payouts.md) | Paying all holders of a bond or none, without a long block |
@@ -60,10 +68,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 
 | A validator's cost | |
 |---|---|
-| [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them (superseded) |
 | [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer (partly superseded) |
 | [flat-tables](flat-tables.md) | A table for each account against packed pages, and matching by a hash |
-| [fresh-reads](fresh-reads.md) | A read is fresh by the certified time, or it fails, in place of five guesses |
 | [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof (partly superseded) |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound (partly superseded) |
@@ -74,25 +80,16 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [hot-path](hot-path.md) | Hashing and signatures in lanes, huge pages, prefetching and priorities, from a proposal to its receipts |
 | [capacity](capacity.md) | Larger blocks, fewer packets, and a window that follows the chain: from 32,000 rows a second to 49,000 |
 | [right-of-way](right-of-way.md) | Holding other work back while a block executes, which gained nothing |
-| [groups](groups.md) | One signature for many instructions, when a desk sends them, and the end of that equation (superseded) |
 | [relay-cpu](relay-cpu.md) | A relay's CPU, down to 56%, and why the large savings that are left would make desks wait |
 | [ref-index](ref-index.md) | Sorted runs of our own, against Pebble |
 | [vote-signatures](vote-signatures.md) | What a BLS check costs, and which shortcuts are safe |
 | [storage](storage.md) | Writing each batch once; a signing record that knows when it is short |
 | [record-digest](record-digest.md) | Why a block's results cover every byte of its stored outcomes |
 | [damage](damage.md) | Why recovery deletes nothing that is sound; gaps and scrubbing |
-| [expiry](expiry.md) | Why an expired instruction leaves its ref unused (superseded) |
 | [checkpoint-log](checkpoint-log.md), [checkpoints](checkpoints.md) | Checkpoints and returns that cost what has changed; the first design, which wrote the whole state |
 | [deep-return](deep-return.md) | Where a return to 20 million positions spends its time; packing pieces |
-| [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return (superseded) |
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
-| [large-books](large-books.md) | How a million open trades are listed in bounded memory, at any round trip |
-| [cosigners-refs](cosigners-refs.md) | Why a cosigner signs under a ref of its own |
-| [exact-refs](exact-refs.md) | Refusing a file's refs that a spreadsheet could respell, in place of searching for them |
-| [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
 | [bucket](bucket.md) | Old history in an object store: volumes, their index, and whether it holds at 4 billion |
-| [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
-| [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
 | [histories](histories.md) | Proving that a member has missed nothing |
 | [migration](migration.md) | Why format 2 starts from a new genesis |
 | [performance](performance.md) | The measurements of format 1, with [earlier ones](performance/earlier.md), [CometBFT](performance/one-machine.md) and [the fault trials](performance/faults.md) |
@@ -164,6 +161,15 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [salts](salts.md) | Keeping a published hash from confirming a guess at a trade |
 | [console](console.md) | The console and the TypeScript client |
 | [typescript-client](typescript-client.md) | The TypeScript client in format 2 |
+
+| Superseded | |
+|---|---|
+| [wait](wait.md) | Where a transfer's wait went before that, and what shrank it |
+| [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
+| [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
+| [groups](groups.md) | One signature for many instructions, when a desk sends them, and the end of that equation |
+| [expiry](expiry.md) | Why an expired instruction leaves its ref unused |
+| [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return |
 
 ## Bugs
 
@@ -782,6 +788,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [740](bugs/bug-740-verify-only-warned.md) | `verify` only warned of what can't be relied on | mended |
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
 | [767](bugs/bug-767-two-fixes-had-no-guard.md) | two fixes had lost their tests | mended |
+| [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | **open** |
+| [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | **open** |
+| [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | **open** |
+| [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | **open** |
+| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | **open** |
+| [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
+| [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
+| [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |
+| [770](bugs/bug-770-rows-sent-again-late.md) | desks sent rows again minutes late | **open** |
 | [757](bugs/bug-757-an-answer-too-large-for-grpc.md) | a `Submit` settled, and gRPC refused its answer | mended |
 | [768](bugs/bug-768-containers.md) | a node refused a mounted key, and overlooked a container's limits | mended |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |
