@@ -87,8 +87,9 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 		return nil, &RejectedError{"expiry", "is after the give-up time, which has passed, so this copy could still settle: sign it again with no later expiry, or ask for the ref's status"}
 	}
 	for _, signer := range o.signers {
-		isTheirs := func(s instruction.Signature) bool {
-			return s.Member == signer.Member && s.KeyVersion == signer.KeyVersion
+		ref, checked := signer.Ref()
+		isTheirs := func(s instruction.Signature) bool { // One that lacks the signer's ref would be out of reach of its Void.
+			return s.Member == signer.Member && s.KeyVersion == signer.KeyVersion && (ref == "" || s.Ref == ref && s.Checked >= checked)
 		}
 		if slices.ContainsFunc(in.Signatures, isTheirs) {
 			continue

@@ -312,6 +312,21 @@ func TestASenderSignsAnothersCheckedOnlyIfItsHistoryBearsThatOut(t *testing.T) {
 	})
 }
 
+func TestADraftIsSignedAgainUnderTheRefThatItsCosignerGives(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		chain, nodes := startForgetful(t)
+		c := warmClient(t, chain, nodes)
+		for ref, earlier := range map[string]instruction.Signer{"~joint": buyer, "~voided": buyer.Under("~old", 0)} {
+			must.Get(c.Void(testContext(t), buyer, "~old"))
+			in := sale(chain, ref, must.Get(c.Newest(testContext(t))).Height)
+			again := must.Get(c.Cosigner(testContext(t), buyer, ref+"-own", in, false))
+			if r, err := c.Transfer(testContext(t), signedBy(chain, in, payer, earlier), again); err != nil || r.Instruction.RefOf(buyer.Member) != ref+"-own" {
+				t.Errorf("%s gets %+v, %v", ref, r, err)
+			}
+		}
+	})
+}
+
 func TestOnlyItsHistoryTellsACosignerOfARefThatTheLedgerHasForgotten(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		chain := startChainWithArchives(t, 4, 1, keeping(0))

@@ -130,6 +130,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-desks-at-a-restart](review-of-desks-at-a-restart.md) | A model-run review of how verifiers, clients, exports and gateways take a restart |
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
 | [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
+| [review-of-reviewers-fixes](review-of-reviewers-fixes.md) | A model-run review of those reviews' fixes, across the upgrade and with wrong clocks |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -841,6 +842,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [927](bugs/bug-927-a-second-halt-undid-the-first.md) | halting again without the last restart's file undid the halt | mended |
 | [928](bugs/bug-928-drafts-without-a-time-after-a-restart.md) | after a restart, a signature without a time was believed too soon, or never | mended |
 | [929](bugs/bug-929-a-restart-claimed-too-much.md) | a restart claimed to withstand over a third of liars, and an old draft cut the desks' wait | mended |
+| [965](bugs/bug-965-a-cosigners-ref-was-dropped.md) | both clients dropped a cosigner's ref if the draft had its signature already | mended |
+| [966](bugs/bug-966-an-old-note-spent-the-last-try.md) | a PIN file that had once been corrected could spend a token's last try | mended |
 
 | What no design can mend | |
 |---|---|

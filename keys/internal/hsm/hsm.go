@@ -161,6 +161,7 @@ func (k *key) logIn() error {
 		return wrongPIN
 	case nil:
 		delete(refusedPINs, name)
+		k.uri.forgetRefusal(token)
 	}
 	return err
 }

@@ -77,6 +77,7 @@ func TestAKeySignsAgainOnceItsTokenHasReturned(t *testing.T) {
 }
 
 func TestAChangedPINIsReadFromItsFile(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	k, _ := newKey(t)
 	must.Succeed(t, k.module.SetPIN(k.session, k.pin, "another"))
 	if k.endSession(); k.try() == nil {
@@ -85,9 +86,15 @@ func TestAChangedPINIsReadFromItsFile(t *testing.T) {
 	source, _ := k.uri.GetQueryAttribute("pin-source", false)
 	must.Succeed(t, os.WriteFile(strings.TrimPrefix(source, "file:"), []byte("another"), 0o600))
 	must.Succeed(t, k.try())
+
+	_, token, _ := k.uri.findToken(k.module)
+	if token.Flags |= pkcs11.CKF_USER_PIN_FINAL_TRY; k.uri.spareLastTry(token) == nil {
+		t.Error("once the token's PIN has changed again, its last try is spent on this file")
+	}
 }
 
 func TestTheKeysOfOneTokenTryAWrongPINOnlyOnce(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	token := softhsm.New(t)
 	t.Setenv("SOFTHSM2_CONF", token.Config)
 	generate := func(name string) *key {

@@ -38,6 +38,13 @@ func (u uri) noteRefusal(token pkcs11.TokenInfo) {
 	}
 }
 
+// forgetRefusal is for a PIN that has worked. The note would else make its file count as corrected for ever.
+func (u uri) forgetRefusal(token pkcs11.TokenInfo) {
+	if note, _ := u.refusalNote(token); note != "" {
+		_ = os.Remove(note) // Usually there is none.
+	}
+}
+
 // refusalNote returns the path of the note about the PIN's file, and that file's present version, which tells nothing of
 // the PIN. The path is empty unless the URI names a file: systemd writes a credential afresh at each start.
 func (u uri) refusalNote(token pkcs11.TokenInfo) (path, version string) {

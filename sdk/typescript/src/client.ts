@@ -59,6 +59,10 @@ const sentLater = 1n;
 const wasSignedEarlier = ({ signatures }: Instruction): boolean =>
   signatures[0].signedAt !== sentLater && signatures.every(({ signedAt }) => signedAt < Date.now() - freshSignatureMs);
 
+/** stands is false of a draft's signature that its member's key must replace. One that lacks the key's ref would be out of reach of its void. */
+const stands = ({ keyVersion, own }: Instruction["signatures"][number], key?: Signer): boolean =>
+  !key || (keyVersion === key.keyVersion && (!key.own || (own?.ref === key.own.ref && own.checked >= key.own.checked)));
+
 /** Client believes proofs. Where there can be none, it believes the desk's own nodes, or nodes with a third of stake,
  * and only as of a block of the present: any other read throws Stale. */
 export class Client {
@@ -98,7 +102,7 @@ export class Client {
     const signers = given.filter(({ member }, i) => i === given.findIndex((each) => each.member === member));
     const keyOf = (member: bigint) => signers.find((each) => each.member === member);
     const fixed = draft.signatures?.some(({ member, own }) => own !== undefined || !keyOf(member)) ?? false;
-    const signatures = fixed ? draft.signatures!.filter(({ member, keyVersion }) => keyVersion === (keyOf(member)?.keyVersion ?? keyVersion)) : [];
+    const signatures = fixed ? draft.signatures!.filter((signature) => stands(signature, keyOf(signature.member))) : [];
     const instruction = complete({ terms: draft.terms, checked: fixed ? draft.checked : undefined, expiry: draft.expiry, signatures });
     const { terms, expiry } = instruction;
     const toSign = signers.filter(({ member }) => !signatures.some((each) => each.member === member)).map((signer) => signingOf(signer, 0n));

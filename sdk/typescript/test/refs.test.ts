@@ -98,6 +98,16 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     assert.equal((await client.transfer(fresh, desk)).outcome, "settled");
   });
 
+  await t.test("a draft is signed again under the ref that its cosigner gives", async () => {
+    const client = devnet.client();
+    const voided = await client.newRef();
+    await client.void(buyer, voided);
+    for (const earlier of [buyer, under(buyer, voided)]) {
+      const [draft, ref] = [await sign(genesis.chainId, { terms: trade(await client.newRef(), 1n) }, desk, earlier), await client.newRef()];
+      assert.equal((await client.transfer(draft, under(buyer, ref))).instruction.signatures[1].own?.ref, ref);
+    }
+  });
+
   await t.test("a cosigner's void ends its signature, and its ref answers for a trade that has settled", async () => {
     const client = devnet.client();
     const cosigned = async (ref: string, own: string) => {
