@@ -131,6 +131,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
 | [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
 | [review-of-reviewers-fixes](review-of-reviewers-fixes.md) | A model-run review of those reviews' fixes, across the upgrade and with wrong clocks |
+| [review-of-netting](review-of-netting.md) | A model-run review of version 4's run |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -830,6 +831,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
 | [865](bugs/bug-865-a-follower-lost-its-cover.md) | a junior took the cover of a trade that came after another | mended |
 | [866](bugs/bug-866-a-later-unit-held-a-claim.md) | in a backlog, a later unit of face amount held a claim | mended |
+| [867](bugs/bug-867-a-returning-node-decides-again.md) | a node that returns in a hard night takes the run's steps again | **open** |
 | [880](bugs/bug-880-t-plus-n-by-an-old-calendar.md) | T+N was counted without a holiday that had been confirmed | mended |
 | [881](bugs/bug-881-an-answer-from-before-the-message.md) | the gateway gave a message an answer from before it came | mended |
 | [882](bugs/bug-882-an-old-statement-by-default.md) | TypeScript's `statement` gave old positions by default | mended |
