@@ -47,6 +47,8 @@ meanwhile, and it then learns the restart from its peers. A validator without a 
 			}
 			if ledgerErr != nil {
 				command.PrintErrln("warning: its ledger is left out:", ledgerErr)
+			} else if home.Ledger.IsRemote() && len(report.Ledger) == 0 {
+				command.PrintErrf("warning: its ledger is on another machine. If the draft lacks blocks, copy it to %s, and run this again.\n", home.Ledger.Data)
 			}
 			if err := save(out, report.Marshal(history.First().ID)); err != nil {
 				return err
