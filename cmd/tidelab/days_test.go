@@ -51,3 +51,26 @@ func TestBenchPlaysANightThroughGreyFaults(t *testing.T) {
 		t.Errorf("%d clients, and the audit checked %v", clients, checked)
 	}
 }
+
+func TestBenchSendsRowsOnOthersReceipts(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	dir := t.TempDir()
+	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --chains 4 --matched 0.5 --duration 5s")
+	clitest.Self.Succeed(t, dir, "bench --workload load --out out --block-interval 500ms")
+	checkResults(t, dir, 0)
+	var summary report.Summary
+	must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dir, "out/report.json"))), &summary))
+	if summary.Chains[2].Count != 10 || summary.Chains[6].Count != 10 {
+		t.Errorf("the chains are %v", summary.Chains)
+	}
+	answers := map[int]record.Answer{}
+	for _, answer := range must.Get(record.Read(filepath.Join(dir, "out"))).Answers {
+		answers[answer.Row] = answer
+	}
+	for row, transfer := range must.Get(workload.Read(filepath.Join(dir, "load"))).Transfers {
+		if own, followed := answers[row], answers[row-transfer.Behind]; transfer.Behind > 0 && (own.Sent < followed.Answered || own.Height <= followed.Height) {
+			t.Errorf("%+v was to follow %+v", own, followed)
+		}
+	}
+}

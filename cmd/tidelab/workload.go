@@ -22,7 +22,7 @@ func newWorkloadCommand() *cobra.Command {
 		Short: "Generate a workload for `tidelab bench` from a seed",
 		Long: "Generate a stake table, opening positions, transfers and faults. The same flags always give the same files.\n\n" +
 			"Half of the transfers are DvP. A few accounts and bonds are far busier than the rest, and there are\n" +
-			"bursts, overdrafts, retries and reused refs. The four days, from peak-day to grey-day, have their own\n" +
+			"bursts, overdrafts, retries and reused refs. The scenarios from peak-day to black-start have their own\n" +
 			"defaults, which docs/bench.md lists.\n\nScenarios:\n" + listScenarios(),
 		Example: "  tidelab workload --out outage --validators 100 --scenario outage --victims region --means pause",
 		Args:    cobra.NoArgs,
@@ -91,6 +91,9 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *scenario.Recipe) {
 	flags.Float64Var(&recipe.Matched, "matched", recipe.Matched, "fraction of DvP trades that each side instructs by itself")
 	flags.Float64Var(&recipe.RandomRefs, "random-refs", recipe.RandomRefs, "fraction of members whose refs are random UUIDs")
 	flags.Float64Var(&recipe.Cold, "cold", recipe.Cold, "fraction of transfers between accounts that are drawn evenly")
+	flags.Float64Var(&recipe.Hot, "hot", recipe.Hot, "fraction of transfers that debit or credit one position")
+	flags.IntVar(&recipe.Chains, "chains", recipe.Chains, "chains that begin each second, of two rows and of six, in which each row is sent on the last one's receipt")
+	flags.IntVar(&recipe.Relays, "relays", recipe.Relays, "flatten the stake table until it needs this many relays")
 	flags.BoolVar(&recipe.BusyMembers, "busy-members", recipe.BusyMembers, "make a few members far busier than the rest")
 	flags.StringVar(&recipe.Scenario, "scenario", recipe.Scenario, "one of the scenarios above")
 	flags.Float64Var(&recipe.Share, "share", recipe.Share, "fraction of stake that the victims hold")
@@ -99,6 +102,7 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *scenario.Recipe) {
 	flags.StringVar(&recipe.Starved, "starved", recipe.Starved, "which of the remaining ledger nodes the starve scenario starves: "+strings.Join(scenario.StarvedOrders, ", "))
 	flags.DurationVar(&recipe.FaultAt, "fault-at", recipe.FaultAt, "when trouble starts")
 	flags.DurationVar(&recipe.FaultFor, "fault-for", recipe.FaultFor, "how long it lasts")
+	flags.BoolVar(&recipe.SecondOutage, "second-outage", recipe.SecondOutage, "in the night, have other victims drop out just after the first have returned")
 	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the scenarios burst and overload, and in the peak day's peaks")
 	flags.BoolVar(&recipe.FixedPositions, "fixed-positions", recipe.FixedPositions, "sell each bond only to accounts that hold it, so that the ledger doesn't grow")
 }

@@ -144,19 +144,24 @@ func readHolding(row *csvfile.Row) Holding {
 }
 
 func readTransfers(source io.Reader) ([]Transfer, error) {
-	return csvfile.Collect(source, append(slices.Clip(transferColumns), "due_ms?", "give_up_ms?", "priority?", "closing_amount?", "expected?"), func(row *csvfile.Row) Transfer {
+	number := -1
+	return csvfile.Collect(source, append(slices.Clip(transferColumns), "due_ms?", "give_up_ms?", "priority?", "closing_amount?", "expected?", "after_row?"), func(row *csvfile.Row) Transfer {
+		number++
 		transfer := Transfer{At: readMillis(row, "at_ms"), Ref: row.Text("ref"), Terms: Terms{
 			Kind: Kind(row.Word("kind")),
 			From: Account{Member: row.Uint("from_member"), Number: row.Uint("from_account")},
 			To:   Account{Member: row.Uint("to_member"), Number: row.Uint("to_account")},
 			Due:  readOptionalMillis(row, "due_ms"), GiveUp: readOptionalMillis(row, "give_up_ms"),
 			Priority: readPriority(row), ClosingAmount: readUnits(row, "closing_amount"),
-		}, Expected: readEnding(row)}
+		}, Expected: readEnding(row), Behind: readBehind(row, number)}
 		if !slices.Contains([]Kind{FOP, DVP, Pay, Matched}, transfer.Kind) {
 			row.Fail("kind", "is not FOP, DVP, PAY or MATCHED")
 		}
 		if transfer.ClosingAmount != 0 && (transfer.Kind == FOP || transfer.Kind == Pay || transfer.Due <= transfer.At || transfer.GiveUp != 0) {
 			row.Fail("closing_amount", "is only for a DVP or MATCHED row that has a later due_ms, and no give_up_ms")
+		}
+		if transfer.ClosingAmount != 0 && transfer.Behind != 0 {
+			row.Fail("after_row", "is not for a repo, which must be sent before it is due to close")
 		}
 		if transfer.Kind != Pay {
 			transfer.ISIN, transfer.Quantity = row.Word("isin"), readUnits(row, "quantity")
@@ -166,6 +171,18 @@ func readTransfers(source io.Reader) ([]Transfer, error) {
 		}
 		return transfer
 	})
+}
+
+func readBehind(row *csvfile.Row, number int) int {
+	if row.Trimmed("after_row") == "" {
+		return 0
+	}
+	followed := row.Uint("after_row")
+	if followed >= uint64(number) {
+		row.Fail("after_row", "is not an earlier row; rows count from 0")
+		return 0
+	}
+	return number - int(followed)
 }
 
 func readPriority(row *csvfile.Row) instruction.Priority {

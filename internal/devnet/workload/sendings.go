@@ -61,8 +61,9 @@ func (w *Workload) Sendings(apart Millis) []Sending {
 
 // SentAt returns when the seller's and the buyer's side of a row are sent. The later side goes at At, so that every
 // row's wait runs from At. In a matched row, the ref decides which side goes first, and by how much of apart.
+// Both sides of a row that follows another go together.
 func (t *Transfer) SentAt(apart Millis) (seller, buyer Millis) {
-	if t.Kind != Matched {
+	if t.Kind != Matched || t.Behind > 0 {
 		return t.At, t.At
 	}
 	hash := sha256.Sum256([]byte(t.Ref))

@@ -79,6 +79,9 @@ type Transfer struct {
 	Terms
 	// Expected is the ending that the workload has made certain for the row, or 0 if it doesn't say.
 	Expected instruction.Outcome
+	// Behind, if not zero, has the row follow the one that is so many lines before it: it is sent only once that row has
+	// its answer.
+	Behind int
 }
 
 // Terms is what a transfer asks for. Two rows with one sender, one ref and
@@ -202,6 +205,9 @@ func (w *Workload) LastRow() Millis {
 	}
 	return last
 }
+
+// Grace is how long a run goes on after its LastEnding. Later answers don't count.
+const Grace Millis = 30_000
 
 // longestPatience is for how long after its last row a run waits for the rows that are told to wait.
 const longestPatience Millis = 10 * 60_000

@@ -39,6 +39,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		{TransfersFile, strings.Join(transferColumns, ",") + "\n0,r,GIFT,1,1,1,1,X,1,,\n", "line 2: kind"},
 		{TransfersFile, strings.Join(transferColumns, ",") + ",priority\n0,r,FOP,1,1,1,1,X,1,,,urgent\n", "line 2: priority"},
 		{TransfersFile, strings.Join(transferColumns, ",") + ",expected\n0,r,FOP,1,1,1,1,X,1,,,unmatched\n", "line 2: expected"},
+		{TransfersFile, strings.Join(transferColumns, ",") + ",after_row\n0,r,FOP,1,1,1,1,X,1,,,\n0,s,FOP,1,1,1,1,X,1,,,1\n", "line 3: after_row"},
 		{FaultsFile, `[{"at_ms":1,"action":"melt"}]`, "action"},
 		{FaultsFile, `[{"at_ms":1,"action":"slow","validators":[0],"factor":0.5}]`, "factor"},
 		{FaultsFile, `[{"at_ms":1,"action":"stutter","validators":[0],"freeze_ms":5}]`, "every_ms"},

@@ -45,21 +45,29 @@ func (w *Workload) writeHoldings(out *csvfile.Writer) {
 // An extraColumn is an optional column of transfers.csv.
 type extraColumn struct {
 	name  string
-	field func(*Transfer) string
+	field func(row int, t *Transfer) string
 }
 
 // extraGroups are the optional columns. A group is written only if some row has a value in it.
 var extraGroups = [][]extraColumn{
-	{{"due_ms", func(t *Transfer) string { return optional(t.Due) }}, {"give_up_ms", func(t *Transfer) string { return optional(t.GiveUp) }}},
-	{{"priority", func(t *Transfer) string { return optionalName(t.Priority) }}},
-	{{"closing_amount", func(t *Transfer) string { return optionalName(t.ClosingAmount) }}},
-	{{"expected", func(t *Transfer) string { return optionalName(t.Expected) }}},
+	{{"due_ms", func(_ int, t *Transfer) string { return optional(t.Due) }}, {"give_up_ms", func(_ int, t *Transfer) string { return optional(t.GiveUp) }}},
+	{{"priority", func(_ int, t *Transfer) string { return optionalName(t.Priority) }}},
+	{{"closing_amount", func(_ int, t *Transfer) string { return optionalName(t.ClosingAmount) }}},
+	{{"expected", func(_ int, t *Transfer) string { return optionalName(t.Expected) }}},
+	{{"after_row", afterRow}},
+}
+
+func afterRow(row int, t *Transfer) string {
+	if t.Behind == 0 {
+		return ""
+	}
+	return strconv.Itoa(row - t.Behind)
 }
 
 func (w *Workload) extraColumns() (used []extraColumn) {
 	for _, group := range extraGroups {
 		for row := range w.Transfers {
-			if slices.ContainsFunc(group, func(column extraColumn) bool { return column.field(&w.Transfers[row]) != "" }) {
+			if slices.ContainsFunc(group, func(column extraColumn) bool { return column.field(row, &w.Transfers[row]) != "" }) {
 				used = append(used, group...)
 				break
 			}
@@ -89,7 +97,7 @@ func (w *Workload) writeTransfers(out *csvfile.Writer, extra []extraColumn) {
 		out.Uint(transfer.From.Member).Uint(transfer.From.Number).Uint(transfer.To.Member).Uint(transfer.To.Number)
 		out.Text(transfer.ISIN).Uint(transfer.Quantity).Text(transfer.Currency).Uint(transfer.Amount)
 		for _, column := range extra {
-			out.Text(column.field(transfer))
+			out.Text(column.field(row, transfer))
 		}
 		out.End()
 	}

@@ -19,7 +19,9 @@ const never = record.Never
 
 // run is a workload and its record, arranged for the checks.
 type run struct {
+	// workload has each row that follows another at the time when it was free to go. held has those that never were.
 	workload *workload.Workload
+	held     map[int]bool
 	record   *record.Record
 	genesis  *genesis.File
 	// faults are the workload's faults, followed by any that were inflicted from outside the bench.
@@ -73,6 +75,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	if err := r.validate(); err != nil {
 		return nil, err
 	}
+	r.workload, r.held = recorded.Released(played)
 	if r.genesis, err = r.readGenesis(); err != nil {
 		return nil, fmt.Errorf("the record's %s: %w", record.GenesisFile, err)
 	}

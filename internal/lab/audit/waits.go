@@ -50,7 +50,7 @@ func (r *run) waits() []wait {
 		w := waitOf(row, transfer, r.nights)
 		if answer := r.confirmation(row); answer != nil {
 			w.until = r.buyers.Complete(answer)
-		} else if !wellFormed(&r.workload.Transfers[row]) {
+		} else if !wellFormed(transfer) || r.hadNoTime(row) {
 			continue
 		}
 		if w.from = max(w.from, r.putOffUntil(r.orders[row])); w.from > transfer.At {
@@ -61,6 +61,13 @@ func (r *run) waits() []wait {
 		}
 	}
 	return waits
+}
+
+// hadNoTime reports whether a row can't be blamed for having no answer: the row that it follows had none, or had it
+// too near the end of the run. That row's own wait is judged.
+func (r *run) hadNoTime(row int) bool {
+	transfer := &r.workload.Transfers[row]
+	return r.held[row] || transfer.Behind > 0 && transfer.At+promisedWait > r.lastEnding+workload.Grace
 }
 
 // owedWaits returns the waits that are owed, in two lists: those with no attack under way, and those with one.
@@ -87,6 +94,8 @@ func (r *run) lateRows() (late int) {
 		waits[row] = waitOf(row, &r.workload.Transfers[row], r.nights)
 		if len(answers) > 0 {
 			waits[row].until = r.buyers.Complete(answers[0])
+		} else if r.hadNoTime(row) {
+			waits[row].until = waits[row].from
 		}
 	}
 	for _, w := range r.timeline.owed(waits) {
@@ -260,7 +269,7 @@ func (r *run) checkResumes(t *Tally) {
 	for _, stall := range line.stalls() {
 		back := firstRoom(quorate, stall.until, promisedResume)
 		waiting := func(o *order) bool {
-			return max(o.first, o.Due, o.GiveUp) < stall.until && (o.answer != nil && o.answer.Answered >= stall.until || o.answer == nil && wellFormed(o.Transfer))
+			return !r.held[o.row] && max(o.first, o.Due, o.GiveUp) < stall.until && (o.answer != nil && o.answer.Answered >= stall.until || o.answer == nil && wellFormed(o.Transfer))
 		}
 		if back == never || !slices.ContainsFunc(r.orders, waiting) {
 			continue
@@ -282,7 +291,7 @@ func (r *run) checkAnswered(t *Tally) {
 	quorate := line.spans(func(p period) bool { return isQuorum(p.able) })
 	for row, answers := range r.answers {
 		due := max(r.workload.Transfers[row].WaitsUntil(), r.putOffUntil(r.orders[row]))
-		if due > r.lastEnding {
+		if due > r.lastEnding || len(answers) == 0 && r.hadNoTime(row) {
 			continue // The run ended before this row was to. Its first receipt is checked with the other waits.
 		}
 		if len(answers) == 0 && firstRoom(quorate, due, answerTime) == never {
@@ -296,10 +305,20 @@ func (r *run) checkAnswered(t *Tally) {
 	}
 }
 
+// A NewTable is the stakes that count from some time on.
+type NewTable struct {
+	From   workload.Millis
+	Stakes []uint64
+}
+
 // Deadlines is for a simulator, which has a schedule of faults and no record. The function that it returns
 // says by when a row is owed its receipt, if it ever is. It allows nothing for the backlog of a stall.
-func Deadlines(played *workload.Workload) func(*workload.Transfer) (deadline workload.Millis, owed bool) {
-	connected := newTimeline(played, played.Faults, nil, nil, nil).spans(func(p period) bool { return isSeventyPercent(p.connected) })
+func Deadlines(played *workload.Workload, tables []NewTable) func(*workload.Transfer) (deadline workload.Millis, owed bool) {
+	var handovers []handover
+	for _, table := range tables {
+		handovers = append(handovers, handover{record.Table{Stakes: table.Stakes}, table.From})
+	}
+	connected := newTimeline(played, played.Faults, nil, nil, handovers).spans(func(p period) bool { return isSeventyPercent(p.connected) })
 	extra, nights := make([]millis, len(connected)), played.Nights()
 	return func(row *workload.Transfer) (workload.Millis, bool) {
 		owed, found := waitOf(0, row, nights).owedIn(connected, extra)

@@ -73,6 +73,9 @@ func (d *desk) note(row sentRow, verified *receipt.Receipt, err error) {
 	}
 	if answer.Outcome != record.Unknown {
 		d.answered.Add(1)
+		for _, send := range d.gate.Open(answer.Row) {
+			go send() // Not on the client's goroutine, which has other receipts to hand out.
+		}
 	}
 	d.record.Answers.Add(answer)
 	d.awaited.endSeller(&answer)

@@ -32,6 +32,7 @@ type desk struct {
 	// senderOf has each member's place in senders.
 	senderOf map[uint64]int
 	awaited  *awaited
+	gate     *workload.Gate
 
 	sent, answered, receipts atomic.Int64
 	// newest is the highest height of any receipt, and longest is roughly the longest wait for a receipt in that block.
@@ -74,11 +75,12 @@ func (d *desk) sendAll(ctx context.Context) {
 }
 
 func (d *desk) sendOrders(ctx context.Context, sender *sender) {
+	own := sender.Client
 	err := sender.orders.each(func(order *order) bool {
 		if d.sleepUntil(ctx, order.At) != nil {
 			return false
 		}
-		d.send(ctx, sender.Client, order)
+		d.gate.Pass(order.Row, &order.Transfer, func() { d.send(ctx, own, order) })
 		return true
 	})
 	if err != nil {
@@ -100,6 +102,9 @@ func (o *order) sentAt(at workload.Millis) sentRow {
 func (d *desk) send(ctx context.Context, sender *client.Client, order *order) {
 	in := order.Transfer.Instruction(d.start, d.expiry)
 	row := order.sentAt(d.now())
+	if order.Transfer.Behind > 0 {
+		row.waitsUntil = max(row.waitsUntil, row.sent)
+	}
 	if order.Buyer {
 		d.buy(ctx, sender, order.Sending, in, func(ending *receipt.Ending, err error) { d.noteBuyer(row, ending.AsReceipt(), err) })
 		return

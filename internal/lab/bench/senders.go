@@ -36,7 +36,7 @@ func (d *desk) prepareOrders() (err error) {
 		d.signers[member] = instruction.Signer{Member: member, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}
 	}
 	d.expiry = time.Now().Add(d.lastRow.Duration() + validity).UnixMilli()
-	d.randomRefs, d.awaited = d.workload.RandomRefs(), newAwaited(d.rows)
+	d.randomRefs, d.awaited, d.gate = d.workload.RandomRefs(), newAwaited(d.rows), d.workload.NewGate()
 	if d.orders, err = newOrderFile(d.Out); err != nil {
 		return err
 	}
@@ -54,9 +54,8 @@ func (d *desk) prepareOrders() (err error) {
 func (d *desk) deal() (hands [][]workload.Sending) {
 	d.senderOf = map[uint64]int{}
 	for _, sending := range d.workload.Sendings(d.apart()) {
-		row := &d.workload.Transfers[sending.Row]
-		member := sending.Sender(row)
-		if !d.members[member] {
+		member, here := d.whoSends(sending)
+		if !here {
 			continue
 		}
 		number, dealt := d.senderOf[member]
@@ -71,6 +70,20 @@ func (d *desk) deal() (hands [][]workload.Sending) {
 		d.awaited.expect(sending)
 	}
 	return hands
+}
+
+// whoSends returns the member whose client sends an order, and whether this machine does. Machines don't hear each
+// other's receipts, so a chain stays on the machine that began it. There the first row's client stands in for any
+// member whose own is elsewhere.
+func (d *desk) whoSends(sending workload.Sending) (member uint64, here bool) {
+	row := &d.workload.Transfers[sending.Row]
+	member = sending.Sender(row)
+	if row.Behind > 0 {
+		if first := d.workload.Transfers[d.workload.Head(sending.Row)].From.Member; !d.members[first] || !d.members[member] {
+			member = first
+		}
+	}
+	return member, d.members[member]
 }
 
 // connectSenders gives each sender its client. Each reads the stake table for itself, as a real desk's does.

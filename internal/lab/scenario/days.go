@@ -9,7 +9,7 @@ import (
 // The four days are the target: the ways in which a real depository is harder than a steady load with clean outages.
 // Unlike the other scenarios, each has its own sizes and its own market. Their faults come at fixed times.
 
-// daySizes turn the default recipe into each day's.
+// daySizes turn the default recipe into each day's, and each disaster's.
 var daySizes = map[string]func(*Recipe){
 	"peak-day":   func(r *Recipe) { r.Rate, r.BurstRate, r.Duration = 10_000, 25_000, 110*time.Second },
 	"night":      func(r *Recipe) { r.Rate, r.Dated, r.Duration = 5_000, 500_000, 150*time.Second },
@@ -19,6 +19,14 @@ var daySizes = map[string]func(*Recipe){
 		r.Rate, r.Duration = 6_000, 130*time.Second
 	},
 	"grey-day": func(r *Recipe) { r.Rate, r.Duration = 10_000, 170*time.Second },
+
+	"overlap": func(r *Recipe) { r.Rate, r.BurstRate, r.Chains, r.Duration = 10_000, 25_000, 20, 130*time.Second },
+	"breach":  func(r *Recipe) { r.Rate, r.Chains, r.Duration = 10_000, 20, 170*time.Second },
+	"lost-region": func(r *Recipe) {
+		r.Accounts, r.Bonds, r.Cold = 5_000_000, 1_000_000, 0.5
+		r.Rate, r.Chains, r.Duration = 10_000, 20, 130*time.Second
+	},
+	"black-start": func(r *Recipe) { r.Rate, r.Dated, r.Duration = 10_000, 1_000_000, 150*time.Second },
 }
 
 // RecipeFor is DefaultRecipe with a scenario's own sizes. scale multiplies its rates, and its numbers of accounts,
@@ -30,7 +38,7 @@ func RecipeFor(scenario string, scale float64) Recipe {
 		r.Accounts, r.Bonds, r.BusyMembers, r.Matched, r.RandomRefs = 1_000_000, 50_000, true, 0.5, 0.25
 		setSizes(&r)
 	}
-	for _, size := range []*int{&r.Rate, &r.BurstRate, &r.WaitingRate, &r.Accounts, &r.Bonds, &r.Waiting, &r.Dated, &r.Repos} {
+	for _, size := range []*int{&r.Rate, &r.BurstRate, &r.WaitingRate, &r.Accounts, &r.Bonds, &r.Waiting, &r.Dated, &r.Repos, &r.Chains} {
 		*size = max(min(*size, 1), int(float64(*size)*scale+0.5))
 	}
 	return r
@@ -49,16 +57,21 @@ func (g *generator) teams(count int) (teams [][]int) {
 // peakDay has three teams drop out in turn. Each leaves 15 s after the last has come back, so those who returned are
 // needed. A peak begins just before each drop and each return.
 func (g *generator) peakDay() error {
-	const lead, length workload.Millis = 2_000, 10_000
 	g.lastAtLeast(95 * time.Second)
 	teams := g.teams(3)
 	g.add(g.dropOut(teams[0], "power", 12_000, 37_000)...)
 	g.add(g.dropOut(teams[1], "pause", 52_000, 72_000)...)
 	g.add(workload.Fault{At: 87_000, Action: workload.Kill, Validators: teams[2]})
 	for _, fault := range g.Faults {
-		g.surges = append(g.surges, surge{from: fault.At - lead, until: fault.At - lead + length, ofOneMember: true})
+		g.peakAt(fault.At)
 	}
 	return nil
+}
+
+// peakAt has one member's peak begin just before a time.
+func (g *generator) peakAt(at workload.Millis) {
+	const lead, length workload.Millis = 2_000, 10_000
+	g.surges = append(g.surges, surge{from: at - lead, until: at - lead + length, ofOneMember: true})
 }
 
 // night kills the victims as the dated trades fall due, and has them return in the midst of those.
@@ -68,7 +81,13 @@ func (g *generator) night() error {
 	if g.lastAtLeast((due + away).Duration()); g.nightEntry() > nightEntry {
 		g.lastAtLeast(2 * due.Duration()) // Its trades are allowed as long as they took to enter.
 	}
-	g.add(g.dropOut(g.victims(g.Victims, g.Recipe.Share), g.Means, due, due+away)...)
+	first := g.victims(g.Victims, g.Recipe.Share)
+	g.add(g.dropOut(first, g.Means, due, due+away)...)
+	if g.SecondOutage {
+		from := due + away + justAfter
+		g.lastAtLeast((from + away).Duration())
+		g.add(g.dropOut(g.Take(workload.Without(g.LargestFirst(), first), g.Units(g.Recipe.Share)), g.Means, from, from+away)...)
+	}
 	return nil
 }
 
@@ -96,7 +115,7 @@ func (g *generator) greyDay() error {
 		grey(workload.Stutter, workload.Grey{Freeze: 800, Every: 3_100}),
 		g.loseOneLink,
 		grey(workload.LosePackets, workload.Grey{Loss: 0.05}),
-		grey(workload.SlowDisk, workload.Grey{Sync: 250, WriteRate: 20}),
+		grey(workload.SlowDisk, slowDisk),
 		miscompute,
 	}
 	g.lastAtLeast((first + turn*workload.Millis(len(troubles))).Duration())
@@ -110,6 +129,8 @@ func (g *generator) greyDay() error {
 	}
 	return nil
 }
+
+var slowDisk = workload.Grey{Sync: 250, WriteRate: 20}
 
 func grey(action workload.Action, figures workload.Grey) func([]int) (begin, end workload.Fault) {
 	return func(victims []int) (begin, end workload.Fault) {

@@ -48,6 +48,13 @@ type Recipe struct {
 	// earlier runs. See journal/four-days.md.
 	BusyMembers bool
 
+	// Hot is the share of the transfers that debit or credit one position.
+	Hot float64
+	// Chains is how many chains of rows begin each second, on top of Rate.
+	Chains int
+	// Relays, if not zero, has Stakes flattened until they need so many relays.
+	Relays int
+
 	// Scenario names one of Scenarios. The fields below adjust it.
 	Scenario string
 	// Share is the fraction of stake that is hit.
@@ -58,6 +65,8 @@ type Recipe struct {
 	Starved string
 	// FaultAt and FaultFor say when trouble starts and how long it lasts.
 	FaultAt, FaultFor time.Duration
+	// SecondOutage has other victims drop out of the night, just after the first have returned.
+	SecondOutage bool
 	// BurstRate is the number of transfers a second in the scenarios burst and overload, and in the peak day's peaks.
 	BurstRate int
 	// FixedPositions has every row move only what both its accounts held at the start, so that the ledger doesn't grow.
@@ -91,6 +100,12 @@ func Generate(recipe Recipe) (*workload.Workload, error) {
 		return nil, err
 	}
 	g := generator{Recipe: recipe, random: rand.New(rand.NewPCG(recipe.Seed, 0))}
+	if g.Relays > 0 {
+		var err error
+		if g.Recipe.Stakes, err = flatten(recipe.Stakes, g.Relays); err != nil {
+			return nil, err
+		}
+	}
 	g.placeValidators()
 	chosen := slices.IndexFunc(Scenarios, func(scenario Scenario) bool { return scenario.Name == recipe.Scenario })
 	if chosen < 0 {
@@ -108,6 +123,7 @@ func Generate(recipe Recipe) (*workload.Workload, error) {
 	times := market.arrivals(g.surges)
 	g.Transfers = append(market.trade(times, g.surges), market.circles(times)...)
 	g.Transfers = append(g.Transfers, market.night()...)
+	g.Transfers = append(g.Transfers, market.chains()...)
 	g.Holdings = market.holdings
 	for _, crowd := range g.crowds {
 		g.Transfers = append(g.Transfers, market.crowd(crowd)...)
@@ -154,16 +170,18 @@ func (r Recipe) check() error {
 		return fmt.Errorf("members, bonds: there must be at least one of each, and at most %d bonds", maxBonds)
 	case r.Accounts < max(2, r.Members):
 		return errors.New("accounts: there must be at least two, and one for each member")
-	case r.Rate < 0 || r.BurstRate < 0:
-		return errors.New("rate: must not be negative")
-	case !(min(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold) >= 0 && max(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold) <= 1):
-		return errors.New("lifecycle, matched, random-refs, cold: must be from 0 to 1")
+	case r.Rate < 0 || r.BurstRate < 0 || r.Chains < 0 || r.Relays < 0:
+		return errors.New("rate, chains, relays: must not be negative")
+	case !(min(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold, r.Hot) >= 0 && max(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold, r.Hot) <= 1):
+		return errors.New("lifecycle, matched, random-refs, cold, hot: must be from 0 to 1")
 	case r.Dated < 0 || r.Repos < 0:
 		return errors.New("dated and repos: must not be negative")
 	case r.Waiting < 0 || r.Waiting > 0 && r.WaitingRate < 1:
 		return errors.New("waiting: must not be negative, and needs a rate")
 	case r.Duration < time.Second || r.FaultAt < 0 || r.FaultFor < 0:
 		return errors.New("duration: must be at least a second, and no time may be negative")
+	case r.SecondOutage && r.Scenario != "night" && r.Scenario != "repo-night":
+		return errors.New("second-outage: is only for the scenarios night and repo-night")
 	case !(r.Share > 0 && r.Share <= 1):
 		return errors.New("share: must be above 0 and at most 1")
 	case !slices.Contains(VictimOrders, r.Victims):

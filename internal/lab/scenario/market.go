@@ -44,6 +44,8 @@ type market struct {
 	firstHolding []int
 	// holders has, for each bond, the ranks of the accounts that hold it. It is set only with FixedPositions.
 	holders map[string][]int
+	// hotHolders are the ranks of the other accounts that hold the hot position's bond.
+	hotHolders []int
 }
 
 func openMarket(recipe Recipe, random *rand.Rand) *market {
@@ -72,6 +74,9 @@ func openMarket(recipe Recipe, random *rand.Rand) *market {
 	m.firstHolding = append(m.firstHolding, len(m.holdings))
 	if m.FixedPositions {
 		m.fixPositions()
+	}
+	if m.Hot > 0 {
+		m.findHotHolders()
 	}
 	return m
 }
@@ -155,6 +160,9 @@ func (m *market) trade(times []workload.Millis, surges []surge) []workload.Trans
 		if s := surgeAt(surges, at); s != nil && s.ofOneMember && m.random.IntN(m.BurstRate) >= m.Rate {
 			rows[row].Terms = m.termsBetween(m.drawAccountOf(0), m.drawAccount())
 		}
+		if m.Hot > 0 && m.random.Float64() < m.Hot {
+			rows[row].Terms = m.hotTerms()
+		}
 		m.schedule(&rows[row])
 		if row > oldest {
 			m.vary(&rows[row], rows[oldest+m.random.IntN(row-oldest)])
@@ -180,6 +188,11 @@ func (m *market) termsBetween(seller, buyer int) workload.Terms {
 	if holders := m.holders[sold.Asset]; m.FixedPositions {
 		buyer = holders[m.random.IntN(len(holders))]
 	}
+	return m.sale(sold, buyer)
+}
+
+// sale makes up a trade out of a position, to the account of a rank.
+func (m *market) sale(sold workload.Holding, buyer int) workload.Terms {
 	cash := m.holdings[m.firstHolding[buyer]]
 	terms := workload.Terms{Kind: workload.FOP, From: sold.Account, To: cash.Account, ISIN: sold.Asset, Quantity: 1000 * (1 + m.random.Uint64N(1000))}
 	if m.random.IntN(2) == 0 {

@@ -33,7 +33,9 @@ func generate(t *testing.T, recipe Recipe) *workload.Workload {
 
 func TestEveryScenarioSurvivesWritingAndReading(t *testing.T) {
 	for _, scenario := range Scenarios {
-		dir, written := t.TempDir(), generate(t, recipe(scenario.Name))
+		asked := recipe(scenario.Name)
+		asked.Chains = 1
+		dir, written := t.TempDir(), generate(t, asked)
 		if err := written.Write(dir); err != nil {
 			t.Fatal(err)
 		}
@@ -44,7 +46,7 @@ func TestEveryScenarioSurvivesWritingAndReading(t *testing.T) {
 		if len(read.Faults) == 0 {
 			read.Faults = nil
 		}
-		if !reflect.DeepEqual(read, written) || !reflect.DeepEqual(written, generate(t, recipe(scenario.Name))) {
+		if !reflect.DeepEqual(read, written) || !reflect.DeepEqual(written, generate(t, asked)) {
 			t.Errorf("%s: not the same when read back or generated again", scenario.Name)
 		}
 	}

@@ -8,10 +8,8 @@ import (
 )
 
 // rollingUpgrade first has 30% of stake install a build that crashes, and roll it back. Then everyone installs a good
-// build, in four groups. Each group counts as connected again before the next one stops, so no more than 30% of stake
-// is ever away, unless one validator holds more.
+// build.
 func (g *generator) rollingUpgrade() error {
-	const groups, firstGroup, groupGap = 4, 42_000, 12_000
 	g.lastAtLeast(110 * time.Second)
 	unlucky := g.victims("largest", 0.3)
 	g.add(workload.Fault{At: 5_000, Action: workload.RequestVersion})
@@ -21,6 +19,14 @@ func (g *generator) rollingUpgrade() error {
 		step.Validators = unlucky
 		g.add(step)
 	}
+	g.upgradeEveryone(42_000)
+	return nil
+}
+
+// upgradeEveryone installs the next build in four groups. Each group counts as connected again before the next one
+// stops, so no more than 30% of stake is ever away, unless one validator holds more.
+func (g *generator) upgradeEveryone(firstGroup workload.Millis) {
+	const groups, groupGap = 4, 12_000
 	members, held := make([][]int, groups), make([]uint64, groups)
 	for _, validator := range g.LargestFirst() {
 		lightest := slices.Index(held, slices.Min(held))
@@ -29,7 +35,6 @@ func (g *generator) rollingUpgrade() error {
 	for group, validators := range members {
 		g.add(workload.Fault{At: firstGroup + workload.Millis(group)*groupGap, Action: workload.Upgrade, Validators: append([]int{}, validators...)})
 	}
-	return nil
 }
 
 // badUpgrade has the flaw show only once the victims are back and their ledger nodes check blocks again, which is when

@@ -86,6 +86,9 @@ func (j *judge) handedOver(latest *epoch.Epoch) {
 	network := j.history.Current()
 	j.note("HANDOVER to epoch %d, version %d, with the relays %v", latest.Number, latest.Version, network.Relays())
 	j.handovers++
+	if j.play != nil {
+		j.play.noteTable(latest)
+	}
 	j.relays = nil
 	for _, m := range j.machines {
 		if index, found := (roster.Epochs{Latest: latest}).Identify(m.keys); found {

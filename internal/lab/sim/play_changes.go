@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
+	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -19,13 +21,22 @@ const amendAgainAfter = 4 * time.Second
 
 // setStakes has the only operator ask for other stakes.
 func setStakes(w *world, fault workload.Fault) {
-	terms, operator := new(epoch.SetStakes), w.play.rows.signers[w.network.Genesis.Roles.Operators[0]]
+	terms := new(epoch.SetStakes)
 	for place, validator := range fault.Validators {
 		terms.Stakes = append(terms.Stakes, epoch.Stake{Validator: stake.Index(validator), Amount: fault.Stakes[place]})
 	}
-	amendment := w.operators.draft(terms)
+	w.play.operate(terms)
+}
+
+func requestVersion(w *world, _ workload.Fault) {
+	w.play.operate(&epoch.Upgrade{Version: next.Version(), Parameters: w.network.Parameters})
+}
+
+func (p *playing) operate(terms epoch.Terms) {
+	w := p.world
+	amendment, operator := w.operators.draft(terms), p.rows.signers[w.network.Genesis.Roles.Operators[0]]
 	amendment.Approve(w.network.ID, operator.Member, operator.Secret)
-	w.play.amend(amendment, operator)
+	p.amend(amendment, operator)
 }
 
 // rotateKeys gives a validator new keys, whether or not it is running. It does nothing if the validator's last new
@@ -65,6 +76,14 @@ func (p *playing) amend(amendment *epoch.Amendment, sender instruction.Signer) {
 	if err := p.rows.clients[p.world.network.Genesis.Members[0].ID].Submit(context.Background(), &in, done, client.SignWith(sender)); err != nil {
 		done(nil, err)
 	}
+}
+
+func (p *playing) noteTable(latest *epoch.Epoch) {
+	table := audit.NewTable{From: workload.MillisOf(p.clock())}
+	for _, validator := range latest.Validators {
+		table.Stakes = append(table.Stakes, validator.Stake)
+	}
+	p.tables = append(p.tables, table)
 }
 
 // listHandovers answers a desk with the handovers after an epoch, from all that any validator has made.

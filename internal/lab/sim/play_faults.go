@@ -34,16 +34,17 @@ var players = map[workload.Action]func(*world, workload.Fault){
 	workload.Clock:       toEach(func(m *machine, fault workload.Fault) { m.clockOffset = fault.Offset.Duration() }),
 	workload.Flood:       playFlood,
 
-	workload.Starve:     toEach((*machine).starve),
-	workload.Miscompute: toEach(func(m *machine, fault workload.Fault) { m.flaw = fault.Flaw(int(m.index), dawn.Add(m.world.play.zero)) }),
-	workload.Upgrade:    toEach((*machine).restartWithBuild),
-	workload.Downgrade:  toEach((*machine).restartWithBuild),
-	workload.Mend:       toEach((*machine).restartWithBuild),
-	workload.SetStake:   setStakes,
-	workload.RotateKeys: toEach((*machine).rotateKeys),
-	workload.Partition:  takeSides,
-	workload.Heal:       takeSides,
-	workload.Byzantine:  toEach((*machine).misbehave),
+	workload.Starve:         toEach((*machine).starve),
+	workload.Miscompute:     toEach(func(m *machine, fault workload.Fault) { m.flaw = fault.Flaw(int(m.index), dawn.Add(m.world.play.zero)) }),
+	workload.Upgrade:        toEach((*machine).restartWithBuild),
+	workload.Downgrade:      toEach((*machine).restartWithBuild),
+	workload.Mend:           toEach((*machine).restartWithBuild),
+	workload.SetStake:       setStakes,
+	workload.RequestVersion: requestVersion,
+	workload.RotateKeys:     toEach((*machine).rotateKeys),
+	workload.Partition:      takeSides,
+	workload.Heal:           takeSides,
+	workload.Byzantine:      toEach((*machine).misbehave),
 }
 
 func (p *playing) schedule(fault workload.Fault) {

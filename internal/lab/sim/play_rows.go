@@ -40,6 +40,9 @@ type rows struct {
 	signers  map[uint64]instruction.Signer
 	verifier sharedVerifier
 	clients  map[uint64]*client.Client
+	gate     *workload.Gate
+	// held has the rows that were never sent, since those that they follow had no answer.
+	held map[int]bool
 	// fates has each row's fate. byRef has that of the latest row that was sent with a given sender and ref.
 	fates          []fate
 	byRef          map[refName]*fate
@@ -58,6 +61,8 @@ type refName struct {
 // A fate is how far a row has come. Its times are the world's, and zero until they have happened.
 type fate struct {
 	takenAt, replicatedAt, answeredAt time.Duration
+	// endedAt is when the sender had its answer, which in a matched row may be before the buyer.
+	endedAt                           time.Duration
 	takenBy, replicatedBy, answeredBy *machine
 	height                            uint64
 	// oneSideEnded says that a matched row waits only for its other side's receipt.
@@ -136,6 +141,7 @@ func (r *rows) fold(transfer workload.Transfer) workload.Transfer {
 func (r *rows) open(p *playing) (err error) {
 	w, transfers := p.world, p.Workload.Transfers
 	r.playing, r.fates, r.byRef = p, make([]fate, len(transfers)), map[refName]*fate{}
+	r.gate = p.Workload.NewGate()
 	options := client.Options{Genesis: w.network.Genesis}
 	for _, m := range w.machines {
 		options.Nodes = append(options.Nodes, client.Node{Address: m.addresses[0], Name: m.name})
@@ -162,7 +168,8 @@ func (r *rows) open(p *playing) (err error) {
 func (r *rows) keepSending(sendings []workload.Sending) {
 	if len(sendings) > 0 {
 		r.world.at(r.zero+sendings[0].At.Duration(), func() {
-			r.send(sendings[0])
+			next := sendings[0]
+			r.gate.Pass(next.Row, &r.Workload.Transfers[next.Row], func() { r.send(next) })
 			r.keepSending(sendings[1:])
 		})
 	}
@@ -207,16 +214,51 @@ func (r *rows) submit(desk *client.Client, in instruction.Instruction, done func
 // their receipts.
 func (r *rows) answer(sending workload.Sending, ending *receipt.Ending) {
 	row, f := sending.Row, &r.fates[sending.Row]
+	if !sending.Buyer {
+		f.endedAt = r.world.now
+		for _, send := range r.gate.Open(row) {
+			r.world.after(0, send)
+		}
+	}
 	needsOther := sending.Buyer || r.Workload.Transfers[row].Kind == workload.Matched && ending != nil && ending.Outcome == instruction.Settled
 	if f.answeredAt != 0 || needsOther && !f.oneSideEnded {
 		f.oneSideEnded = true
 		return
 	}
 	f.answeredAt, f.answeredBy, r.answered = r.world.now, r.answering, r.answered+1
-	r.longest = max(r.longest, r.clock()-r.Workload.Transfers[row].WaitsUntil().Duration())
+	due := r.Workload.Transfers[row].WaitsUntil().Duration()
+	if behind := r.Workload.Transfers[row].Behind; behind > 0 {
+		due = max(due, r.fates[row-behind].endedAt-r.zero)
+	}
+	r.longest = max(r.longest, r.clock()-due)
 	if ending != nil {
 		f.height = ending.Height
 	}
+}
+
+// release gives each row that follows another the time at which it was free to go, once the run is over.
+func (r *rows) release() {
+	r.Workload, r.held = r.Workload.Released(func(row int) (workload.Millis, bool) {
+		return workload.MillisOf(r.fates[row].endedAt - r.zero), r.fates[row].endedAt != 0
+	})
+}
+
+// chainWaits returns the wait of each whole chain, by its length.
+func (r *rows) chainWaits() map[int][]time.Duration {
+	waits := map[int][]time.Duration{}
+	for _, chain := range r.Workload.Chains() {
+		from, wait := r.Workload.Transfers[chain.First].At.Duration(), Never
+		if at := r.fates[chain.Last].answeredAt; at != 0 {
+			wait = at - r.zero - from
+		} else if r.Until != 0 {
+			continue // The run was cut short.
+		}
+		waits[chain.Length] = append(waits[chain.Length], wait)
+	}
+	for _, each := range waits {
+		slices.Sort(each)
+	}
+	return waits
 }
 
 func (r *rows) allAnswered() bool { return r.answered == len(r.fates) }

@@ -31,6 +31,10 @@ type Prediction struct {
 	// These waits are over all rows, except any that had no answer and had waited under 10 s when the run was cut
 	// short.
 	Median, P99, Worst time.Duration
+	// Chains has the waits of whole chains of rows, by their length, shortest wait first.
+	Chains map[int][]time.Duration
+	// Tables are those that were handed over to, with other stakes, keys or rules.
+	Tables []audit.NewTable
 	// Relay and Leaf are the mean loads of a relay and of a leaf while running, from the first row to the last.
 	Relay, Leaf Load
 	// Busiest says which validator took most in that time, with its ledger node, and for what.
@@ -182,12 +186,13 @@ func (p *playing) meanLoad(samples [][]sample, relays bool) (mean Load) {
 
 func (p *playing) addWaits(prediction *Prediction) {
 	var waited []SlowRow
-	owedBy := audit.Deadlines(p.Workload)
+	prediction.Chains, prediction.Tables = p.rows.chainWaits(), p.tables
+	owedBy := audit.Deadlines(p.Workload, p.tables)
 	for row, f := range p.rows.fates {
 		due, wait := p.Workload.Transfers[row].WaitsUntil(), Never
 		if f.answeredAt != 0 {
 			wait = max(0, f.answeredAt-p.zero-due.Duration())
-		} else if p.clock()-due.Duration() < promisedWait {
+		} else if p.clock()-due.Duration() < promisedWait || p.rows.held[row] {
 			continue
 		}
 		if deadline, owed := owedBy(&p.Workload.Transfers[row]); owed && cmp.Or(f.answeredAt, p.world.now)-p.zero >= deadline.Duration() {
@@ -215,6 +220,13 @@ func (p *playing) addWaits(prediction *Prediction) {
 func (p *Prediction) Write(out io.Writer) {
 	fmt.Fprintf(out, "%d rows: %d late, %d without an answer. The wait was %s at the median, %s at p99 and %s at worst.\n",
 		p.Rows, p.Late, p.Unanswered, inSeconds(p.Median), inSeconds(p.P99), inSeconds(p.Worst))
+	for _, length := range slices.Sorted(maps.Keys(p.Chains)) {
+		waits := p.Chains[length]
+		fmt.Fprintf(out, "%d chains of %d took %s at the median and %s at worst.\n", len(waits), length, inSeconds(waits[len(waits)/2]), inSeconds(waits[len(waits)-1]))
+	}
+	for index, table := range p.Tables {
+		fmt.Fprintf(out, "Epoch %d was handed over to at %s.\n", index+1, inSeconds(table.From.Duration()))
+	}
 	fmt.Fprintf(out, "A relay took %s.\nA leaf took %s.\n", p.Relay.describe(int(costs.Activities)), p.Leaf.describe(int(costs.Activities)))
 	fmt.Fprintf(out, "The busiest, %s.\n", p.Busiest)
 	fmt.Fprintf(out, "The computers were %.0f%% to %.0f%% busy, and %.0f%% at the median. Relays were short of cores for %.0f%% of the time.\n\n",

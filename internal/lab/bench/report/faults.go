@@ -23,6 +23,8 @@ type Fault struct {
 	Window Waits `json:"window"`
 	// During is, for misbehaviour or a grey fault, the waits of the rows from then until the next fault or the end.
 	During *Waits `json:"during,omitempty"`
+	// InForceAfter is, for a change of stakes or of the version, the time until the new table voted alone.
+	InForceAfter *Wait `json:"in_force_after_ms,omitempty"`
 	// VotingAfter is, for a restart, how long its validators took to say that they vote.
 	VotingAfter *Waits `json:"voting_after,omitempty"`
 	// FirstVote is, for a restart, the time from each process's start to its first vote. It has an entry for each of
@@ -45,6 +47,11 @@ type Stall struct {
 	Until Wait            `json:"until_ms"`
 	// ResumedAfter runs from Until to the first receipt for a new block.
 	ResumedAfter Wait `json:"resumed_after_ms"`
+	// The next three also run from Until: to the last answer to an ordinary row that was due by then, to the first moment
+	// without a backlog, and to the end of a night that the stall held up.
+	AnsweredAfter    Wait  `json:"answered_after_ms"`
+	BacklogGoneAfter Wait  `json:"backlog_gone_after_ms"`
+	NightEndedAfter  *Wait `json:"night_ended_after_ms,omitempty"`
 }
 
 // Chain counts the final blocks that were reported.
@@ -126,6 +133,9 @@ func (r *Report) summarizeFaults() {
 		summary := Fault{
 			At: fault.At, Done: fault.done, Description: r.workload.Describe(fault.Fault),
 			Window: r.waitsBetween(fault.At-windowBefore, fault.At+windowAfter),
+		}
+		if fault.Action == workload.SetStake || fault.Action == workload.RequestVersion {
+			summary.InForceAfter = new(r.inForceAt(fault.Fault).since(fault.At))
 		}
 		if fault.Action.Restarts() {
 			ready := r.votingAfter(fault.Fault)

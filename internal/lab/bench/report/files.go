@@ -99,12 +99,16 @@ func (s *Summary) Print(terminal io.Writer) {
 		waits := cmp.Or(s.Scheduled, &Waits{})
 		fmt.Fprintf(out, "  scheduled\tp50 %v, p99 %v, worst %v after they were due; %d netted, %d still open\n", waits.P50, waits.P99, waits.Max, s.Netted, s.StillOpen)
 	}
+	s.printChainsAndNight(out)
 	fmt.Fprintf(out, "chain\t%d heights: %d retried, %d in emergency mode, %d emergency blocks; longest gap %v\n",
 		s.Chain.Heights, s.Chain.Retried, s.Chain.EmergencyMode, s.Chain.EmergencyBlocks, s.Chain.LongestGap)
 	s.printCosts(out)
 	s.printBacklog(out)
 	for _, fault := range s.Faults {
 		fmt.Fprintf(out, "at %v\t%s; p99 %v, worst %v\n", Wait(fault.At), fault.Description, fault.Window.P99, fault.Window.Max)
+		if fault.InForceAfter != nil {
+			fmt.Fprintf(out, "\tin force after %v\n", *fault.InForceAfter)
+		}
 		if fault.During != nil {
 			fmt.Fprintf(out, "\tuntil the next fault: p99 %v, worst %v\n", fault.During.P99, fault.During.Max)
 		}
@@ -116,7 +120,7 @@ func (s *Summary) Print(terminal io.Writer) {
 		fmt.Fprintf(out, "epoch %d\tfrom %v until %v, version %d; p99 %v, worst %v\n", change.Epoch, Wait(change.Started), change.Done, change.Version, change.Window.P99, change.Window.Max)
 	}
 	for _, stall := range s.Stalls {
-		fmt.Fprintf(out, "stall\tfrom %v until %v; confirming again %v later\n", Wait(stall.From), stall.Until, stall.ResumedAfter)
+		stall.print(out)
 	}
 	if len(s.Crashed) > 0 {
 		fmt.Fprintf(out, "CRASHED\tvalidators %v\n", s.Crashed)

@@ -90,18 +90,24 @@ func (r *Report) measurePace() {
 	r.Summary.Backlog = r.findBacklog(curve)
 }
 
+// backlogStep is how finely a backlog's start and end are found.
+const backlogStep workload.Millis = 100
+
+func (r *Report) normalWait() workload.Millis {
+	return workload.MillisOf(2 * r.record.Runs[0].Parameters.BlockInterval.Duration())
+}
+
 // findBacklog returns the run's largest backlog, or nil if that lasted for less than a paceWindow.
 func (r *Report) findBacklog(curve settledCurve) *Backlog {
-	const step workload.Millis = 100
-	normal := workload.MillisOf(2 * r.record.Runs[0].Parameters.BlockInterval.Duration())
+	normal := r.normalWait()
 	due, answered, lastSlow := r.ordinaryRows(Wait(normal))
 	var worst, current Backlog
-	for at := workload.Millis(0); at <= r.deadline; at += step {
+	for at := workload.Millis(0); at <= r.deadline; at += backlogStep {
 		if countUpTo(answered, at) >= countUpTo(due, at-normal) {
 			if current.Gone = Wait(at); current.Rows > 0 && current.From == worst.From {
 				worst = current
 			}
-			current = Backlog{From: at + step}
+			current = Backlog{From: at + backlogStep}
 			continue
 		}
 		current.Gone, current.Rows = Forever, max(current.Rows, countUpTo(due, at)-countUpTo(answered, at))
@@ -114,7 +120,7 @@ func (r *Report) findBacklog(curve settledCurve) *Backlog {
 		return nil
 	}
 	worst.Lowest, worst.NormalAfter = math.Inf(1), Forever
-	for from := worst.From; from+paceWindow <= until; from += step {
+	for from := worst.From; from+paceWindow <= until; from += backlogStep {
 		worst.Peak, worst.Lowest = max(worst.Peak, curve.rate(from)), min(worst.Lowest, curve.rate(from))
 	}
 	if worst.Gone != Forever {

@@ -14,7 +14,7 @@ import (
 
 // Grace is how long a run goes on after its last row, or after the last time until which a row is told to wait. Later
 // answers don't count.
-const Grace workload.Millis = 30_000
+const Grace = workload.Grace
 
 // Summary is report.json.
 type Summary struct {
@@ -36,6 +36,9 @@ type Summary struct {
 	Ordinary  Waits  `json:"ordinary"`
 	Scheduled *Waits `json:"scheduled,omitempty"`
 	StillOpen int    `json:"still_open"`
+	// Chains has the waits of whole chains of rows, by their length.
+	Chains map[int]Chains `json:"chains,omitempty"`
+	Night  *Night         `json:"night,omitempty"`
 	// Netted counts the rows that settled in a set which could not have settled one by one.
 	Netted int `json:"netted"`
 	// SendLag is how late the load generator was with any row. Waits include it.
@@ -103,7 +106,8 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Report{workload: w, record: recorded, lastRow: w.LastRow()}
+	released, _ := recorded.Released(w)
+	r := &Report{workload: released, record: recorded, lastRow: released.LastRow(), deadline: w.LastEnding() + Grace}
 	r.sort()
 	r.Summary = Summary{Validators: len(w.Validators), Rows: len(w.Transfers)}
 	r.adoptVerdict(findings)
@@ -116,6 +120,9 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	r.measurePace()
 	r.summarizeChain()
 	r.summarizeFaults()
+	r.measureChains()
+	r.measureNight()
+	r.measureRecoveries()
 	r.timeSteps()
 	return r, nil
 }
@@ -127,7 +134,7 @@ func (r *Report) sort() {
 	slices.SortStableFunc(r.record.Events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
 	r.answers = slices.Repeat([]*record.Answer{{Outcome: record.Unknown}}, len(r.workload.Transfers))
 	r.end = r.lastRow
-	r.deadline, r.entered = r.workload.LastEnding()+Grace, slices.Repeat([]Wait{Forever}, len(r.answers))
+	r.entered = slices.Repeat([]Wait{Forever}, len(r.answers))
 	for _, step := range r.record.Steps {
 		r.entered[step.Row] = min(r.entered[step.Row], Wait(step.Answered))
 	}

@@ -125,7 +125,7 @@ func TestAStallExcusesWaitsAndIsTimed(t *testing.T) {
 	stalled.Answers[3].Answered = 23_000
 	got := stalled.report(t).Summary
 	expectBroken(t, &got, "receipts")
-	if got.Late > 0 || len(got.Stalls) != 1 || got.Stalls[0] != (Stall{3500, 20_000, 3000}) || got.Faults[1].VotingAfter.Max != 1000 {
+	if got.Late > 0 || len(got.Stalls) != 1 || got.Stalls[0] != (Stall{3500, 20_000, 3000, 3000, 3000, nil}) || got.Faults[1].VotingAfter.Max != 1000 {
 		t.Errorf("summary: %+v", got)
 	}
 }

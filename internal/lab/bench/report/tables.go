@@ -9,21 +9,25 @@ import (
 
 // A term is the time in which one table votes, or two jointly.
 type term struct {
-	from   workload.Millis
-	tables [][]uint64
-	relays []int
+	from    workload.Millis
+	tables  [][]uint64
+	relays  []int
+	version uint32
 }
 
 // followTables works out the terms and the changes from the record's tables. A term starts when the block before its
 // first block was reported, since the next vote is then the new table's.
 func (r *Report) followTables() {
 	inForce := r.workload.Stakes()
-	r.terms = []term{{0, [][]uint64{inForce}, r.record.Runs[0].Relays}}
+	r.terms = []term{{0, [][]uint64{inForce}, r.record.Runs[0].Relays, 0}}
 	r.Summary.Changes = []Change{}
 	for _, table := range r.record.DistinctTables() {
-		next := term{r.end, [][]uint64{table.Stakes}, table.Relays}
+		next := term{r.end, [][]uint64{table.Stakes}, table.Relays, table.Version}
 		if first := slices.IndexFunc(r.record.Observations, func(seen record.Observation) bool { return seen.Height+1 >= table.Height }); first >= 0 {
 			next.from = max(0, r.record.Observations[first].At)
+		}
+		if table.Epoch == 0 {
+			r.terms[0].version = table.Version
 		}
 		if table.Joint {
 			next.tables = append(next.tables, inForce)
@@ -54,6 +58,25 @@ type Change struct {
 	Done    Wait            `json:"done_ms"`
 	// Window is the waits of the rows from 4 s before its start to 4 s after its end.
 	Window Waits `json:"window"`
+}
+
+// inForceAt returns when a table first voted alone that has the stakes, or the new version, that a fault asked for.
+func (r *Report) inForceAt(request workload.Fault) Wait {
+	before := r.terms[0].version
+	for _, t := range r.terms {
+		if len(t.tables) > 1 {
+			continue
+		}
+		if t.from <= request.At {
+			before = t.version
+			continue
+		}
+		asked, valid := request.ApplyTo(t.tables[0])
+		if request.Action == workload.SetStake && valid && slices.Equal(asked, t.tables[0]) || request.Action == workload.RequestVersion && t.version > before {
+			return Wait(t.from)
+		}
+	}
+	return Forever
 }
 
 func (r *Report) termAt(at workload.Millis) term {
