@@ -136,6 +136,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
 | [attacks](attacks.md) | What an adversary who reads the schedule can make desks wait |
+| [four-disasters](four-disasters.md) | Rows sent on receipts, and the harder target's scenarios |
 | [bench](bench.md), [audit](audit.md) | Measuring and checking, so as to be believed |
 | [promises](promises.md) | What the two checkers found under the hardest schedules that the promises allow |
 | [bugs](bugs.md) | Every bug found, with its test |

@@ -56,7 +56,7 @@ func TestBenchSendsRowsOnOthersReceipts(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	dir := t.TempDir()
-	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --chains 4 --matched 0.5 --duration 5s")
+	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --rate 200 --chains 4 --matched 0.5 --duration 5s")
 	clitest.Self.Succeed(t, dir, "bench --workload load --out out --block-interval 500ms")
 	checkResults(t, dir, 0)
 	var summary report.Summary

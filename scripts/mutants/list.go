@@ -979,6 +979,8 @@ var mutants = []mutant{
 		`if !key.Public()`, `if false && !key.Public()`, []string{socket}},
 
 	// The audit.
+	{"the audit excuses every row that follows another", audit + "/waits.go",
+		`transfer.Behind > 0 && transfer.At+promisedWait > r.lastEnding+workload.Grace`, `transfer.Behind > 0`, []string{"internal/lab/bench/report"}},
 	{"the audit misses a block of yesterday", audit + "/backdating.go",
 		`t.fails(`, `t.fails(false && `, []string{audit}},
 	{"the audit misses a final height that falls", audit + "/blocks.go",
