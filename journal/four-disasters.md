@@ -43,3 +43,5 @@ What these runs showed besides:
 - In the breach the new keys were requested at 25 s, but voted only from 50.5 s, after their validators had been restored.
 - The drop in the breach is at a fixed time. With other block intervals, check in `changes` that it still meets the change.
 - The simulator judged lateness by the first table alone, which would have excused every row after the lost region's second drop. It now follows the handovers.
+- In the simulator, with 200 validators, the breach's 85 new keys needed six changes, of which the last came 59 s after the request. With 2,000
+  validators that would run into the upgrade. It has not been played at that size.

@@ -158,7 +158,7 @@ func expectWaitForPausedValidator(t *testing.T, version genesis.Version) {
 }
 
 func TestAFaultThatCannotBePlayedIsRefused(t *testing.T) {
-	if _, err := smallPlay(time.Second, workload.Fault{Action: workload.RequestVersion}).Run(1); err == nil {
+	if _, err := smallPlay(time.Second, workload.Fault{Action: "melt"}).Run(1); err == nil {
 		t.Error("it ran")
 	}
 }
