@@ -27,6 +27,7 @@ func newPeerNode(front front) peerNode {
 func (p *peerNode) makeTransport(network chain.Hash, key ed25519.PrivateKey) {
 	p.transport = peer.New(peer.Config{
 		ChainID: network, Directory: peer.Directory{Key: key}, Version: slices.Max(p.versions), Shaper: p.Shaper, Logger: p.log,
+		ForksResolvedTo: p.history.ResolvedTo(), Final: func() uint64 { return p.status().CatchUp.Height },
 	})
 	p.networkKey, p.loop.outgoing.Transport = p.transport.Key, p.transport
 	p.loop.connect(p.transport)

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"net"
 	"slices"
+	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -61,10 +62,11 @@ func (c *Config) newDirectory(given Directory) *directory {
 }
 
 // certify wraps a key in a self-signed certificate, which TLS requires. The handshake proves possession of the key, so
-// no issuer, name or date matters. We use three fields for other things. The serial number is the newest protocol version
-// that the validator supports, the name is the port at which it listens, and the unit is nodsMark.
+// no issuer, name or date matters. We use four fields for other things. The serial number is the newest protocol version
+// that the validator supports, the name is the port at which it listens, the unit is nodsMark, and the subject's own serial
+// number is ForksResolvedTo.
 func (c *Config) certify(key ed25519.PrivateKey, port string) tls.Certificate {
-	subject := pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark}}
+	subject := pkix.Name{CommonName: port, OrganizationalUnit: []string{nodsMark}, SerialNumber: strconv.FormatUint(c.ForksResolvedTo, 10)}
 	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(c.Version, 1))), Subject: subject}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}

@@ -93,8 +93,10 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index,
 	if err != nil {
 		return s, err
 	}
-	if !known.allows(want, s.theirs) {
+	if err = t.checkFork(s.tls.State()); !known.allows(want, s.theirs) {
 		err = fmt.Errorf("validator %d shows a key that it has replaced", want)
+	}
+	if err != nil {
 		s.close()
 	}
 	return s, err

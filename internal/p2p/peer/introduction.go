@@ -63,6 +63,9 @@ func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte)
 	if err := secured.Handshake(ctx, maxHandshakeBytes); err != nil {
 		return nil, err
 	}
+	if err := t.checkFork(secured.State()); err != nil {
+		return nil, err
+	}
 	if err := writeSized(secured, question); err != nil {
 		return nil, err
 	}

@@ -50,6 +50,9 @@ type Config struct {
 	// Version is the newest protocol version that this validator supports. Peers do nothing with it but show it to
 	// their operators.
 	Version uint32
+	// ForksResolvedTo is as in forks_version3.go. Unless that is 0, Final must return the node's final height.
+	ForksResolvedTo uint64
+	Final           func() uint64
 	// Directory applies until the first Update.
 	Directory
 	Shaper Shaper       // optional
@@ -91,6 +94,7 @@ type Transport struct {
 	// These keep callers from filling the log.
 	versionWarnings rate.Sometimes
 	silenceWarnings rate.Sometimes
+	forkWarnings    rate.Sometimes
 	banWarnings     *rate.Limiter
 
 	started  chan struct{}
@@ -117,6 +121,7 @@ func New(config Config) *Transport {
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
 		silenceWarnings: rate.Sometimes{Interval: warningGap},
+		forkWarnings:    rate.Sometimes{Interval: warningGap},
 		banWarnings:     rate.NewLimiter(rate.Every(banWarningGap), banWarningBurst),
 		started:         make(chan struct{}),
 	}
@@ -300,10 +305,10 @@ func (t *Transport) admit(ctx context.Context, socket net.Conn, visit *visit) {
 		err = t.giveIntroduction(ctx, stream, caller)
 	default:
 		visit.leave() // The peer's next call must not evict a link.
-		if l := t.link(caller); l != nil && l.calls.Allow() {
+		if l := t.link(caller); l != nil && l.calls.Allow() && t.checkFork(stream.tls.State()) == nil {
 			l.attach(stream, accepted, nil)
 		} else {
-			stream.close() // It calls too often, or the change that named it has just been withdrawn.
+			stream.close() // It calls too often, may be on another chain, or the change that named it has just been withdrawn.
 		}
 	}
 	if errors.Is(err, errOtherVersion) {
