@@ -127,6 +127,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [review-of-commands](review-of-commands.md) | A model-run review of refs, statuses, units, zones and the upgrade to version 4 |
 | [review-of-restarts](review-of-restarts.md) | A model-run review of the restart's model, Halt, draft and signing |
+| [review-of-storage](review-of-storage.md) | A model-run review of ledgers and buckets across a restart |
 | [review-of-desks-at-a-restart](review-of-desks-at-a-restart.md) | A model-run review of how verifiers, clients, exports and gateways take a restart |
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |
 | [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
@@ -845,6 +846,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [927](bugs/bug-927-a-second-halt-undid-the-first.md) | halting again without the last restart's file undid the halt | mended |
 | [928](bugs/bug-928-drafts-without-a-time-after-a-restart.md) | after a restart, a signature without a time was believed too soon, or never | mended |
 | [929](bugs/bug-929-a-restart-claimed-too-much.md) | a restart claimed to withstand over a third of liars, and an old draft cut the desks' wait | mended |
+| [940](bugs/bug-940-a-restart-deleted-kept-books.md) | clearing a bucket after a restart deleted books of the kept chain | mended |
+| [941](bugs/bug-941-an-archive-that-missed-a-restart-changed-the-bucket.md) | an archive that had missed a restart deleted the kept chain's newest blocks from a shared bucket | mended |
+| [942](bugs/bug-942-damaged-recent-blocks-stayed.md) | a damaged object of recent blocks was never written again | mended |
+| [943](bugs/bug-943-a-resolved-fork-came-back.md) | a new node took the abandoned chain of a fork that release 0.2 had resolved | mended |
 | [965](bugs/bug-965-a-cosigners-ref-was-dropped.md) | both clients dropped a cosigner's ref if the draft had its signature already | mended |
 | [966](bugs/bug-966-an-old-note-spent-the-last-try.md) | a PIN file that had once been corrected could spend a token's last try | mended |
 

@@ -22,7 +22,7 @@ The uploads have a goroutine of their own. The keeper does one duty at a time, a
 - A restored ledger must be able to offer a checkpoint, which takes a later block that vouches for it. So a checkpoint goes up only after that block. Our first version looked at the newest checkpoint each time, and with quick blocks that was always too new. And a ledger that replays now saves a checkpoint only once it is vouched for. Otherwise, if the chain stopped just then, its only recent checkpoint was one that no peer could check.
 - An archive leaves only whole volumes to its bucket. The first restore lacked the blocks between a volume's start and a checkpoint within it, and asked peers for them that did not exist.
 
-**Measured** with `scripts/wipe.py`, after nearly four minutes of load, so that the bucket's checkpoint was about as old as it gets. Sampled each second, the bucket was level with the ledger as a rule, and two heights behind at most. In the first run the restore took 10 s, a transfer settled after 36 s, and every relay was healthy after 217 s. We did not trace why that last step took so long. The store was on loopback, and a real one adds the time to fetch the checkpoint.
+**Measured** with `scripts/wipe.py`, after nearly four minutes of load, so that the bucket's checkpoint was about as old as it gets. Sampled each second, the bucket was level with the ledger as a rule, and two heights behind at most. In the first run the restore took 10 s, a transfer settled after 36 s, and every relay was healthy after 217 s. [That last step](review-of-storage.md) is a second archive fetching the history. The store was on loopback, and a real one adds the time to fetch the checkpoint.
 
 ## Replicated disks
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/storage/vault"
 )
 
@@ -33,7 +34,7 @@ func (k *Keeper) clearGivenUp() error {
 	first, err := k.firstGivenUp(count)
 	if err == nil && first != nil {
 		k.config.Log.Warn("the bucket has volumes of a chain that was given up, and they will be replaced", "from", first.number, "volumes", count-first.number)
-		err = k.clearFrom(first.number, first.after)
+		err = k.clearFrom(first)
 	}
 	if err == nil {
 		k.notes.Restart = cuts[len(cuts)-1].Epoch
@@ -60,11 +61,33 @@ func (k *Keeper) firstGivenUp(count uint64) (first *volume, _ error) {
 	return first, nil
 }
 
-// clearFrom removes the books and the shards that rest on a volume, which begins after some height, and then the later volumes.
-func (k *Keeper) clearFrom(number, after uint64) error {
-	if err := k.removeFrom(replica.DaysBooks.String(), max(after, k.network.Origin.Height)+1); err != nil {
+// firstHeightGivenUp searches a volume whose last block is given up. It counts a damaged block as given up too.
+func (k *Keeper) firstHeightGivenUp(in *volume) (uint64, error) {
+	low, high := max(in.after, k.network.Origin.Height)+1, in.last
+	for low < high {
+		middle := low + (high-low)/2
+		switch _, err := in.final(k.network, middle); {
+		case err == nil:
+			low = middle + 1
+		case isSurelyDamaged(err):
+			high = middle
+		default:
+			return 0, err
+		}
+	}
+	return low, nil
+}
+
+// clearFrom removes the books and the shards that rest on a volume's given-up blocks, and then the later volumes. The books of
+// its kept blocks stay, since no disk may have those.
+func (k *Keeper) clearFrom(first *volume) error {
+	height, err := k.firstHeightGivenUp(first)
+	if err != nil {
+		return err
+	} else if err := k.removeFrom(replica.DaysBooks.String(), height); err != nil {
 		return err
 	}
+	number := first.number
 	for level := levels - 1; level > 0; level-- {
 		if err := k.removeFrom(folderOf(level), number/runSize(level)*runSize(level)); err != nil {
 			return err
@@ -82,4 +105,23 @@ func (k *Keeper) removeFrom(folder string, least uint64) error {
 		}
 	}
 	return err
+}
+
+var errMissedRestart = errors.New("the bucket has a restart of the network that this node has yet to learn from a peer")
+
+// checkNoRestartMissed fails if the bucket proves a restart that this node doesn't know. The node may then be of the chain that was
+// given up, and would take the kept chain's objects for damaged or needless.
+func (b *Bucket) checkNoRestartMissed() error {
+	own := epoch.HistoryOf(b.network)
+	names, err := b.vault.Names(handoverFolder)
+	if err != nil || len(names) == 0 || names[len(names)-1] < handoverNumber(own.Latest().Number+1) {
+		return err
+	}
+	theirs := own.Fork()
+	if err := b.extendHistory(theirs); err != nil {
+		return err
+	} else if len(theirs.Restarts()) > len(own.Restarts()) {
+		return errMissedRestart
+	}
+	return nil
 }

@@ -1,11 +1,14 @@
 package bucket
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
@@ -173,5 +176,52 @@ func TestGoingBackSurvivesAPowerCutAtAnyStepAndDeletesNoBlock(t *testing.T) {
 				t.Fatalf("cut after %d steps, it has lost block %d", steps, b.final.Height)
 			}
 		}
+	}
+}
+
+func TestTheBucketKeepsTheBooksFromBeforeAForkInItsFirstVolumeThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	w := foundWorld(t, ledgertest.NewMarket(smallMarket).Holdings, new(objects.Memory), Limits{Heights: 64, Bytes: 1 << 20}, func(file *genesis.File) {
+		file.Parameters.CheckpointInterval, file.Roles.Operators, file.Roles.OperatorThreshold = 4, []uint64{0}, 1
+	})
+	w.plain, w.closesBlocks = w.newArchive(nil), true
+	a := w.newArchive(w.bucket)
+	w.grow(34, a)
+	w.fork(40, a)
+	books := func() []string { return must.Get(a.keeper.vault.Names(replica.DaysBooks.String())) }
+	before := books()
+	kept := slices.DeleteFunc(slices.Clone(before), func(name string) bool { return must.Get(strconv.Atoi(name)) > 34 })
+	if len(kept) == 0 || len(kept) == len(before) {
+		t.Fatalf("the books are %v", before)
+	}
+	w.restart(34)
+	a.files = disk.NewMemory()
+	a.losePower()
+	if must.Get(a.keeper.connect()); !slices.Equal(books(), kept) {
+		t.Errorf("of the books %v, it leaves %v", before, books())
+	}
+}
+
+func TestAnArchiveThatHasMissedARestartLeavesTheBucketAlone(t *testing.T) {
+	t.Parallel()
+	w := newRestartable(t, 4)
+	unaware, kept := w.newArchive(w.bucket), w.newArchive(w.bucket)
+	w.grow(14, unaware, kept)
+	w.fork(16, unaware)
+	itsWorld, itsNetwork := *w, *w.Network
+	itsWorld.Network, itsNetwork.Network = &itsNetwork, w.History.Fork().First()
+	w.restart(14)
+	kept.losePower()
+	w.grow(10, kept)
+	kept.settle()
+	unaware.world = &itsWorld
+	unaware.link.intercept(func(_ context.Context, method, name string) error {
+		if method == "delete" || method == "put" && !strings.Contains(name, recentFolder) {
+			t.Errorf("it would %s %s", method, name)
+		}
+		return nil
+	})
+	if unaware.losePower(); !errors.Is(unaware.keeper.Settle(), errMissedRestart) {
+		t.Errorf("its status is %+v", unaware.keeper.Status())
 	}
 }

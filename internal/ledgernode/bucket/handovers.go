@@ -14,8 +14,10 @@ import (
 
 const handoverFolder = "handovers"
 
+func handoverNumber(number uint32) string { return fmt.Sprintf("%010d", number) }
+
 func handoverName(of *epoch.Handover) string {
-	return fmt.Sprintf("%010d-%s", of.Change.Number, shortHash(of.Change.Hash()))
+	return handoverNumber(of.Change.Number) + "-" + shortHash(of.Change.Hash())
 }
 
 // giveHandovers adds those that the bucket lacks. It also reads one of the others each time, so that damage doesn't last.
@@ -50,7 +52,9 @@ func (u *uploader) isReadable(name string) bool {
 
 // LearnHandovers extends the chain's history with the bucket's handovers. It passes over any that is damaged or doesn't fit, and
 // the blocks that need that one then show it.
-func (b *Bucket) LearnHandovers() error {
+func (b *Bucket) LearnHandovers() error { return b.extendHistory(epoch.HistoryOf(b.network)) }
+
+func (b *Bucket) extendHistory(history *epoch.History) error {
 	names, err := b.vault.Names(handoverFolder)
 	if err != nil {
 		return err
@@ -67,7 +71,6 @@ func (b *Bucket) LearnHandovers() error {
 			all = append(all, handover)
 		}
 	}
-	history := epoch.HistoryOf(b.network)
 	for _, handover := range all {
 		if handover.Change.Restart == nil {
 			_ = history.Extend(handover)

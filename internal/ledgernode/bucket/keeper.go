@@ -203,6 +203,9 @@ func (k *Keeper) rest(worked time.Duration) {
 // connect is repeated, so that a bucket which has been emptied or replaced stops all else, and the status shows an outage.
 func (k *Keeper) connect() (worked bool, err error) {
 	if k.limits, err = k.keepSettings(); err == nil {
+		err = k.checkNoRestartMissed()
+	}
+	if err == nil {
 		err = k.clearGivenUp()
 	}
 	if err == nil {

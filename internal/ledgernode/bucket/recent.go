@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,8 @@ type uploader struct {
 	// passedOver is the lowest height that the disk lacked, or 0. It is tried again at returnAt.
 	passedOver uint64
 	returnAt   time.Time
+	// rereadTo is the last height of the run that was last read again.
+	rereadTo uint64
 }
 
 // step adds one run, if one is due.
@@ -99,6 +102,9 @@ func (u *uploader) step() (worked bool, err error) {
 			return false, err
 		}
 		u.relistAt = now.Add(relistPause)
+		if err := u.rewriteDamaged(); err != nil {
+			return false, err
+		}
 	}
 	final := u.config.Replica.Final().Height
 	if err := u.giveHandovers(); err != nil {
@@ -144,6 +150,25 @@ func (u *uploader) relist() error {
 	}
 	u.held = slices.DeleteFunc(listed, func(r run) bool { return r.last <= floor || !known[r] && !u.isOwn(r) })
 	u.maxBytes, u.next, u.epoch = settings.Bytes, floor+1, chain.Hash{}
+	return nil
+}
+
+// rewriteDamaged reads the next few runs in turn, and writes again any that is damaged. A restore can't get past such a one.
+func (u *uploader) rewriteDamaged() error {
+	const perTurn = 32
+	from := max(slices.IndexFunc(u.held, func(r run) bool { return r.last > u.rereadTo }), 0)
+	some := slices.Clone(u.held[from:min(from+perTurn, len(u.held))])
+	_, errs := u.readRuns(some)
+	defer func(next uint64) { u.next = next }(u.next)
+	for i, each := range some {
+		if u.rereadTo = each.last; !errors.Is(errs[i], vault.ErrDamaged) {
+			continue
+		}
+		u.held = slices.DeleteFunc(u.held, func(r run) bool { return r == each })
+		if err := u.give(each.first, each.last); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -273,6 +298,16 @@ func (b *Bucket) readRun(r run) (blocks []store.WholeBlock, _ error) {
 		blocks = append(blocks, block)
 	}
 	return blocks, nil
+}
+
+func (b *Bucket) readRuns(runs []run) (blocks [][]store.WholeBlock, errs []error) {
+	blocks, errs = make([][]store.WholeBlock, len(runs)), make([]error, len(runs))
+	var reading sync.WaitGroup
+	for i, each := range runs {
+		reading.Go(func() { blocks[i], errs[i] = b.readRun(each) })
+	}
+	reading.Wait()
+	return blocks, errs
 }
 
 // recentFloor returns the height up to which runs are not wanted, as a rule because volumes have those blocks.

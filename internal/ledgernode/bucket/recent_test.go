@@ -204,3 +204,18 @@ func TestBlocksThatAnArchiveHasSkippedGoUpAsSoonAsItHasThem(t *testing.T) {
 		t.Errorf("at height %d the bucket gives %+v: %v", a.Final().Height, restored, err)
 	}
 }
+
+func TestDamagedRunsAreWrittenAgain(t *testing.T) {
+	t.Parallel()
+	a := withRuns(t)
+	runs := must.Get(a.keeper.runs())
+	for _, each := range []run{runs[0], runs[len(runs)-1]} {
+		harms["altered"](a.world, each.name(), "")
+	}
+	a.settle()
+	a.settle()
+	if _, restored, err := a.restore(a.bucket); err != nil || restored.Final.Header != a.Final().Header {
+		t.Errorf("a restore gives %+v: %v", restored, err)
+	}
+	must.Succeed(t, a.inspect())
+}

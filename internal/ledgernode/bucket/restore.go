@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
@@ -147,16 +146,6 @@ func (r *restorer) takeRuns(volumesEnd uint64) error {
 		}
 	}
 	return nil
-}
-
-func (r *restorer) readRuns(runs []run) (blocks [][]store.WholeBlock, errs []error) {
-	blocks, errs = make([][]store.WholeBlock, len(runs)), make([]error, len(runs))
-	var reading sync.WaitGroup
-	for i, each := range runs {
-		reading.Go(func() { blocks[i], errs[i] = r.readRun(each) })
-	}
-	reading.Wait()
-	return blocks, errs
 }
 
 // passOver tells of an object that is damaged, since another may have its blocks.
