@@ -25,6 +25,10 @@ In a stall, a repeat with T+N got its receipt. A new one, and `register`, had st
 Two of seven validators were three minutes off, and then four were 1.5 s off, with restarts and cuts. Of 433 reads of `positions`, 424 had every earlier receipt. The others were of the node that was cut off, and failed as stale.
 A TypeScript desk settled with its clock 5 s or three minutes slow, and with it 5 s or 15 s fast after that wait. From 15 s fast its reads were `Stale`, and at three minutes it was told `SIGNED_AHEAD`. With a clock that is over a day slow, instructions expire.
 
+## A backlog
+
+With blocks 8 s apart, 450,000 payments fell due, and the settlement clock lagged by up to 20 s. `positions` took at most 1.2 s, and had each payment that had just been confirmed. `trades` agreed with it, and `status` gave the lag. Transfers, T+N and `void` were answered by the next block. No backlog of minutes was tried.
+
 `make demo` passed in a fresh clone with nothing beside it.
 
 **Only read:** 755, 851, 852 and 881 to 883. The gateway signs for one member, so bug 895 can't touch it.
