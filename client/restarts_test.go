@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -195,6 +196,37 @@ func TestACursorOfTheLostChainIsRefused(t *testing.T) {
 		rewound, _ := first(c, Cursor{Height: 1})
 		if _, err := first(c, rewound); rewound.Order == 0 || err != io.EOF {
 			t.Errorf("from %+v, which is of the kept chain, it gives %v", rewound, err)
+		}
+	})
+}
+
+func TestAFeedsCursorOfTheLostChainSkipsNothingInSilence(t *testing.T) {
+	if openbug.Fails(t, 931, "has skipped") {
+		return
+	}
+	bubble.Run(t, func(t *testing.T) {
+		var desk Options
+		lost, kept, id := fork(t, &desk)
+		read := func(from receipt.Cursor) (refs []string, next receipt.Cursor, err error) {
+			c := startClient(t, desk)
+			defer c.Close()
+			err = c.Feed(testContext(t), payer, FeedRequest{From: from}, func(page *receipt.FeedPage) error {
+				for _, outcome := range page.Outcomes {
+					refs, next = append(refs, outcome.Instruction.Ref), receipt.Cursor{Number: outcome.Number + 1}
+				}
+				return nil
+			})
+			return refs, next, err
+		}
+		c := startClient(t, desk)
+		must.Get(c.Transfer(testContext(t), lost.Transfer("undone", 1)))
+		c.Close()
+		before, stale, err := read(receipt.Cursor{})
+		must.Succeed(t, err)
+
+		desk.ConfirmedRestarts, desk.Nodes = []genesis.Hash{id}, nodesOf(kept)
+		if after, _, err := read(stale); err == nil && !slices.Contains(slices.Concat(before, after), "kept") {
+			t.Errorf("it has skipped the outcome of \"kept\": it gave %q, and then %q", before, after)
 		}
 	})
 }
