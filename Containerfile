@@ -1,4 +1,4 @@
-# A node, or a desk's commands. Keep the node's home on a volume that lasts: docs/operating.md says why.
+# A node, or a desk's commands. Keep the node's home on a volume that lasts: docs/containers.md has the steps.
 #   podman build --tag tidewater .
 #   podman run --volume tidewater:/var/lib/tidewater --publish 7400-7401:7400-7401 --publish 7403:7403 tidewater
 FROM docker.io/library/golang:1.26-bookworm AS build

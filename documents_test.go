@@ -105,6 +105,18 @@ func TestTheGuidesRestoreBringsBackTheDataButNoOldSettingsOrSigningRecord(t *tes
 	}
 }
 
+func TestTheReadmeIsShortAndNamesOnlyTargetsThatExist(t *testing.T) {
+	readme := string(must.Get(os.ReadFile("README.md")))
+	if words := len(strings.Fields(readme)); words >= 900 {
+		t.Errorf("it has %d words", words)
+	}
+	for _, target := range regexp.MustCompile("(?:    |`)make (\\w+)").FindAllStringSubmatch(readme, -1) {
+		if !strings.Contains(string(must.Get(os.ReadFile("Makefile"))), "\n"+target[1]+":") {
+			t.Errorf("there is no make %s", target[1])
+		}
+	}
+}
+
 func TestTheJournalIndexesEveryEntry(t *testing.T) {
 	const index = "journal/README.md"
 	documents := readAll(t, ".md")

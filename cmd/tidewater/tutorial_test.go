@@ -21,6 +21,10 @@ var fencedBlock = regexp.MustCompile("(?s)```(\\w*)\n(.*?)```")
 
 func TestTutorial(t *testing.T) { followGuide(t, "tutorial.md", 18) }
 
+func TestTheReadme(t *testing.T) { followGuide(t, "../README.md", 1, "TMPDIR="+t.TempDir()) }
+
+func TestDailyRoutines(t *testing.T) { followGuide(t, "routines.md", 7) }
+
 func TestOperatorsGuide(t *testing.T) {
 	t.Parallel()
 	for document, blocks := range map[string]int{"operating.md": 4, "changing.md": 6} {
