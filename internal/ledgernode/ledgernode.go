@@ -214,7 +214,7 @@ func (n *Node) openLedger(replayAll bool) (err error) {
 		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
 		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: replayAll,
 	}
-	switch opening, err := c.Files.Open(c.Opening); {
+	switch opening, err := c.Files.OpenToRead(c.Opening); {
 	case err == nil:
 		defer opening.Close()
 		settings.Opening = io.NewSectionReader(opening, 0, opening.Size())

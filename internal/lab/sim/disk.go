@@ -51,6 +51,8 @@ func (w *world) newDrive() *drive {
 func (d *drive) Create(path string) (disk.File, error) { return d.wrap(path, d.Memory.Create) }
 func (d *drive) Open(path string) (disk.File, error)   { return d.wrap(path, d.Memory.Open) }
 
+func (d *drive) OpenToRead(path string) (disk.File, error) { return d.Open(path) }
+
 func (d *drive) wrap(path string, open func(string) (disk.File, error)) (disk.File, error) {
 	file, err := open(path)
 	if err != nil {

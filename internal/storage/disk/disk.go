@@ -24,6 +24,8 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens a file for reading and appending.
 	Open(path string) (File, error)
+	// OpenToRead is for a file that we were given, which may be on a read-only mount.
+	OpenToRead(path string) (File, error)
 	Identify(path string) (Identity, error)
 	Remove(path string) error
 	Rename(from, to string) error

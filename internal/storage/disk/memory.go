@@ -279,3 +279,6 @@ func (f *memoryFile) Close() error {
 		return nil
 	})
 }
+
+// OpenToRead is Open, since no file in memory is read-only.
+func (m *Memory) OpenToRead(path string) (File, error) { return m.Open(path) }

@@ -16,10 +16,12 @@ import (
 // OS is the operating system's file system.
 type OS struct{}
 
-func (OS) Create(path string) (File, error) { return openFile(path, os.O_CREATE|os.O_TRUNC) }
-func (OS) Open(path string) (File, error)   { return openFile(path, 0) }
+func (OS) Create(path string) (File, error) { return openFile(path, toAppend|os.O_CREATE|os.O_TRUNC) }
+func (OS) Open(path string) (File, error)   { return openFile(path, toAppend) }
 func (OS) Remove(path string) error         { return os.Remove(path) }
 func (OS) Rename(from, to string) error     { return os.Rename(from, to) }
+
+func (OS) OpenToRead(path string) (File, error) { return openFile(path, os.O_RDONLY) }
 
 func (OS) List(directory string) ([]string, error) {
 	entries, err := os.ReadDir(directory)
@@ -76,8 +78,10 @@ type osFile struct {
 	size atomic.Int64
 }
 
+const toAppend = os.O_RDWR | os.O_APPEND
+
 func openFile(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|flags, 0o600)
+	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -18,3 +18,14 @@ func TestClosingALockReleasesItThoughItsFileHasACopy(t *testing.T) {
 	must.Succeed(t, err)
 	must.Succeed(t, again.Close())
 }
+
+func TestAFileThatIsOpenedToReadAsksForNoMore(t *testing.T) {
+	file := must.Get(OS{}.OpenToRead("os_test.go"))
+	defer file.Close()
+	if _, err := file.ReadAt(make([]byte, file.Size()), 0); err != nil || file.Size() == 0 {
+		t.Errorf("reading %d bytes: %v", file.Size(), err)
+	}
+	if file.Truncate(file.Size()) == nil {
+		t.Error("it can be written")
+	}
+}
