@@ -41,7 +41,7 @@ type Options struct {
 	FirstDay time.Time
 	// DefaultQuotas leaves the quota of open instructions as it is, even if it may refuse some of the workload's rows.
 	// It shows whether a real network would admit them, which is no gain to measure. It is off by default, because the
-	// audit takes such a refusal for a wrong outcome. Turn it on to test the quota. See journal/four-days.md.
+	// audit takes such a refusal for a wrong outcome. Turn it on to test the quota. See journal/full-size.md.
 	DefaultQuotas bool
 	// Weights are some members' shares of a block.
 	Weights map[uint64]uint32

@@ -13,3 +13,5 @@
 **Fix.** We gave that promise up, since the brief's 10 s outrank it. A change of stakes or parameters waits without limit for new relays with over 3.3% of stake, and the operators can retract it. A conviction still waits only 26 s. Relays only withhold a Check, so no signing rule changes.
 
 **Test.** `TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger`. It replaces a test that showed the stall. The two stories of the 26 s now promote their relay by a conviction.
+
+**The simulator still expects the old promise.** With `--changes --rivals --grey --forgetful --cosigner-refs`, two of 3,000 new seeds failed, 270121110 and 270121367, and none of 600 others with liars. In both, the simulator keeps the spare stake away after the faults, and a waiting change of stakes makes a relay of one of those validators. The change then waits, as it now should, and blocks go on. But the simulated operators never retract it, so the judge complains that a validator has no stake yet. They should retract such a change, as they do one for a validator that doesn't exist. That alters a fault test, so it needs a second reader, and is not done.

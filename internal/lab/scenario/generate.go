@@ -45,7 +45,7 @@ type Recipe struct {
 	Cold float64
 	// BusyMembers makes a few members far busier than the rest, as real ones are: of 180, the busiest sends a seventh of
 	// the rows. It is on for the four days. It is off for the other scenarios, so that their rows stay comparable with
-	// earlier runs. See journal/four-days.md.
+	// earlier runs. See journal/full-size.md.
 	BusyMembers bool
 
 	// Hot is the share of the transfers that debit or credit one position.

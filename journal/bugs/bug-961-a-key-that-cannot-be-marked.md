@@ -1,0 +1,9 @@
+# Bug 961: a key on a read-only mount can get a second signing record
+
+**Found by** us, while we tried the page on containers.
+
+**How it shows.** `init` marks a key as used with a file beside it, and goes on in silence if it can't write there. After a lost volume, a second `init` then makes an empty signing record, and the validator can sign twice. An empty disk without `init` is safe.
+
+**Not built.** `init` could refuse unless its caller says that the key has never voted.
+
+**Test.** `TestAKeyThatCannotBeMarkedGetsNoSecondHome` is expected to fail.
