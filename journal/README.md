@@ -133,6 +133,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-cosigners](review-of-cosigners.md) | A model-run review of cosigners' refs and large books |
 | [review-of-reviewers-fixes](review-of-reviewers-fixes.md) | A model-run review of those reviews' fixes, across the upgrade and with wrong clocks |
 | [review-of-netting](review-of-netting.md) | A model-run review of version 4's run |
+| [review-of-followers](review-of-followers.md) | A model-run review of the fixes of bugs 865 and 866 |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -856,6 +857,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [943](bugs/bug-943-a-resolved-fork-came-back.md) | a new node took the abandoned chain of a fork that release 0.2 had resolved | mended |
 | [965](bugs/bug-965-a-cosigners-ref-was-dropped.md) | both clients dropped a cosigner's ref if the draft had its signature already | mended |
 | [966](bugs/bug-966-an-old-note-spent-the-last-try.md) | a PIN file that had once been corrected could spend a token's last try | mended |
+| [975](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a ninth follower | **open** |
+| [976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a follower that an earlier one funds | **open** |
+| [977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md) | a seller could use up the followers that a run lists for its buyer | mended |
 
 | What no design can mend | |
 |---|---|

@@ -18,8 +18,10 @@ func TestARunLeavesItsCoverToASeniorThatComesAfterOneOfItsTrades(t *testing.T) {
 		"after a group":            {"cash PAY 0>3 EUR=1 due=5s with=lead\nlead FOP 0>2 bond=10 due=5s with=cash\n" + junior + "senior FOP 0>3 bond=90 top after=lead wait", "cash lead senior"},
 		"in a chain":               {lead + junior + "next PAY 0>3 EUR=1 top after=lead wait\nsenior FOP 0>3 bond=90 top after=next wait", "lead next senior"},
 		"and the rest to a circle": {"lead FOP 0>2 bond=10 due=5s top\nsenior FOP 0>3 bond=80 top after=lead wait\n" + junior + "there FOP 0>77 bond=510 due=5s\nback FOP 77>0 bond=500 due=5s", "back lead senior there"},
-		"not if it is hopeless":    {lead + junior + "senior FOP 0>3 bond=91 top after=lead wait", "junior lead"},
-		"not if it is held":        {lead + junior + "senior FOP 0>3 bond=90 top after=lead hold", "junior lead"},
+		"behind a counterparty's": {"sale DELIVER 1>0 bond=10 EUR=10 due=5s\nlead RECEIVE 1>0 bond=10 EUR=10 due=5s\n8x idle# PAY 1>3 EUR=1 after=sale hold wait\n" +
+			"junior PAY 0>2 EUR=900_00 due=5s wait\nsenior PAY 0>3 EUR=900_00 top after=lead wait", "lead sale senior"},
+		"not if it is hopeless": {lead + junior + "senior FOP 0>3 bond=91 top after=lead wait", "junior lead"},
+		"not if it is held":     {lead + junior + "senior FOP 0>3 bond=90 top after=lead hold", "junior lead"},
 		"not if its leader is short": {"lead PAY 0>2 EUR=9000_00 due=5s wait\nsenior FOP 0>3 bond=100 top after=lead wait\nthere FOP 0>1 bond=600 due=5s\nback FOP 1>0 bond=500 due=5s",
 			"back there"},
 		"not its leader's own": {lead + junior + "senior FOP 0>3 bond=100 top after=lead wait", "junior lead"},

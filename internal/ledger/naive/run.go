@@ -107,22 +107,32 @@ func (n *Ledger) unitOf(t *trade) unit {
 	return nil
 }
 
-// listWithFollowers looks at the groups that come after a unit, or after its followers, until it has seen eight trades.
+// listWithFollowers looks, for each ref of a unit, at the groups that come after it or after those, until it has seen eight trades.
 func (n *Ledger) listWithFollowers(listed []unit, u unit) []unit {
 	listed = append(listed, u)
-	for leaders, left := slices.Clone(u), 8; len(leaders) > 0; leaders = leaders[1:] {
-		for _, side := range leaders[0].sides {
-			for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.after, nameOf(side)) }) {
-				if left > 0 && n.awaitsOnlyLeaders(n.groupOf(t)) {
-					if leaders = append(leaders, n.groupOf(t)...); !isListed(n.groupOf(t), listed) {
-						listed = append(listed, n.groupOf(t))
+	for _, first := range u.names() {
+		for refs, left := []name{first}, 8; len(refs) > 0; refs = refs[1:] {
+			for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.after, refs[0]) }) {
+				group := unit(n.groupOf(t))
+				if left > 0 && n.awaitsOnlyLeaders(group) {
+					if refs = append(refs, group.names()...); !isListed(group, listed) {
+						listed = append(listed, group)
 					}
 				}
-				left -= len(n.groupOf(t))
+				left -= len(group)
 			}
 		}
 	}
 	return listed
+}
+
+func (u unit) names() (names []name) {
+	for _, t := range u {
+		for _, side := range t.sides {
+			names = append(names, nameOf(side))
+		}
+	}
+	return names
 }
 
 func (n *Ledger) awaitsOnlyLeaders(u unit) bool {

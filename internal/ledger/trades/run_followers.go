@@ -10,7 +10,8 @@ import (
 // A follower is a unit that waits only for the trades which it comes after. It can't settle in their run, but is tried right
 // after that. So the run takes it in, and leaves it the cover that its juniors would take.
 
-// mostFollowers bounds the trades that are looked at for one unit, since any number may name it.
+// mostFollowers bounds the trades that are looked at for one ref of a unit, since any number may name it. Each side has
+// its own, or a member could use up its counterparty's.
 const mostFollowers = 8
 
 // list adds a trade's unit.
@@ -27,27 +28,39 @@ func (x *Run) listNextFollowers(r *roster) bool {
 		return false
 	}
 	r.leaders.Remove(first)
-	var leaders []*trade
 	if t := x.register.trade(first[0]); t != nil {
-		leaders, _ = x.groupOf(t)
-	}
-	for left := mostFollowers; len(leaders) > 0; leaders = leaders[1:] {
-		for _, side := range leaders[0].instructions() {
-			x.Charge(state.SeekWork)
-			for key := range x.queues.links.from(link{key: side.Newest.Key, after: true}) {
-				x.Charge(state.ListWork)
-				group, isReady := x.groupForRun(x.register.trade(key.number()))
-				if isReady {
-					r.units.Add(unitKey(group))
-					leaders = append(leaders, group...)
-				}
-				if left -= len(group); left <= 0 {
-					return true
-				}
-			}
+		group, _ := x.groupOf(t)
+		for _, ref := range refsOf(group) {
+			x.listFollowersOf(r, ref)
 		}
 	}
 	return true
+}
+
+func (x *Run) listFollowersOf(r *roster, first instruction.RefKey) {
+	for refs, left := []instruction.RefKey{first}, mostFollowers; len(refs) > 0; refs = refs[1:] {
+		x.Charge(state.SeekWork)
+		for key := range x.queues.links.from(link{key: refs[0], after: true}) {
+			x.Charge(state.ListWork)
+			group, isReady := x.groupForRun(x.register.trade(key.number()))
+			if isReady {
+				r.units.Add(unitKey(group))
+				refs = append(refs, refsOf(group)...)
+			}
+			if left -= len(group); left <= 0 {
+				return
+			}
+		}
+	}
+}
+
+func refsOf(group []*trade) (refs []instruction.RefKey) {
+	for _, t := range group {
+		for _, side := range t.instructions() {
+			refs = append(refs, side.Newest.Key)
+		}
+	}
+	return refs
 }
 
 // groupForRun returns a trade's group, and whether that is ready but for links of the kind after to open trades.
