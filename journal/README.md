@@ -21,6 +21,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
 | [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
 | [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
+| [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |
 
 | The main job | |
 |---|---|
