@@ -35,8 +35,9 @@ This has 125,000 dated trades, due at 90 s. It ran without AVX-512 on four cores
 | 2 | `76608ced` | from about 60 s | 1 | 29,059 | 0 | 0 | 20.6 s | 24.7 s | 23.1 s | at 116.9 s |
 | 3 | `22e5e842` | throughout | We stopped it at about 90 s, after waits of 45 s. | | | | | | | |
 | 4 | `22e5e842` | none | 0 | 0 | 0 | 0 | 5.5 s | 8.9 s | 6.7 s | at 97.8 s |
+| 5 | `76608ced` | none | 0 | 0 | 0 | 0 | 3.9 s | 7.4 s | 4.9 s | at 96.6 s |
 
-In the three that ended, the audit found all 125,000 expected endings kept. The desks were up to 15 s behind in the first run, 9 s in the second and 2 s in the last. Whether version 4 suffers more from a lack of cores is open. So is the full night on 64 validators, which is the run to make next.
+In the four that ended, the audit found all 125,000 expected endings kept. The desks were up to 15 s behind in the first run, 9 s in the second, and 2 s at most in the last two. The machine had a load of about 85 during the fourth, and 10 during the fifth. The new commit waited longer in each pair, and each time had the busier cores, so whether it is slower in a night is open. So is the full night on 64 validators, which is the run to make next.
 
 ## Earlier bugs
 
