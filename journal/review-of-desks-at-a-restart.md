@@ -27,3 +27,7 @@ Bugs 910 to 915. The first was a forgery, and was found by reading. The second a
 ## What is left
 
 A fork that release 0.2 resolved has no signed record of its chain, so its undone receipts still verify. A cursor of Go's `Feed` or of the bare API is not checked, though a page's `Before` lets a program do that. `restart lost` holds what may be lost in memory. A row that two restarts have undone is listed twice.
+
+## A test that hung
+
+The TypeScript test of a running client hung in one of three whole runs of the tests. It passed 120 times with ports of its own, and hung in 12 of 14 copies that shared their ports. A resumed devnet takes the lowest free ports, so the client kept calling addresses at which its network no longer was. Its feed had no signal, so the process then never ended. The test now sends that client's calls to each node's present address, and gives the feed the test's signal. No assertion or limit changed.

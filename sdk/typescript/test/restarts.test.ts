@@ -6,7 +6,7 @@ import { Client, GivenUp, Invalid, MissingHandover, type Terms, UnconfirmedResta
 import { loadVerifier, pinnedPost } from "../src/pinned.js";
 import { trade } from "./devnet.js";
 import { inRepository, temporaryDirectory } from "./files.js";
-import { undoneTrade } from "./undone.js";
+import { acrossResumes, undoneTrade } from "./undone.js";
 
 interface Step { name: string; verdict: string; afresh?: boolean; confirm?: string[]; handovers?: string[]; compact?: string; authorisation?: string; statement?: string }
 
@@ -69,17 +69,18 @@ test("on a real network, a client stops at a restart, and what was undone settle
   const { devnet, keys, kept, undone, restart } = await undoneTrade(t);
   const connect = () => {
     const saved = loadVerifier(join(devnet.directory, "genesis.json"));
-    return new Client({ verifier: saved, nodes: { addresses: devnet.read("addresses.csv") }, post: pinnedPost(saved) });
+    return new Client({ verifier: saved, nodes: { addresses: devnet.read("addresses.csv") }, post: acrossResumes(devnet, pinnedPost(saved)) });
   };
-  const [running, own] = [connect(), devnet.nodes().map((node, validator) => ({ node, validator }))];
+  const running = connect();
   const drain = async (pages: AsyncIterable<unknown>) => { for await (const _ of pages); };
   let onStep!: () => void;
   const isOpen = new Promise<void>((resolve) => (onStep = resolve));
   const held = running.transfer({ ...trade("held", 1n), schedule: { hold: true } } as Terms, keys, { signal: t.signal, onStep });
-  const outstanding = [held, drain(running.feed(keys[0], { follow: true }))].map((call) => assert.rejects(call, UnconfirmedRestart));
+  const outstanding = [held, drain(running.feed(keys[0], { follow: true, signal: t.signal }))].map((call) => assert.rejects(call, UnconfirmedRestart));
   await isOpen;
   const { id } = await restart();
   await Promise.all(outstanding);
+  const own = devnet.nodes().map((node, validator) => ({ node, validator }));
   const confirmed = new Client({ genesis: devnet.genesis(), nodes: own, post: pinnedPost(devnet.genesis()), confirmedRestarts: [id] });
   await confirmed.transfer(trade("new", 300n), keys);
   for (const at of own) await confirmed.members(at.node); // So each has a block of the new table.

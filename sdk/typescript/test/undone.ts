@@ -1,6 +1,7 @@
 import { cpSync, renameSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
+import type { Post } from "../src/transport.js";
 import { Devnet, trade } from "./devnet.js";
 
 const flags = ["--validators", "4", "--block-interval", "250ms", "--round-trips", "0s", "--parameter", "checkpoint_interval=8"];
@@ -26,4 +27,13 @@ export async function undoneTrade(t: TestContext) {
     return { id, restarted: await Devnet.resume(t, devnet.directory, ...flags) };
   }
   return { devnet, keys, kept, undone, restart };
+}
+
+/** acrossResumes keeps the nodes' present addresses good. A devnet that is resumed takes the lowest free ports, which other tests change. */
+export function acrossResumes(devnet: Devnet, post: Post): Post {
+  const before = devnet.nodes();
+  const moved = (url: string): string => url.replace(/^https:\/\/[^/]+/, (node) => devnet.nodes()[before.indexOf(node)] ?? node);
+  const following: Post = (url, ...rest) => post(moved(url), ...rest);
+  following.stream = (url, ...rest) => post.stream!(moved(url), ...rest);
+  return following;
 }
