@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -27,8 +28,12 @@ func checkResults(t *testing.T, dir string, faults int) {
 		Settled, Refused, Unknown, Violations int
 		Compared                              int     `json:"members_compared"`
 		Sent                                  float64 `json:"sent_bytes_per_s_per_validator"`
-		Crashed                               []int
-		Faults                                []struct {
+		Hosts                                 []struct {
+			Busy    float64 `json:"busy_cores"`
+			Packets float64 `json:"packets_per_s"`
+		}
+		Crashed []int
+		Faults  []struct {
 			VotingAfter struct{ Unknown int } `json:"voting_after"`
 		}
 	}
@@ -38,6 +43,9 @@ func checkResults(t *testing.T, dir string, faults int) {
 	}
 	sound := summary.Settled > 100 && summary.Refused > 0 && summary.Unknown+summary.Violations+len(summary.Crashed) == 0 &&
 		summary.Compared == 5 && summary.Sent > 0 && len(summary.Faults) == faults
+	if runtime.GOOS == "linux" {
+		sound = sound && len(summary.Hosts) == 1 && summary.Hosts[0].Busy > 0 && summary.Hosts[0].Packets > 0
+	}
 	for _, fault := range summary.Faults {
 		sound = sound && fault.VotingAfter.Unknown == 0
 	}

@@ -206,7 +206,7 @@ func (r *run) begin() (err error) {
 func (r *run) describe() record.Run {
 	described := record.Run{
 		Host: r.Devnet.Host, Start: r.start.UnixMilli(), ChainID: r.chain.ID, Commit: commit(),
-		Cores: runtime.NumCPU(), Rows: r.rows, Parameters: r.chain.Parameters, SidesApart: r.apart(),
+		Cores: runtime.NumCPU(), Processor: processorName(), Rows: r.rows, Parameters: r.chain.Parameters, SidesApart: r.apart(),
 	}
 	if r.desk != nil {
 		described.Expiry, described.Clients, described.SpentRefs = r.desk.expiry, len(r.desk.senders), r.SpentRefs

@@ -31,6 +31,7 @@ type Record struct {
 	Observations []Observation
 	Events       []Event
 	Samples      []Sample
+	Machines     []MachineSample
 	Timelines    []Timeline
 }
 
@@ -98,6 +99,7 @@ func (r *Record) add(dir string) error {
 		readStream(dir, observationsFile, &r.Observations),
 		readStream(dir, eventsFile, &r.Events),
 		readStream(dir, samplesFile, &r.Samples),
+		readStream(dir, machineFile, &r.Machines),
 		readStream(dir, timelinesFile, &r.Timelines),
 	)
 }

@@ -32,6 +32,7 @@ const (
 	observationsFile = "observations.jsonl.gz"
 	eventsFile       = "events.jsonl.gz"
 	samplesFile      = "samples.jsonl.gz"
+	machineFile      = "machine.jsonl.gz"
 	tablesFile       = "tables.jsonl.gz"
 	tracesFile       = "traces.jsonl.gz"
 	timelinesFile    = "timelines.jsonl.gz"
@@ -46,6 +47,8 @@ type Run struct {
 	ChainID genesis.Hash `json:"chain_id"`
 	Commit  string       `json:"commit"`
 	Cores   int          `json:"cores"`
+	// Processor is the model of the machine's processors.
+	Processor string `json:"processor,omitempty"`
 	// Rows is the number of rows in the whole workload, including those that other machines send.
 	Rows int `json:"rows"`
 	// Expiry is the expiry of every instruction that this machine sent, in Unix milliseconds.

@@ -102,6 +102,7 @@ func (s *Summary) Print(terminal io.Writer) {
 	s.printChainsAndNight(out)
 	fmt.Fprintf(out, "chain\t%d heights: %d retried, %d in emergency mode, %d emergency blocks; longest gap %v\n",
 		s.Chain.Heights, s.Chain.Retried, s.Chain.EmergencyMode, s.Chain.EmergencyBlocks, s.Chain.LongestGap)
+	s.printHosts(out)
 	s.printCosts(out)
 	s.printBacklog(out)
 	for _, fault := range s.Faults {

@@ -62,6 +62,8 @@ type Summary struct {
 	// Costs has the groups "all", "relays" and "leaves", and a group for each of a relay's two processes:
 	// "relay_validators" and "ledger_nodes".
 	Costs map[string]Costs `json:"costs"`
+	// Hosts has what each whole machine did.
+	Hosts []Host `json:"hosts,omitempty"`
 	// Spans has the same costs for each stretch between two faults.
 	Spans []Span `json:"spans,omitempty"`
 
@@ -116,6 +118,7 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 	r.describeMachines()
 	r.countAnswers()
 	r.measureCosts()
+	r.measureHosts()
 	r.measureSpans()
 	r.measurePace()
 	r.summarizeChain()
