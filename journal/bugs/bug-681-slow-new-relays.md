@@ -14,4 +14,5 @@
 
 **Test.** `TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger`. It replaces a test that showed the stall. The two stories of the 26 s now promote their relay by a conviction.
 
-**The simulator still expects the old promise.** With `--changes --rivals --grey --forgetful --cosigner-refs`, two of 3,000 new seeds failed, 270121110 and 270121367, and none of 600 others with liars. In both, the simulator keeps the spare stake away after the faults, and a waiting change of stakes makes a relay of one of those validators. The change then waits, as it now should, and blocks go on. But the simulated operators never retract it, so the judge complains that a validator has no stake yet. They should retract such a change, as they do one for a validator that doesn't exist. That alters a fault test, so it needs a second reader, and is not done.
+**The simulator's operators had to learn it too.** With `--changes --rivals --grey --forgetful --cosigner-refs`, two of 3,000 new seeds failed, 270121110 and 270121367. In both, the simulator keeps the spare stake away after the faults, and a waiting change of stakes makes a relay of one of those validators. The change waits, as it should, and blocks go on. But nobody retracted it, so a retired validator that it would bring back said for five minutes that it had no stake *yet*, where the judge wants it retired.
+The simulated operators now retract a change of stakes a minute after the faults, but only if new relays with the slack's stake are kept down or lie. The judge and its limits are as they were, and both seeds pass.

@@ -27,6 +27,8 @@ const (
 	actionPause = 6 * time.Second
 	// amendmentLife is how long an amendment has to get into a block.
 	amendmentLife = 8 * time.Second
+	// newRelayPatience is how long after the faults the operators wait for a new relay, before they retract its change.
+	newRelayPatience = time.Minute
 )
 
 const (
@@ -107,6 +109,27 @@ func (o *operators) settle() bool {
 		}
 	}
 	return pending.Next == nil && len(pending.Waiting) == 0 && o.desks.allAnswered()
+}
+
+// retractIfNewRelaysStayAway withdraws a change of stakes that waits for new relays which are kept down or lie, as the
+// manual tells operators to. A change that waits for any other reason is left for the judge to find.
+func (o *operators) retractIfNewRelaysStayAway() {
+	pending := &o.judge.ledger.Amendments
+	if pending.Next == nil || !o.desks.allAnswered() {
+		return
+	}
+	table, away := pending.Next.Table(), uint64(0)
+	for _, m := range o.machines {
+		index, found := (roster.Epochs{Latest: pending.Next}).Identify(m.keys)
+		if found && !m.relay && (m.held > 0 || m.faulty) && slices.Contains(chain.RelaysOf(table, pending.Next.Parameters), index) {
+			away += table.Of(index)
+		}
+	}
+	for _, amendment := range pending.Waiting {
+		if _, sets := amendment.Terms.(*epoch.SetStakes); sets && away >= chain.Slack(table.Total()) {
+			o.retract(amendment.Serial)
+		}
+	}
 }
 
 func (o *operators) epoch() *epoch.Epoch { return o.judge.ledger.Amendments.Epoch }

@@ -219,3 +219,9 @@ func TestEveryRelayGivesTheReceiptOfAnAnnouncedKey(t *testing.T) {
 	_, err := Options{Liars: true, Changes: true, Schedules: true}.Run(2014046)
 	must.Succeed(t, err)
 }
+
+// In this seed a change of stakes makes a relay of a validator that is kept away.
+func TestOperatorsRetractAChangeWhoseNewRelayStaysAway(t *testing.T) {
+	_, err := Options{Liars: true, Changes: true, Schedules: true, Rivals: true, Grey: true, Forgetful: true, CosignerRefs: true}.Run(270121367)
+	must.Succeed(t, err)
+}

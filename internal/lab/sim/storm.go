@@ -115,6 +115,9 @@ func (w *world) resumeWithAQuorum() time.Duration {
 	healedAt, reached := w.now, w.judge.highest
 	w.desks.issue(8)
 	w.runUntil(resumeWithin, func() bool {
+		if w.now-healedAt > newRelayPatience {
+			w.operators.retractIfNewRelaysStayAway()
+		}
 		needed = slices.DeleteFunc(needed, func(m *machine) bool { return !m.isAway(reached) })
 		return len(needed) == 0
 	})
