@@ -3,11 +3,13 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // enterLikeThis has a block enter so many trades, which stay open.
@@ -38,6 +40,41 @@ func TestTheClockDoesLessAfterSlowPairsOfBlocks(t *testing.T) {
 	whole, slow, slower, least, better := lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(interval)
 	if got, want := [...]int{whole, slow, slower, least, better}, [...]int{100, 50, 25, 25, 38}; got != want {
 		t.Errorf("the closing blocks lapsed %d trades, and not %d", got, want)
+	}
+}
+
+// No block's time shows how slow the machines are until the first two closing blocks have been executed.
+func TestABacklogBeginsWithSmallBlocks(t *testing.T) {
+	if openbug.Fails(t, 748, "the first closing blocks lapsed") {
+		return
+	}
+	d := newDepository(t)
+	d.enterLikeThis(2000, instruction.DVP, instruction.Schedule{Hold: true, GiveUp: d.now + 10_000})
+	d.Limits.Budget = 400_000
+	var lapsed []int
+	for _, gap := range []int64{60_000, 2000, 7000, 7000, 7000} {
+		d.now += gap
+		d.Apply(Block{Time: d.now, Hurried: true})
+		lapsed = append(lapsed, len(d.Apply(Block{Time: d.now}).Leaves))
+	}
+	if max(lapsed[0], lapsed[1]) > 2*lapsed[4] {
+		t.Errorf("the first closing blocks lapsed over twice what a slow network can bear: %d", lapsed)
+	}
+}
+
+// The overdraft fails whatever the dated trades bring, so it can take nothing from the transfer after it.
+func TestATransferWhoseEndingIsCertainDoesNotWait(t *testing.T) {
+	if openbug.Fails(t, 711, "still waits") {
+		return
+	}
+	s := newScript(t, 1)
+	s.block("1s", "20x dated# FOP 2>0 bond=1 due=2s")
+	s.block("2s", "")
+	s.block("3s", "overdraft FOP 0>3 bond=1000000\ncovered FOP 0>3 bond=10")
+	for ref, ending := range map[string]string{"overdraft": "short of securities", "covered": "settled"} {
+		if !strings.HasPrefix(s.play.fates[ref], ending) {
+			t.Errorf("the %s transfer still waits, or is %q", ref, s.play.fates[ref])
+		}
 	}
 }
 

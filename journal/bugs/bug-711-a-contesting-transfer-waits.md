@@ -8,4 +8,4 @@
 
 **Tried.** Protocol version 2 lets it go ahead, which is bug 415. A block's work is bounded, so the ledger can't both answer at once and give the idle ledger's answer. Only a shorter backlog helps.
 
-**Test.** `TestATransferThatContestsABacklogEndsInItsOwnBlock` is expected to fail.
+**Test.** `TestATransferThatContestsABacklogEndsInItsOwnBlock` and `TestATransferWhoseEndingIsCertainDoesNotWait` are expected to fail.

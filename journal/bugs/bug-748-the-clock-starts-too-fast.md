@@ -8,4 +8,4 @@
 
 **Tried.** Starting at a quarter of the budget, and preferring checkpoints, cut the late rows from 185,000 to 107,000, and the longest gap from 14.8 to 7.2 s. The worst wait went from 71 to 73 s. It changes the ledger's rules, and is not merged.
 
-**Test.** None yet.
+**Test.** `TestABacklogBeginsWithSmallBlocks` is expected to fail.
