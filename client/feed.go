@@ -28,6 +28,9 @@ const (
 // A FeedRequest says what to read of a member's history.
 type FeedRequest struct {
 	From receipt.Cursor
+	// OfThisChain vouches that From was chosen since the network's last restart, so that its Restarts is not checked. Never
+	// set it for a cursor that was stored, unless you compare the pages' roots with what you have read.
+	OfThisChain bool
 	// Detail is receipt.Outcomes unless it is set.
 	Detail receipt.Detail
 	// Follow goes on as blocks become final, with a page for each, even if that has no outcomes.
@@ -167,7 +170,8 @@ func (f *feedReader) waitFor(atHead bool) time.Duration {
 
 // open returns a function that receives a node's next page. The stream ends with ctx.
 func (f *feedReader) open(ctx context.Context, n *Connection) func() (*v1.FeedResponse, error) {
-	request := &v1.FeedRequest{FromNumber: f.From.Number, FromHeight: f.From.Height, FromTimeMs: f.From.Time, Detail: v1.Detail(f.Detail), Follow: f.Follow}
+	request := &v1.FeedRequest{FromNumber: f.From.Number, FromHeight: f.From.Height, FromTimeMs: f.From.Time, Restarts: uint32(f.client.countRestarts()),
+		Detail: v1.Detail(f.Detail), Follow: f.Follow}
 	opened := sync.OnceValues(func() (*connect.ServerStreamForClient[v1.FeedResponse], error) {
 		call, err := n.as(ctx, f.signer)
 		if err != nil {
@@ -188,7 +192,9 @@ func (f *feedReader) open(ctx context.Context, n *Connection) func() (*v1.FeedRe
 
 func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.FeedResponse) (*receipt.FeedPage, error) {
 	page, err := proven(ctx, n, func(finality []byte) (*receipt.FeedPage, error) {
-		return f.client.receipts.OpenFeed(finality, response.Page, f.From, f.Detail)
+		from := f.From
+		from.Restarts = f.client.countRestarts() // The caller's count is for deliver to judge, since it is no node's fault.
+		return f.client.receipts.OpenFeed(finality, response.Page, from, f.Detail)
 	}, f.client.proofs.inPlaceOf(response.Finality, f.client.receipts))
 	if err != nil {
 		return nil, err
@@ -208,7 +214,11 @@ func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.Fee
 	return page, f.client.checkHead(page.Head)
 }
 
+// deliver passes a page on. Only now that it has verified one is the client sure to have every confirmed restart.
 func (f *feedReader) deliver(page *receipt.FeedPage) error {
+	if err := receipt.CheckCursor(f.client.receipts.History(), f.From); err != nil && !f.OfThisChain {
+		return err
+	}
 	if page.Next.Number > f.From.Number || page.Complete.Height > f.complete.Height {
 		f.noteProgress()
 	}
@@ -244,7 +254,7 @@ func (c *Client) Reprove(ctx context.Context, signer instruction.Signer, old *re
 		return old, nil
 	}
 	wanted := old.LeafHash()
-	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, AllowWithheld: true, AllowGivenUp: true, seeksProofs: true}, func(page *receipt.FeedPage) (bool, error) {
+	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, OfThisChain: true, AllowWithheld: true, AllowGivenUp: true, seeksProofs: true}, func(page *receipt.FeedPage) (bool, error) {
 		for _, outcome := range page.Outcomes {
 			if outcome.Hash != wanted {
 				continue

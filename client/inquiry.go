@@ -226,7 +226,7 @@ func (s search) readHeights(ctx context.Context, all []*inquiry) error {
 	slices.Sort(heights)
 	for wanted := byKey(all); len(heights) > 0; {
 		first := heights[0]
-		err := s.read(ctx, wanted, FeedRequest{From: receipt.Cursor{Height: first}, AllowWithheld: true}, func(complete receipt.Completeness) bool {
+		err := s.read(ctx, wanted, FeedRequest{From: receipt.Cursor{Height: first}, OfThisChain: true, AllowWithheld: true}, func(complete receipt.Completeness) bool {
 			heights = slices.DeleteFunc(heights, func(height uint64) bool { return height <= complete.Height })
 			return complete.Height >= first
 		})
@@ -243,7 +243,7 @@ func (s search) scan(ctx context.Context, all []*inquiry, start func(*inquiry) u
 		return nil
 	}
 	first := start(slices.MinFunc(all, func(a, b *inquiry) int { return cmp.Compare(start(a), start(b)) }))
-	return s.read(ctx, byKey(all), FeedRequest{From: receipt.Cursor{Height: first}, AllowWithheld: allowWithheld}, func(complete receipt.Completeness) (enough bool) {
+	return s.read(ctx, byKey(all), FeedRequest{From: receipt.Cursor{Height: first}, OfThisChain: true, AllowWithheld: allowWithheld}, func(complete receipt.Completeness) (enough bool) {
 		enough = true
 		for _, q := range all {
 			if q.pastExpiry = int64(complete.Time) > q.in.Expiry; q.found == nil {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"time"
 
@@ -16,19 +15,8 @@ type Cursor struct {
 	Height uint64
 	// Order is the least receipt.Receipt.Order still to come in that block.
 	Order uint32
-	// Restarts counts those that the network had had when the cursor was made. Store it with the rest.
+	// Restarts counts those that the network had had when the cursor was made, as in receipt.Cursor. Store it with the rest.
 	Restarts int
-}
-
-// checkKept refuses a cursor whose block a restart may have replaced. One that is only a height has followed no receipt.
-func (c Cursor) checkKept(restarts []receipt.Restart) error {
-	for i, restart := range restarts {
-		if i >= c.Restarts && c.Order > 0 && c.Height > restart.Common {
-			return fmt.Errorf("the cursor is from before the restart %v, so it may be that %w: take back what you have booked from height %d on, and read on from that height",
-				restart.ID, receipt.ErrGivenUp, restart.Common)
-		}
-	}
-	return nil
 }
 
 // before reports whether a receipt is still to come.
@@ -45,6 +33,7 @@ func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from C
 
 // History is like Outcomes, but stops after the block at height last.
 func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
+	past := receipt.Cursor{Height: from.Height + uint64(min(from.Order, 1)), Restarts: from.Restarts} // To be within a block is to rest on it.
 	if from.Height == 0 {
 		known, err := c.freshHeight(AllowStale(ctx)) // To start too early loses nothing.
 		if err != nil {
@@ -56,9 +45,9 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 		return nil
 	}
 	var next Cursor
-	return c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: from.Height}, Detail: receipt.Receipts}, func(page *receipt.FeedPage) (bool, error) {
-		restarts := c.Restarts()
-		if err := from.checkKept(restarts); err != nil {
+	request := FeedRequest{From: receipt.Cursor{Height: from.Height}, OfThisChain: true, Detail: receipt.Receipts}
+	return c.feedUntil(ctx, signer, request, func(page *receipt.FeedPage) (bool, error) {
+		if err := receipt.CheckCursor(c.receipts.History(), past); err != nil {
 			return true, err
 		}
 		for _, outcome := range page.Outcomes {
@@ -66,7 +55,7 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 			if r.IsByHistory() && r.Height == next.Height { // Its block has no tree, so we count instead.
 				r.Order = next.Order
 			}
-			if next = (Cursor{r.Height, r.Order + 1, len(restarts)}); r.Height > last || ctx.Err() != nil {
+			if next = (Cursor{r.Height, r.Order + 1, page.Next.Restarts}); r.Height > last || ctx.Err() != nil {
 				return true, ctx.Err()
 			}
 			if from.before(r) {

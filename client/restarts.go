@@ -49,6 +49,8 @@ func (c *Client) Err() error { return context.Cause(c.ctx) }
 // Restarts returns those that the client knows of, oldest first. Once it has verified anything, it has all the confirmed ones.
 func (c *Client) Restarts() []receipt.Restart { return c.receipts.Restarts() }
 
+func (c *Client) countRestarts() int { return len(c.receipts.History().Cuts()) }
+
 // withRestart has a call tell the node of the client's last restart, so that nothing is sent past one that it has yet to meet.
 func (c *Client) withRestart(ctx context.Context) context.Context {
 	ctx, call := connect.NewClientContext(ctx)

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -192,6 +191,9 @@ func TestACursorOfTheLostChainIsRefused(t *testing.T) {
 		if _, err := first(c, stale); !errors.Is(err, receipt.ErrGivenUp) {
 			t.Errorf("it goes on from %+v, past the receipt of \"kept\": %v", stale, err)
 		}
+		if _, err := first(c, Cursor{Height: c.Restarts()[0].Common | 1, Order: 1}); !errors.Is(err, receipt.ErrGivenUp) {
+			t.Errorf("it goes on within the common block, whose results are in one that may be given up: %v", err)
+		}
 		must.Get(c.Transfer(testContext(t), kept.Transfer("later", 1)))
 		rewound, _ := first(c, Cursor{Height: 1})
 		if _, err := first(c, rewound); rewound.Order == 0 || err != io.EOF {
@@ -201,9 +203,6 @@ func TestACursorOfTheLostChainIsRefused(t *testing.T) {
 }
 
 func TestAFeedsCursorOfTheLostChainSkipsNothingInSilence(t *testing.T) {
-	if openbug.Fails(t, 931, "has skipped") {
-		return
-	}
 	bubble.Run(t, func(t *testing.T) {
 		var desk Options
 		lost, kept, id := fork(t, &desk)
@@ -227,6 +226,15 @@ func TestAFeedsCursorOfTheLostChainSkipsNothingInSilence(t *testing.T) {
 		desk.ConfirmedRestarts, desk.Nodes = []genesis.Hash{id}, nodesOf(kept)
 		if after, _, err := read(stale); err == nil && !slices.Contains(slices.Concat(before, after), "kept") {
 			t.Errorf("it has skipped the outcome of \"kept\": it gave %q, and then %q", before, after)
+		}
+		c = startClient(t, desk)
+		var rewound receipt.Cursor
+		must.Succeed(t, c.Feed(testContext(t), payer, FeedRequest{}, func(page *receipt.FeedPage) error { rewound = page.Next; return nil }))
+		common := c.Restarts()[0].Common | 1
+		for from, want := range map[receipt.Cursor]error{stale: receipt.ErrGivenUp, {Height: common + 1}: receipt.ErrGivenUp, {Time: 1}: receipt.ErrGivenUp, {Height: common}: nil, rewound: nil} {
+			if _, _, err := read(from); !errors.Is(err, want) {
+				t.Errorf("from %+v it gives %v", from, err)
+			}
 		}
 	})
 }

@@ -54,7 +54,7 @@ func (c *Client) claimInHistory(ctx context.Context, signer instruction.Signer, 
 			return Status{Stage: v1.Stage_STAGE_UNKNOWN}, ErrNoSuchClaim
 		}
 		start := head - min(head, span)
-		err = c.Feed(ctx, signer, FeedRequest{From: receipt.Cursor{Height: start}, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
+		err = c.Feed(ctx, signer, FeedRequest{From: receipt.Cursor{Height: start}, OfThisChain: true, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 			for _, o := range page.Outcomes {
 				if o.Receipt != nil && o.Instruction.Ref == ref {
 					found = statusBy(o.Receipt)

@@ -141,7 +141,7 @@ func (k *usedKeys) read(ctx context.Context, signer instruction.Signer) error {
 		k.cache = cache
 		k.mutex.Unlock()
 	}
-	return k.network.Feed(ctx, signer, FeedRequest{From: k.cache.Next(), Detail: receipt.Keys, Follow: true, AllowGivenUp: true}, k.take)
+	return k.network.Feed(ctx, signer, FeedRequest{From: k.cache.Next(), OfThisChain: true, Detail: receipt.Keys, Follow: true, AllowGivenUp: true}, k.take)
 }
 
 func (k *usedKeys) take(page *receipt.FeedPage) error {

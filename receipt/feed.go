@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +13,8 @@ import (
 )
 
 // A Cursor is a place in a member's history: the first outcome whose Number, Height and block Time are at least the
-// cursor's. The zero Cursor is the start.
+// cursor's. The zero Cursor is the start. After a restart of the network, one whose Restarts doesn't count it is refused
+// with ErrGivenUp, unless it is only a Height up to the restart's Common.
 type Cursor = history.Cursor
 
 // A Detail says how much a feed shows.
@@ -114,8 +116,9 @@ func (p *FeedPage) CheckWhole(member uint64) error {
 // OpenFeed verifies a page of a feed: that it is true, leaves out nothing from the cursor on, and has the detail that
 // was asked for. The caller must check its Member, as CheckWhole does. The result refers to page, which must not change.
 func (v *Verifier) OpenFeed(finality, page []byte, from Cursor, detail Detail) (*FeedPage, error) {
+	restarts := len(v.history.Cuts()) // One that comes during the call may give the head up.
 	head, err := v.VerifyBlock(finality)
-	if err != nil {
+	if err := cmp.Or(err, CheckCursor(v.history, from)); err != nil {
 		return nil, err
 	}
 	proven, err := head.openPage(page)
@@ -127,7 +130,7 @@ func (v *Verifier) OpenFeed(finality, page []byte, from Cursor, detail Detail) (
 	}
 	opened := &FeedPage{Member: proven.Member, Head: head, AtHead: proven.End() == proven.Size, Next: from, PreviousHeight: proven.Start().Height,
 		Before: proven.Before.Root(), After: proven.Through(nil).Root(), encoded: page, proven: proven.Page, start: proven.Start(), end: proven.Start(), days: proven.State.Days}
-	opened.Next.Number = max(from.Number, proven.Start().Outcomes)
+	opened.Next.Number, opened.Next.Restarts = max(from.Number, proven.Start().Outcomes), restarts
 	for i := range proven.Entries {
 		entry := &proven.Entries[i]
 		opened.end = entry.To

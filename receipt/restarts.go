@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -51,6 +52,24 @@ func (v *Verifier) Restarts() (restarts []Restart) {
 		restarts = append(restarts, RestartOf(v.history, handover))
 	}
 	return restarts
+}
+
+// CheckCursor refuses a cursor that may be of another chain than the history's. The kept chain uses numbers, heights and
+// times again, so to read on from one could skip outcomes. It is for this module's nodes and clients.
+func CheckCursor(history *epoch.History, from Cursor) error {
+	cuts := history.Cuts()
+	if from.Restarts < 0 || from.Restarts > len(cuts) {
+		return fmt.Errorf("the cursor counts %d restarts of the network, and %d are known here", from.Restarts, len(cuts))
+	}
+	common := uint64(math.MaxUint64)
+	for _, cut := range cuts[from.Restarts:] {
+		common = min(common, cut.Common()|1) // An odd block's results are in its child, which may be given up.
+	}
+	if from.Restarts == len(cuts) || from.Number == 0 && from.Time == 0 && from.Height <= common {
+		return nil
+	}
+	return fmt.Errorf("the cursor is from before a restart, so it may be that %w: take back what you have booked from height %d on, and read on from that height. "+
+		"If you have chosen the cursor since the last restart, set its count of restarts to %d", ErrGivenUp, common, len(cuts))
 }
 
 // RestartOf describes one of a history's restarts. It is for this module's nodes.

@@ -96,7 +96,7 @@ func (a *approving) showEarlierApproval(command *cobra.Command, signer instructi
 	return a.run(command, func(ctx context.Context, c *client.Client) error {
 		var approval *receipt.Receipt
 		since := in.Signatures[0].SignedAt - int64(c.Verifier().History().Latest().Parameters.ClockTolerance)
-		err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Time: uint64(max(since, 0))}, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
+		err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Time: uint64(max(since, 0))}, OfThisChain: true, AllowWithheld: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 			for _, o := range page.Outcomes {
 				if o.Receipt != nil && o.Outcome == instruction.Settled && o.Instruction.TermsHash == hash && o.Instruction.IsSignedWith(signer.Member, signer.KeyVersion) {
 					approval = o.Receipt

@@ -56,5 +56,5 @@ func follow() error {
 		_, err := fmt.Printf("%v %q from member %d: %v (resume at %+v)\n", r.Instruction.Kind, r.Instruction.Ref, r.Instruction.Sender(), r.Outcome, next)
 		return err
 	}
-	return c.History(context.Background(), signer, client.Cursor{Height: *first}, *last, book)
+	return c.History(context.Background(), signer, client.Cursor{Height: *first, Restarts: len(c.Restarts())}, *last, book)
 }

@@ -4,6 +4,6 @@
 
 **The cause.** A cursor was a height or a number, and the kept chain uses both again.
 
-**The fix.** A cursor counts the restarts that it has seen, and an older one is refused. Go refuses it only above the common height. TypeScript's has no height, so any older one is refused. Go's `Feed` takes the protocol's own cursor, and is as it was: its pages have the history's root.
+**The fix.** A cursor counts the restarts that it has seen, and an older one is refused. Go refuses it only above the common height. TypeScript's has no height, so any older one is refused. Go's `Feed` and the API were left as they were, which was [bug 931](bug-931-a-feeds-cursor-names-no-chain.md).
 
 `TestACursorOfTheLostChainIsRefused`, and `restarts.test.ts` on a real network.

@@ -6,6 +6,8 @@
 
 **Cause.** The protocol's cursor doesn't say which chain it is of. `Outcomes`, TypeScript and `export` have cursors that do.
 
-**Not built.** `Feed` needs the same count of restarts beside its cursor. Its callers within the product, such as the gateway and statements, must then pass it.
+**The fix.** `receipt.Cursor`, and the API's `Feed` and `WatchOutcomes`, carry the count of restarts. `receipt.CheckCursor` is the one rule, for the node, the verifier, `Feed` and `Outcomes`: a cursor with another count is refused, unless it is only a height up to the common one.
 
-**Test.** `TestAFeedsCursorOfTheLostChainSkipsNothingInSilence` is expected to fail.
+The first draft refused only numbers, as bug 915's fix had. But a page also hands out `complete_height`, and `History` is naturally called again from `last + 1`, so heights and times skip in the same way. TypeScript now refuses those too. The price is that a height or a time which a program chooses after a restart must say so. The product's callers set `OfThisChain`: they have either just chosen the cursor, or compare the history's roots, as the gateway, `export` and the cache of keys do.
+
+**Tests.** `TestAFeedsCursorOfTheLostChainSkipsNothingInSilence`, `TestAfterARestartACursorMustCountIt` for the API, and `restarts.test.ts`.

@@ -182,7 +182,7 @@ func (g *Gateway) readFeed(ctx context.Context, from progress, pages chan<- rece
 		root = genesis.Hash{}
 	}
 	var unfinished []receipt.FeedOutcome
-	return g.Network.Feed(client.AllowStale(ctx), g.Signer, client.FeedRequest{From: cursor, Detail: receipt.Receipts, AllowGivenUp: true}, func(read *receipt.FeedPage) error {
+	return g.Network.Feed(client.AllowStale(ctx), g.Signer, client.FeedRequest{From: cursor, OfThisChain: true, Detail: receipt.Receipts, AllowGivenUp: true}, func(read *receipt.FeedPage) error {
 		page, all := *read, append(unfinished, read.Outcomes...)
 		switch {
 		case len(all) == 0 && (page.Complete.Height+1 < cursor.Height || page.Complete.Time < cursor.Time):
@@ -206,7 +206,7 @@ func (g *Gateway) readFeed(ctx context.Context, from progress, pages chan<- rece
 
 // checkRoot fails unless the member's first outcomes, so many, have that root.
 func (g *Gateway) checkRoot(ctx context.Context, root genesis.Hash, count uint64) error {
-	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: receipt.Cursor{Number: count}, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
+	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: receipt.Cursor{Number: count}, OfThisChain: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 		switch {
 		case page.Before == root:
 			return errFarEnough

@@ -24,7 +24,7 @@ func (g *Gateway) passRestarts(ctx context.Context) (trouble, err error) {
 	restarts := slices.DeleteFunc(g.Network.Restarts(), func(r receipt.Restart) bool { return r.Epoch <= p.Restarted })
 	mayDiffer := false
 	for _, restart := range restarts {
-		mayDiffer = mayDiffer || p.Cursor.Height > restart.Common+1 || p.RootAt > p.Cursor.Number
+		mayDiffer = mayDiffer || p.Cursor.Height > restart.Common|1 || p.RootAt > p.Cursor.Number
 		p.Cursor.Height, p.ReplayEnd, p.Restarted = min(p.Cursor.Height, restart.Base+1), min(p.ReplayEnd, restart.Base+1), restart.Epoch
 	}
 	if mayDiffer {
@@ -48,7 +48,7 @@ func (g *Gateway) checkReported(ctx context.Context, p progress) error {
 	if p.RootAt > from.Number {
 		from = receipt.Cursor{Number: p.RootAt}
 	}
-	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: from, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
+	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: from, OfThisChain: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 		if page.Before == p.Root {
 			return errFarEnough
 		} else if len(page.Outcomes) > 0 {

@@ -116,7 +116,7 @@ var errFarEnough = errors.New("there is no need to read on")
 // of the last outcome before them.
 func (g *Gateway) outcomesBetween(ctx context.Context, from receipt.Cursor, last uint64) (_ []receipt.FeedOutcome, heightBefore uint64, _ error) {
 	outcomes := []receipt.FeedOutcome{}
-	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: from, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
+	err := g.Network.Feed(ctx, g.Signer, client.FeedRequest{From: from, OfThisChain: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 		if len(outcomes) == 0 {
 			heightBefore = page.PreviousHeight
 		}

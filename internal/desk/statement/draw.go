@@ -87,7 +87,7 @@ func drawOnce(ctx context.Context, c *client.Client, signer instruction.Signer, 
 // read adds pages until the tally is done, or the feed has reached its head.
 func (t *tally) read(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 	errDone := errors.New("done")
-	err := c.Feed(ctx, signer, client.FeedRequest{From: t.next, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
+	err := c.Feed(ctx, signer, client.FeedRequest{From: t.next, OfThisChain: true, AllowGivenUp: true}, func(page *receipt.FeedPage) error {
 		if t.add(page); t.isDone() {
 			return errDone
 		}

@@ -30,7 +30,7 @@ type Sink interface {
 // Run passes on the movements, each of which is proven, as it is that none is missing. A key that reads only
 // some accounts gets theirs, without that second proof.
 func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Signer, to Sink) error {
-	request, after := client.FeedRequest{From: receipt.Cursor{Time: e.Since}, Follow: e.Follow, AllowWithheld: true, AllowGivenUp: true}, ID{Member: signer.Member}
+	request, after := client.FeedRequest{From: receipt.Cursor{Time: e.Since}, OfThisChain: true, Follow: e.Follow, AllowWithheld: true, AllowGivenUp: true}, ID{Member: signer.Member}
 	if e.After != nil {
 		after, request.From.Number = *e.After, e.After.Outcome
 	}

@@ -196,7 +196,7 @@ func (l *Losses) Find(ctx context.Context, c *client.Client, signer instruction.
 	for _, loss := range l.all {
 		now[fact{sender: loss.Sender, ref: loss.Ref}], since = "", min(since, loss.Date)
 	}
-	err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: l.common + 1}}, func(page *receipt.FeedPage) error {
+	err := c.Feed(ctx, signer, client.FeedRequest{From: receipt.Cursor{Height: l.common + 1}, OfThisChain: true}, func(page *receipt.FeedPage) error {
 		for _, o := range page.Outcomes {
 			since = min(since, o.BusinessDate())
 			l.bearOut(factOfOutcome(&o.Instruction, o.Outcome, o.Progress), o.Time)

@@ -118,6 +118,7 @@ func (p *proof) draw(verifier *receipt.Verifier, member uint64, period Period, a
 		return nil, err
 	}
 	t := newTally(verifier.Genesis().Calendar(), period, books)
+	t.next.Restarts = len(verifier.Restarts()) // The books have just been verified.
 	if asAtFirst {
 		t.describe = unsettledAsAtFirst
 	}

@@ -86,7 +86,7 @@ func (d *desk) readFeed(ctx context.Context, reader *client.Client, member uint6
 	stuck := time.AfterFunc(pagePatience, func() { stop(fmt.Errorf("member %d's feed gave nothing for %v", member, pagePatience)) })
 	defer stuck.Stop()
 	var complete uint64
-	request := client.FeedRequest{From: receipt.Cursor{Height: d.firstHeight}, Detail: receipt.Receipts}
+	request := client.FeedRequest{From: receipt.Cursor{Height: d.firstHeight}, OfThisChain: true, Detail: receipt.Receipts}
 	err := reader.Feed(client.AllowStale(ctx), d.signers[member], request, func(page *receipt.FeedPage) error {
 		stuck.Reset(pagePatience)
 		complete = page.Complete.Height

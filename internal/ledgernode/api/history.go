@@ -36,7 +36,11 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 	if err != nil {
 		return err
 	}
-	from := history.Cursor{Number: request.FromNumber, Height: request.FromHeight, Time: request.FromTimeMs}
+	from := history.Cursor{Number: request.FromNumber, Height: request.FromHeight, Time: request.FromTimeMs, Restarts: int(request.Restarts)}
+	restarts, err := s.checkCursor(from)
+	if err != nil {
+		return err
+	}
 	for wanted, queue := s.backend.Network.Origin.Height+1, s.recalling; ; {
 		if err := s.awaitHeight(ctx, wanted); err != nil {
 			return err
@@ -49,6 +53,7 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 		if err != nil {
 			return err
 		}
+		page.Restarts = restarts
 		if err := holdAndSend(ctx, stream.Send, page); err != nil || atHead && !request.Follow && isFresh {
 			return err
 		}
@@ -168,6 +173,10 @@ func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesReq
 	if err != nil {
 		return err
 	}
+	restarts, err := s.checkCursor(history.Cursor{Height: request.FromHeight + uint64(min(request.Skip, 1)), Restarts: int(request.Restarts)})
+	if err != nil {
+		return err
+	}
 	height, skip := cmp.Or(request.FromHeight, s.backend.Ledger.Final().Height+1), request.Skip
 	for {
 		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
@@ -177,6 +186,7 @@ func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesReq
 		if err != nil {
 			return storeError(height, err)
 		}
+		page.Restarts = restarts
 		if err := holdAndSend(ctx, stream.Send, page); err != nil {
 			return err
 		}

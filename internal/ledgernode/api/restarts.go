@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // checkRestart refuses a submission from a caller that has not met the last restart. It may be acting on a receipt that is
@@ -21,6 +22,19 @@ func (s *Server) checkRestart(ctx context.Context) error {
 	return connect.NewError(connect.CodeFailedPrecondition,
 		fmt.Errorf("%s: the call is refused, since this node's last restart of the network is that of epoch %d, and the caller names another or none: "+
 			`see "After a restart" in docs/desk.md`, access.RestartHeader, history.Latest().Restarted))
+}
+
+// checkCursor refuses a cursor that may be of another chain. It returns the count of restarts for the cursors that follow.
+func (s *Server) checkCursor(from receipt.Cursor) (restarts uint32, _ error) {
+	history := epoch.HistoryOf(s.backend.Network)
+	if history == nil {
+		return 0, nil
+	}
+	restarts = uint32(len(history.Cuts()))
+	if err := receipt.CheckCursor(history, from); err != nil {
+		return 0, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("restarts: %w", err))
+	}
+	return restarts, nil
 }
 
 // checkRestartOfReader refuses a read that names another restart. Heights are used again, so the reader can't tell by

@@ -102,6 +102,8 @@ type Cursor struct {
 	Number, Height uint64
 	// Time is in Unix milliseconds.
 	Time uint64
+	// Restarts counts those that the network had had when the cursor was made. Store it with the rest.
+	Restarts int `json:",omitzero"`
 }
 
 // HasPassed reports whether all the outcomes up to a mark come before the cursor.

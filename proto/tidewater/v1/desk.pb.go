@@ -2126,7 +2126,9 @@ type WatchOutcomesRequest struct {
 	// How many outcomes of that block to skip. To resume, repeat the last next_skip.
 	Skip uint32 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
 	// Leaves out steps, and the outcomes of other members' instructions.
-	OnlySent      bool `protobuf:"varint,3,opt,name=only_sent,json=onlySent,proto3" json:"only_sent,omitempty"`
+	OnlySent bool `protobuf:"varint,3,opt,name=only_sent,json=onlySent,proto3" json:"only_sent,omitempty"`
+	// As in FeedRequest. To resume, repeat the last restarts.
+	Restarts      uint32 `protobuf:"varint,4,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2182,6 +2184,13 @@ func (x *WatchOutcomesRequest) GetOnlySent() bool {
 	return false
 }
 
+func (x *WatchOutcomesRequest) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
+	}
+	return 0
+}
+
 // WatchOutcomesResponse holds a member's outcomes in one final block, in order.
 // Every block yields at least one, so that silence means a stall.
 type WatchOutcomesResponse struct {
@@ -2192,6 +2201,8 @@ type WatchOutcomesResponse struct {
 	Inclusions [][]byte `protobuf:"bytes,3,rep,name=inclusions,proto3" json:"inclusions,omitempty"`
 	NextHeight uint64   `protobuf:"varint,4,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
 	NextSkip   uint32   `protobuf:"varint,5,opt,name=next_skip,json=nextSkip,proto3" json:"next_skip,omitempty"`
+	// As in FeedResponse.
+	Restarts uint32 `protobuf:"varint,6,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	// What each of the inclusions says, in the same order.
 	Outcomes      []*Outcome `protobuf:"bytes,15,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2259,6 +2270,13 @@ func (x *WatchOutcomesResponse) GetNextHeight() uint64 {
 func (x *WatchOutcomesResponse) GetNextSkip() uint32 {
 	if x != nil {
 		return x.NextSkip
+	}
+	return 0
+}
+
+func (x *WatchOutcomesResponse) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
 	}
 	return 0
 }
@@ -4446,12 +4464,13 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
 	"\x14WatchOutcomesRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\x12\x1b\n" +
-	"\tonly_sent\x18\x03 \x01(\bR\bonlySent\"\xef\x01\n" +
+	"\tonly_sent\x18\x03 \x01(\bR\bonlySent\x12\x1a\n" +
+	"\brestarts\x18\x04 \x01(\rR\brestarts\"\x8b\x02\n" +
 	"\x15WatchOutcomesResponse\x12)\n" +
 	"\x05block\x18\x01 \x01(\v2\x13.tidewater.v1.BlockR\x05block\x12\x1a\n" +
 	"\bfinality\x18\x02 \x01(\fR\bfinality\x12\x1e\n" +
@@ -4460,7 +4479,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"inclusions\x12\x1f\n" +
 	"\vnext_height\x18\x04 \x01(\x04R\n" +
 	"nextHeight\x12\x1b\n" +
-	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\x121\n" +
+	"\tnext_skip\x18\x05 \x01(\rR\bnextSkip\x12\x1a\n" +
+	"\brestarts\x18\x06 \x01(\rR\brestarts\x121\n" +
 	"\boutcomes\x18\x0f \x03(\v2\x15.tidewater.v1.OutcomeR\boutcomes\"\x7f\n" +
 	"\aOutcome\x129\n" +
 	"\x06fields\x18\x01 \x03(\v2!.tidewater.v1.Outcome.FieldsEntryR\x06fields\x1a9\n" +

@@ -83,7 +83,7 @@ func (Detail) EnumDescriptor() ([]byte, []int) {
 // FeedRequest starts at the first outcome whose number, height and block time are all at least those given.
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A member's outcomes are numbered from 0. To resume, repeat the request with the last next_number.
+	// A member's outcomes are numbered from 0. To resume, repeat the request with the last next_number and restarts.
 	FromNumber uint64 `protobuf:"varint,1,opt,name=from_number,json=fromNumber,proto3" json:"from_number,omitempty"`
 	FromHeight uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// In Unix milliseconds.
@@ -91,6 +91,9 @@ type FeedRequest struct {
 	Detail     Detail `protobuf:"varint,4,opt,name=detail,proto3,enum=tidewater.v1.Detail" json:"detail,omitempty"`
 	// Go on as blocks become final. Otherwise the stream ends once it has reached a fresh one.
 	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	// How many restarts the network had had when the cursor was made. If that is not the node's count, the call fails with
+	// failed_precondition, unless it starts at the beginning, or only at a height that those restarts have left alone.
+	Restarts uint32 `protobuf:"varint,6,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	// As in GetStatusRequest.
 	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -162,6 +165,13 @@ func (x *FeedRequest) GetFollow() bool {
 	return false
 }
 
+func (x *FeedRequest) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
+	}
+	return 0
+}
+
 func (x *FeedRequest) GetAllowStale() bool {
 	if x != nil {
 		return x.AllowStale
@@ -179,6 +189,8 @@ type FeedResponse struct {
 	NextNumber uint64 `protobuf:"varint,3,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
 	// No outcome of a block up to this height is still to come.
 	CompleteHeight uint64 `protobuf:"varint,4,opt,name=complete_height,json=completeHeight,proto3" json:"complete_height,omitempty"`
+	// How many restarts the network has had. Store it with the cursor.
+	Restarts uint32 `protobuf:"varint,5,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	// What the page's outcomes say, from the cursor on.
 	Outcomes      []*FeedOutcome `protobuf:"bytes,15,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -239,6 +251,13 @@ func (x *FeedResponse) GetNextNumber() uint64 {
 func (x *FeedResponse) GetCompleteHeight() uint64 {
 	if x != nil {
 		return x.CompleteHeight
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
 	}
 	return 0
 }
@@ -467,7 +486,7 @@ var File_tidewater_v1_history_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\xd8\x01\n" +
+	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\xf4\x01\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vfrom_number\x18\x01 \x01(\x04R\n" +
 	"fromNumber\x12\x1f\n" +
@@ -476,15 +495,17 @@ const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\ffrom_time_ms\x18\x03 \x01(\x04R\n" +
 	"fromTimeMs\x12,\n" +
 	"\x06detail\x18\x04 \x01(\x0e2\x14.tidewater.v1.DetailR\x06detail\x12\x16\n" +
-	"\x06follow\x18\x05 \x01(\bR\x06follow\x12\x1f\n" +
+	"\x06follow\x18\x05 \x01(\bR\x06follow\x12\x1a\n" +
+	"\brestarts\x18\x06 \x01(\rR\brestarts\x12\x1f\n" +
 	"\vallow_stale\x18\x0e \x01(\bR\n" +
-	"allowStale\"\xbf\x01\n" +
+	"allowStale\"\xdb\x01\n" +
 	"\fFeedResponse\x12\x1a\n" +
 	"\bfinality\x18\x01 \x01(\fR\bfinality\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x1f\n" +
 	"\vnext_number\x18\x03 \x01(\x04R\n" +
 	"nextNumber\x12'\n" +
-	"\x0fcomplete_height\x18\x04 \x01(\x04R\x0ecompleteHeight\x125\n" +
+	"\x0fcomplete_height\x18\x04 \x01(\x04R\x0ecompleteHeight\x12\x1a\n" +
+	"\brestarts\x18\x05 \x01(\rR\brestarts\x125\n" +
 	"\boutcomes\x18\x0f \x03(\v2\x19.tidewater.v1.FeedOutcomeR\boutcomes\"\xd0\x01\n" +
 	"\vFeedOutcome\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +

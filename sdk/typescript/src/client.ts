@@ -5,7 +5,7 @@ import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 import type { Calendar } from "./calendar.js";
 import { Desk } from "./desk.js";
 import { RefUsed, Undecided } from "./errors.js";
-import { type Cursor, type FeedOutcome, type FeedPage, checkKept } from "./feed.js";
+import { type Cursor, type FeedOutcome, type FeedPage, checkKept, checkRestarts } from "./feed.js";
 import type { FinalBlock } from "./finality.js";
 import { Freshness } from "./freshness.js";
 import type { Genesis } from "./genesis.js";
@@ -154,11 +154,10 @@ export class Client {
     checkNames(options, "options", ["from", "detail", "follow", "signal"]);
     checkRecord(options.from ?? {}, "from");
     checkNames(options.from ?? {}, "a cursor", ["number", "height", "timeMs", "restarts"]);
-    check(!options.from?.number || (options.from.restarts ?? 0) >= this.verifier.history.confirmedCount,
-      "the cursor is from before a restart, or lacks `restarts`: take back what you have booked from the restart's common height on, and read on from that height");
     checkKept(this.verifier.genesis, options.from ?? {});
-    const freshness = this.beginRead();
-    if (!options.follow) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
+    const [freshness, { history }] = [this.beginRead(), this.verifier];
+    if (!options.follow || history.restarts.length < history.confirmedCount) await learnNewestBlock(this.nodes, options.signal ?? AbortSignal.timeout(defaultWaitMs));
+    checkRestarts(history, options.from ?? {});
     const last = yield* new FeedReader(this.nodes, signer, options).pages();
     if (freshness.accepts(last.head)) return;
     await freshness.reach(options.signal);

@@ -8,7 +8,7 @@ import { check } from "./wire.js";
 
 /**
  * A Cursor is a place in a member's history: the first outcome whose number, height and block time are at least these. {} is the start.
- * A restart uses numbers again, so `restarts` counts those that the network had had when the cursor was made.
+ * A restart uses all three again, so `restarts` counts those that the network had had when the cursor was made.
  */
 export interface Cursor { number?: bigint; height?: bigint; timeMs?: bigint; restarts?: number }
 
@@ -43,6 +43,14 @@ export function checkKept({ predecessor: old }: Genesis, { number = 0n, height =
   if (!old) return;
   check(number > 0n || height >= old.refsSince || timeMs > old.timeMs,
     `the history before height ${old.refsSince} was given up in a migration: ask from that height, or from a time after ${new Date(Number(old.timeMs)).toJSON()}`);
+}
+
+/** checkRestarts refuses a cursor that may be of a chain which a restart has given up, since to read on from it could skip outcomes. */
+export function checkRestarts({ restarts: known, confirmedCount: count }: Verifier["history"], { number, height = 0n, timeMs, restarts = 0 }: Cursor): void {
+  const isCommon = !number && !timeMs && (height === 0n || (known.length >= count && known.slice(restarts).every(({ common }) => height <= (common | 1n))));
+  check(restarts <= count, `the cursor counts ${restarts} restarts of the network, and ${count} are confirmed here`);
+  check(restarts === count || isCommon, "the cursor is from before a restart: take back what you have booked from the restart's common height on, and read on from that height. " +
+    `If you have chosen the cursor since the last restart, set its \`restarts\` to ${count}`);
 }
 
 /** openFeed verifies that a page is true, leaves nothing out from the cursor on, and has the detail. The caller must check its member. */

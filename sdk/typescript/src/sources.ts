@@ -53,7 +53,8 @@ async function isLimited(nodes: Nodes, signer: Signer, withholder: Speaker, sign
 
 async function* pagesAt(nodes: Nodes, node: string, signer: Signer, from: Cursor, { detail = "outcomes", follow }: FeedOptions, signal: AbortSignal): AsyncGenerator<FeedPage> {
   const checkFresh = nodes.freshness();
-  const request = { fromNumber: from.number?.toString(), fromHeight: from.height?.toString(), fromTimeMs: from.timeMs?.toString(), detail: `DETAIL_${detail.toUpperCase()}`, follow };
+  const request = { fromNumber: from.number?.toString(), fromHeight: from.height?.toString(), fromTimeMs: from.timeMs?.toString(),
+    restarts: nodes.verifier.history.confirmedCount || undefined, detail: `DETAIL_${detail.toUpperCase()}`, follow };
   const [speaker, token]: [Speaker, string] = [{ node }, await nodes.token(signer, await nodes.numberOf(node, signal))];
   let verifiedAt = -Infinity;
   for await (const said of nodes.stream(node, "Feed", request, signal, token, (key) => (speaker.key = key))) {

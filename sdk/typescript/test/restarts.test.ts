@@ -100,8 +100,9 @@ test("on a real network, a client stops at a restart, and what was undone settle
   assert.throws(() => client.verifier.verify(JSON.stringify(undone.file)), GivenUp);
   assert.equal(client.verifier.verify(JSON.stringify(kept.file)).block.height, kept.block.height);
   for (const _ of [1, 2]) for (const [ref, quantity] of [["kept", 1n], ["undone", 20n]] as const) await client.transfer(trade(ref, quantity), keys);
-  await assert.rejects(drain(client.feed(keys[0], { from: { number: 2n } })), /from before a restart/);
-  const { value: first } = await client.outcomes(keys[0], { height: kept.block.height }, t.signal).next();
+  const [{ common }] = client.verifier.history.restarts;
+  for (const from of [{ number: 2n }, { height: common + 2n }, { timeMs: 1n }]) await assert.rejects(drain(client.feed(keys[0], { from })), /from before a restart/);
+  const { value: first } = await client.outcomes(keys[0], { height: common }, t.signal).next();
   assert.equal((await client.outcomes(keys[0], first.next, t.signal).next()).value.number, first.number + 1n);
   assert.match(devnet.run("positions", "--key", "members/2.key"), /XS0000000017 +1000321\n/);
 });
