@@ -858,8 +858,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [943](bugs/bug-943-a-resolved-fork-came-back.md) | a new node took the abandoned chain of a fork that release 0.2 had resolved | mended |
 | [965](bugs/bug-965-a-cosigners-ref-was-dropped.md) | both clients dropped a cosigner's ref if the draft had its signature already | mended |
 | [966](bugs/bug-966-an-old-note-spent-the-last-try.md) | a PIN file that had once been corrected could spend a token's last try | mended |
-| [975](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a ninth follower | **open** |
-| [976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a follower that an earlier one funds | **open** |
+| [975](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a ninth follower | mended |
+| [976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a follower that an earlier one funds | mended |
 | [977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md) | a seller could use up the followers that a run lists for its buyer | mended |
 
 | What no design can mend | |

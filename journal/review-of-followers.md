@@ -2,7 +2,7 @@
 
 ## Found
 
-[977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md), which is mended, and [975 and 976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md), which are open.
+[977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md), which is mended, and [975 and 976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md), which were mended later.
 
 ## What held
 

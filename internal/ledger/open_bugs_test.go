@@ -59,25 +59,3 @@ func TestTheFirstBlockAfterACheckpointDoesOnlyItsOwnShareOfADecision(t *testing.
 		t.Fatalf("a block allocates %d bytes after a checkpoint, and the one before it %d", bytes, usual)
 	}
 }
-
-func TestANinthFollowerKeepsItsCover(t *testing.T) {
-	if openbug.Fails(t, 975, "the junior has settled") {
-		return
-	}
-	checkTheJuniorWaits(t, "10x senior# FOP 0>3 bond=9 top after=lead wait\njunior FOP 0>1 bond=18 due=5s wait")
-}
-
-func TestAFollowerKeepsItsCoverIfAnEarlierOneBringsTheRest(t *testing.T) {
-	if openbug.Fails(t, 976, "the junior has settled") {
-		return
-	}
-	checkTheJuniorWaits(t, "sale DVP 0>1 bond=1 EUR=500_00 top after=lead wait\nsenior PAY 0>3 EUR=1500_00 top after=sale wait\njunior PAY 0>2 EUR=900_00 due=5s wait")
-}
-
-func checkTheJuniorWaits(t *testing.T, trades string) {
-	s := newScript(t, math.MaxInt)
-	s.block("1s", "lead FOP 0>2 bond=10 due=5s top\n"+trades+"\nowed FOP 0>1 bond=100 due=1h")
-	if s.block("5s", ""); s.play.fates["junior"] != "" {
-		t.Fatalf("the junior has settled: %v", s.play.fates)
-	}
-}

@@ -16,6 +16,6 @@
 **Fix.** A run lists its units' followers. After the passes, a last check gives those whose leaders settle the cover that their juniors have taken, and never drops a leader. The follower then settles in the drain, as before.
 We first listed them together with their leaders. In a partial run that step can't pause, and by our count members could have made it take seconds.
 
-**What remains.** Bugs [975 and 976](bug-975-976-a-follower-can-still-lose-its-cover.md). A follower doesn't net with others, and a junior stays if a trade of the follower's rank or above depends on it.
+**What remains.** A rehearsal of the drain has since replaced that check, for bugs [975 and 976](bug-975-976-a-follower-can-still-lose-its-cover.md). A follower doesn't net with others, and a junior stays if a trade of the follower's rank or above depends on it.
 
 **Test.** `TestARunLeavesItsCoverToASeniorThatComesAfterOneOfItsTrades`, and the random days of the plain ledger.

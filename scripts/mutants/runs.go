@@ -23,7 +23,7 @@ var runMutants = []mutant{
 	{"runs: the input has what transfers have left", ledger + "/trades/run_input.go",
 		`int64(x.AsOfNow(at.Figure(), int(held)))`, `int64(held)`, []string{ledger, naive}},
 	{"runs: a junior takes a follower's cover", ledger + "/netting/decide.go",
-		`s.leaveCoverFor(followers, `, `s.leaveCoverFor(followers[:0], `, []string{ledger}},
+		`plan = rehearse(t, bounds)`, `plan.Slices = problem.Decided`, []string{ledger}},
 	{"runs: followers are told between slices", ledger + "/trades/moment.go",
 		` || r.phase == running:`, `:`, []string{ledger, naive}},
 }

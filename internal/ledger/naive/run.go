@@ -60,12 +60,12 @@ func (n *Ledger) run(isRegular bool) {
 	var listed []unit
 	for _, t := range trades {
 		if u := n.unitOf(t); u != nil && !isListed(u, listed) {
-			listed = n.listWithFollowers(listed, u)
+			listed = append(listed, u)
 		}
 	}
-	set, worst := n.decideOn(listed, isRegular)
-	for looks := 0; isPartial && looks < 2 && len(set) > 0 && n.fetchSeniors(&listed, slices.Concat(set...), worst); looks++ {
-		set, worst = n.decideOn(listed, isRegular)
+	set, drained, worst := n.decideOn(listed, isRegular)
+	for looks := 0; isPartial && looks < 2 && len(set) > 0 && n.fetchSeniors(&listed, append(slices.Concat(set...), drained...), worst); looks++ {
+		set, drained, worst = n.decideOn(listed, isRegular)
 	}
 	for _, slice := range set {
 		n.settleTogether(slice, true)
@@ -107,34 +107,6 @@ func (n *Ledger) unitOf(t *trade) unit {
 	return nil
 }
 
-// listWithFollowers looks, for each ref of a unit, at the groups that come after it or after those, until it has seen eight trades.
-func (n *Ledger) listWithFollowers(listed []unit, u unit) []unit {
-	listed = append(listed, u)
-	for _, first := range u.names() {
-		for refs, left := []name{first}, 8; len(refs) > 0; refs = refs[1:] {
-			for _, t := range n.where(func(t *trade) bool { return slices.Contains(t.after, refs[0]) }) {
-				group := unit(n.groupOf(t))
-				if left > 0 && n.awaitsOnlyLeaders(group) {
-					if refs = append(refs, group.names()...); !isListed(group, listed) {
-						listed = append(listed, group)
-					}
-				}
-				left -= len(group)
-			}
-		}
-	}
-	return listed
-}
-
-func (u unit) names() (names []name) {
-	for _, t := range u {
-		for _, side := range t.sides {
-			names = append(names, nameOf(side))
-		}
-	}
-	return names
-}
-
 func (n *Ledger) awaitsOnlyLeaders(u unit) bool {
 	return !slices.ContainsFunc(u, func(t *trade) bool {
 		return !n.isReadyButForLeaders(t) || slices.ContainsFunc(t.after, func(ref name) bool { return n.tradeNamed(ref) == nil })
@@ -166,15 +138,16 @@ func (n *Ledger) fetchSeniors(listed *[]unit, set []share, worst rank) (found bo
 	for _, t := range n.sorted(n.byQueue, (*trade).isQueued) {
 		if u := n.unitOf(t); t.need <= available[t.lacks()] && byRank(rank{t.priority(), t.day}, worst) < 0 && u != nil && !isListed(u, *listed) {
 			if n.miss(t); t.wakes == 0 {
-				*listed, found = n.listWithFollowers(*listed, u), true
+				*listed, found = append(*listed, u), true
 			}
 		}
 	}
 	return found
 }
 
-// decideOn returns the slices that settle, and the worst rank in them.
-func (n *Ledger) decideOn(listed []unit, isRegular bool) (set [][]share, worst rank) {
+// decideOn returns the slices that settle, what the drain is expected to, and the worst rank that was decided on. Unlike the real
+// ledger, it lists every follower there is.
+func (n *Ledger) decideOn(listed []unit, isRegular bool) (set [][]share, drained []share, worst rank) {
 	slices.SortFunc(listed, byUnitsPrecedence)
 	p := problem{Ledger: n, Problem: netting.Problem{Thorough: isRegular, Slice: min(n.limits.Window, 8192)}}
 	for _, u := range listed {
@@ -182,23 +155,37 @@ func (n *Ledger) decideOn(listed []unit, isRegular bool) (set [][]share, worst r
 			p.add(u)
 		}
 	}
-	last := int32(-1)
-	for _, bookings := range netting.Decide(p.Problem).Within(math.MaxInt).Slices {
-		var slice []share
-		for _, booking := range bookings {
-			u := p.units[booking.Unit]
-			if part := uint64(booking.Size.Securities); !u[0].hasLinks() && part < uint64(p.Units[booking.Unit].Securities.Quantity) {
-				slice = append(slice, share{u[0], instruction.Movement{Quantity: part, Amount: u[0].price(part)}})
-			} else {
-				slice = append(slice, wholly(u)...)
-			}
-			if booking.Unit > last {
-				last, worst = booking.Unit, u.rank()
-			}
+	plan, last := netting.Decide(p.Problem).Within(math.MaxInt), int32(-1)
+	for _, booking := range slices.Concat(plan.Slices...) {
+		if booking.Unit > last {
+			last, worst = booking.Unit, p.units[booking.Unit].rank()
 		}
-		set = append(set, slice)
 	}
-	return set, worst
+	for _, t := range n.where(func(t *trade) bool { return len(t.after) > 0 }) {
+		if u := unit(n.groupOf(t)); n.awaitsOnlyLeaders(u) && !isListed(u, p.units) && n.mayEnterRun(u, &p.started) {
+			p.add(u)
+			p.Decided = plan.Slices
+		}
+	}
+	if p.Decided != nil {
+		plan = netting.Decide(p.Problem).Within(math.MaxInt)
+	}
+	for _, bookings := range plan.Slices {
+		set = append(set, p.sharesOf(bookings))
+	}
+	return set, p.sharesOf(plan.Drained), worst
+}
+
+func (p *problem) sharesOf(bookings []netting.Booking) (shares []share) {
+	for _, booking := range bookings {
+		u := p.units[booking.Unit]
+		if part := uint64(booking.Size.Securities); part < uint64(p.Units[booking.Unit].Securities.Quantity) {
+			shares = append(shares, share{u[0], instruction.Movement{Quantity: part, Amount: u[0].price(part)}})
+		} else {
+			shares = append(shares, wholly(u)...)
+		}
+	}
+	return shares
 }
 
 func (n *Ledger) isReadyForRun(u unit) bool {
@@ -295,10 +282,8 @@ type place struct {
 }
 
 func (p *problem) add(u unit) {
-	first, added := u[0], netting.Unit{After: p.leadersOf(u)}
-	if last := len(p.units) - 1; last >= 0 {
-		added.Rank = p.Units[last].Rank + uint32(byRank(u.rank(), p.units[last].rank()))
-	}
+	first, added := u[0], netting.Unit{After: p.leadersOf(u), IsFollowed: true}
+	added.Rank = uint32(instruction.Top-u.rank().priority)<<24 + uint32(u.rank().day)
 	payer := first.terms().Sender()
 	switch {
 	case len(first.with) > 0:

@@ -171,46 +171,49 @@ func (c *check) serve(number int32, due Size) bool {
 	}
 	c.resize(number, due)
 	deadline := c.total + c.spare[u.Member]
-	isServed := c.repair(func(at int32, rank uint32) bool {
-		if c.isGentle {
-			return rank > u.Rank && c.total < deadline
-		}
-		return rank > u.Rank || c.total >= deadline || !slices.ContainsFunc(moves, func(m move) bool { return m.at == at && m.by < 0 })
-	})
-	if !isServed {
-		c.undo()
-		isServed = c.isGentle && c.replaceOneJunior(number, due, deadline)
-		c.spare[u.Member] = deadline - c.total
+	var isServed bool
+	if c.isGentle {
+		isServed = c.dropJuniors(u.Rank, deadline)
+	} else {
+		isServed = c.repair(func(at int32, rank uint32) bool {
+			return rank > u.Rank || c.total >= deadline || !slices.ContainsFunc(moves, func(m move) bool { return m.at == at && m.by < 0 })
+		})
 	}
 	if isServed {
 		c.looks[number] += looksPerTake
+	} else {
+		c.undo()
+		c.spare[u.Member] = deadline - c.total
 	}
 	return isServed
 }
 
-// replaceOneJunior looks for a junior that is enough by itself, and that nothing depends on. A repair may have passed it by.
-func (c *check) replaceOneJunior(number int32, due Size, deadline int) bool {
-	c.resize(number, due)
-	short := slices.Clone(c.overdrawn)
-	for i := c.firstTier[short[0]+1] - 1; c.tiers[i].rank > c.Units[number].Rank; i-- {
-		for _, junior := range c.takers[c.tiers[i].first:][:c.tiers[i].count] {
-			if c.total >= deadline {
-				break
-			} else if c.isEnough(junior.unit, short) {
-				c.drop(junior.unit)
-				return c.repair(nil)
+// dropJuniors ends the overdrafts by dropping only units below a rank, or else drops none. It reports which. If a repair fails, it
+// looks for one junior that is enough by itself, and that nothing depends on.
+func (s *set) dropJuniors(rank uint32, deadline int) bool {
+	short, first := slices.Clone(s.overdrawn), len(s.trail)
+	if s.repair(func(_ int32, other uint32) bool { return other > rank && s.total < deadline }) {
+		return true
+	}
+	s.undoFrom(first)
+	for i := s.firstTier[short[0]+1] - 1; i >= s.firstTier[short[0]] && s.tiers[i].rank > rank; i-- {
+		for _, junior := range s.takers[s.tiers[i].first:][:s.tiers[i].count] {
+			if s.total >= deadline {
+				return false
+			} else if s.isEnough(junior.unit, short) {
+				s.drop(junior.unit)
+				return true
 			}
 		}
 	}
-	c.undo()
 	return false
 }
 
 // isEnough reports whether dropping a unit would leave no position overdrawn, if only those that are short now are.
-func (c *check) isEnough(number int32, short []int32) bool {
+func (s *set) isEnough(number int32, short []int32) bool {
 	mended := 0
-	for _, m := range c.movesOf(number) {
-		if c.spend(2); c.net[m.at].plus(m.of(c.kept[number]) - m.of(c.settled[number])).isNegative() {
+	for _, m := range s.movesOf(number) {
+		if s.spend(2); s.net[m.at].plus(m.of(s.kept[number]) - m.of(s.settled[number])).isNegative() {
 			return false
 		} else if slices.Contains(short, m.at) {
 			mended++

@@ -14,21 +14,22 @@ func decide(problem *Problem, m *meter) *Plan {
 	if !problem.isSound(m) {
 		return &Plan{Steps: m.steps()}
 	}
-	t := newTable(problem, m)
-	if len(t.open) == 0 {
-		return &Plan{Steps: m.steps()}
-	}
-	s, bounds := newSet(t), patience{looks: 48, stepsPerUnit: 300}
+	t, bounds := newTable(problem, m), patience{looks: 48, stepsPerUnit: 300}
 	if problem.Thorough {
 		bounds.spareSteps = 1 << 22
 	}
-	followers := s.takeOutFollowers()
-	if !s.takeAll() {
-		s.passes(bySearch, bounds)
+	plan := new(Plan)
+	if problem.Decided != nil {
+		plan = rehearse(t, bounds)
+	} else if len(t.open) > 0 {
+		s := newSet(t)
+		if !s.takeAll() {
+			s.passes(bySearch, bounds)
+		}
+		plan.Slices = s.slice(largestCircle)
 	}
-	s.leaveCoverFor(followers, bounds)
-	slices := s.slice(largestCircle)
-	return &Plan{slices, m.steps()}
+	plan.Steps = m.steps()
+	return plan
 }
 
 func (s *set) passes(propose proposer, bounds patience) {

@@ -1,74 +1,279 @@
 package netting
 
-import "slices"
+import (
+	"cmp"
+	"container/heap"
+	"math"
+	"slices"
+)
 
-// A follower waits for other units to settle, so it is in no plan. But it is tried as soon as they have been booked. So once a
-// set has all its leaders, it may not be passed over either: it enters the set with only its debits, and leaves before the slices.
+// A follower waits for other units to settle, so it is in no set. But the drain tries it as soon as they have been booked, and what
+// it brings may cover other units in turn. None of those may find that a junior in the set has taken its cover.
+//
+// So a rehearsal goes through that drain beforehand, in the order of precedence, and drops such juniors. It only ever makes the set
+// smaller. What the drain brings is counted apart, so no unit of the set comes to depend on it. A follower that it never reaches
+// makes no difference, so a ledger need list only those whose leaders settle.
+type rehearsal struct {
+	*set
+	bounds patience
+	// brought is what the drain has credited to each position, and has not debited again.
+	brought []sum
+	// drained is how much of each unit has settled once the drain has moved any of it, and hasEnded says that it has settled all.
+	drained  []Size
+	hasEnded []bool
+	// named has the units that are followed, and followers those that follow each.
+	named     map[uint64]int32
+	followers map[uint64][]int32
 
-// longestChain is how many followers in a row are seen to.
-const longestChain = 8
+	ready   precedenceHeap
+	isReady []bool
+	// short has the units that wait for each position, by the level at which it may cover them.
+	short []creditHeap
+	looks []uint8
+	// spare is the steps that each member has left for trials that are undone.
+	spare map[uint32]int
+	plan  Plan
+}
 
 func (u *Unit) isFollower() bool { return len(u.After) > 0 }
 
-// takeOutFollowers returns the followers, which the passes then don't see.
-func (s *set) takeOutFollowers() (followers []int32) {
-	s.open = slices.DeleteFunc(s.open, func(number int32) bool {
-		if s.Units[number].isFollower() {
-			followers = append(followers, number)
+// rehearse returns the plan that is left of the one which has been decided.
+func rehearse(t *table, bounds patience) *Plan {
+	units, positions := len(t.Units), len(t.Positions)
+	t.spend(units + positions)
+	r := &rehearsal{set: newSet(t), bounds: bounds, brought: make([]sum, positions), drained: make([]Size, units), hasEnded: make([]bool, units),
+		named: map[uint64]int32{}, followers: map[uint64][]int32{}, ready: precedenceHeap{Problem: t.Problem}, isReady: make([]bool, units),
+		short: make([]creditHeap, positions), looks: make([]uint8, units), spare: map[uint32]int{}, plan: Plan{Slices: t.Decided}}
+	r.begin()
+	for r.ready.Len() > 0 {
+		r.spend(8)
+		number := heap.Pop(&r.ready).(int32)
+		r.isReady[number] = false
+		r.look(number)
+	}
+	if r.plan.Slices == nil {
+		r.plan.Slices = r.slice(largestCircle)
+	}
+	for number, size := range r.drained {
+		if r.spend(1); size != (Size{}) || r.hasEnded[number] {
+			r.plan.Drained = append(r.plan.Drained, r.Units[number].booking(int32(number), size))
 		}
-		return s.Units[number].isFollower()
-	})
-	return followers
+	}
+	return &r.plan
 }
 
-// leaveCoverFor drops the juniors that take the cover of followers whose leaders settle. It never drops those leaders.
-func (s *set) leaveCoverFor(waiting []int32, bounds patience) {
-	if len(waiting) == 0 {
+// begin has the followers looked at, and the units outside the set wait for more cover.
+func (r *rehearsal) begin() {
+	for _, slice := range r.Decided {
+		for _, b := range slice {
+			r.resize(b.Unit, r.Units[b.Unit].sizeOf(b))
+		}
+	}
+	r.repair(nil)
+	r.takeTrail()
+	for _, number := range r.open {
+		if r.spend(1); !r.isWhole(number) {
+			r.sleep(number)
+		}
+	}
+	for number := range r.Units {
+		if r.spend(1); r.Units[number].IsFollowed {
+			r.spend(4)
+			r.named[r.Names[number]] = int32(number)
+		}
+	}
+	for _, number := range r.waiting {
+		for _, leader := range r.Units[number].After {
+			r.spend(4)
+			r.followers[leader] = append(r.followers[leader], number)
+		}
+		r.wake(number)
+	}
+}
+
+// has returns how much of a unit has settled, in the set and in the drain.
+func (r *rehearsal) has(number int32) Size { return cmp.Or(r.drained[number], r.settled[number]) }
+
+func (r *rehearsal) isSettled(number int32) bool {
+	return r.hasEnded[number] || !r.Units[number].isFollower() && r.isWhole(number)
+}
+
+func (r *rehearsal) awaitsLeader(number int32) bool {
+	return slices.ContainsFunc(r.Units[number].After, func(name uint64) bool {
+		r.spend(4)
+		leader, found := r.named[name]
+		return !found || !r.isSettled(leader)
+	})
+}
+
+func (r *rehearsal) wake(number int32) {
+	if r.spend(1); !r.isReady[number] && r.looks[number] < math.MaxUint8 && !r.isSettled(number) && !r.awaitsLeader(number) {
+		r.spend(8)
+		r.isReady[number] = true
+		heap.Push(&r.ready, number)
+	}
+}
+
+// level is what the drain would find in a position.
+func (r *rehearsal) level(at int32) sum { return r.net[at].add(r.brought[at]) }
+
+// leftBy returns what a debit would leave in its position, if the unit's juniors took nothing from it.
+func (r *rehearsal) leftBy(number int32, m move, due Size) sum {
+	return r.level(m.at).add(r.juniorsTake(m.at, r.Units[number].Rank)).plus(m.of(due) - m.of(r.has(number)))
+}
+
+// sleep has a unit wait until the position that it lacks could cover it. If that is not certain, any more cover wakes it.
+func (r *rehearsal) sleep(number int32) {
+	u, moves := &r.Units[number], r.movesOf(number)
+	wait := func(at int32, more int64) {
+		r.spend(8)
+		heap.Push(&r.short[at], credit{r.level(at).plus(more).clamped(), number})
+	}
+	for _, m := range moves {
+		if r.spend(2); m.by < 0 && u.Parts == nil {
+			if left := r.leftBy(number, m, u.whole()); left.isNegative() {
+				wait(m.at, -left.clamped())
+				return
+			}
+		}
+	}
+	for _, m := range moves {
+		if m.by < 0 {
+			wait(m.at, 1)
+		}
+	}
+}
+
+// stir wakes the units that a change to another may have covered.
+func (r *rehearsal) stir(number int32) {
+	for _, m := range r.movesOf(number) {
+		for short := &r.short[m.at]; len(*short) > 0 && (*short)[0].quantity <= r.level(m.at).clamped(); {
+			r.spend(8)
+			r.wake(heap.Pop(short).(credit).unit)
+		}
+	}
+}
+
+// look tries a unit, and never drops a leader for it. Once it has moved anything, those stay in the set for good.
+func (r *rehearsal) look(number int32) {
+	if r.awaitsLeader(number) {
 		return
 	}
-	others, settles, leads := len(s.open), map[uint64]bool{}, map[uint64]bool{}
-	for _, number := range waiting {
-		for _, leader := range s.Units[number].After {
-			s.spend(4)
-			settles[leader] = false
+	r.looks[number]++
+	var held []int32
+	hold := func(unit int32) {
+		if r.keepOne(unit, r.settled[unit]) {
+			held = append(held, unit)
 		}
 	}
-	bounds.spareSteps += bounds.stepsPerUnit * others / longestChain
-	for range longestChain {
-		var next []int32
-		s.noteSettling(settles)
-		waiting = slices.DeleteFunc(waiting, func(number int32) bool {
-			leaders := s.Units[number].After
-			if s.spend(4 * len(leaders)); slices.ContainsFunc(leaders, func(leader uint64) bool { return !settles[leader] }) {
-				return false
-			}
-			for _, leader := range leaders {
-				leads[leader] = true
-			}
-			next = append(next, number)
-			return true
-		})
-		if len(next) == 0 {
-			break
+	hold(number)
+	for _, leader := range r.Units[number].After {
+		hold(r.named[leader])
+	}
+	if !r.try(number) {
+		for _, unit := range held {
+			r.keepOne(unit, Size{})
 		}
-		s.keep(func(number int32) bool { return leads[s.Names[number]] })
-		s.open = append(s.open, next...)
-		newCheck(s, next, bounds, true).run()
 	}
-	s.keep(nothing)
-	for _, number := range s.open[others:] {
-		s.drop(number)
+	if !r.hasEnded[number] {
+		r.sleep(number)
+		return
 	}
-	s.open = s.open[:others]
-	s.takeTrail()
+	for _, follower := range r.followers[r.Names[number]] {
+		r.wake(follower)
+	}
 }
 
-// noteSettling says of each name that a map has whether the set has all of its unit.
-func (s *set) noteSettling(settles map[uint64]bool) {
-	for _, number := range s.open {
-		s.spend(2)
-		if _, isAsked := settles[s.Names[number]]; isAsked {
-			settles[s.Names[number]] = s.isWhole(number)
+// try reports whether any more of a unit settles. Its part is as in lookAtParts.
+func (r *rehearsal) try(number int32) bool {
+	u, has := &r.Units[number], r.has(number)
+	if u.Parts == nil || !u.Securities.moves() {
+		return r.serve(number, u.whole())
+	}
+	seller, tried := u.Securities.From, has
+	tryWith := func(back int64) bool {
+		due := u.partFor(r.level(seller).plus(has.Securities).plus(back).clamped())
+		isNew := due.Securities > has.Securities && due != tried
+		r.spend(2)
+		tried = due
+		return isNew && r.serve(number, due)
+	}
+	back := r.juniorsTake(seller, u.Rank).clamped()
+	for tier := r.firstTier[seller]; back > 0 && r.lacks(number, u.partFor(r.level(seller).plus(has.Securities).plus(back).clamped())); tier++ {
+		back = r.juniorsTake(seller, max(r.tiers[tier].rank, u.Rank)).clamped()
+	}
+	for back = min(back, u.Securities.Quantity); back > 0; back /= 2 {
+		if tryWith(back) {
+			return true
 		}
 	}
+	return tryWith(0)
+}
+
+func (r *rehearsal) lacks(number int32, due Size) bool {
+	return slices.ContainsFunc(r.movesOf(number), func(m move) bool {
+		r.spend(2)
+		return m.by < 0 && r.leftBy(number, m, due).isNegative()
+	})
+}
+
+// serve takes a unit's cover from what the drain has brought, and the rest from the set. It reports false if that can't spare it.
+func (r *rehearsal) serve(number int32, due Size) bool {
+	if r.lacks(number, due) {
+		return false
+	}
+	u, moves, has := &r.Units[number], r.movesOf(number), r.has(number)
+	fromSet := func(m move) int64 { return min(r.brought[m.at].plus(m.of(due)-m.of(has)).clamped(), 0) }
+	for _, m := range moves {
+		if r.net[m.at] = r.net[m.at].plus(fromSet(m)); r.net[m.at].isNegative() {
+			r.overdrawn = append(r.overdrawn, m.at)
+		}
+	}
+	if deadline := r.total + r.spareOf(u.Member); !r.dropJuniors(u.Rank, deadline) {
+		for _, m := range moves {
+			r.net[m.at] = r.net[m.at].plus(-fromSet(m))
+		}
+		r.spare[u.Member] = deadline - r.total
+		return false
+	}
+	for _, m := range moves {
+		r.brought[m.at] = r.brought[m.at].plus(m.of(due) - m.of(has) - fromSet(m))
+	}
+	r.drained[number], r.hasEnded[number] = due, due == u.whole()
+	r.stir(number)
+	for _, dropped := range r.takeTrail() {
+		r.plan.Slices = nil
+		r.wake(dropped.unit)
+		r.stir(dropped.unit)
+	}
+	return true
+}
+
+// spareOf returns a member's steps for one more trial. It is not known how many members will need any, so the n-th gets an n-th.
+func (r *rehearsal) spareOf(member uint32) int {
+	if _, found := r.spare[member]; !found {
+		r.spare[member] = (r.bounds.spareSteps + r.bounds.stepsPerUnit*len(r.open)) / (len(r.spare) + 1)
+	}
+	return max(r.spare[member], r.bounds.stepsPerUnit)
+}
+
+// A precedenceHeap has first the unit that a drain would try first.
+type precedenceHeap struct {
+	*Problem
+	numbers []int32
+}
+
+func (h *precedenceHeap) Len() int      { return len(h.numbers) }
+func (h *precedenceHeap) Swap(i, j int) { h.numbers[i], h.numbers[j] = h.numbers[j], h.numbers[i] }
+func (h *precedenceHeap) Push(n any)    { h.numbers = append(h.numbers, n.(int32)) }
+
+func (h *precedenceHeap) Less(i, j int) bool {
+	a, b := &h.Units[h.numbers[i]], &h.Units[h.numbers[j]]
+	return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(b.firstTrade().Cash.Quantity, a.firstTrade().Cash.Quantity),
+		cmp.Compare(b.firstTrade().Securities.Quantity, a.firstTrade().Securities.Quantity), cmp.Compare(h.Names[h.numbers[i]], h.Names[h.numbers[j]])) < 0
+}
+
+func (h *precedenceHeap) Pop() (last any) {
+	last, h.numbers = h.numbers[len(h.numbers)-1], h.numbers[:len(h.numbers)-1]
+	return last
 }

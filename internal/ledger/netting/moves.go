@@ -35,24 +35,27 @@ type table struct {
 	// A unit's moves are those from its first to the next unit's.
 	moves []move
 	first []int32
-	// open lists the units that may settle, in order.
-	open []int32
+	// open lists the units that may settle, in order, and waiting the followers.
+	open, waiting []int32
 }
 
 func newTable(problem *Problem, m *meter) *table {
 	t := &table{Problem: problem, meter: m, moves: make([]move, 0, 4*len(problem.Units)), first: make([]int32, 1, len(problem.Units)+1)}
 	for number := range problem.Units {
 		m.spend(4 * problem.Units[number].trades() * problem.Units[number].trades())
-		if t.addMoves(&problem.Units[number]) {
+		switch u := &problem.Units[number]; {
+		case !t.addMoves(u):
+		case u.isFollower():
+			t.waiting = append(t.waiting, int32(number))
+		default:
 			t.open = append(t.open, int32(number))
-		}
-		if own := t.moves[t.first[number]:]; problem.Units[number].isFollower() {
-			t.moves = t.moves[:int(t.first[number])+len(slices.DeleteFunc(own, func(m move) bool { return m.by > 0 }))]
 		}
 		t.first = append(t.first, int32(len(t.moves)))
 	}
-	t.leaveOutHopeless()
-	t.leaveOutOverflows()
+	if problem.Decided == nil {
+		t.leaveOutHopeless()
+		t.leaveOutOverflows()
+	}
 	return t
 }
 

@@ -9,8 +9,9 @@
 //
 //  1. A ranked pass passes no senior over, unless the senior's cover depends on its juniors (check.go).
 //  2. A circle pass adds only trades without which its set would overdraw a position (circles.go). A ranked pass follows it.
-//  3. Juniors give way to the units that will be tried right after the set (followers.go).
-//  4. The set is cut into slices, which decide nothing (slices.go).
+//  3. The set is cut into slices, which decide nothing (slices.go).
+//
+// If some units come after the set's, a second decision has its juniors give way to those (followers.go).
 //
 // The searches (propose.go) are shared with protocol versions 2 and 3, whose results a change to them must keep.
 // journal/checked-netting.md and journal/netting.md have what else was tried.

@@ -9,10 +9,12 @@ import (
 // A Problem is all that one run decides on. It is plain data, and must not change once Decide has it.
 type Problem struct {
 	Positions []Position
-	// Units come by rank. Their order within a rank only breaks ties.
+	// Units come by rank, and their order within a rank only breaks ties. Followers come last, in any order.
 	Units []Unit
 	// Names has the number by which followers know each unit. It may be nil if there are none.
 	Names []uint64
+	// Decided is nil at first. To see to followers, it is the slices that the problem has had without them.
+	Decided [][]Booking
 	// Thorough adds a fixed number of steps to those that the units pay for.
 	Thorough bool
 	// Slice is how many trades a slice should have at most.
@@ -22,14 +24,25 @@ type Problem struct {
 // isSound reports whether the problem is one that a ledger could have made. A damaged checkpoint may hold another.
 func (p *Problem) isSound(m *meter) bool {
 	for i := range p.Units {
-		if m.spend(p.Units[i].trades()); !p.Units[i].isSound() || i > 0 && p.Units[i].Rank < p.Units[i-1].Rank {
+		u := &p.Units[i]
+		if m.spend(u.trades()); !u.isSound() || i > 0 && !u.isFollower() && (u.Rank < p.Units[i-1].Rank || p.Units[i-1].isFollower()) {
 			return false
 		}
-		if p.Units[i].isFollower() && len(p.Names) != len(p.Units) {
+	}
+	for _, slice := range p.Decided {
+		if m.spend(len(slice)); len(p.Names) != len(p.Units) || slices.ContainsFunc(slice, func(b Booking) bool { return !p.allows(b) }) {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(p.Positions, func(at Position) bool { return at.Held < 0 || at.Most < at.Held })
+}
+
+func (p *Problem) allows(b Booking) bool {
+	if int(b.Unit) >= len(p.Units) || p.Units[b.Unit].isFollower() {
+		return false
+	}
+	size, whole := p.Units[b.Unit].sizeOf(b), p.Units[b.Unit].whole()
+	return size.Securities <= whole.Securities && size.Cash <= whole.Cash
 }
 
 // A Position is what one account holds of one asset.
@@ -53,6 +66,29 @@ type Unit struct {
 	Parts *Parts
 	// After has the names of the units that must settle first. It makes the unit a follower.
 	After []uint64
+	// IsFollowed must be set if a follower may name the unit.
+	IsFollowed bool
+}
+
+func (u *Unit) firstTrade() *Trade {
+	if u.Group != nil {
+		return &u.Group[0]
+	}
+	return &u.Trade
+}
+
+func (u *Unit) booking(number int32, size Size) Booking {
+	if u.Group != nil {
+		size = Size{}
+	}
+	return Booking{number, size}
+}
+
+func (u *Unit) sizeOf(b Booking) Size {
+	if u.Group != nil {
+		return u.whole()
+	}
+	return b.Size
 }
 
 // trades is how many trades the unit has.
@@ -112,6 +148,8 @@ type Plan struct {
 	// Slices have each unit once at most, and each has its units in order. How they are cut changes nothing about the set.
 	// A circle that can't be cut is one slice, up to largestCircle.
 	Slices [][]Booking
+	// Drained is what the drain after the slices is expected to settle, with what those have settled of it. Only followers fill it.
+	Drained []Booking
 	// Steps is the work that the decision took.
 	Steps int
 }

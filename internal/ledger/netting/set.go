@@ -122,32 +122,42 @@ func (s *set) takeTrail() (trail []change) {
 	return trail
 }
 
-func (s *set) undo() {
-	for _, change := range slices.Backward(s.trail) {
+func (s *set) undo() { s.undoFrom(0) }
+
+// undoFrom undoes all but the first changes of the trail.
+func (s *set) undoFrom(first int) {
+	for _, change := range slices.Backward(s.trail[first:]) {
 		s.resize(change.unit, change.was)
 	}
-	s.trail, s.overdrawn = s.trail[:0], s.overdrawn[:0]
+	s.trail, s.overdrawn = s.trail[:first], s.overdrawn[:0]
 }
 
 // keep makes final what some units settle, and frees the others. It returns for how many that is a change.
 func (s *set) keep(isFinal func(number int32) bool) (changed int) {
 	for _, number := range s.open {
-		s.spend(1)
-		size, kept := s.settled[number], Size{}
+		kept := Size{}
 		if isFinal(number) {
-			kept = size
+			kept = s.settled[number]
 		}
-		if kept == s.kept[number] {
-			continue
+		if s.keepOne(number, kept) {
+			changed++
 		}
-		for i, m := range s.movesOf(number) {
-			if s.spend(1); m.by < 0 {
-				s.file(taker{number, s.first[number] + int32(i)}, m.of(s.kept[number])-m.of(size), m.of(kept)-m.of(size))
-			}
-		}
-		s.kept[number], changed = kept, changed+1
 	}
 	return changed
+}
+
+// keepOne makes so much of a unit final, and reports whether that is a change.
+func (s *set) keepOne(number int32, kept Size) bool {
+	if s.spend(1); kept == s.kept[number] {
+		return false
+	}
+	for i, m := range s.movesOf(number) {
+		if s.spend(1); m.by < 0 {
+			s.file(taker{number, s.first[number] + int32(i)}, m.of(s.kept[number])-m.of(s.settled[number]), m.of(kept)-m.of(s.settled[number]))
+		}
+	}
+	s.kept[number] = kept
+	return true
 }
 
 // juniorsTake returns what the units below a rank take from a position.

@@ -53,11 +53,7 @@ func (s *set) slice(mostTrades int) [][]Booking {
 		for len(slices) <= int(sliceOf[number]) {
 			slices = append(slices, nil)
 		}
-		booking := Booking{Unit: number}
-		if s.Units[number].Group == nil {
-			booking.Size = s.settled[number]
-		}
-		slices[sliceOf[number]] = append(slices[sliceOf[number]], booking)
+		slices[sliceOf[number]] = append(slices[sliceOf[number]], s.Units[number].booking(number, s.settled[number]))
 	}
 	return slices
 }

@@ -1,6 +1,8 @@
 package trades
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
@@ -22,6 +24,7 @@ const (
 	listingDue
 	copying
 	deciding
+	listingFollowers
 	seekingSeniors
 	booking
 	stages
@@ -33,6 +36,8 @@ type nettingRun struct {
 	stage  stage
 	roster roster
 	input  input
+	// following is zero until the first decision.
+	following following
 	// paid is the steps that blocks have given the decision. decision only saves taking those again.
 	paid     int
 	decision *netting.Decision
@@ -50,6 +55,7 @@ func (n *nettingRun) fork() *nettingRun {
 	}
 	next := *n
 	next.roster, next.input, next.suspects = n.roster.fork(), n.input.fork(), n.suspects.Fork()
+	next.following = n.following.fork()
 	return &next
 }
 
@@ -75,11 +81,15 @@ func (x *Run) stepRun() bool {
 			n.stage = copying
 		}
 	case copying:
-		if !x.listNextFollowers(&n.roster) && !x.copyNext(n) {
+		if !x.copyNext(n) {
 			x.beginDecision(n)
 		}
 	case deciding:
 		x.decide(n)
+	case listingFollowers:
+		if !x.listNextFollower(n) {
+			x.endFollowing(n)
+		}
 	case seekingSeniors:
 		if !x.seekSenior(&n.roster) {
 			n.endSeeking()
@@ -112,7 +122,7 @@ const leastGrant = 1 << 12
 func (x *Run) decide(n *nettingRun) {
 	if n.decision == nil {
 		n.decision = netting.Decide(netting.Problem{Positions: n.input.positions, Units: n.input.units, Names: n.input.numbers,
-			Thorough: x.register.cycle == RegularCycle, Slice: min(x.Limits.Window, usualSlice)})
+			Decided: n.input.decided, Thorough: x.register.cycle == RegularCycle, Slice: min(x.Limits.Window, usualSlice)})
 	}
 	grant := max(x.Budget.Left()/state.NettingWork, leastGrant)
 	plan := n.decision.Within(n.paid + grant)
@@ -122,12 +132,27 @@ func (x *Run) decide(n *nettingRun) {
 		return
 	}
 	x.Charge((plan.Steps - n.paid + len(n.input.units)) * state.NettingWork)
-	n.stage, n.slices = booking, n.input.slicesOf(plan)
-	if n.roster.mayLackSeniors() && len(n.slices) > 0 {
-		n.stage = seekingSeniors
-		x.beginSeeking(&n.roster, n.slices, n.input.worstRankIn(plan))
+	n.paid, n.decision, n.slices = 0, nil, n.input.slicesOf(plan.Slices...)
+	if n.input.decided == nil {
+		n.input.decided = plan.Slices
+		x.beginFollowing(n, plan.Slices)
+		return
 	}
-	n.input, n.paid, n.decision = input{}, 0, nil
+	n.following.drained = slices.Concat(n.input.slicesOf(plan.Drained)...)
+	x.beginFollowing(n, [][]netting.Booking{plan.Drained})
+}
+
+// endFollowing has the run decide again if it has found a follower.
+func (x *Run) endFollowing(n *nettingRun) {
+	if len(n.input.units) > n.following.known {
+		n.stage = deciding
+		return
+	}
+	if n.stage = booking; n.roster.mayLackSeniors() && len(n.slices) > 0 {
+		n.stage = seekingSeniors
+		x.beginSeeking(&n.roster, append(slices.Clip(n.slices), n.following.drained), n.input.worstDecidedRank())
+	}
+	n.input, n.following = input{}, following{}
 }
 
 // endSeeking has the run decide again if it has found a senior.

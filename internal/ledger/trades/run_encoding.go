@@ -18,11 +18,50 @@ func (n *nettingRun) encode(e codec.Encoder) {
 	}
 	n.roster.encode(e)
 	n.input.encode(e)
+	n.following.encode(e)
 	e.Number(len(n.slices))
 	for _, slice := range n.slices {
-		e.Number(len(slice))
-		for _, s := range slice {
-			e.Numbers(s.number, s.part)
+		encodeSlice(e, slice)
+	}
+}
+
+func encodeSlice(e codec.Encoder, slice []decided) {
+	e.Number(len(slice))
+	for _, s := range slice {
+		e.Numbers(s.number, s.part)
+	}
+}
+
+func (d *registerDecoder) slice() (slice []decided) {
+	for range d.list {
+		slice = append(slice, decided{d.Number(), d.Number()})
+	}
+	return slice
+}
+
+func (f *following) encode(e codec.Encoder) {
+	e.Numbers(uint64(f.known), uint64(f.guessed), uint64(f.guesses), uint64(len(f.leaders)))
+	e.Numbers(f.leaders...)
+	e.Number(f.links.Len())
+	for key := range f.links.All() {
+		e.Numbers(key[:]...)
+	}
+	encodeSlice(e, f.drained)
+}
+
+func (d *registerDecoder) following(f *following, in *input) {
+	units := uint64(len(in.units)) + 1
+	f.known, f.guessed, f.guesses = int(d.below(units)), int(d.below(units)), int(d.below(math.MaxInt))
+	for range d.list {
+		f.leaders = append(f.leaders, d.Number())
+	}
+	for range d.list {
+		f.links.Add(linkKey{d.Number(), d.Number(), d.Number()})
+	}
+	f.drained = d.slice()
+	for i := range in.units {
+		if in.units[i].After != nil {
+			f.listed.Add([1]uint64{in.numbers[i]})
 		}
 	}
 }
@@ -37,14 +76,11 @@ func (d *registerDecoder) run() *nettingRun {
 	}
 	d.roster(&n.roster)
 	d.input(&n.input)
+	d.following(&n.following, &n.input)
 	for range d.list {
-		var slice []decided
-		for range d.list {
-			slice = append(slice, decided{d.Number(), d.Number()})
-		}
-		n.slices = append(n.slices, slice)
+		n.slices = append(n.slices, d.slice())
 	}
-	if n.stage == copying && len(n.input.figures.figures) != len(n.input.positions) {
+	if figures := len(n.input.figures.figures); (n.stage == copying || figures > 0) && figures != len(n.input.positions) {
 		d.Fail("bad netting run")
 	}
 	return n
@@ -74,10 +110,6 @@ func (r *roster) encode(e codec.Encoder) {
 	for unit := range r.units.All() {
 		e.Numbers(unit[0], ^unit[1], ^unit[2], unit[3])
 	}
-	e.Number(r.leaders.Len())
-	for leader := range r.leaders.All() {
-		e.Numbers(leader[0])
-	}
 	e.Number(r.sought.Len())
 	for key, cover := range r.sought.All() {
 		e.Numbers(key[0], key[1], key[2], key[3], cover.quantity, cover.junior)
@@ -91,9 +123,6 @@ func (d *registerDecoder) roster(r *roster) {
 	d.Flags(&r.isPartial, &r.hasGrown)
 	for range d.list {
 		r.units.Add(precedence{d.Number(), ^d.Number(), ^d.Number(), d.Number()})
-	}
-	for range d.list {
-		r.leaders.Add([1]uint64{d.Number()})
 	}
 	for range d.list {
 		r.sought.Put(shortKey{d.Number(), d.Number(), d.Number(), d.Number()}, cover{d.Number(), d.Number()})
@@ -110,6 +139,13 @@ func (in *input) encode(e codec.Encoder) {
 		encodeUnit(e, &in.units[i], in.numbers[i])
 		if in.units[i].Group != nil {
 			e.Numbers(in.grouped.Get([1]uint64{in.numbers[i]})...)
+		}
+	}
+	e.Number(len(in.decided))
+	for _, slice := range in.decided {
+		e.Number(len(slice))
+		for _, b := range slice {
+			e.Numbers(uint64(b.Unit), uint64(b.Size.Securities), uint64(b.Size.Cash))
 		}
 	}
 	e.Numbers(in.next[:]...)
@@ -134,6 +170,13 @@ func (d *registerDecoder) input(in *input) {
 			in.grouped.Put([1]uint64{number}, numbers)
 		}
 	}
+	for range d.list {
+		var slice []netting.Booking
+		for range d.list {
+			slice = append(slice, netting.Booking{Unit: int32(d.below(uint64(len(in.units)))), Size: netting.Size{Securities: d.quantity(), Cash: d.quantity()}})
+		}
+		in.decided = append(in.decided, slice)
+	}
 	d.Words(in.next[:])
 	for range d.list {
 		in.figures.add(state.Figure(d.Number()))
@@ -144,7 +187,7 @@ func (d *registerDecoder) input(in *input) {
 }
 
 func encodeUnit(e codec.Encoder, u *netting.Unit, number uint64) {
-	e.Numbers(number, uint64(u.Rank), uint64(u.Member), uint64(len(u.Group)), codec.PackFlags(u.Parts != nil), uint64(len(u.After)))
+	e.Numbers(number, uint64(u.Rank), uint64(u.Member), uint64(len(u.Group)), codec.PackFlags(u.Parts != nil, u.IsFollowed), uint64(len(u.After)))
 	e.Numbers(u.After...)
 	encodeLegs(e, u.Trade)
 	for _, t := range u.Group {
@@ -159,7 +202,7 @@ func (d *registerDecoder) unit(positions int) (u netting.Unit, number uint64) {
 	var hasParts bool
 	number, u.Rank, u.Member = d.Number(), uint32(d.Number()), uint32(d.Number())
 	size := d.Count(instruction.MaxGroup)
-	d.Flags(&hasParts)
+	d.Flags(&hasParts, &u.IsFollowed)
 	for range d.list {
 		u.After = append(u.After, d.Number())
 	}

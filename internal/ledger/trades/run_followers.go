@@ -4,53 +4,104 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // A follower is a unit that waits only for the trades which it comes after. It can't settle in their run, but is tried right
-// after that. So the run takes it in, and leaves it the cover that its juniors would take.
+// after that. So once a run has its set, it adds the followers of that to its input, and has package netting leave them the cover
+// that their juniors would take. It goes on with the followers of those that will settle then, until it finds no more.
+//
+// Only a leader that settles has all its followers listed, so a million behind one that stays short cost nothing. To spare a chain
+// a decision for each link, every round also guesses at so many further ones. Those change the work, and never the result.
 
-// mostFollowers bounds the trades that are looked at for one ref of a unit, since any number may name it. Each side has
-// its own, or a member could use up its counterparty's.
-const mostFollowers = 8
+// A following is how far a run has got with that.
+type following struct {
+	// leaders has the numbers of the units whose followers have yet to be listed, and links is where that goes on for one of them.
+	leaders []uint64
+	links   btree.Set[linkKey]
+	// known is how many units the last decision had. The followers of those from there up to guessed have been guessed at, and
+	// guesses is how many more trades may be looked at so.
+	known, guessed, guesses int
+	// listed has the numbers of the followers in the input.
+	listed btree.Set[[1]uint64]
+	// drained is what the last decision expects the drain to settle.
+	drained []decided
+}
 
-// list adds a trade's unit.
-func (r *roster) list(unit precedence, t *trade) {
-	if r.units.Add(unit); t.followed || t.hasLinks() {
-		r.leaders.Add([1]uint64{unit.number()})
+func (f following) fork() following {
+	f.links, f.listed = f.links.Fork(), f.listed.Fork()
+	return f
+}
+
+// beginFollowing takes the bookings whose followers may be missing. A round guesses at about as many as deciding again costs anyway,
+// and at more the more have settled.
+func (x *Run) beginFollowing(n *nettingRun, settling [][]netting.Booking) {
+	f, in := &n.following, &n.input
+	n.stage, f.leaders, f.known, f.guessed = listingFollowers, nil, len(in.units), len(in.units)
+	f.guesses = x.Limits.Window/8 + len(in.units) - f.listed.Len() + 8*len(f.drained)
+	for _, bookings := range settling {
+		for _, b := range bookings {
+			if unit := &in.units[b.Unit]; unit.IsFollowed && b.Size.Securities == unit.Securities.Quantity {
+				f.leaders = append(f.leaders, in.numbers[b.Unit])
+			}
+		}
 	}
 }
 
-// listNextFollowers lists those of one more unit, and theirs in turn. It reports false if no unit is left.
-func (x *Run) listNextFollowers(r *roster) bool {
-	first, _, found := r.leaders.First()
-	if !found {
+// listNextFollower looks at one more link, and reports false if there is none.
+func (x *Run) listNextFollower(n *nettingRun) bool {
+	f := &n.following
+	from, _, hasLink := f.links.First()
+	switch isGuess := f.guessed > f.known; {
+	case isGuess && f.guesses == 0:
+		f.links = btree.Set[linkKey]{}
 		return false
-	}
-	r.leaders.Remove(first)
-	if t := x.register.trade(first[0]); t != nil {
-		group, _ := x.groupOf(t)
-		for _, ref := range refsOf(group) {
-			x.listFollowersOf(r, ref)
+	case hasLink:
+		x.Charge(state.SeekWork)
+		f.links.Remove(from)
+		if key, found := x.queues.links.keys.Seek(from); found && [2]uint64(key[:]) == [2]uint64(from[:]) {
+			f.links.Add(linkKey{key[0], key[1], key[2] + 1})
+			x.copyFollower(n, x.register.trade(key.number()))
 		}
+		if isGuess {
+			f.guesses--
+		}
+	case len(f.leaders) > 0:
+		x.openLinksTo(f, f.leaders[0])
+		f.leaders = f.leaders[1:]
+	case f.guessed < len(n.input.units):
+		x.openLinksTo(f, n.input.numbers[f.guessed])
+		f.guessed++
+	default:
+		return false
 	}
 	return true
 }
 
-func (x *Run) listFollowersOf(r *roster, first instruction.RefKey) {
-	for refs, left := []instruction.RefKey{first}, mostFollowers; len(refs) > 0; refs = refs[1:] {
-		x.Charge(state.SeekWork)
-		for key := range x.queues.links.from(link{key: refs[0], after: true}) {
-			x.Charge(state.ListWork)
-			group, isReady := x.groupForRun(x.register.trade(key.number()))
-			if isReady {
-				r.units.Add(unitKey(group))
-				refs = append(refs, refsOf(group)...)
-			}
-			if left -= len(group); left <= 0 {
-				return
+func (x *Run) openLinksTo(f *following, leader uint64) {
+	x.Charge(state.ListWork)
+	if t := x.register.trade(leader); t != nil {
+		group, _ := x.groupOf(t)
+		for _, ref := range refsOf(group) {
+			if x.isLinkedTo(ref) {
+				f.links.Add(link{key: ref, after: true}.keyOf(0))
 			}
 		}
+	}
+}
+
+func (x *Run) copyFollower(n *nettingRun, t *trade) {
+	x.Charge(state.ListWork)
+	group, isReady := x.groupForRun(t)
+	key := [1]uint64{group[0].number}
+	if _, isListed := n.following.listed.Find(key); isListed || !isReady {
+		return
+	}
+	x.Charge(len(group) * state.CopyWork)
+	if x.copyGroup(n, group, uint32(unitKey(group).class()), x.leadersOf(group)) {
+		n.following.listed.Add(key)
 	}
 }
 

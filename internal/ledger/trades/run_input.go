@@ -17,8 +17,10 @@ type input struct {
 	// numbers has the number of each unit's trade, or of its group's first, and grouped those of each group's trades.
 	numbers []uint64
 	grouped btree.Tree[[1]uint64, []uint64]
+	// decided is the set that followers are to be seen to in, or nil.
+	decided [][]netting.Booking
 
-	// The rest is needed only until the copy is complete. next is where it goes on in the roster.
+	// The rest is needed only while units may be added. next is where it goes on in the roster.
 	next precedence
 	// figures has those of the positions. started has the empty ones that the units credit, and starting counts those by
 	// member: any of them may come to count towards its quota.
@@ -40,14 +42,17 @@ func newInput(units int) input {
 		figures: newFigureList(2 * units), started: newFigureList(units)}
 }
 
+// seal forgets how to add units, unless followers may come.
 func (in *input) seal() {
-	*in = input{units: in.units, positions: in.positions, numbers: in.numbers, grouped: in.grouped}
+	if !slices.ContainsFunc(in.units, func(u netting.Unit) bool { return u.IsFollowed }) {
+		*in = input{units: in.units, positions: in.positions, numbers: in.numbers, grouped: in.grouped}
+	}
 }
 
 // equals reports whether package netting would find no difference between two inputs.
 func (in *input) equals(other *input) bool {
-	return slices.Equal(in.positions, other.positions) && slices.Equal(in.numbers, other.numbers) && slices.EqualFunc(in.units, other.units, func(a, b netting.Unit) bool {
-		return a.Trade == b.Trade && a.Rank == b.Rank && a.Member == b.Member && slices.Equal(a.Group, b.Group) && slices.Equal(a.After, b.After) &&
+	return slices.Equal(in.positions, other.positions) && slices.Equal(in.numbers, other.numbers) && slices.EqualFunc(in.decided, other.decided, slices.Equal) && slices.EqualFunc(in.units, other.units, func(a, b netting.Unit) bool {
+		return a.Trade == b.Trade && a.Rank == b.Rank && a.Member == b.Member && a.IsFollowed == b.IsFollowed && slices.Equal(a.Group, b.Group) && slices.Equal(a.After, b.After) &&
 			(a.Parts == b.Parts || a.Parts != nil && b.Parts != nil && *a.Parts == *b.Parts)
 	})
 }
@@ -70,10 +75,11 @@ func (x *Run) copyNext(n *nettingRun) bool {
 	}
 	x.Charge(count * state.CopyWork)
 	for i, t := range x.warmed(&x.some, x.resolveTrade, x.reachTrade) {
-		if t.hasLinks() {
-			x.copyGroup(n, t, ranks[i])
-		} else {
+		if !t.hasLinks() {
 			x.copyTrade(n, x.reprice(t), ranks[i])
+		} else if group, isReady := x.readyGroupOf(t); isReady && len(group) <= instruction.MaxGroup {
+			x.Charge((len(group) - 1) * state.CopyWork)
+			x.copyGroup(n, group, ranks[i], nil)
 		}
 	}
 	return count > 0
@@ -88,7 +94,7 @@ func (x *Run) copyTrade(n *nettingRun, t *trade, rank uint32) {
 		x.noteLeftOut(t, met)
 		return
 	}
-	x.addTrade(n, t, netting.Unit{Rank: rank, Member: t.lacks().Member})
+	x.addTrade(n, t, netting.Unit{Rank: rank, Member: t.lacks().Member, IsFollowed: t.followed})
 }
 
 // addTrade completes the unit of a trade that is in no group, and adds it.
@@ -104,20 +110,16 @@ func (x *Run) addTrade(n *nettingRun, t *trade, unit netting.Unit) {
 	in.units, in.numbers = append(in.units, unit), append(in.numbers, t.number)
 }
 
-func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
-	group, isReady := x.groupForRun(first)
-	if !isReady {
-		return
-	}
-	x.Charge((len(group) - 1) * state.CopyWork)
-	leaders := x.leadersOf(group)
+// copyGroup adds the unit of a trade with links, and reports false if it is left out.
+func (x *Run) copyGroup(n *nettingRun, group []*trade, rank uint32, leaders []uint64) bool {
 	if _, isAdmitted := x.enterRun(n, group, leaders == nil); !isAdmitted {
-		return
+		return false
 	}
-	in, unit, numbers := &n.input, netting.Unit{Rank: rank, Member: first.sides[0].Sender, After: leaders}, make([]uint64, 0, len(group))
+	in, first, numbers := &n.input, group[0], make([]uint64, 0, len(group))
+	unit := netting.Unit{Rank: rank, Member: first.sides[0].Sender, After: leaders, IsFollowed: true}
 	if !first.isGrouped() {
 		x.addTrade(n, first, unit)
-		return
+		return true
 	}
 	for _, t := range group {
 		legs := t.legs()
@@ -125,6 +127,7 @@ func (x *Run) copyGroup(n *nettingRun, first *trade, rank uint32) {
 	}
 	in.grouped.Put([1]uint64{first.number}, numbers)
 	in.units, in.numbers = append(in.units, unit), append(in.numbers, first.number)
+	return true
 }
 
 // enterRun reports whether nothing but a shortage could keep a unit from settling, and otherwise any obstacle that it has met. It
@@ -235,9 +238,9 @@ func (x *Run) positionAt(n *nettingRun, at state.Place) netting.Position {
 	return netting.Position{Held: int64(x.AsOfNow(at.Figure(), int(held))), Most: state.MaxPosition, Asset: at.Asset}
 }
 
-// slicesOf returns a plan's slices by the numbers of their trades.
-func (in *input) slicesOf(plan *netting.Plan) (all [][]decided) {
-	for _, bookings := range plan.Slices {
+// slicesOf returns slices by the numbers of their trades.
+func (in *input) slicesOf(plan ...[]netting.Booking) (all [][]decided) {
+	for _, bookings := range plan {
 		slice := make([]decided, 0, len(bookings))
 		for _, b := range bookings {
 			switch unit, number := &in.units[b.Unit], in.numbers[b.Unit]; {
@@ -258,8 +261,8 @@ func (in *input) slicesOf(plan *netting.Plan) (all [][]decided) {
 	return all
 }
 
-func (in *input) worstRankIn(plan *netting.Plan) (worst uint64) {
-	for _, bookings := range plan.Slices {
+func (in *input) worstDecidedRank() (worst uint64) {
+	for _, bookings := range in.decided {
 		for _, b := range bookings {
 			worst = max(worst, uint64(in.units[b.Unit].Rank))
 		}

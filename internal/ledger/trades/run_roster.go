@@ -29,8 +29,6 @@ const mostSeekings = 2
 type roster struct {
 	// units has their precedences. A group's is its first trade's, with the best class of any.
 	units btree.Set[precedence]
-	// leaders has the numbers of those whose followers have yet to be listed.
-	leaders btree.Set[[1]uint64]
 	// nextQueued and nextDue are where the listing of all trades goes on.
 	nextQueued shortKey
 	nextDue    datedKey
@@ -47,7 +45,7 @@ type roster struct {
 type cover struct{ quantity, junior uint64 }
 
 func (r roster) fork() roster {
-	r.units, r.leaders, r.sought = r.units.Fork(), r.leaders.Fork(), r.sought.Fork()
+	r.units, r.sought = r.units.Fork(), r.sought.Fork()
 	return r
 }
 
@@ -137,7 +135,7 @@ func (x *Run) listAll(r *roster, trades []*trade) (any bool) {
 	x.Charge(len(trades) * state.ListWork)
 	for _, t := range x.warmed(&trades) {
 		if unit, isReady := x.unitOf(t); isReady {
-			r.list(unit, t)
+			r.units.Add(unit)
 		}
 	}
 	return len(trades) > 0
@@ -222,7 +220,7 @@ func (x *Run) fetchSenior(r *roster, old *trade) {
 	t := new(*old)
 	x.countMiss(t)
 	if x.replace(old, t); t.wakes == 0 {
-		r.list(unit, t)
+		r.units.Add(unit)
 		r.hasGrown = true
 	}
 }
