@@ -14,7 +14,7 @@ import (
 )
 
 // maxListSize is the most bytes that the list of one member's positions can take. A node that sends more is lying.
-const maxListSize = maxListedItems * (instruction.MaxAccountIDLength + 18)
+const maxListSize = maxListedItems * (instruction.MaxPledgeIDLength + 18)
 
 var errNoStatementYet = errors.New("no block proves the positions at so late a height yet")
 

@@ -96,10 +96,12 @@ var allSteps = slices.DeleteFunc(instruction.Outcomes(), instruction.Outcome.End
 func readOpenTrade(t *v1.OpenTrade, member uint64) (OpenTrade, error) {
 	in, err := instruction.DecodeBody(t.GetBody())
 	step := slices.IndexFunc(allSteps, func(step instruction.Outcome) bool { return step.String() == t.GetStep() })
-	if err != nil || !in.Concerns(member) || step < 0 {
+	isBadCash := func(id string) bool { return id != "" && instruction.CheckAccountID(id) != nil }
+	if err != nil || !in.Concerns(member) || step < 0 || isBadCash(t.GetFromCashAccount()) || isBadCash(t.GetToCashAccount()) {
 		return OpenTrade{}, errors.Join(ErrForged, err)
 	}
 	progress := instruction.Progress{Total: instruction.Movement{Quantity: t.SettledQuantity, Amount: t.SettledAmount},
-		Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy), Closing: t.Closing}
+		Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy), Closing: t.Closing,
+		FromCash: t.FromCashAccount, ToCash: t.ToCashAccount}
 	return OpenTrade{in, allSteps[step], progress, t.LapseMs, t.SellersAmount}, nil
 }

@@ -12,6 +12,9 @@ import (
 // MaxAccountIDLength is the greatest length of an account's identifier in ISO 20022.
 const MaxAccountIDLength = 35
 
+// MaxPledgeIDLength is that of a pledge account's, which is made of its source's and its taker's number.
+const MaxPledgeIDLength = MaxAccountIDLength + len(pledgeSign) + len("18446744073709551615")
+
 // Account is one of a member's accounts. It exists once the member has opened it.
 type Account struct {
 	Member uint64
@@ -31,6 +34,18 @@ func readAccount(r *wire.Reader) Account { return Account{r.Uvarint(), readText(
 // CheckAccountID checks that an identifier is 1 to 35 printable ASCII characters, with no
 // space at either end. Any wider alphabet has different identifiers that look the same.
 func CheckAccountID(id string) error { return checkAccountID("account", id) }
+
+// CheckAnyAccountID is CheckAccountID, but a pledge account's may be longer.
+func CheckAnyAccountID(id string) error { return checkAnyAccountID("account", id) }
+
+func checkAnyAccountID(field, id string) error {
+	if len(id) > MaxAccountIDLength {
+		if _, _, isPledge := (Account{ID: id}).Pledge(); isPledge {
+			return nil
+		}
+	}
+	return checkAccountID(field, id)
+}
 
 func checkAccountID(field, id string) error {
 	if id == "" || len(id) > MaxAccountIDLength {
@@ -58,15 +73,12 @@ func CompareAccountIDs(a, b string) int {
 
 func (in *Instruction) validateAccounts() error {
 	if in.Kind.HasFrom() {
-		if err := checkAccountID("from_account", in.From.ID); err != nil {
+		if err := checkAnyAccountID("from_account", in.From.ID); err != nil {
 			return err
 		}
 	}
-	if in.Kind == Pledge && len(in.To.ID) > MaxAccountIDLength && in.To == in.From.PledgedTo(in.Subject) {
-		return invalid("from_account", "is too long to pledge from, since %s would have over %d characters: move the bonds to an account with a shorter name", in.To.ID, MaxAccountIDLength)
-	}
 	if in.Kind.HasTo() {
-		if err := checkAccountID("to_account", in.To.ID); err != nil {
+		if err := checkAnyAccountID("to_account", in.To.ID); err != nil {
 			return err
 		}
 	}

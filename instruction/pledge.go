@@ -60,6 +60,16 @@ func (in *Instruction) validatePledging() error {
 	return nil
 }
 
+// CheckPledgeLength returns why a block of some protocol version gives a valid instruction no outcome for its accounts.
+func (in *Instruction) CheckPledgeLength(protocol uint32) error {
+	if protocol < 4 && max(len(in.From.ID), len(in.To.ID)) > MaxAccountIDLength {
+		return errLongPledgeTooEarly
+	}
+	return nil
+}
+
+var errLongPledgeTooEarly = Malformed.At("from_account", "is too long to pledge from before protocol version 4: move the bonds to an account with a shorter name")
+
 // soleLeg returns the one leg that an EndPledge has, or both if it doesn't have exactly one.
 func (in *Instruction) soleLeg() fields {
 	switch noBond, noCash := in.ISIN == "" && in.Quantity == 0, in.Currency == "" && in.Amount == 0; {

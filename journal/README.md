@@ -785,8 +785,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [739](bugs/bug-739-a-gateway-moved-a-hundredth.md) | a gateway without `--face-decimals` moved a hundredth | mended |
 | [754](bugs/bug-754-a-bond-before-its-currency.md) | a bond that came before its currency got no terms | mended |
 | [764](bugs/bug-764-totals-added-purchases-to-sales.md) | `submit`'s totals added purchases to sales | mended |
-| [762](bugs/bug-762-a-long-account-cannot-pledge.md) | a long account can't pledge | **open** |
-| [763](bugs/bug-763-open-trades-lack-their-cash-account.md) | `trades --json` lacks the cash account | **open** |
+| [762](bugs/bug-762-a-long-account-cannot-pledge.md) | a long account can't pledge | mended |
+| [763](bugs/bug-763-open-trades-lack-their-cash-account.md) | `trades --json` lacks the cash account | mended |
 | [850](bugs/bug-850-mending-terms-dropped-the-unit.md) | mending a bond's terms dropped its unit | mended |
 | [851](bugs/bug-851-a-repeat-set-an-address-back.md) | a repeated `rotate-keys` set an address back | mended |
 | [852](bugs/bug-852-a-settled-file-failed-like-a-refusal.md) | a settled file failed like a refusal | mended |

@@ -107,11 +107,11 @@ func decodeList(list []byte) ([]Position, error) {
 	positions, account := []Position{}, ""
 	r := wire.NewReader(list)
 	for r.Remaining() > 0 && r.Err() == nil {
-		if next := r.Bytes(instruction.MaxAccountIDLength); len(next) > 0 {
+		if next := r.Bytes(instruction.MaxPledgeIDLength); len(next) > 0 {
 			account = string(next)
 		}
 		p := Position{account, portfolio.AssetName(r.Uint64()), r.Uvarint()}
-		if instruction.CheckAccountID(p.Account) != nil || instruction.CheckAsset(p.Asset) != nil || p.Quantity == 0 || p.Quantity > math.MaxInt64 {
+		if instruction.CheckAnyAccountID(p.Account) != nil || instruction.CheckAsset(p.Asset) != nil || p.Quantity == 0 || p.Quantity > math.MaxInt64 {
 			r.Fail("no ledger can have such a position")
 		}
 		positions = append(positions, p)

@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestTheRegisterRefusesWhatItDoesNotKnow(t *testing.T) {
@@ -53,31 +52,44 @@ func TestOpenTradesHaveTheirDatesInJSON(t *testing.T) {
 	expect("trades --key 1.key --json", `"closing_date": "`+closes, "")
 }
 
-func TestAnAccountThatIsTooLongToPledgeFromIsNamedAsTheCause(t *testing.T) {
-	_, expect := openDesk(t)
+func TestALongAccountCannotPledgeBeforeVersion4(t *testing.T) {
+	_, expect := openDesk(t, func(file *genesis.File) { file.Version = genesis.Version3 })
 	expect("pledge --key 1.key --ref P --from 1/CLIENT-PENSIONFUND-NL-000123 --taker 2"+bonds+"5", "", "is too long to pledge from")
 }
 
 func TestAnyAccountCanPledge(t *testing.T) {
-	if openbug.Fails(t, 762, "is too long to pledge from") {
-		return
-	}
 	_, expect := openDesk(t)
 	const account = "1/CLIENT-PENSIONFUND-NL-000123"
 	expect("open --key 1.key --ref O --account "+account, "outcome settled", "")
 	expect("transfer --key 1.key --ref T --from 1/0 --to "+account+bonds+"5", "outcome settled", "")
 	expect("pledge --key 1.key --ref P --taker 2 --from "+account+bonds+"5", "outcome settled", "")
+	expect("positions --key 1.key", "CLIENT-PENSIONFUND-NL-000123~pledge~2", "")
+	expect("positions --key 2.key --pledged", "CLIENT-PENSIONFUND-NL-000123", "")
+	expect("unpledge --key 2.key --ref U --from "+account+bonds+"2", "outcome settled", "")
+	expect("take --key 2.key --ref E --to 2/0 --from "+account+bonds+"3", "outcome settled", "")
+}
+
+func TestAClosingLegIsListedAsItSettles(t *testing.T) {
+	_, expect := openDesk(t)
+	closes := time.Now().UTC().AddDate(0, 0, 9).Format(time.DateOnly)
+	expect(fundBuyer, "outcome settled", "")
+	expect("transfer --key 1.key --key 2.key --no-wait --closing-amount 991.00 --closing-date "+closes+" "+smallSale, "opened", "")
+	for _, field := range []string{`"leg": "closing"`, `"from_member": "2"`, `"to_member": "1"`, `"amount": "99100"`, `"settlement_date": "` + closes} {
+		expect("trades --key 1.key --json", field, "")
+	}
 }
 
 func TestOpenTradesNameTheirCashAccountInJSON(t *testing.T) {
-	if openbug.Fails(t, 763, "cash_account") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect("open --key 2.key --ref O --account 2/POOL", "outcome settled", "")
 	expect("share-cash --key 2.key --ref S --account 2/0 --cash-account 2/POOL", "outcome settled", "")
 	expect("transfer --key 1.key --key 2.key --no-wait --hold "+smallSale, "on hold", "")
 	expect("trades --key 2.key --json", `"to_cash_account": "POOL"`, "")
+	expect("share-cash --key 2.key --ref S-2 --account 2/0 --cash-account 2/0", "outcome settled", "")
+	expect("trades --key 2.key --json", `"to_cash_account": "POOL"`, "")
+	if others := expect("trades --key 1.key --json", "on hold", ""); strings.Contains(others, "POOL") {
+		t.Errorf("the counterparty is shown the account: %s", others)
+	}
 }
 
 func TestADayOfCollateralAndCashAddsUp(t *testing.T) {

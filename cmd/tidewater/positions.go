@@ -78,7 +78,7 @@ func inAccount(ctx context.Context, c *client.Client, signer instruction.Signer,
 	case isFull && len(of(name)) == 0:
 		return nil, fmt.Errorf("this key is member %d's, and can't read member %d's accounts", signer.Member, full.Member)
 	}
-	if err := instruction.CheckAccountID(name); err != nil || len(of(name)) > 0 || signer.KeyVersion < instruction.FirstUser {
+	if err := instruction.CheckAnyAccountID(name); err != nil || len(of(name)) > 0 || signer.KeyVersion < instruction.FirstUser {
 		return of(name), err
 	}
 	users, err := c.Users(ctx, signer)

@@ -68,5 +68,5 @@ func (a *accountFlag) Set(text string) (err error) {
 		return errors.New("must be a member's number and its account's identifier, such as 7/CLIENT-12")
 	}
 	a.ID = id
-	return instruction.CheckAccountID(id)
+	return instruction.CheckAnyAccountID(id)
 }

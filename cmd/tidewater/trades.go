@@ -131,7 +131,11 @@ func (l *tradeList) writeJSON(output io.Writer) error {
 
 func describeTrade(t *client.OpenTrade, miss *nearmiss.Miss, calendar genesis.Calendar) map[string]string {
 	standing := []receipt.Field{{Name: "step", Value: t.Step.String()}, {Name: "lapses", Value: formatTime(t.Lapse)}}
-	if due := t.Instruction.Schedule.Due; due != 0 {
+	leg := statement.AsLeg(&receipt.Receipt{Instruction: t.Instruction, Progress: t.Progress})
+	if t.Progress.Closing {
+		leg.Progress.FromCash, leg.Progress.ToCash = t.Progress.ToCash, t.Progress.FromCash
+	}
+	if due := leg.Instruction.Schedule.Due; due != 0 {
 		standing = append(standing, receipt.Field{Name: "settlement_date", Value: calendar.DateAt(due).String()})
 	}
 	if due := t.Instruction.Schedule.Repo.Due; due != 0 {
@@ -143,7 +147,7 @@ func describeTrade(t *client.OpenTrade, miss *nearmiss.Miss, calendar genesis.Ca
 	if miss != nil {
 		standing = append(standing, receipt.Field{Name: "nearest", Value: miss.Ref}, receipt.Field{Name: "differs", Value: miss.Terms()})
 	}
-	return asObject(slices.Concat(standing, receipt.Describe(&t.Instruction), receipt.DescribeProgress(t.Progress)))
+	return asObject(slices.Concat(standing, receipt.Describe(&leg.Instruction), receipt.DescribeProgress(leg.Progress)))
 }
 
 // rowsAligned is how many rows are held back to align their columns.

@@ -298,7 +298,9 @@ func (r *trial) compareFinalState() {
 		if height, got := r.ledger.Positions(id); height != final.height || !slices.Equal(asNaive(got), final.naive.Holdings(id)) {
 			r.Fatalf("positions of %d at %d:\n got %v\nwant %v", id, height, got, final.naive.Holdings(id))
 		}
-		same := func(a OpenTrade, b naive.OpenTrade) bool { return reflect.DeepEqual(naive.OpenTrade(a), b) }
+		same := func(a OpenTrade, b naive.OpenTrade) bool {
+			return reflect.DeepEqual(naive.OpenTrade{Body: a.Body, Step: a.Step, Progress: a.Progress, Lapse: a.Lapse, SellersBody: a.SellersBody}, b)
+		}
 		if _, got := r.ledger.OpenTrades(id); !slices.EqualFunc(got, final.naive.OpenTrades(id), same) {
 			r.Fatalf("the open trades of %d differ", id)
 		}

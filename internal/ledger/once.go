@@ -27,7 +27,7 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	if x.checkRef(p.Name(), x.checkedOf(&p.Instruction), x.Height) != nil {
 		return
 	}
-	if len(p.Signatures) > 1 && x.checkCosigners(&p.Instruction, x.ledger.firstProtocol, x.Protocol, x.block.Time, x.Height) != nil {
+	if (len(p.Signatures) > 1 || p.Kind.IsPledging()) && x.checkCosigners(&p.Instruction, x.ledger.firstProtocol, x.Protocol, x.block.Time, x.Height) != nil {
 		return
 	}
 	if x.present().awaitsTable(&p.Instruction, x.amending.Pending, &x.ledger.Limits, x.block.Time) {

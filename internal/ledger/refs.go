@@ -34,7 +34,7 @@ func (r *registry) checkRef(name refs.Name, checked, height uint64) error {
 
 // checkCosigners is checkRef for an instruction's cosigners. first is the chain's first protocol version, and now the block's time.
 func (r *registry) checkCosigners(in *instruction.Instruction, first, protocol uint32, now int64, height uint64) error {
-	if err := cmp.Or(in.CheckCosigners(protocol, now), checkUndated(in, first, protocol, now)); err != nil {
+	if err := cmp.Or(in.CheckPledgeLength(protocol), in.CheckCosigners(protocol, now), checkUndated(in, first, protocol, now)); err != nil {
 		return err
 	}
 	for i := 1; i < len(in.Signatures); i++ {
@@ -113,9 +113,10 @@ func (f FinalRefs) Check(name refs.Name, checked uint64) error {
 	return f.state.checkRef(name, checked, f.Height+CheckedLead+1)
 }
 
-// CheckCosigners is the admission check of an instruction's cosignatures and their refs.
+// CheckCosigners is the admission check of an instruction's cosignatures and their refs, and of what its form needs
+// a later protocol version for.
 func (f FinalRefs) CheckCosigners(in *instruction.Instruction) error {
-	if len(in.Signatures) < 2 {
+	if len(in.Signatures) < 2 && !in.Kind.IsPledging() {
 		return nil
 	}
 	return f.state.checkCosigners(in, f.firstProtocol, f.state.amendments.Epoch.Version, f.state.Time, f.Height+CheckedLead+1)

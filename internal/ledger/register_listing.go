@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -16,16 +17,32 @@ func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 		return Page[OpenTrade]{}, err
 	}
 	if len(listing.Refs) > 0 {
-		return Page[OpenTrade]{Height: at.Height, Items: at.listNamed(listing)}, nil
+		return Page[OpenTrade]{Height: at.Height, Items: l.nameCash(at, listing.Member, at.listNamed(listing))}, nil
 	}
 	items, next := at.listOpen(nil, listing, start)
-	if next == nil {
+	if l.nameCash(at, listing.Member, items); next == nil {
 		return Page[OpenTrade]{Height: at.Height, Items: items}, nil
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.listed.keep(at, listing.Member, l.layers[l.final].Height)
 	return Page[OpenTrade]{at.Height, items, next.token(at.Height)}, nil
+}
+
+// nameCash gives items the names of their cash accounts. Desks compare nodes' pages, so all nodes begin to do that at once,
+// with protocol version 4.
+func (l *Ledger) nameCash(at *registry, member uint64, items []OpenTrade) []OpenTrade {
+	if at.amendments.Epoch.Version < genesis.Version4 || !slices.ContainsFunc(items, func(t OpenTrade) bool { return t.Cash[0]|t.Cash[1] != 0 }) {
+		return items
+	}
+	index, _ := at.Members.Index(member)
+	l.mutex.Lock()
+	names := l.store.Books[index].Accounts.Names()
+	l.mutex.Unlock()
+	for i := range items {
+		items[i].FromCash, items[i].ToCash = items[i].Cash[0].Name(&names), items[i].Cash[1].Name(&names)
+	}
+	return items
 }
 
 func (l *Ledger) resumeTrades(member uint64, token []byte) (*registry, bookmark, error) {

@@ -1,9 +1,9 @@
 # Bug 762: a long account can't pledge
 
-**How it shows.** A pledge account's name is its source's, `~pledge~` and the taker's number, and must fit in 35 characters.
+**How it showed.** A pledge account's name is its source's, `~pledge~` and the taker's number, and had to fit in 35 characters.
 
-**Done.** The error named `to_account`, which nobody had given. It now names the source, the cause and the way out.
+**The fix.** From protocol version 4 on, that name may be as long as it comes out: 63 characters at most. An earlier block passes over such an instruction, as an older build does. ISO 20022 has only 35 characters for an `Id`, so the name goes in `Nm`, and the `Id` ends in a digest. A `semt.021` can't ask for such an account alone.
 
-**Left.** A longer name changes which instructions are well formed, in the ledger and both verifiers, so it takes a protocol version.
+**Not chosen.** A shortened name in the ledger. A coupon finds the source from the name, and so does a verifier.
 
-**Test.** `TestAnAccountThatIsTooLongToPledgeFromIsNamedAsTheCause`. `TestAnyAccountCanPledge` is expected to fail.
+**Test.** `TestAnyAccountCanPledge`, `TestALongAccountCannotPledgeBeforeVersion4`, `TestALongPledgeAccountFitsInAStatement`, and the script `pledges`.

@@ -1,7 +1,7 @@
 # Bug 763: `trades --json` lacks the cash account
 
-**Done.** It has `settlement_date`, and a repo's `closing_date`.
+**The fix.** It has `settlement_date`, a repo's `closing_date`, and `from_cash_account` or `to_cash_account`.
 
-**Left.** A trade keeps the cash account that it had as it entered. To print the account's present one would be wrong after a later `share-cash`, so nodes must list it. Desks compare nodes' lists by digest, so all nodes must begin to do that at once.
+A trade keeps the cash account that it had as it entered, so nodes must list it. Desks compare nodes' lists by digest, so all nodes begin to do that at once, with protocol version 4. Only the member's own is listed, or anyone could learn another's by sending a side.
 
-**Test.** `TestOpenTradesHaveTheirDatesInJSON`. `TestOpenTradesNameTheirCashAccountInJSON` is expected to fail.
+**Test.** `TestOpenTradesHaveTheirDatesInJSON` and `TestOpenTradesNameTheirCashAccountInJSON`.

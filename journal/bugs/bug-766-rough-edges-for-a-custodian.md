@@ -2,11 +2,10 @@
 
 **Found by** model-run trials of the console and of a custodian's day, at `76608ced`.
 
-**Done.** [The console's faults](../review-of-fresh-reads.md#the-console) are mended, except that a long list gives no total.
+**Done.** [The console's faults](../review-of-fresh-reads.md#the-console) are mended, except that a long list gives no total. `trades --json` gives a repo's closing leg its own direction, amount and time: `TestAClosingLegIsListedAsItSettles`.
 
 **Left.** These have not been tried again since:
 
-- For a repo's closing leg, `trades --json` keeps the opening's direction, amount and time.
 - `trades` doesn't say that a counterparty is suspended.
 - A claim's row in a statement doesn't name its trade.
 - No command lists or closes accounts.

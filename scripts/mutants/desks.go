@@ -31,7 +31,7 @@ var deskMutants = []mutant{
 	{"desk: a cosigner's ref is left unused", ledger + "/once.go",
 		`x.useCosignerRefs(&p.Instruction)`, ``, []string{ledger}},
 	{"desk: a cosigner's void ref is used again", ledger + "/once.go",
-		`len(p.Signatures) > 1 && x.checkCosigners`, `false && x.checkCosigners`, []string{ledger}},
+		`(len(p.Signatures) > 1 || p.Kind.IsPledging()) && x.checkCosigners`, `false && x.checkCosigners`, []string{ledger}},
 	{"desk: an undated cosignature outlives the upgrade", ledger + "/cosignatures_version3.go",
 		`first < 4 && protocol >= 4`, `false`, []string{ledger}},
 	{"desk: a cosigner's ref is left out of its history", "internal/ledgernode/histories/cutter.go",

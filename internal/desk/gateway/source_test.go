@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +41,20 @@ func TestAnEmptiedPledgeAccountGetsItsStatement(t *testing.T) {
 	o.loseState()
 	o.sendAndSettle("q", messagetest.Example(t, "query.semt.021.xml", "<Id>1<", "<Id>"+own.PledgedTo(2).ID+"<"))
 	o.expect("semt.002.q")
+}
+
+func TestALongPledgeAccountFitsInAStatement(t *testing.T) {
+	o := inMemory(t)
+	long := instruction.Account{Member: 1, ID: strings.Repeat("L", 35)}
+	o.offerAndSettle(instruction.Instruction{Kind: instruction.Open, Ref: "O", To: long})
+	o.offerAndSettle(instruction.Instruction{Kind: instruction.FOP, Ref: "T", From: instruction.Account{Member: 1, ID: "1"}, To: long, ISIN: bond, Quantity: 300})
+	o.sendAndSettle("a", messagetest.Example(t, "pledge.semt.013.xml", "<Id>1<", "<Id>"+long.ID+"<"))
+	o.settleAt(midnight, instruction.Instruction{Kind: instruction.Open, Ref: "LATER", To: instruction.Account{Member: 1, ID: "L"}})
+	o.settle()
+	named := "<Nm>" + long.PledgedTo(2).ID + "</Nm>"
+	if !slices.ContainsFunc(o.received, func(r file) bool { return strings.Contains(string(r.data), named) }) {
+		t.Errorf("no statement has %s:\n%s", named, o.summary())
+	}
 }
 
 func TestAHolidayThatWasAddedTodayIsNoSettlementDate(t *testing.T) {

@@ -99,7 +99,7 @@ func (d *Desk) cashEntry(p Posting) *element {
 		list(group("Refs", t.ownRef(), leaf("AcctSvcrTxId", strconv.FormatUint(p.Outcome, 10)), when(in.Sender() != d.Owner.Member, leaf("PrcgId", in.Ref)))),
 		signedCash(p.Asset, p.Quantity),
 		list(when(!in.Kind.IsPayout(), counterparty), when(p.Securities > 0, d.quantityAt("RltdQties/Qty", in.ISIN, p.Securities)), leaf("FinInstrmId/ISIN", in.ISIN),
-			leaf("SfkpgAcct/Id", p.SecuritiesAccount)))...)
+			safekeeping(p.SecuritiesAccount)))...)
 	return group("Ntry", join(signedCash(p.Asset, p.Quantity), list(
 		leaf("Sts/Cd", "BOOK"), group("BookgDt", d.moment(time.UnixMilli(p.Time))), leaf("ValDt/Dt", d.dateAt(p.Time).String()),
 		leaf("AcctSvcrRef", p.ID), bankTransactionCode(&in, p.Quantity < 0), details))...)

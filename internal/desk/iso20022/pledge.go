@@ -2,6 +2,8 @@ package iso20022
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -49,7 +51,7 @@ func (r *reader) readPledging() {
 	case len(r.faults) == 0:
 		r.fail("SETS", "Move your own bonds from AWAS to PLED, with the taker in SctiesSubBalId. Only the taker can move them back, with the owner in AcctOwnr.")
 	}
-	r.checkPledgeAccount(source, taker.Member)
+	r.checkSource(source)
 }
 
 // asProprietary returns an id whose issuer is optional as a PrtryId. It is this depository's if it names no issuer or scheme.
@@ -66,12 +68,19 @@ func (r *reader) memberNamed(party *element, code, field string) Party {
 	return found
 }
 
-func (r *reader) checkPledgeAccount(source instruction.Account, taker uint64) {
+func (r *reader) checkSource(source instruction.Account) {
 	if instruction.CheckAccountID(source.ID) != nil || instruction.IsKeptForPledges(source.ID) {
 		r.fail("SAFE", "SfkpgAcct/Id must name the account that the bonds are pledged from.")
-	} else if id := source.PledgedTo(taker).ID; instruction.CheckAccountID(id) != nil {
-		r.fail("SAFE", "The account's name is too long to pledge from, since %s has over 35 characters.", id)
 	}
+}
+
+// safekeeping names an account. A pledge account's identifier may be too long for the Id, which then ends in a digest of it.
+func safekeeping(id string) *element {
+	if len(id) <= instruction.MaxAccountIDLength {
+		return leaf("SfkpgAcct/Id", id)
+	}
+	digest := sha256.Sum256([]byte(id))
+	return group("SfkpgAcct", leaf("Id", fmt.Sprintf("%.18s~%x", id, digest[:8])), leaf("Nm", id))
 }
 
 func (r *reader) takesPledged() bool {
@@ -84,7 +93,7 @@ func (r *reader) readTaking() {
 		r.fail("SETS", "Only its taker can move what is pledged, by a free receipt from the owner's account.")
 		return
 	}
-	r.checkPledgeAccount(r.in.From, r.Owner.Member)
+	r.checkSource(r.in.From)
 	r.in.Kind, r.in.By, r.in.From = instruction.EndPledge, r.Owner.Member, r.in.From.PledgedTo(r.Owner.Member)
 }
 

@@ -167,7 +167,7 @@ func (r *report) page(kind Kind, index, count int, period *element, entries []*e
 			leaf("Frqcy/Cd", pick(asked, "ADHO", "DAIL")), leaf("UpdTp/Cd", "COMP"), leaf("StmtBsis/Cd", "SETT"),
 			leaf("ActvtyInd", strconv.FormatBool(len(entries) > 0)), leaf("SubAcctInd", "false")),
 		group("AcctOwnr", r.Owner.id()), when(kind == HoldingsReport, leaf("AcctSvcr/Id/AnyBIC", r.Network.BIC)),
-		leaf("SfkpgAcct/Id", r.account)), entries)}
+		safekeeping(r.account)), entries)}
 }
 
 func (r *report) holdings() (replies []Reply) {

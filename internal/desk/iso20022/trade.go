@@ -90,7 +90,7 @@ func (t *trade) account() []*element {
 	if t.receives {
 		own = t.in.To
 	}
-	return list(group("AcctOwnr", t.partyNumbered(own.Member).id()), leaf("SfkpgAcct/Id", own.ID))
+	return list(group("AcctOwnr", t.partyNumbered(own.Member).id()), safekeeping(own.ID))
 }
 
 func (t *trade) instrument() *element {
@@ -158,6 +158,6 @@ func (t *trade) chain(of side) *element {
 	if sender := t.in.Sender(); sender == account.Member && sender != t.Owner.Member && t.in.Kind != instruction.Claim {
 		processing = leaf("PrcgId", t.in.Ref)
 	}
-	first := group("Pty1", t.partyNumbered(account.Member).id(), leaf("SfkpgAcct/Id", account.ID), processing)
+	first := group("Pty1", t.partyNumbered(account.Member).id(), safekeeping(account.ID), processing)
 	return group(of.chain, join(list(leaf("Dpstry/Id/AnyBIC", t.Network.BIC), first), t.clients(of))...)
 }

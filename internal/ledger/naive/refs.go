@@ -148,6 +148,9 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 	if slices.ContainsFunc(in.Signatures[1:], func(s instruction.Signature) bool { return !n.countsAsCosignature(s, in, now) }) {
 		return
 	}
+	if n.protocol < 4 && (len(in.From.ID) > 35 || len(in.To.ID) > 35) {
+		return
+	}
 	n.refs.use(nameOf(in), parameters)
 	for _, s := range in.Signatures {
 		if s.Ref != "" {

@@ -45,10 +45,15 @@ func (c CashAccount) For(p Party) Party {
 
 // NameOfCash returns a cash account as a Progress names it.
 func (u *Update) NameOfCash(member uint32, c CashAccount) string {
+	return c.Name(&u.Books[member].Accounts)
+}
+
+// Name returns its identifier among its member's accounts, or nothing for 0.
+func (c CashAccount) Name(accounts *Directory) string {
 	if c == 0 {
 		return ""
 	}
-	return u.Books[member].Accounts.ID(uint64(c - 1))
+	return accounts.ID(uint64(c - 1))
 }
 
 // IsAgentOf reports whether a currency is a member's, and that member a cash agent.

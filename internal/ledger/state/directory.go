@@ -45,7 +45,7 @@ const (
 )
 
 // An idBuffer is room for an identifier.
-type idBuffer [instruction.MaxAccountIDLength]byte
+type idBuffer [instruction.MaxPledgeIDLength]byte
 
 // Members choose the identifiers, so they must not be able to predict which ones collide.
 var directorySeed = maphash.MakeSeed()
@@ -280,7 +280,7 @@ func encodeAccounts(e codec.Encoder, d *Directory) {
 
 func decodeAccounts(d *codec.Decoder, into *Directory) {
 	count := d.Count(MaxAccounts)
-	into.text = make([]byte, 0, d.Count(count*(1+instruction.MaxAccountIDLength)))
+	into.text = make([]byte, 0, d.Count(count*(1+instruction.MaxPledgeIDLength)))
 	var room idBuffer
 	for id := room[:0]; into.count < count && d.Err == nil; {
 		if into.count%GroupSize == 0 {
@@ -306,7 +306,7 @@ func decodeAccounts(d *codec.Decoder, into *Directory) {
 func decodeIdentifier(d *codec.Decoder, length int, room *idBuffer) (code, id []byte) {
 	if code = decodeIdentifierAfter(d, length); d.Err == nil {
 		id = room[:int(code[0])+copy(room[code[0]:], code[1:])]
-		if id[len(id)-1] &^= lastCharacter; instruction.CheckAccountID(unsafe.String(&id[0], len(id))) != nil {
+		if id[len(id)-1] &^= lastCharacter; instruction.CheckAnyAccountID(unsafe.String(&id[0], len(id))) != nil {
 			d.Fail("bad account")
 		}
 	}
@@ -316,9 +316,9 @@ func decodeIdentifier(d *codec.Decoder, length int, room *idBuffer) (code, id []
 // decodeIdentifierAfter reads the code of the next identifier. length is that of the identifier before, and so the most
 // characters that the two can share.
 func decodeIdentifierAfter(d *codec.Decoder, length int) []byte {
-	d.Want(1 + instruction.MaxAccountIDLength)
+	d.Want(1 + instruction.MaxPledgeIDLength)
 	if len(d.Window) > 0 && int(d.Window[0]) <= length {
-		for own := 1; own < len(d.Window) && int(d.Window[0])+own <= instruction.MaxAccountIDLength; own++ {
+		for own := 1; own < len(d.Window) && int(d.Window[0])+own <= instruction.MaxPledgeIDLength; own++ {
 			if d.Window[own] >= lastCharacter {
 				return d.Borrow(1 + own)
 			}

@@ -118,6 +118,10 @@ type OpenTrade struct {
 	Lapse int64
 	// SellersBody is the other side of a buyer's instruction that was matched with another amount, while that is to settle.
 	SellersBody []byte
+	// Cash has the accounts in which the From and the To account pay and are paid, if they are the listed member's.
+	Cash [2]CashAccount
+	// FromCash and ToCash name those, in a page of a listing from protocol version 4 on.
+	FromCash, ToCash string
 }
 
 // An Origin is the state from which a chain continues another, while its open instructions are being added.

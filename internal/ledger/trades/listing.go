@@ -12,10 +12,25 @@ func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.Ope
 	isShared := !t.matched && (!t.awaitsTurn() || !t.kind.OneSided())
 	for _, open := range t.instructions() {
 		if (open.Sender == member || isShared) && t.kind != instruction.Cancel {
-			items = append(items, state.OpenTrade{Body: open.Body, Step: t.shownStep(), Progress: t.progress(), Lapse: t.lapse, SellersBody: t.sellersBodyFor(open.Body)})
+			items = append(items, state.OpenTrade{Body: open.Body, Step: t.shownStep(), Progress: t.progress(), Lapse: t.lapse,
+				SellersBody: t.sellersBodyFor(open.Body), Cash: t.cashAccountsOf(member)})
 		}
 	}
 	return items
+}
+
+// cashAccountsOf leaves out the counterparty's, which anyone could otherwise learn by sending a side.
+func (t *trade) cashAccountsOf(member uint32) (cash [2]state.CashAccount) {
+	if t.cash != 0 && t.seller.Member == member {
+		cash[0] = t.sellersCash
+	}
+	if t.cash != 0 && t.buyer.Member == member {
+		cash[1] = t.buyersCash
+	}
+	if t.closing || t.bond == 0 { // The seller's is the To account.
+		cash[0], cash[1] = cash[1], cash[0]
+	}
+	return cash
 }
 
 func (t *trade) sellersBodyFor(body []byte) []byte {

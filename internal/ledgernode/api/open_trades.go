@@ -57,6 +57,7 @@ func describeOpenTrade(open *ledger.OpenTrade) *v1.OpenTrade {
 	trade := &v1.OpenTrade{
 		Body: open.Body, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
 		HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse, Closing: open.Progress.Closing,
+		FromCashAccount: open.FromCash, ToCashAccount: open.ToCash,
 	}
 	if open.SellersBody != nil {
 		var seller instruction.Instruction

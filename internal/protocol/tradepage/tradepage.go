@@ -40,12 +40,16 @@ func Filter(request *v1.ListOpenTradesRequest, calendar genesis.Calendar) func(b
 
 // Digest stands for a page's trades, as docs/specification/api.md says.
 func Digest(trades []*v1.OpenTrade) []byte {
+	const namesCash = 2
 	sum := sha256.New()
 	var b []byte
 	for _, t := range trades {
 		b = wire.AppendBytes(wire.AppendBytes(b[:0], t.GetBody()), t.GetStep())
 		b = wire.AppendUvarints(b, t.GetSettledQuantity(), t.GetSettledAmount(), uint64(t.GetHeldBy()), uint64(t.GetCancellationRequestedBy()), uint64(t.GetLapseMs()), t.GetSellersAmount())
-		b = wire.AppendBool(b, t.GetClosing())
+		if b = wire.AppendBool(b, t.GetClosing()); t.GetFromCashAccount() != "" || t.GetToCashAccount() != "" {
+			b[len(b)-1] |= namesCash
+			b = wire.AppendBytes(wire.AppendBytes(b, t.FromCashAccount), t.ToCashAccount)
+		}
 		sum.Write(b)
 	}
 	return sum.Sum(nil)

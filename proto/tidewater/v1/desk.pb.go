@@ -3124,6 +3124,9 @@ type OpenTrade struct {
 	Closing bool `protobuf:"varint,8,opt,name=closing,proto3" json:"closing,omitempty"`
 	// What settles, if this is a buyer's side that was matched with another amount. Otherwise 0.
 	SellersAmount uint64 `protobuf:"varint,9,opt,name=sellers_amount,json=sellersAmount,proto3" json:"sellers_amount,omitempty"`
+	// From protocol version 4 on, where the cash of the member's own from or to account moves, if that is another account.
+	FromCashAccount string `protobuf:"bytes,10,opt,name=from_cash_account,json=fromCashAccount,proto3" json:"from_cash_account,omitempty"`
+	ToCashAccount   string `protobuf:"bytes,11,opt,name=to_cash_account,json=toCashAccount,proto3" json:"to_cash_account,omitempty"`
 	// The terms that the body holds, named as in InstructionStatus.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -3221,6 +3224,20 @@ func (x *OpenTrade) GetSellersAmount() uint64 {
 		return x.SellersAmount
 	}
 	return 0
+}
+
+func (x *OpenTrade) GetFromCashAccount() string {
+	if x != nil {
+		return x.FromCashAccount
+	}
+	return ""
+}
+
+func (x *OpenTrade) GetToCashAccount() string {
+	if x != nil {
+		return x.ToCashAccount
+	}
+	return ""
 }
 
 func (x *OpenTrade) GetFields() map[string]string {
@@ -4556,7 +4573,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06trades\x18\x03 \x03(\v2\x17.tidewater.v1.OpenTradeR\x06trades\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\"\n" +
-	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xd8\x03\n" +
+	"\rfinal_time_ms\x18\x0e \x01(\x03R\vfinalTimeMs\"\xac\x04\n" +
 	"\tOpenTrade\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12)\n" +
@@ -4566,7 +4583,10 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x19cancellation_requested_by\x18\x06 \x01(\x0e2\x13.tidewater.v1.SidesR\x17cancellationRequestedBy\x12\x19\n" +
 	"\blapse_ms\x18\a \x01(\x03R\alapseMs\x12\x18\n" +
 	"\aclosing\x18\b \x01(\bR\aclosing\x12%\n" +
-	"\x0esellers_amount\x18\t \x01(\x04R\rsellersAmount\x12;\n" +
+	"\x0esellers_amount\x18\t \x01(\x04R\rsellersAmount\x12*\n" +
+	"\x11from_cash_account\x18\n" +
+	" \x01(\tR\x0ffromCashAccount\x12&\n" +
+	"\x0fto_cash_account\x18\v \x01(\tR\rtoCashAccount\x12;\n" +
 	"\x06fields\x18\x0f \x03(\v2#.tidewater.v1.OpenTrade.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

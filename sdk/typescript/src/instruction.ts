@@ -4,7 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { checkCash } from "./cash.js";
 import { checkLinksAndRepo, checkPledging } from "./collateral.js";
 import { type BondTerms, bondTermsCodec, nameCodec } from "./register.js";
-import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
+import { checkAnyAccount, checkAsset, checkISIN, checkRef } from "./names.js";
 import { type Change, type Schedule, changeCodec, checkSchedule, dateCodec, encodeSchedule, maxTime, readSchedule, timeOfDayCodec } from "./schedule.js";
 import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
 import { Reader, check, checkFlags, checkNames, equal, join, list, sized, u8, varint } from "./wire.js";
@@ -210,7 +210,7 @@ const account: Codec<Account> = {
   read: (reader) => ({ member: reader.varint(), account: reader.text() }),
   check(value) {
     checkNames(value, "an account", ["member", "account"]);
-    checkAccount(value.account);
+    checkAnyAccount(value.account);
   },
 };
 const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {

@@ -11,6 +11,12 @@ export function checkAccount(id: string): void {
   check(typeof id === "string" && /^(?! )[ -~]{1,35}(?<! )$/.test(id), "account must be 1 to 35 printable ASCII characters, with no space at either end");
 }
 
+/** checkAnyAccount is checkAccount, but a pledge account's identifier may be longer. */
+export function checkAnyAccount(id: string): void {
+  const [, source, taker] = (id?.length > 35 && /^(.*)~pledge~(0|[1-9][0-9]{0,19})$/.exec(id)) || [];
+  checkAccount(source && !source.includes("~pledge~") && BigInt(taker) < 2n ** 64n ? source : id);
+}
+
 /** What a digit adds to the sum, at an even and at an odd place from the right. */
 const luhn = [[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], [0, 2, 4, 6, 8, 1, 3, 5, 7, 9]];
 

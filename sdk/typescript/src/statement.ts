@@ -4,7 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { readOldState } from "./format1.js";
 import { parseObject } from "./json.js";
 import { climb, hashLeaf, readPath } from "./merkle.js";
-import { checkAccount, checkAsset } from "./names.js";
+import { checkAnyAccount, checkAsset } from "./names.js";
 import { readState } from "./page.js";
 import { type Verifier, checkClaims } from "./receipt.js";
 import { Reader, check, equal, fromBase64, fromHex, hash, join, saltSize, sized, toHex, u64, varint } from "./wire.js";
@@ -84,7 +84,7 @@ function decodeList(list: Uint8Array): Position[] {
     const account = reader.text() || positions.at(-1)?.account;
     check(account, "the first position has no account");
     const [asset, quantity] = [reader.u64().toString(36).toUpperCase(), reader.varint()];
-    checkAccount(account);
+    checkAnyAccount(account);
     checkAsset(asset);
     check(quantity > 0n && quantity < 2n ** 63n, "no position can have such a quantity");
     positions.push({ account, asset, quantity });

@@ -20,6 +20,9 @@ export interface OpenTrade {
   lapseMs: bigint;
   /** What settles, if this is a buyer's side that was matched with another amount. */
   sellersAmount?: bigint;
+  /** Where the cash of the member's own from or to account moves, if that is another account. */
+  fromCashAccount?: string;
+  toCashAccount?: string;
 }
 
 const sidesOf = (name?: string): Sides => (({ SIDES_FROM: "from", SIDES_TO: "to", SIDES_BOTH: "both" }) as Record<string, Sides>)[name ?? ""] ?? "neither";
@@ -33,6 +36,8 @@ export const parseOpenTrade = (listed: Record<string, any>): OpenTrade => ({
   cancellationRequestedBy: sidesOf(listed.cancellationRequestedBy),
   lapseMs: BigInt(listed.lapseMs),
   ...(listed.sellersAmount > 0 && { sellersAmount: BigInt(listed.sellersAmount) }),
+  ...(listed.fromCashAccount && { fromCashAccount: listed.fromCashAccount }),
+  ...(listed.toCashAccount && { toCashAccount: listed.toCashAccount }),
 });
 
 /** digestOf gives what a node sends in place of these trades, if it is asked for only a digest. */
@@ -41,7 +46,8 @@ export function digestOf(listed: Record<string, any>[]): string {
   const sides = (name?: string) => ["neither", "from", "to", "both"].indexOf(sidesOf(name));
   for (const each of listed) {
     const numbers = [each.settledQuantity, each.settledAmount, sides(each.heldBy), sides(each.cancellationRequestedBy), each.lapseMs, each.sellersAmount];
-    sum.update(join([sized(fromBase64(each.body ?? "")), sized(each.step ?? ""), ...numbers.map((number) => varint(BigInt(number ?? 0))), u8(each.closing ? 1 : 0)]));
+    const cash = each.fromCashAccount || each.toCashAccount ? [sized(each.fromCashAccount ?? ""), sized(each.toCashAccount ?? "")] : [];
+    sum.update(join([sized(fromBase64(each.body ?? "")), sized(each.step ?? ""), ...numbers.map((number) => varint(BigInt(number ?? 0))), u8((each.closing ? 1 : 0) + (cash.length > 0 ? 2 : 0)), ...cash]));
   }
   return toBase64(sum.digest());
 }
