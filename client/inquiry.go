@@ -23,7 +23,7 @@ type inquiry struct {
 	isMoot func() bool
 	report func(error)
 
-	// found is the best receipt so far. checked is the height up to which the ref is proven unused.
+	// found is the best receipt so far. checked is the Checked that is proven of the ref.
 	found   *receipt.Receipt
 	checked uint64
 	// pastExpiry says that the history was read to a block after the instruction's expiry.
@@ -76,7 +76,7 @@ func (s search) run(ctx context.Context, all []*inquiry) {
 
 	madeUp, others := split(own, func(q *inquiry) bool { return MadeUpAt(q.in.Ref) > 0 })
 	try(madeUp, func() error {
-		start := func(q *inquiry) uint64 { return MadeUpAt(q.in.Ref) + 1 }
+		start := func(q *inquiry) uint64 { return s.heightOf(MadeUpAt(q.in.Ref)) + 1 }
 		return sparingNewer(madeUp, start, func(some []*inquiry) error {
 			err := s.scan(ctx, some, start, false)
 			if errors.Is(err, ErrSomeAccounts) || errors.Is(err, ErrPruned) { // The cache may have the pruned keys.
@@ -165,9 +165,11 @@ func (s search) inKeys(ctx context.Context, all []*inquiry, height uint64) error
 		return err
 	}
 	used, _ := split(all, func(q *inquiry) bool {
-		if q.heights, q.checked = keys.find(q.in.RefKey()); len(q.heights) > 0 {
-			q.checked = slices.Min(q.heights) - 1
+		var unusedTo uint64
+		if q.heights, unusedTo = keys.find(q.in.RefKey()); len(q.heights) > 0 {
+			unusedTo = slices.Min(q.heights) - 1
 		}
+		q.checked = s.checkedAt(unusedTo)
 		return len(q.heights) > 0
 	})
 	err := s.atNodes(ctx, used)
@@ -203,7 +205,7 @@ func (s search) asCosigner(ctx context.Context, all []*inquiry) error {
 	_, rest := split(all, func(q *inquiry) bool {
 		return q.found != nil && q.found.Outcome.Ended() && bindsCosigner(q.found, &q.in)
 	})
-	start := func(q *inquiry) uint64 { return q.in.Checked + 1 }
+	start := func(q *inquiry) uint64 { return s.heightOf(q.in.Checked) + 1 }
 	return sparingNewer(rest, start, func(some []*inquiry) error { return s.scan(ctx, some, start, false) })
 }
 
@@ -247,7 +249,7 @@ func (s search) scan(ctx context.Context, all []*inquiry, start func(*inquiry) u
 		enough = true
 		for _, q := range all {
 			if q.pastExpiry = int64(complete.Time) > q.in.Expiry; q.found == nil {
-				q.checked = complete.Height
+				q.checked = s.checkedAt(complete.Height)
 			}
 			enough = enough && q.found != nil && q.found.Outcome.Ended() && (q.in.Sender() == s.signer.Member || bindsCosigner(q.found, &q.in))
 		}

@@ -73,6 +73,8 @@ func (l *liar) Settle(ctx context.Context, desk *connect.BidiStream[v1.SettleReq
 		l = new(*l)
 		l.perStream(&l.lie)
 	}
+	ctx, outgoing := connect.NewClientContext(ctx)
+	outgoing.RequestHeader().Set(access.RestartHeader, desk.RequestHeader().Get(access.RestartHeader))
 	node, err := l.honest.Settle(ctx)
 	if err != nil {
 		return err
@@ -122,6 +124,7 @@ func asCaller(call context.Context) context.Context {
 	incoming, _ := connect.CallInfoForHandlerContext(call)
 	ctx, outgoing := connect.NewClientContext(context.Background())
 	outgoing.RequestHeader().Set("Authorization", incoming.RequestHeader().Get("Authorization"))
+	outgoing.RequestHeader().Set(access.RestartHeader, incoming.RequestHeader().Get(access.RestartHeader))
 	return ctx
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -43,7 +44,10 @@ func (c *Client) lifetime() context.Context { return c.ctx }
 
 type refChecker struct {
 	network historySource
-	// directory is this chain's part of Options.Cache, or empty.
+	// restarts counts those of the chain that the client reads. latest returns the last epoch that it knows.
+	restarts int
+	latest   func() *epoch.Epoch
+	// directory is this chain's part of Options.Cache, or empty. A restart begins another, since it uses heights again.
 	directory string
 	// migratedAt is the last height of the chain that this one continues, or 0.
 	migratedAt uint64
@@ -65,6 +69,7 @@ func newRefChecker(c *Client) *refChecker {
 	migratedAt, _ := c.options.Genesis.Origin()
 	r := &refChecker{
 		network: c, migratedAt: migratedAt, searches: semaphore.NewWeighted(maxSearches),
+		restarts: c.receipts.Confirmed(), latest: c.receipts.History().Latest,
 		keys: map[uint64]*usedKeys{}, gathered: map[keyName][]*inquiry{},
 	}
 	if old := c.options.Genesis.Predecessor; old != nil {
@@ -72,13 +77,30 @@ func newRefChecker(c *Client) *refChecker {
 	}
 	if c.options.Cache != "" {
 		r.directory = filepath.Join(c.options.Cache, c.ChainID().String())
+		if r.restarts > 0 {
+			r.directory = filepath.Join(r.directory, fmt.Sprint("restart-", r.restarts))
+		}
 	}
 	return r
 }
 
-// checked returns the highest height up to which the instruction's ref is known to be unused. It asks no node.
+// checkedAt returns the Checked for a height that the client has verified.
+func (r *refChecker) checkedAt(height uint64) uint64 {
+	return instruction.CheckedAt(r.restarts, height)
+}
+
+// heightOf returns the height up to which a Checked holds on the client's chain.
+func (r *refChecker) heightOf(checked uint64) uint64 {
+	common := uint64(0)
+	if r.restarts > 0 && int(r.latest().Restarts) >= r.restarts {
+		common = r.latest().CommonHeight
+	}
+	return instruction.CheckedHeight(checked, r.restarts, common)
+}
+
+// checked returns the highest Checked that is known to be true of the instruction's ref. It asks no node.
 func (r *refChecker) checked(in *instruction.Instruction) uint64 {
-	return max(r.unusedTo(in), MadeUpAt(in.Ref))
+	return max(r.checkedAt(r.unusedTo(in)), MadeUpAt(in.Ref))
 }
 
 // keysHeight returns the height up to which it has a member's keys. No instruction has an empty ref.
@@ -172,7 +194,7 @@ func (r *refChecker) lookUp(ctx context.Context, signer instruction.Signer, ref 
 func (r *refChecker) needsHistory(ctx context.Context, signer instruction.Signer, in *instruction.Instruction) bool {
 	votes := 0
 	r.network.askForStatuses(ctx, signer, []string{in.Ref}, func(said []nodeStatus) bool {
-		votes += vote(max(said[0].forgotten, said[0].leastChecked) > in.Checked)
+		votes += vote(max(said[0].forgotten, said[0].leastChecked) > r.heightOf(in.Checked))
 		return false
 	})
 	return votes >= 0

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 // randomBytes is how much of a made-up ref is random.
 const randomBytes = 16
 
-// NewRef makes up a ref: ~, a final height, a dot and 22 random characters. No block up to that height can have used it,
+// NewRef makes up a ref: ~, the Checked of a final height, a dot and 22 random characters. No block up to that height can have used it,
 // and any client can tell that from the ref. So it goes through without the member's older history.
 // Keep the ref until you have its answer, to send it again. For a user, pass it through Signer.OwnRef.
 func (c *Client) NewRef(ctx context.Context) (string, error) {
@@ -29,7 +28,7 @@ func (c *Client) NewRef(ctx context.Context) (string, error) {
 	}
 	random := make([]byte, randomBytes)
 	rand.Read(random)
-	return fmt.Sprintf("~%d.%s", height, base64.RawURLEncoding.EncodeToString(random)), nil
+	return instruction.MadeUpPrefix(c.refs.checkedAt(height)) + "." + base64.RawURLEncoding.EncodeToString(random), nil
 }
 
 // recentHeight returns the highest height that the client has verified, once the relays have had a moment to show theirs.
@@ -51,19 +50,13 @@ func (c *Client) recentHeight(ctx context.Context) (uint64, error) {
 	}
 }
 
-// MadeUpAt returns the height in a ref from NewRef, or 0 for any other ref. It is the Checked to sign if the history has not
+// MadeUpAt returns the number in a ref from NewRef, or 0 for any other ref. It is the Checked to sign if the history has not
 // been read. Signing no less is what makes it true: no block up to a copy's Checked carries that copy out.
 func MadeUpAt(ref string) uint64 {
-	rest, madeUp := strings.CutPrefix(ref, "~")
-	digits, random, _ := strings.Cut(rest, ".")
-	if !madeUp || len(random) != base64.RawURLEncoding.EncodedLen(randomBytes) {
-		return 0
+	if prefix, random, _ := strings.Cut(ref, "."); len(random) == base64.RawURLEncoding.EncodedLen(randomBytes) {
+		return instruction.CheckedIn(prefix)
 	}
-	height, err := strconv.ParseUint(digits, 10, 64)
-	if err != nil {
-		return 0
-	}
-	return height
+	return 0
 }
 
 // Void forces an answer for one of the signer's refs, which may be one under which it has cosigned. It returns the receipt
@@ -163,7 +156,7 @@ func (c *Client) Cosigner(ctx context.Context, signer instruction.Signer, ref st
 type Use struct {
 	// Receipt is the newest that was found of the instruction that used the ref, or nil if none has.
 	Receipt *receipt.Receipt
-	// Checked is a height up to which no block has used the ref.
+	// Checked is what the signer can sign as Instruction.Checked: see instruction.CheckedAt.
 	Checked uint64
 }
 
@@ -192,8 +185,8 @@ func (c *Client) VerifyChecked(ctx context.Context, signer instruction.Signer, i
 		return &RejectedError{"checked", fmt.Sprintf("must be at least %d, the height in the ref", least)}
 	}
 	use, err := c.LookUp(AllowStale(ctx), signer, in.Ref)
-	if err == nil && in.Checked > use.Checked {
-		return &RejectedError{"checked", fmt.Sprintf("claims that the ref was unused up to height %d, and your history shows that only up to %d", in.Checked, use.Checked)}
+	if claimed, proven := c.refs.heightOf(in.Checked), c.refs.heightOf(use.Checked); err == nil && claimed > proven {
+		return &RejectedError{"checked", fmt.Sprintf("claims that the ref was unused up to height %d, and your history shows that only up to %d", claimed, proven)}
 	}
 	return err
 }

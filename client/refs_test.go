@@ -102,7 +102,7 @@ func startPruned(t *testing.T, chain *apitest.Chain, validator int, feed func(*v
 		return chain.Nodes[validator].Ledger().FinalRefs().Bar(refs.NameOf(sender, ref))
 	}
 	pruned := rejecting(func(_, body []byte) v1.Reason {
-		if in := must.Get(instruction.DecodeBody(body)); in.Checked < barOf(in.Sender(), in.Ref) {
+		if in := must.Get(instruction.DecodeBody(body)); chain.Nodes[validator].Ledger().FinalRefs().Believed(in.Checked) < barOf(in.Sender(), in.Ref) {
 			return v1.Reason_REASON_CHECK_HISTORY
 		}
 		return 0

@@ -238,3 +238,51 @@ func TestAFeedsCursorOfTheLostChainSkipsNothingInSilence(t *testing.T) {
 		}
 	})
 }
+
+// Bug 930. The lost chain is the longer one, and the kept one uses the refs at a height that the desk has checked.
+func TestWhatWasCheckedOnALostChainPaysOnceOnTheKeptOne(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		lost, kept := startChainWithArchives(t, 4, 1, keeping(0)), startChainWithArchives(t, 4, 1, keeping(0))
+		for range 100 {
+			lost.Step()
+		}
+		id, ctx := kept.Restart(), testContext(t)
+		stop := lost.Run(testInterval)
+		desk := Options{Genesis: lost.Genesis, Nodes: nodesOf(lost), Cache: t.TempDir()}
+		c := startClient(t, desk)
+		madeUp, claim := must.Get(c.NewRef(ctx)), must.Get(c.LookUp(ctx, payer, "~random")).Checked
+		c.Close()
+		stop()
+
+		early := kept.Transfer(madeUp, 1)
+		early.Checked, early.Signatures = MadeUpAt(madeUp), nil
+		settleDirectly(kept, signedBy(kept, early, payer), kept.Transfer("~random", 1))
+		for range 120 {
+			kept.Step()
+		}
+		late := kept.Transfer("~random", 1)
+		late.Checked, late.Signatures = claim, nil
+		settleDirectly(kept, signedBy(kept, late, payer))
+		kept.Run(testInterval)
+		desk.ConfirmedRestarts, desk.Nodes, desk.Handovers = []genesis.Hash{id, id}, nodesOf(kept), filepath.Join(t.TempDir(), "handovers.json")
+		c = startClient(t, desk)
+		must.Succeed(t, c.FetchHandovers(testContext(t)))
+		c.Close()
+		desk.Nodes = []Node{startPruned(t, kept, 0, nil), startPruned(t, kept, 1, noFeed), startPruned(t, kept, 2, noFeed)}
+		c, ctx = startClient(t, desk), testContext(t)
+		for _, ref := range []string{madeUp, "~random"} {
+			if r := must.Get(c.Transfer(ctx, kept.Transfer(ref, 1), payer)); r.Height > 50 {
+				t.Errorf("%q has paid again, at height %d", ref, r.Height)
+			}
+		}
+		fresh := must.Get(c.NewRef(ctx))
+		for _, ref := range []string{fresh, "~new"} {
+			if r := must.Get(c.Transfer(ctx, kept.Transfer(ref, 1), payer)); r.Instruction.Checked < instruction.CheckedAt(1, 120) {
+				t.Errorf("%q was checked at %d", ref, r.Instruction.Checked)
+			}
+		}
+		if MadeUpAt(fresh) < instruction.CheckedAt(1, 120) {
+			t.Errorf("%q names no restart", fresh)
+		}
+	})
+}

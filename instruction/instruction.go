@@ -80,7 +80,7 @@ type Instruction struct {
 	Kind Kind
 	// Ref is the sender's own name for the instruction.
 	Ref string
-	// Checked is a height. It claims that no block up to that height has used the ref, and 0 claims nothing. The ledger
+	// Checked is a height, as CheckedAt gives it. It claims that no block up to that height has used the ref, and 0 claims nothing. The ledger
 	// asks for the claim if it may have forgotten a use of the ref. A false one can make its signer pay twice.
 	Checked uint64
 	// Expiry is the last block time, in Unix milliseconds, at which it may settle.

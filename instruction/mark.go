@@ -3,7 +3,6 @@ package instruction
 import (
 	"crypto/sha256"
 	"encoding/base64"
-	"fmt"
 	"strings"
 )
 
@@ -19,10 +18,10 @@ const (
 )
 
 // MarkedRef returns a ref for a Hold or a Release. All requests about one trade that are given the same name count as one.
-// The ref has the shape of one that a client has made up at that height, and so never needs an archive.
-func MarkedRef(height uint64, name string) string {
+// The ref has the shape of one that a client has made up at that Checked, and so never needs an archive.
+func MarkedRef(checked uint64, name string) string {
 	sum := sha256.Sum256([]byte(name))
-	return fmt.Sprintf("~%d%s%s", height, markSign, base64.RawURLEncoding.EncodeToString(sum[:])[:markedDigits])
+	return MadeUpPrefix(checked) + markSign + base64.RawURLEncoding.EncodeToString(sum[:])[:markedDigits]
 }
 
 // MarkIn returns the mark in a ref, or "" if it has none.

@@ -850,8 +850,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [927](bugs/bug-927-a-second-halt-undid-the-first.md) | halting again without the last restart's file undid the halt | mended |
 | [928](bugs/bug-928-drafts-without-a-time-after-a-restart.md) | after a restart, a signature without a time was believed too soon, or never | mended |
 | [929](bugs/bug-929-a-restart-claimed-too-much.md) | a restart claimed to withstand over a third of liars, and an old draft cut the desks' wait | mended |
-| [930](bugs/bug-930-checked-names-no-chain.md) | after a restart, a check of a ref on the lost chain can be believed | **open** |
 | [931](bugs/bug-931-a-feeds-cursor-names-no-chain.md) | after a restart, a feed's cursor can skip outcomes | mended |
+| [930](bugs/bug-930-checked-names-no-chain.md) | after a restart, a check of a ref on the lost chain can be believed | mended |
 | [940](bugs/bug-940-a-restart-deleted-kept-books.md) | clearing a bucket after a restart deleted books of the kept chain | mended |
 | [941](bugs/bug-941-an-archive-that-missed-a-restart-changed-the-bucket.md) | an archive that had missed a restart deleted the kept chain's newest blocks from a shared bucket | mended |
 | [942](bugs/bug-942-damaged-recent-blocks-stayed.md) | a damaged object of recent blocks was never written again | mended |

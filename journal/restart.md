@@ -24,7 +24,7 @@
 
 - **The parent's iteration.** We first let a base stand in for a tip's parent if its iteration was no higher. Writing the model showed that a sealed child of iteration 5 makes that block final, though iteration 2 was ratified too. The code had been written before the model was extended, and had this flaw for some commits. `spec/checks/restart-wrongly.smt2` now finds the run.
 - **Which Halts count in a change.** A table that has retired can halt whole, and cover nothing that its successor has sealed. So a Halt names its signer's latest epoch.
-- **`checked`.** A copy that was checked against the lost chain claimed too much of the kept one, and could have paid twice once the ledger forgot its ref. The first cure went by the time of the draft, and so missed what desks sign while they wait for the operators.
+- **`checked`.** A copy that was checked against the lost chain claimed too much of the kept one, and could have paid twice once the ledger forgot its ref. The first cure went by the time of the draft, and so missed what desks sign while they wait for the operators. The second went by the time of signing. Now [`checked` counts restarts](bugs/bug-930-checked-names-no-chain.md).
 - **A node that has halted for a fork has the other chain's handovers,** under which its own ledger would not open. Its report now goes by the handovers that fit its blocks.
 - **A ledger node on a machine of its own** checks its validator's handovers, and exited at the first restart. Only the recorded network of version 3 has one, and showed it.
 - **The news spread slowly.** With the restart installed on one of three simulated validators, the others took 16 s to ask the right peer. A validator now asks at once whoever shows a much later epoch.

@@ -81,7 +81,16 @@ func RestartOf(history *epoch.History, handover *epoch.Handover) Restart {
 
 // Confirm accepts restarts, by the ids that the operators have announced. Until it has been given those restarts, the
 // verifier believes no proof. Call it before the verifier is used.
-func (v *Verifier) Confirm(ids ...genesis.Hash) { v.confirmed = append(v.confirmed, ids...) }
+func (v *Verifier) Confirm(ids ...genesis.Hash) {
+	for _, id := range ids {
+		if !slices.Contains(v.confirmed, id) {
+			v.confirmed = append(v.confirmed, id)
+		}
+	}
+}
+
+// Confirmed counts the restarts that are confirmed. Whatever the verifier accepts is of the chain that has had just those.
+func (v *Verifier) Confirmed() int { return len(v.confirmed) }
 
 // CheckConfirmed returns an *UnconfirmedRestartError if the verifier has a restart that is not confirmed.
 func (v *Verifier) CheckConfirmed() error { return v.checkConfirmedUpTo(v.Epoch()) }

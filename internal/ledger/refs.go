@@ -42,7 +42,7 @@ func (r *registry) checkCosigners(in *instruction.Instruction, first, protocol u
 		if s.Ref == "" {
 			continue
 		}
-		switch r.checkRef(refs.NameOf(s.Member, s.Ref), r.believed(s.Checked, s, in.Expiry), height) {
+		switch r.checkRef(refs.NameOf(s.Member, s.Ref), r.believed(s.Checked), height) {
 		case ErrCheckedAhead:
 			return ErrCheckedAhead
 		case ErrUsed:
@@ -55,27 +55,16 @@ func (r *registry) checkCosigners(in *instruction.Instruction, first, protocol u
 }
 
 func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
-	checked := in.Checked
-	if len(in.Signatures) > 0 { // A desk may ask about a ref before it signs.
-		checked = r.believed(checked, &in.Signatures[0], in.Expiry)
-	}
+	checked := r.believed(in.Checked)
 	if r.users.VouchesFor(in) {
 		return max(checked, r.refs.Horizon(in.By))
 	}
 	return checked
 }
 
-// believed returns how far a signer's claim to have checked its ref holds. Before a restart it may have checked blocks that are
-// given up. A signature without a time is taken to be as old as a reservation lets it be.
-func (r *registry) believed(checked uint64, signature *instruction.Signature, expiry int64) uint64 {
-	signedAt := signature.SignedAt
-	if signedAt <= instruction.SentLater {
-		signedAt = expiry - refs.LongestReservation.Milliseconds()
-	}
-	if r.amendments.PrecedesRestart(signedAt) {
-		checked = min(checked, r.amendments.Epoch.CommonHeight)
-	}
-	return checked
+// believed returns the height up to which a signer's claim to have checked its ref holds on this chain.
+func (r *registry) believed(checked uint64) uint64 {
+	return instruction.CheckedHeight(checked, int(r.amendments.Epoch.Restarts), r.amendments.Epoch.CommonHeight)
 }
 
 func (r *registry) isUsed(name refs.Name) bool {
@@ -108,7 +97,7 @@ func (l *Ledger) FinalRefs() FinalRefs {
 // node that are about to be final at this one.
 const CheckedLead = 4
 
-// Check is the admission check of a ref. It returns nil, ErrCheckedAhead, ErrUsed or ErrCheckHistory.
+// Check is the admission check of a ref, with a height from CheckedOf. It returns nil, ErrCheckedAhead, ErrUsed or ErrCheckHistory.
 func (f FinalRefs) Check(name refs.Name, checked uint64) error {
 	return f.state.checkRef(name, checked, f.Height+CheckedLead+1)
 }
@@ -122,8 +111,11 @@ func (f FinalRefs) CheckCosigners(in *instruction.Instruction) error {
 	return f.state.checkCosigners(in, f.firstProtocol, f.state.amendments.Epoch.Version, f.state.Time, f.Height+CheckedLead+1)
 }
 
-// CheckedOf returns the Checked by which to judge an instruction: its own, or a higher one that the ledger vouches for.
+// CheckedOf returns the height by which to judge an instruction: that of its Checked, or a higher one that the ledger vouches for.
 func (f FinalRefs) CheckedOf(in *instruction.Instruction) uint64 { return f.state.checkedOf(in) }
+
+// Believed returns the height that a Checked stands for on this chain.
+func (f FinalRefs) Believed(checked uint64) uint64 { return f.state.believed(checked) }
 
 // IsUsed reports whether the ledger remembers a use of a ref.
 func (f FinalRefs) IsUsed(name refs.Name) bool { return f.state.isUsed(name) }

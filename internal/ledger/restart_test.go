@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 const restartedAt, restartedLedgersNow = 1_000_000, 2_000_000
@@ -35,7 +34,7 @@ func restartedLedger(t *testing.T) *resumedLedger {
 	const now = restartedLedgersNow
 	l := &resumedLedger{openedWith(parameters), 2 * now}
 	restarted := *l.Membership().Succession().Epoch
-	restarted.Number, restarted.Restarted, restarted.RestartedAt, restarted.CommonHeight = 1000, 1000, restartedAt, 0
+	restarted.Number, restarted.Restarted, restarted.Restarts, restarted.CommonHeight = 1000, 1000, 1, 0
 	for _, block := range []Block{{Time: 1, Restart: &restarted}, {Time: now - 60_000}} { // The first is an emergency block.
 		l.Apply(block)
 		l.Commit()
@@ -44,7 +43,7 @@ func restartedLedger(t *testing.T) *resumedLedger {
 		t.Fatal("the ledger has not gone on in the new epoch")
 	}
 	for height := uint64(4); height < 400; height++ {
-		l.pay(fmt.Sprint("~later-", height), height-1, now)
+		l.pay(fmt.Sprint("~later-", height), instruction.CheckedAt(1, height-1), now)
 	}
 	return l
 }
@@ -53,10 +52,13 @@ func restartedLedger(t *testing.T) *resumedLedger {
 func TestACopyThatWasCheckedOnALostChainDoesNotPayAgain(t *testing.T) {
 	const now, day = restartedLedgersNow, 24 * 60 * 60 * 1000
 	l := restartedLedger(t)
-	if l.pay("~a", 390, restartedAt-1)+l.pay("~a", 390, now-60_001) != 0 {
+	if l.pay("~a", 390, restartedAt-1)+l.pay("~a", 390, now-60_001)+l.pay("~a", 390, now) != 0 {
 		t.Error("it has paid again")
 	}
-	if l.pay("~b", 390, now) != 1 {
+	if l.pay("~b", instruction.CheckedAt(2, 390), now) != 0 {
+		t.Error("a copy that was checked after a restart that is yet to come is believed")
+	}
+	if l.pay("~b", instruction.CheckedAt(1, 390), now) != 1 {
 		t.Error("a copy that was checked after the restart is not believed")
 	}
 
@@ -64,15 +66,12 @@ func TestACopyThatWasCheckedOnALostChainDoesNotPayAgain(t *testing.T) {
 	if l.expiry = restartedAt + 30*day; l.pay("~a", 390, 0)+l.pay("~a", 390, instruction.SentLater) != 0 {
 		t.Error("a draft without a time has paid again")
 	}
-	if l.expiry = now + 33*day; l.pay("~c", 390, instruction.SentLater) != 1 {
+	if l.expiry = now + 33*day; l.pay("~c", instruction.CheckedAt(1, 390), instruction.SentLater) != 1 {
 		t.Error("a draft that is to be sent later is never believed again")
 	}
 }
 
 func TestNorDoesACopyPayAgainThatHasNoTimeAndLastsLong(t *testing.T) {
-	if openbug.Fails(t, 930, "has paid again") {
-		return
-	}
 	l := restartedLedger(t)
 	if l.expiry = restartedLedgersNow + 33*24*time.Hour.Milliseconds(); l.pay("~a", 390, 0) != 0 {
 		t.Error("it has paid again")

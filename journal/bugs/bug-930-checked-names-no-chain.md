@@ -6,6 +6,10 @@
 
 **Cause.** `checked` is a height, and a restart uses heights again. The ledger guesses which chain was meant from the time of signing.
 
-**Not built.** Supply the fact: let `checked` name the last restart that its signer knew, and delete the guess. That changes signed bytes in both clients. A restart must also work in version 3, whose builds would all be new by then. Never to believe an undated signature would be safe, but would refuse every such draft under a random ref for good.
+**The fix.** `checked` has the height in its low 40 bits, and above them the number of restarts of the chain that was read. What older clients sign means none, and without a restart no byte or result changes. The ledger believes a lower count only up to the common height, and the guess and its state have gone. A client's count is that of its confirmed restarts, which is fixed for its life: it verifies nothing on any other chain. To count the restarts that it *knows* would be wrong for the moment between meeting one and stopping.
 
-**Test.** `TestNorDoesACopyPayAgainThatHasNoTimeAndLastsLong` is expected to fail.
+**Two more ways to pay twice** showed while tracing where a height comes from. A ref that was made up at height 390 of the lost chain can be used at height 5 of the kept one, and both clients looked for it only above 390. And the Go client's cache of used refs had a height of the lost chain, which it signed until a page contradicted the cache. A made-up ref now carries the count, in base 36 to fit its 35 characters, and each restart has its own cache.
+
+**The price.** An approval's ref has a bare height, which the ledger computes. So after a restart, one that the ledger doesn't vouch for is looked for from the common height on.
+
+**Tests.** `TestNorDoesACopyPayAgainThatHasNoTimeAndLastsLong`, and `TestWhatWasCheckedOnALostChainPaysOnceOnTheKeptOne` in the client.

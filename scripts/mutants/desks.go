@@ -57,7 +57,7 @@ var deskMutants = []mutant{
 	{"desk: a ref is signed again without a look in the history", "client/inquiry.go",
 		`keys.find(q.in.RefKey())`, `keys.find(instruction.RefKey{})`, []string{client}},
 	{"desk: a sender signs another's false Checked", "client/refs.go",
-		`err == nil && in.Checked > use.Checked`, `false`, []string{client}},
+		`err == nil && claimed > proven`, `false`, []string{client}},
 	{"desk: a made-up ref is signed with less than its height", "client/refs.go",
 		`if in.Checked < least {`, `if false {`, []string{client}},
 	{"desk: a receipt of other terms is the answer", "client/referrals.go",

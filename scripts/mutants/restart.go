@@ -22,6 +22,8 @@ var restartMutants = []mutant{
 		` || s.forksBelow(network, lowest)`, ``, []string{"internal/restart"}},
 	{"restart: its base is believed before it is confirmed", "receipt/restarts.go",
 		`v.checkConfirmedUpTo(block.restsOn)`, `v.checkConfirmedUpTo(block.Electorate.Epoch())`, []string{"receipt"}},
-	{"restart: a copy that was checked on the lost chain is believed", "internal/ledger/refs.go",
-		`min(checked, r.amendments.Epoch.CommonHeight)`, `checked + 0`, []string{"internal/ledger"}},
+	{"restart: a copy that was checked on the lost chain is believed", "instruction/restarts.go",
+		`-1), common)`, `-1))`, []string{"internal/ledger"}},
+	{"restart: a ref that was made up on the lost chain is looked for only above its height", "client/inquiry.go",
+		`s.heightOf(MadeUpAt(q.in.Ref)) + 1`, `MadeUpAt(q.in.Ref) + 1`, []string{client}},
 }

@@ -39,7 +39,7 @@ func (g *Gateway) standIn(cancellation *entry) *entry {
 	cancellation.HasStandIn = true
 	g.Entries.set(g.nameOf(in.Ref), cancellation)
 	name := fmt.Sprint("hold for ", g.Progress.ID, " ", cancellation.Serial)
-	in.Kind, in.ClosingLeg, in.Ref = instruction.Hold, false, g.Signer.OwnRef(instruction.MarkedRef(g.newestHeight(), name))
+	in.Kind, in.ClosingLeg, in.Ref = instruction.Hold, false, g.Signer.OwnRef(instruction.MarkedRef(g.newestChecked(), name))
 	hold := &entry{Serial: g.nextSerial(), Number: cancellation.Number, Request: cancellation.Request + 1, Unsent: true,
 		Target: cancellation.Target, Body: in.AppendBody(nil)}
 	g.setEntry(in.Ref, hold)

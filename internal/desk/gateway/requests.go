@@ -41,10 +41,13 @@ func (g *Gateway) refOfRequest(a arrival, index int, in *instruction.Instruction
 	if id == "" && in.Kind != instruction.Release {
 		id = fmt.Sprint(g.Progress.ID, " ", a.number)
 	}
-	return g.Signer.OwnRef(instruction.MarkedRef(g.newestHeight(), requestName(id, index, in.Target)))
+	return g.Signer.OwnRef(instruction.MarkedRef(g.newestChecked(), requestName(id, index, in.Target)))
 }
 
-func (g *Gateway) newestHeight() uint64 { return max(g.final.Height+1, g.Progress.Cursor.Height) - 1 }
+// newestChecked is the number in a ref that is made up now.
+func (g *Gateway) newestChecked() uint64 {
+	return instruction.CheckedAt(len(g.Network.Restarts()), max(g.final.Height+1, g.Progress.Cursor.Height)-1)
+}
 
 // renew gives a request a ref that can be sent, if its own is another user's, or is so old that it needs an archive. The
 // mark stays, so the ledger acts on only one of the two.
@@ -53,12 +56,12 @@ func (g *Gateway) renew(e *entry) {
 		return
 	}
 	in, s := *e.instruction(), e.sending
-	isOld := s != nil && s.isUndecided() && errors.Is(s.answer.Load().err, client.ErrPruned) && client.MadeUpAt(in.Ref) < g.newestHeight()
+	isOld := s != nil && s.isUndecided() && errors.Is(s.answer.Load().err, client.ErrPruned) && client.MadeUpAt(in.Ref) < g.newestChecked()
 	if instruction.MarkIn(in.Ref) == "" || !isOld && g.Signer.OwnRef(in.Ref) == in.Ref {
 		return
 	}
 	_, marked, _ := strings.Cut(in.Ref, ".")
-	in.Ref = g.Signer.OwnRef(fmt.Sprintf("~%d.%s", g.newestHeight(), marked))
+	in.Ref = g.Signer.OwnRef(instruction.MadeUpPrefix(g.newestChecked()) + "." + marked)
 	g.changeRef(e, &in)
 }
 

@@ -19,10 +19,7 @@ const (
 
 // Append appends the state's encoding. Equal states have equal bytes.
 func (a *Pending) Append(out []byte) []byte {
-	if out = a.Epoch.Append(out); a.Epoch.Restarted > 0 {
-		out = wire.AppendUvarints(out, uint64(a.resumedAt))
-	}
-	out = wire.AppendUvarints(out, uint64(len(a.waiting)))
+	out = wire.AppendUvarints(a.Epoch.Append(out), uint64(len(a.waiting)))
 	for _, amendment := range a.waiting {
 		out = wire.AppendBytes(out, amendment.Append(nil))
 	}
@@ -65,9 +62,6 @@ func (a *Pending) appendChange(out []byte) []byte {
 func Decode(data []byte) (_ *Pending, err error) {
 	r := wire.NewReader(data)
 	a := New(epoch.Read(r))
-	if a.Epoch.Restarted > 0 {
-		a.resumedAt = int64(r.Uvarint())
-	}
 	for count := r.Count(math.MaxInt); count > 0 && r.Err() == nil; count-- {
 		amendment, err := epoch.DecodeAmendment(r.Bytes(len(data)))
 		if err != nil {

@@ -123,8 +123,6 @@ type Pending struct {
 	// singly is set once a change of ownTrack has had its turn in vain, until that track is empty. Nobody can tell which
 	// amendment was not ready, so each then gets a change of its own.
 	singly bool
-	// resumedAt is the time of the first block that is dated after the last restart was drafted, or 0 until there is one.
-	resumedAt int64
 }
 
 // own returns this block's own copy of the pending amendments, to be changed.
@@ -151,9 +149,6 @@ func stillToCome(times map[uint64]int64, now int64) map[uint64]int64 {
 // comes before the block's instructions, so none of them can retract a change that this block starts.
 func (b *Block) FollowHeader(starts uint32, retires bool) (retired bool) {
 	now := b.Pending.Succession
-	if now.Epoch.Restarted > 0 && b.Pending.resumedAt == 0 && b.Time >= int64(now.Epoch.RestartedAt) {
-		b.own().resumedAt = b.Time
-	}
 	switch {
 	case starts != 0 && now.Change != nil && now.Change.Number == starts:
 		own := b.own()
@@ -182,12 +177,6 @@ func (b *Block) FollowRestart(next *epoch.Epoch) {
 		own.answerable[uint64(own.Next.Number)] = b.Time + FormerKeyLife.Milliseconds()
 	}
 	own.Succession, own.number = &Succession{Epoch: next}, max(own.number, next.Number)
-	own.resumedAt = 0
-}
-
-// PrecedesRestart reports whether whoever signed at a time may have known only the chain from before the last restart.
-func (a *Pending) PrecedesRestart(signedAt int64) bool {
-	return a.Epoch.Restarted > 0 && (a.resumedAt == 0 || signedAt < a.resumedAt+int64(a.Epoch.Parameters.ClockTolerance))
 }
 
 func (a *Pending) isProposed(amendment *epoch.Amendment) bool {

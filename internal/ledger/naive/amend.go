@@ -42,9 +42,7 @@ type PendingAmendments struct {
 	starts  uint32
 	retires bool
 	restart *epoch.Epoch
-	// resumedAt is the time of the first block after the last restart's own time.
-	resumedAt int64
-	checks    map[bool]int
+	checks  map[bool]int
 	// voided are all the drafts that members' own keys have voided. singly gives each amendment of the track own its own change.
 	voided []voidedDraft
 	singly bool
@@ -105,7 +103,7 @@ func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 // RestartedAs returns a ledger whose next block is the first of a restart's epoch.
 func (n *Ledger) RestartedAs(next *epoch.Epoch) *Ledger {
 	told := *n
-	told.Amendments.restart, told.Amendments.resumedAt = next, 0
+	told.Amendments.restart = next
 	return &told
 }
 
@@ -127,9 +125,6 @@ func (n *Ledger) followHeader(now int64) {
 		a.Waiting, a.started = without(a.Waiting, a.change), true
 		n.retractReplacedKeys()
 		a.strike(a.isReplaced)
-	}
-	if a.Epoch.Restarted > 0 && a.resumedAt == 0 && now >= int64(a.Epoch.RestartedAt) {
-		a.resumedAt = now
 	}
 	a.starts, a.retires = 0, false
 }

@@ -141,7 +141,7 @@ func (r *refs) use(ref name, parameters genesis.Parameters) {
 
 // take gives an instruction its leaf, if it is to have one.
 func (n *Ledger) take(in instruction.Instruction, now int64) {
-	parameters, checked := n.Amendments.Epoch.Parameters, n.believed(in.Checked, in.Signatures[0], in)
+	parameters, checked := n.Amendments.Epoch.Parameters, n.believed(in.Checked)
 	if in.IsAheadOf(now, parameters.ClockTolerance.Duration()) || checked >= n.refs.height || n.isUsed(nameOf(in)) || checked < n.refs.bar(nameOf(in)) && n.voucherFor(in) == nil {
 		return
 	}
@@ -175,20 +175,20 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 	n.giveNotice(in, false)
 }
 
-// believed is what counts of a claim that was signed before a restart.
-func (n *Ledger) believed(checked uint64, s instruction.Signature, in instruction.Instruction) uint64 {
-	if s.SignedAt == 0 || s.SignedAt == instruction.SentLater {
-		s.SignedAt = in.Expiry - 32*day
-	}
-	if e := n.Amendments.Epoch; e.Restarted > 0 && (n.Amendments.resumedAt == 0 || s.SignedAt < n.Amendments.resumedAt+int64(e.Parameters.ClockTolerance)) {
-		return min(checked, e.CommonHeight)
+// believed is the height that a claim stands for on this chain.
+func (n *Ledger) believed(checked uint64) uint64 {
+	switch e, restarts, height := n.Amendments.Epoch, checked/(1<<40), checked%(1<<40); {
+	case restarts < e.Restarts:
+		return min(height, e.CommonHeight)
+	case restarts == e.Restarts:
+		return height
 	}
 	return checked
 }
 
 func (n *Ledger) countsAsCosignature(s instruction.Signature, in instruction.Instruction, now int64) bool {
 	if own := (name{s.Member, s.Ref}); s.Ref != "" {
-		checked := n.believed(s.Checked, s, in)
+		checked := n.believed(s.Checked)
 		return n.protocol >= 4 && checked < n.refs.height && !n.isUsed(own) && checked >= n.refs.bar(own)
 	}
 	isTogether, isRecent := s.SignedAt == in.Signatures[0].SignedAt, s.SignedAt == 0 && n.firstProtocol >= 4 || s.SignedAt != 0 && now <= s.SignedAt+24*60*60*1000

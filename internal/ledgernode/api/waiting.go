@@ -181,7 +181,7 @@ func (l *waitingList) dropBarred(final ledger.FinalRefs) {
 		waited, watches := final.Height-e.since, e.watches
 		e.reviewAt = e.since + min(2*waited, watchLife)
 		for i := range watches {
-			if w := &watches[i]; w.of != nil && (waited >= watchLife || final.Check(w.name.keyed(), w.checked) != nil || hasLostCosigner(final, w.body)) {
+			if w := &watches[i]; w.of != nil && (waited >= watchLife || final.Check(w.name.keyed(), final.Believed(w.checked)) != nil || hasLostCosigner(final, w.body)) {
 				dropped = append(dropped, w.follower())
 				l.watches.remove(w)
 			}

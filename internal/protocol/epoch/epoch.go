@@ -38,8 +38,8 @@ type Epoch struct {
 	EarliestHeight uint64
 	// Restarted is the number of the last epoch that a restart made, or 0.
 	Restarted uint32
-	// RestartedAt is that restart's time. CommonHeight is the last height that no restart has cast doubt on.
-	RestartedAt, CommonHeight uint64
+	// Restarts counts the chain's restarts. CommonHeight is the last height that none of them has cast doubt on.
+	Restarts, CommonHeight uint64
 
 	Version    uint32
 	Parameters genesis.Parameters
@@ -194,7 +194,7 @@ const restartedMark = 2
 func (e *Epoch) appendFlags(out []byte) []byte {
 	if e.Restarted > 0 {
 		out = binary.BigEndian.AppendUint32(append(out, restartedMark), e.Restarted)
-		out = wire.AppendUvarints(out, e.RestartedAt, e.CommonHeight)
+		out = wire.AppendUvarints(out, e.Restarts, e.CommonHeight)
 	}
 	return wire.AppendBool(out, e.Upgrade)
 }
@@ -202,7 +202,7 @@ func (e *Epoch) appendFlags(out []byte) []byte {
 func readFlags(r *wire.Reader) (e Epoch) {
 	flag := r.Byte()
 	if flag == restartedMark {
-		e.Restarted, e.RestartedAt, e.CommonHeight, flag = r.Uint32(), r.Uvarint(), r.Uvarint(), r.Byte()
+		e.Restarted, e.Restarts, e.CommonHeight, flag = r.Uint32(), r.Uvarint(), r.Uvarint(), r.Byte()
 	}
 	if e.Upgrade = flag == 1; flag > 1 {
 		r.Fail("bad flag")
@@ -215,7 +215,7 @@ func Read(r *wire.Reader) *Epoch {
 	chainID, number, id := chain.ReadHash(r), r.Uint32(), chain.ReadHash(r)
 	flags := readFlags(r)
 	e := &Epoch{
-		Chain: chainID, Number: number, ID: id, Restarted: flags.Restarted, RestartedAt: flags.RestartedAt, CommonHeight: flags.CommonHeight,
+		Chain: chainID, Number: number, ID: id, Restarted: flags.Restarted, Restarts: flags.Restarts, CommonHeight: flags.CommonHeight,
 		Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
 		Version: r.Uint32(), Parameters: readParameters(r), Validators: readList(r, stake.MaxValidators, readValidator),
 		Operators: readList(r, math.MaxInt, func(r *wire.Reader) Operator {

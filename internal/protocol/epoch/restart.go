@@ -143,7 +143,7 @@ func (e *Epoch) Restart(scheme chain.Scheme, change *Change) (next, started *Epo
 	}
 	next = last.clone()
 	next.Number, next.ID, next.Restarted, next.Upgrade, next.EarliestHeight = change.Number, change.Hash(), change.Number, false, 0
-	if next.RestartedAt = r.Time; e.Restarted == 0 || r.Common() < e.CommonHeight {
+	if next.Restarts++; e.Restarted == 0 || r.Common() < e.CommonHeight {
 		next.CommonHeight = r.Common()
 	}
 	if err := next.setStakes(r.Stakes); err != nil {

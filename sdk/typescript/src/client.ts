@@ -9,7 +9,7 @@ import { type Cursor, type FeedOutcome, type FeedPage, checkKept, checkRestarts 
 import type { FinalBlock } from "./finality.js";
 import { Freshness } from "./freshness.js";
 import type { Genesis } from "./genesis.js";
-import { type Draft, type Instruction, type Signer, type Terms, checkDraft, complete, inSigningOrder, madeUpAt, outlivesGiveUp, refOf, signingOf, under, validate } from "./instruction.js";
+import { type Draft, type Instruction, type Signer, type Terms, checkDraft, complete, inSigningOrder, madeUpAt, madeUpPrefix, outlivesGiveUp, refOf, signingOf, under, validate } from "./instruction.js";
 import { Listing, type OpenTradePage, type TradeFilter } from "./listing.js";
 import { learnNewestBlock } from "./newest.js";
 import { type Archive, type Connections, Nodes, againIfBehind, restMs, sleep, waitMs } from "./nodes.js";
@@ -144,7 +144,7 @@ export class Client {
    * A user that is held to a prefix must give its signer, since its made-up refs end in its number. */
   async newRef(signal = AbortSignal.timeout(defaultWaitMs), user?: Signer): Promise<string> {
     const number = user?.keyVersion.toString(16).padStart(6, "0") ?? "";
-    return `~${await this.nodes.recentHeight(signal)}.${toBase64URL(randomBytes(16)).slice(number.length)}${number}`;
+    return `${madeUpPrefix(this.verifier.history.checkedAt(await this.nodes.recentHeight(signal)))}.${toBase64URL(randomBytes(16)).slice(number.length)}${number}`;
   }
 
   /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must.

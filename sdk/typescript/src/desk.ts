@@ -75,7 +75,8 @@ export class Desk implements Referee {
   private async vouchForDraft(order: Order): Promise<void> {
     const [{ terms, checked }, proven] = [order.instruction, await this.lookUp(order)];
     check(checked > madeUpAt(terms.ref), "checked must be at least the height in the ref");
-    check(checked <= proven.checked, `checked claims that the ref was unused up to height ${checked}, and your history shows that only up to ${proven.checked}`);
+    const [claimed, shown] = [checked, proven.checked].map((each) => this.nodes.verifier.history.heightOf(each));
+    check(claimed <= shown, `checked claims that the ref was unused up to height ${claimed}, and your history shows that only up to ${shown}`);
   }
 
   private async send(orders: Order[], pair: number): Promise<void> {
@@ -183,20 +184,20 @@ export class Desk implements Referee {
 
   /** inquire reads as little as it can. A cosigner's history has no keys of the sender's refs, and a made-up ref says where to start. */
   private async inquire(order: Order, reason: Reason): Promise<void> {
-    const { terms, checked } = order.instruction;
-    const absent = (upTo: bigint) => this.takeAbsence(order, reason, upTo);
-    const inKeys = () => this.inquireInKeys(order, absent);
-    if (!order.sender) return this.watch(order, checked + 1n, 0n, absent);
-    if (madeUpAt(terms.ref) > 0n) return this.watch(order, madeUpAt(terms.ref) + 1n, 0n, absent, (error) => (order.step ? this.doWithout(order, error) : inKeys()));
+    const [{ terms, checked }, { history }] = [order.instruction, this.nodes.verifier];
+    const absent = (height: bigint) => this.takeAbsence(order, reason, history.checkedAt(height));
+    const inKeys = () => this.inquireInKeys(order, reason);
+    if (!order.sender) return this.watch(order, history.heightOf(checked) + 1n, 0n, absent);
+    if (madeUpAt(terms.ref) > 0n) return this.watch(order, history.heightOf(madeUpAt(terms.ref)) + 1n, 0n, absent, (error) => (order.step ? this.doWithout(order, error) : inKeys()));
     await inKeys();
   }
 
-  private async inquireInKeys(order: Order, absent: (checked: bigint) => void): Promise<void> {
+  private async inquireInKeys(order: Order, reason: Reason): Promise<void> {
     if (order.ended) return;
     try {
       const found = await this.lookUp(order);
       if (found.uses.length > 0) this.watch(order, found.uses[0], found.uses.at(-1)!);
-      else absent(found.checked);
+      else this.takeAbsence(order, reason, found.checked);
     } catch (error) {
       this.doWithout(order, error);
     }
@@ -213,7 +214,7 @@ export class Desk implements Referee {
     return used.find(ref);
   }
 
-  /** checkedOf gives the height up to which the signer's history proves one of its refs unused. */
+  /** checkedOf gives the `checked` that the signer's history proves of one of its refs. */
   async checkedOf(signer: Signer, ref: string, signal: AbortSignal): Promise<bigint> {
     const leave = this.enter(() => {}); // Its reading fails by itself.
     try {

@@ -3,6 +3,7 @@
 import { type Certificate, type Electorate, type Header, type Quorum, isUnsigned, readCertificate, readHeader, statement, verifyCertificate } from "./certificate.js";
 import type { Genesis } from "./genesis.js";
 import { parseObject } from "./json.js";
+import { checkedHeightBits } from "./instruction.js";
 import { GivenUp, type Restart, type RestartTerms, UnconfirmedRestart, applyRestart, countApprovals, keeps, restartIn } from "./restart.js";
 import { listOf, objectOf, text } from "./shape.js";
 import { type Change, type Table, applyChange, readChange } from "./table.js";
@@ -86,6 +87,19 @@ export class History {
   /** How many restarts are confirmed. A client that gives any answer has just those. */
   get confirmedCount(): number {
     return this.confirmed.size;
+  }
+
+  /** checkedAt gives the `checked` for a verified height. */
+  checkedAt(height: bigint): bigint {
+    return height && (BigInt(this.confirmedCount) << checkedHeightBits) + height;
+  }
+
+  /** heightOf gives the height up to which a `checked` holds on this chain. One of an earlier chain holds only as far as they are common. */
+  heightOf(checked: bigint): bigint {
+    const [least, { restarts }] = [BigInt(this.confirmedCount) << checkedHeightBits, this];
+    if (checked >= least) return checked - least;
+    if (restarts.length < this.confirmedCount) return 0n;
+    return restarts.reduce((height, { common }) => (common < height ? common : height), checked % (1n << checkedHeightBits));
   }
 
   private get cuts(): NonNullable<Entry["cut"]>[] {

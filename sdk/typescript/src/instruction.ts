@@ -404,8 +404,16 @@ export const refOf = ({ terms, signatures }: Body, member: bigint): string | und
 export const messageOf = (chainId: Uint8Array, what: "instruction" | "envelope", contents: Uint8Array, by: Body["signatures"][number]): Uint8Array =>
   join([`tidewater ${what} 2\0`, chainId, contents, encodeSigner(by), ...(what === "instruction" ? encodeOwnRef(by) : [])]);
 
-/** madeUpAt gives the height in a ref that a client has made up, and 0 for any other. No block up to that height can have used it. */
+/** A `checked` has a height in its low bits, and above them how many restarts the chain had had, since those use heights again. */
+export const checkedHeightBits = 40n;
+
+/** madeUpPrefix is how a ref begins that is made up at a `checked`. After a restart, a ref has no room for that in decimal. */
+export const madeUpPrefix = (checked: bigint): string => (checked >> checkedHeightBits ? `~r${checked.toString(36)}` : `~${checked}`);
+
+/** madeUpAt gives the `checked` in a ref that a client has made up, and 0 for any other. No block up to that height can have used it. */
 export function madeUpAt(ref: string): bigint {
+  const restarted = /^~r([1-9a-z][0-9a-z]{0,9})\.[ -~]{22}$/.exec(ref)?.[1];
+  if (restarted) return BigInt(parseInt(restarted, 36)) >> checkedHeightBits && BigInt(parseInt(restarted, 36));
   const height = BigInt(/^~(\d+)\.[ -~]{22}$/.exec(ref)?.[1] ?? 0);
   return height < 2n ** 64n ? height : 0n;
 }

@@ -21,7 +21,7 @@ export interface Watch {
   from: bigint;
   through: bigint;
   /** It ends with one of these, unless the order ends: the history has nothing up to a height, or can't be read. */
-  absent?(checked: bigint): void;
+  absent?(height: bigint): void;
   failed(error: unknown): void;
   best?: Receipt;
   /** Some outcomes were only hashes, as for a user who is limited to some accounts. Then the history can't show that there is no receipt. */

@@ -62,10 +62,10 @@ export class UsedRefs {
 
   constructor(private readonly nodes: Nodes, private readonly member: bigint) {}
 
-  /** find gives the heights at which a ref is known to have been used, and the height up to which it is proven unused. It asks no node. */
+  /** find gives the heights at which a ref is known to have been used, and the `checked` that is proven of it. It asks no node. */
   find(ref: string): { uses: bigint[]; checked: bigint } {
     const uses = this.table.find(hash(u8(0), u64(this.member), ref).subarray(0, keySize));
-    return { uses, checked: uses.length > 0 ? uses[0] - 1n : this.complete };
+    return { uses, checked: this.nodes.verifier.history.checkedAt(uses.length > 0 ? uses[0] - 1n : this.complete) };
   }
 
   /**

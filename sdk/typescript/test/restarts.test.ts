@@ -105,4 +105,11 @@ test("on a real network, a client stops at a restart, and what was undone settle
   const { value: first } = await client.outcomes(keys[0], { height: common }, t.signal).next();
   assert.equal((await client.outcomes(keys[0], first.next, t.signal).next()).value.number, first.number + 1n);
   assert.match(devnet.run("positions", "--key", "members/2.key"), /XS0000000017 +1000321\n/);
+
+  const { history } = client.verifier;
+  assert.equal(history.heightOf(10n ** 6n), history.restarts[0].common);
+  const { instruction, block } = await client.transfer(trade(await client.newRef(), 1n), keys);
+  const { own: vouched } = await client.cosigner(keys[0], "cosigned");
+  for (const checked of [instruction.checked, vouched!.checked]) assert.equal(checked >> 40n, 1n);
+  assert.ok(history.heightOf(instruction.checked) < block.height);
 });
