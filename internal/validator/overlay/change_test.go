@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -300,4 +301,15 @@ func TestTransfersAreOnTimeAfterAFalseReadyThoughANewRelayLacksTheLedger(t *test
 		await bcd settles the transfer within=10s
 		quick e
 		await bcde in epoch 1 within=60s`)
+}
+
+func TestAChangeStartsThoughItsNewRelaysReadyVotesAreAlwaysLate(t *testing.T) {
+	for lateness, startedBy := range map[string]int{"700ms": 10, "1800ms": 12} {
+		c := newCluster(t)
+		c.mustPlay("e is to be a relay", "await all attested 4.* within=20s\nhold ready from=e\nchange e=30 a=10")
+		for height := 8; height < startedBy; height += 2 {
+			c.mustPlay(lateness, fmt.Sprintf("await b attested %d.*\nrun %s\nheal\nhold ready from=e", height, lateness))
+		}
+		c.mustPlay(lateness, fmt.Sprintf("await b attested %d.*\nexpect b joint", startedBy))
+	}
 }

@@ -54,7 +54,7 @@ func (c *counter) hasItsHeader(votes *Votes) bool {
 	return votes.Header == nil
 }
 
-// count adds votes to their tally, and reports whether they have completed a quorum.
+// count adds votes to their tally, and reports whether they have completed a quorum, or call for another sum of Ready votes.
 // It queues this relay's own, and its leaves', for the collectors.
 func (c *counter) count(from stake.Index, votes *Votes) (quorum bool) {
 	t := c.tallies.tallyOf(votes.Statement)
@@ -73,7 +73,8 @@ func (c *counter) count(from stake.Index, votes *Votes) (quorum bool) {
 	if t.Signers().Len() > signers {
 		c.accuser.noteSuspects(t)
 	}
-	return t.HasQuorum() && !hadQuorum
+	isLateReady := t.reported > 0 && t.Signers().Len() > t.reported && t.reportAt.IsZero()
+	return t.HasQuorum() && !hadQuorum || isLateReady
 }
 
 // countLeafVote is count, unless there is no room for the vote's tally.
