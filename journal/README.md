@@ -128,6 +128,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [mutants](mutants.md) | One-line faults that the tests missed, and tests that a rewrite had weakened |
 | [review-of-commands](review-of-commands.md) | A model-run review of refs, statuses, units, zones and the upgrade to version 4 |
 | [review-of-restarts](review-of-restarts.md) | A model-run review of the restart's model, Halt, draft and signing |
+| [review-of-cursors-and-checks](review-of-cursors-and-checks.md) | A model-run second reading of those reviews' fixes, and of bugs 930 and 931 |
 | [review-of-storage](review-of-storage.md) | A model-run review of ledgers and buckets across a restart |
 | [review-of-desks-at-a-restart](review-of-desks-at-a-restart.md) | A model-run review of how verifiers, clients, exports and gateways take a restart |
 | [review-of-fresh-reads](review-of-fresh-reads.md) | A model-run review of fresh reads and the sending time |

@@ -274,3 +274,18 @@ func TestTheSlackIsWhatCheckCanSpareBesideAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchersAreAFewDistinctRelaysOrAllThatThereAre(t *testing.T) {
+	for validators, want := range map[int]int{4: 4, 300: chain.BatcherCount} {
+		network := chaintest.New(t, slices.Repeat([]uint64{1000}, validators)).Network
+		batchers := stake.SetOf(network.Batchers()...)
+		if batchers.Len() != want || !stake.SetOf(network.Relays()...).HasAll(batchers) {
+			t.Errorf("%d validators have the batchers %v", validators, network.Batchers())
+		}
+		for validator := range stake.Index(validators) {
+			if network.IsBatcher(validator) != batchers.Has(validator) {
+				t.Errorf("it is wrong about validator %d", validator)
+			}
+		}
+	}
+}
