@@ -21,6 +21,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is a relay and votes, but its ledger node is down or keeps restarting. Read its log."}
 
+      - alert: TidewaterOnStandby
+        expr: tidewater_on_standby == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} runs on its standby, which desks don't know. Mend the first machine, and hand back."}
+
+      - alert: TidewaterNoStandby
+        expr: tidewater_standby_expected == 1 and tidewater_standby_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no second ledger node that could take over."}
+
       - alert: TidewaterStalled
         expr: tidewater_condition{condition="stalled"} == 1
         for: 15s

@@ -706,7 +706,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [637](bugs/bug-637-standbys-beside-cut-off-twins.md) | standbys that need each other never link beside cut-off twins | mended |
 | [685](bugs/bug-685-leaf-waited-for-a-dead-standby.md) | a former relay waited for its dead standby before a new version | mended |
 | [687](bugs/bug-687-fork-with-a-handover-halts-late.md) | a fork whose longer chain has a handover halts nobody at first | mended |
-| [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | **open** |
+| [688](bugs/bug-688-hand-back-to-a-faulty-machine.md) | a standby handed back to a first machine that was still faulty | mended |
 | [690](bugs/bug-690-a-woken-validator-dropped-its-ledger-node.md) | a validator that woke from a pause dropped its sound ledger node | mended |
 | [691](bugs/bug-691-traffic-grew-in-a-stall.md) | the traffic between relays tripled in a stall | **open** |
 | [701](bugs/bug-701-a-former-relays-standby-spun.md) | the standby of a former relay took a whole core | mended |

@@ -41,3 +41,15 @@ A standby finds out whether it is cut off by probing the other relays. A relay c
 - Being stuck shows only in the active twin, so those turns are still blind, and double.
 - A first machine that passes its probes and fails when active is tried again, at last every 32 s or so. An independent model-run test narrowed a needed one's line, and each try then cost 11 to over 40 s. So owing a verdict now counts as stuck. The rest is [open](bugs/bug-688-hand-back-to-a-faulty-machine.md).
 - A standby of an older build makes no probes, and counts as in reach.
+
+## Second design: only silence
+
+All of the above has been deleted. The rule guessed, from small probes, whether a machine would do the work, and each wrong guess stopped a relay for seconds (bug 688). Nothing short of making the machine active can tell. So the validator now goes only by what it knows at first hand: a link has ended, or pings go unanswered while the other twin answers.
+
+- An operator hands back by restarting the standby. That needs no new command, since an ended link already means a takeover. The alert `OnStandby` asks for it.
+- Silence is counted in reviews and not by the clock, so a frozen validator needs no excuse of its own (bug 690).
+- The reviews, and the validator's repeating of its standing, now run in the engine's `Tick`. The ledger node judges its validator's silence, and both judge a run of empty blocks. The simulator attaches its ledger nodes through `Twins`, but it still has no second one.
+
+**What failed.** The first run of the case `standbys` had 8 rows late, by up to 0.8 s. Standbys froze just as their first machines woke, 14 s behind, and a twin that is behind waited 6 s to take over. It can fetch only from the silent one, so that wait bought nothing. It now applies only from a minute behind. The same scene gave the untraced wait of 25 s in [the last check](last-check.md).
+
+**What it gives up.** A ledger node that is cut off from its peers, or only slow, stays active (bugs 532 and 616 come back as a stated limit). Its relay reports `stalled`, and a restart changes places. And if every relay had a standby, and every first machine failed once, desks would have nobody to call until an operator acted.

@@ -221,6 +221,9 @@ func (n *Node) applied(now time.Time, final Final) {
 	}
 	maps.DeleteFunc(n.executions, func(_ chain.Hash, old *execution) bool { return old.block.Height <= final.Height })
 	n.movedAt, n.starved = now, false
+	if !chain.IsClosing(final.Height) {
+		n.drought.Note(n.config.History.First().IsEmergency(final.Iteration), now)
+	}
 	n.steps.Finish(n.config.Log, &final.Header, timeline.Stored, now)
 	n.setFinal(final.FinalBlock, final.Finality.Results())
 	n.pool.Final(now, final.Block)

@@ -40,6 +40,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
@@ -154,11 +155,14 @@ type Node struct {
 	alarm   string
 	stopped error
 	// fork is the proof, if the alarm is for a fork. comparing are the peers whose landmarks are being looked up.
-	fork       *chain.Fork
-	comparing  map[stake.Index]bool
-	rollCall   link.RollCall
-	evidence   atomic.Pointer[[]chain.Evidence]
-	status     atomic.Pointer[Status]
+	fork      *chain.Fork
+	comparing map[stake.Index]bool
+	rollCall  link.RollCall
+	evidence  atomic.Pointer[[]chain.Evidence]
+	drought   condition.Drought
+	status    atomic.Pointer[Status]
+	// toldAt is when the validator last said anything.
+	toldAt     atomic.Pointer[time.Time]
 	correction atomic.Pointer[correction]
 }
 
@@ -316,6 +320,7 @@ func (n *Node) Notify(now time.Time, notices ...link.Notice) {
 		}
 	}
 	n.settle(now)
+	n.toldAt.Store(&now)
 }
 
 func (n *Node) take(now time.Time, notice link.Notice) {
@@ -365,7 +370,7 @@ func (n *Node) Link(now time.Time, other stake.Index, up bool) {
 	}
 	wasIsolated := n.config.Remote && n.isIsolated()
 	n.unlinked[other] = !up && other != n.self
-	if n.config.Remote && n.isIsolated() != wasIsolated { // A standby may do better, and in a stall no block would prompt a report.
+	if n.config.Remote && n.isIsolated() != wasIsolated { // In a stall no block would prompt a report.
 		n.reportProgress()
 	}
 	n.reportReach()

@@ -38,9 +38,6 @@ func (n *Node) openMembership() error {
 	n.unlinked = map[stake.Index]bool{}
 	err := n.learn(n.config.Table)
 	n.relay = n.roster.IsRelay(n.self)
-	if n.standsBy() {
-		n.setReach(stake.Set{})
-	}
 	return err
 }
 

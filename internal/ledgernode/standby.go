@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A relay may have a second ledger node, which stands by: see engine.Twins. The two show the same key, so each knows the
@@ -28,15 +27,15 @@ func (n *Node) withTwin(directory peer.Directory) peer.Directory {
 			twin.Addresses = []string{n.follows}
 		}
 	} else {
-		directory.Peers = n.PeersIfActive()
+		directory.Peers = n.peersIfActive()
 	}
 	directory.Peers[n.self], directory.HasTwin = twin, true
 	return directory
 }
 
-// PeersIfActive returns whom a ledger node on a machine of its own calls, by index. Nobody may know its address. If the same goes
+// peersIfActive returns whom a ledger node on a machine of its own calls, by index. Nobody may know its address. If the same goes
 // for a peer, that can be called only through its validator.
-func (n *Node) PeersIfActive() []peer.Peer {
+func (n *Node) peersIfActive() []peer.Peer {
 	peers := n.roster.LedgerDirectory(n.self, n.key, n.asksRetired).Peers
 	for _, relay := range n.roster.Relays {
 		for _, at := range n.roster.Addresses(relay) {
@@ -46,25 +45,13 @@ func (n *Node) PeersIfActive() []peer.Peer {
 	return peers
 }
 
-// Probed tells a standby which relays it could reach.
-func (n *Node) Probed(reached stake.Set) {
-	if n.standsBy() {
-		n.setReach(reached)
-		n.reportProgress()
-	}
-}
-
-func (n *Node) setReach(reached stake.Set) {
-	for _, relay := range n.roster.Relays {
-		n.unlinked[relay] = relay != n.self && !reached.Has(relay)
-	}
-}
-
 // takeOver makes a standby the active ledger node. Its twin may have told desks of blocks that it lacks, so it must find
 // out afresh whether it is current.
 func (n *Node) takeOver() {
 	n.config.Log.Info("taking over from the other ledger node", "final", n.final.Height)
 	n.currency = currency{standing: n.standing, meshed: true}
-	n.setReach(stake.Set{}) // It is isolated until its calls get through.
+	for _, relay := range n.roster.Relays { // It is isolated until its calls get through.
+		n.unlinked[relay] = relay != n.self
+	}
 	n.startFollowing()
 }

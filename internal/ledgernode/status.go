@@ -35,11 +35,14 @@ type Status struct {
 	Fork  *chain.Fork
 	// Validator is what the node's validator last said of itself. On an observer, package observer supplies it.
 	Validator link.Standing
+	// ValidatorSilent is set only by StatusAt.
+	ValidatorSilent bool
 	// Roster says who is who, and Electorate who votes now.
 	Roster     *roster.Roster
 	Electorate *chain.Network
 
-	// These are for Reason.
+	// These are for Reason and Health.
+	drought                                   condition.Drought
 	gap, unsigned, lacking                    store.Gap
 	doubtsBucket, doubtsFiles, becomesArchive bool
 	seated, lacksInherited, standsBy          bool
@@ -119,7 +122,7 @@ func (n *Node) assess() Status {
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
-	status.MayBeRestored = n.mayBeRestored()
+	status.MayBeRestored, status.drought = n.mayBeRestored(), n.drought
 	status.becomesArchive, status.doubtsFiles = n.becomesArchive, n.catchUp.MayLackFiles()
 	status.lacksInherited, status.doubtsBucket = n.replica.LacksInherited(), n.replica.DoubtsBucket()
 	switch {
@@ -177,21 +180,28 @@ func (n *Node) unreachedInStall() (u unreached) {
 	return u
 }
 
-// WithSilentValidator returns the status of a node that has not heard from its validator for too long. The chain may have gone
-// on, or stalled, and the node can't tell.
-func (s Status) WithSilentValidator() Status {
-	if s.Relay && !s.standsBy && s.Condition != condition.Halted {
-		s.Condition, s.Unsure, s.Fetched, s.lacking = condition.CatchingUp, true, false, store.Gap{}
+// standingLife is how long a ledger node relies on its validator's last word. That speaks every second.
+const standingLife = 4 * time.Second
+
+// StatusAt is Status, unless the validator has by then been silent for too long. The chain may have gone on, or stalled,
+// and the node can't tell. It takes the time, since a node that was frozen may be asked before its next Tick. It is
+// safe for concurrent use.
+func (n *Node) StatusAt(now time.Time) Status {
+	s, toldAt := n.Status(), n.toldAt.Load()
+	if toldAt != nil && now.Sub(*toldAt) > standingLife && s.Relay && !s.standsBy && s.Condition != condition.Halted {
+		s.ValidatorSilent, s.Condition, s.Unsure, s.Fetched, s.lacking = true, condition.CatchingUp, true, false, store.Gap{}
 		s.Validator.Voting, s.Validator.Present, s.Validator.Reason = false, 0, "its validator has fallen silent, so this ledger node can't tell how far the chain is"
 	}
 	return s
 }
 
+// Health returns the condition that desks and operators are shown, and why all is not well.
+func (s Status) Health(now time.Time) (condition.Condition, string) {
+	return s.drought.Qualify(s.Condition, s.Reason(), now)
+}
+
 // StandsBy reports whether the node only follows its twin.
 func (s Status) StandsBy() bool { return s.standsBy }
-
-// CanVouch reports whether some relays hold enough stake for a Check certificate.
-func (s Status) CanVouch(relays stake.Set) bool { return canVouch(s.Electorate, relays) }
 
 // repairs says what an archive is fetching.
 func (s Status) repairs() string {

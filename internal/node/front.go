@@ -55,7 +55,6 @@ type front struct {
 	api     *api.Server
 	console *console.Console
 	metrics *metrics
-	drought *drought
 
 	apiListener, adminListener net.Listener
 }
@@ -63,7 +62,7 @@ type front struct {
 func newFront(options Options, data, adminField, admin string) front {
 	options.Versions = options.supported()
 	return front{
-		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, lulls: newLulls(), drought: new(drought), clock: clocks.NewSteady(options.Now, kernel.Suspended),
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, lulls: newLulls(), clock: clocks.NewSteady(options.Now, kernel.Suspended),
 		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
 	}
 }
@@ -104,10 +103,9 @@ func (f *front) readFounders() (founders []epoch.Addresses, err error) {
 	return founders, err
 }
 
-// qualified adds to a node's own status what only its API knows (see api.Server.Qualify), and what only a run of final
-// blocks shows.
+// qualified adds to a node's own status what only its API knows.
 func (f *front) qualified(status func() api.Status) func() api.Status {
-	return func() api.Status { return f.drought.qualify(f.api.Qualify(status()), time.Now()) }
+	return func() api.Status { return f.api.Qualify(status()) }
 }
 
 func (f *front) listenForDesks() (err error) {
@@ -185,7 +183,6 @@ func (f *front) finalized(final ledgernode.Final) {
 	f.api.Finalized(final.FinalBlock)
 	f.metrics.countFinal(final)
 	if !chain.IsClosing(final.Height) {
-		f.drought.note(f.network.IsEmergency(final.Iteration), time.Now())
 		f.lulls.noteFinal(f.Now().Sub(time.UnixMilli(int64(final.Time))), f.history.Current().Parameters.BlockInterval.Duration())
 	}
 	if !final.Fetched {

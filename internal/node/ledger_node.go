@@ -119,7 +119,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 		if err := l.listenForDesks(); err != nil {
 			return err
 		}
-		parts = append(parts, l.serveAPI, l.testReach)
+		parts = append(parts, l.serveAPI)
 	}
 	l.log.Info("started", "version", release.Version(), "validator", l.table.Self, "relay", status.Relay, "final", status.Final.Height)
 	return l.follow(ctx, l.followValidator, parts...)
@@ -193,7 +193,7 @@ func (l *ledgerNode) foundFork(fork *chain.Fork) {
 func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, l.link.Close)()
 	for notices := l.early; err == nil; notices, err = l.link.Receive() {
-		l.tell(func(now time.Time) { l.node.Notify(now, notices...) })
+		l.loop.urgently(func(now time.Time) { l.node.Notify(now, notices...) })
 	}
 	if status := l.node.Status(); ctx.Err() != nil || status.Alarm != "" && !status.AwaitsValidator() {
 		return nil // The node is ending for another reason, which is reported elsewhere.

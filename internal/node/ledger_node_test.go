@@ -197,8 +197,10 @@ func TestAnArchivesStandbyStoresEachBlockOnce(t *testing.T) {
 	v.start()
 	n.transfer("first")
 	v.awaitStandby()
-	settled := n.transfer("once")
-	machine.await("further on than a standby may lag", func(status *v1.GetNetworkResponse) bool { return status.Final.GetHeight() > settled.Height+32 })
+	settled, settledAt := n.transfer("once"), time.Now()
+	machine.await("further on than a standby may lag", func(status *v1.GetNetworkResponse) bool {
+		return status.Final.GetHeight() > settled.Height && time.Since(settledAt) > 9*time.Second
+	})
 	v.awaitStandby()
 	standby.stop()
 	kept := must.Get(store.Open(disk.OS{}, standby.home.Ledger.Data, store.Options{Archive: true}))
@@ -244,17 +246,17 @@ func TestAStandbyKeepsUpWithTheChainAndTakesOverFromALedgerNodeThatHangs(t *test
 	standby.awaitVoting(40)
 }
 
-// The other relay's first machine stays down, so only its validator can answer a probe.
-func TestAFirstMachineTakesOverAgainOnceItIsWell(t *testing.T) {
+// The other relay's first machine stays down, so its standby can be called only through its validator.
+func TestAnOperatorHandsBackByStoppingTheStandby(t *testing.T) {
 	testkit.Slow(t)
 	n := startNetwork(t, 2)
-	var first *validator
+	var first, standby *validator
 	for _, v := range n.validators {
 		v.stop()
 		first = v.moveLedgerNode()
 		first.stop()
 		v.home.Listen.API = "127.0.0.1:0"
-		standby := v.addStandby(first)
+		standby = v.addStandby(first)
 		if v == n.validators[0] {
 			nobody := must.Get(net.Listen("tcp", "127.0.0.1:0")) // Both first machines have borrowed the same address.
 			defer nobody.Close()
@@ -269,6 +271,13 @@ func TestAFirstMachineTakesOverAgainOnceItIsWell(t *testing.T) {
 	}
 	settled := n.transfer("between standbys")
 	first.run(node.ServeLedgerNodes)
+	v := n.validators[1]
+	v.awaitStandby()
+	n.transfer("while the first machine stands by")
+	if v.metric("on_standby") != "1" {
+		t.Error("it has handed back by itself")
+	}
+	standby.stop()
 	first.awaitVoting(settled.Height)
 	first.await("active", func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_HEALTHY })
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,16 +28,6 @@ type ledgerProcess struct {
 	node      *ledgernode.Node
 	older     bucketLink
 	executing prometheus.Histogram
-	// toldAt is when the node was last told how things stand.
-	toldAt atomic.Pointer[time.Time]
-}
-
-// tell runs on the loop what gives the node its validator's notices, or an observer's.
-func (l *ledgerProcess) tell(notify func(now time.Time)) bool {
-	return l.loop.urgently(func(now time.Time) {
-		notify(now)
-		l.toldAt.Store(new(time.Now()))
-	})
 }
 
 // settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.

@@ -87,7 +87,9 @@ func (m *metrics) watchValidator(v *validator) {
 	m.gauge("relay", "1 if this validator is a relay, and so should have a ledger node.", nil, func() uint64 { return oneIf(v.engine.Status().Relay) })
 	m.gauge("refuses_dates", "1 if this validator's clock made it refuse a block at the last height of transfers.", nil, func() uint64 { return oneIf(v.engine.Status().RefusesDates) })
 	m.gauge("ledger_node_linked", "1 if this validator's ledger node is following the chain.", nil, func() uint64 { return oneIf(v.engine.Status().Followed) })
-	m.gauge("standby_ready", "1 if this validator has a second ledger node that could take over now.", nil, func() uint64 { return oneIf(v.supervisor.hasStandby.Load()) })
+	m.gauge("standby_ready", "1 if this validator has a second ledger node that could take over now.", nil, func() uint64 { return oneIf(v.engine.Status().Twins.Ready) })
+	m.gauge("on_standby", "1 if the ledger node at ledger.standby is the active one.", nil, func() uint64 { return oneIf(v.engine.Status().Twins.OnStandby) })
+	m.gauge("standby_expected", "1 if this validator is a relay, and ledger.standby is set.", nil, func() uint64 { return oneIf(v.engine.Status().Relay && v.Home.Ledger.Standby != "") })
 	m.counter("ledger_node_starts_total", "Times that this validator has started a ledger node, or linked to one.", nil, v.supervisor.starts.Load)
 }
 

@@ -78,7 +78,7 @@ func (n *observerNode) open() error {
 	if err != nil {
 		return err
 	}
-	settings := observer.Config{Ledger: n.settings(n), OnLoop: n.tell, Key: n.networkKey(), Permit: n.currentPermit, Founders: founders}
+	settings := observer.Config{Ledger: n.settings(n), OnLoop: n.loop.urgently, Key: n.networkKey(), Permit: n.currentPermit, Founders: founders}
 	settings.DeskHandovers = receipt.HandoversBeside(n.Home.Paths.Genesis)
 	if n.observer, err = observer.Open(settings, n.clock.Now); err != nil {
 		return err

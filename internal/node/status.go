@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"math"
-	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
@@ -12,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/console"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -27,68 +24,29 @@ var apiConditions = [condition.Conditions]api.Condition{
 // describe is the engine's status in the API's terms.
 func (v *validator) describe() api.Status {
 	status := v.engine.Status()
-	described := v.withClock(api.Status{
-		Condition: apiConditions[status.Condition], Reason: v.withShortage(status.Reason()), Voting: status.Voting, StakePresent: status.Present,
+	archive := engine.Archive{Kept: v.archive.Load(), Remote: v.Home.Ledger.IsRemote()}
+	archive.Due = status.Relay && !archive.Kept && v.Home.History.ArchiveByStake && v.placeAmongKeepers() >= 0
+	shown, reason := v.engine.Health(status, archive, v.clock.Now())
+	return v.withClock(api.Status{
+		Condition: apiConditions[shown], Reason: v.withShortage(reason), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
 		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	})
-	if doubt := v.doubtArchive(status); doubt != "" && (described.Condition == api.Healthy || described.Condition == api.Emergency) {
-		described.Condition, described.Reason = api.Repairing, strings.TrimSuffix(doubt+"; "+described.Reason, "; ")
-	}
-	return described
-}
-
-// doubtArchive says why the validator may have an archive that is not whole, or is empty. An operator may delete other copies
-// of the history once there is no doubt, and only a ledger node that follows the chain can remove it.
-func (v *validator) doubtArchive(status engine.Status) string {
-	archive := v.archive.Load()
-	switch {
-	case status.Repairing || status.Relay && !status.Followed && archive:
-		return "its archive may lack blocks or signatures: its ledger node's status says which"
-	case status.Relay && !archive && v.Home.History.ArchiveByStake && v.placeAmongKeepers() >= 0:
-		return "its stake has made it an archive, and it has yet to fetch the history"
-	case status.Relay && !status.Followed && v.Home.Ledger.IsRemote():
-		return "its ledger node, which may be an archive, has yet to say that it lacks nothing"
-	case !status.Relay && archive && v.hasBeenRelay(status.Self):
-		return "its archive may lack blocks, and gets none while it is no relay: keep every copy of its ledger/ until some relay is a healthy archive, and then set archive = false and remove ledger/archive"
-	}
-	return ""
-}
-
-// hasBeenRelay reports whether the validator has been a relay in any epoch. It asks the chain, since the disk may be a backup's.
-func (v *validator) hasBeenRelay(self stake.Index) bool {
-	if v.history.First().IsRelay(self) {
-		return true
-	}
-	for _, handover := range v.history.Handovers(v.leafThrough.Load(), math.MaxInt) {
-		number := handover.Change.Number
-		if network, err := v.history.Network(chain.Alone(number)); err != nil || network.IsRelay(self) {
-			return true
-		}
-		v.leafThrough.Store(number)
-	}
-	return false
 }
 
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
 func (l *ledgerProcess) describe() api.Status {
-	status := l.node.Status()
-	if l.isValidatorSilent() {
-		status = status.WithSilentValidator()
-	}
+	now := l.clock.Now()
+	status := l.node.StatusAt(now)
+	shown, reason := status.Health(now)
 	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
 	return l.withClock(api.Status{
-		Condition: apiConditions[status.Condition], Reason: l.withShortage(l.older.qualify(status.Reason())), Voting: validator.Voting && !halted, StakePresent: validator.Present,
+		Condition: apiConditions[shown], Reason: l.withShortage(l.older.qualify(reason)), Voting: validator.Voting && !halted, StakePresent: validator.Present,
 		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
 		Unsure:  status.Unsure, Fetched: status.Fetched, MayBeRestored: status.MayBeRestored, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
 	})
-}
-
-func (l *ledgerProcess) isValidatorSilent() bool {
-	toldAt := l.toldAt.Load()
-	return toldAt != nil && time.Since(*toldAt) > standingLife
 }
 
 func (f *front) describeProposal(proposed *epoch.Epoch, final, ready uint64) *v1.Proposal {
@@ -127,7 +85,7 @@ func (l *ledgerProcess) consoleStatus(context.Context) (console.Status, error) {
 		return console.Status{}, errStopped
 	}
 	shown := l.showStatus(presence, status.Validator.LowOnStake)
-	shown.ValidatorSilent = status.Relay && !status.StandsBy() && l.isValidatorSilent() && shown.Condition == conditions[api.CatchingUp]
+	shown.ValidatorSilent = l.node.StatusAt(l.clock.Now()).ValidatorSilent
 	return shown, nil
 }
 

@@ -32,9 +32,6 @@ const linkField, standbyField = "ledger.link", "ledger.standby"
 // an archive.
 var errRoleChanged = errors.New("the validator has become a relay, a leaf or an archive")
 
-// errHandedBack ends the link to a standby that has done its work.
-var errHandedBack = errors.New("the first ledger node is well again")
-
 // A supervisor keeps a ledger node running for as long as its validator needs one, and replaces a ledger node that
 // hangs. Nothing that happens to the ledger node ends the validator, or holds up a vote.
 //
@@ -50,9 +47,6 @@ type supervisor struct {
 	// starts counts the ledger nodes that have been started, or dialled with success.
 	starts atomic.Uint64
 	loops  watchdog.LoopGuard
-	twins  *engine.Twins
-	// hasStandby is for the metrics.
-	hasStandby atomic.Bool
 }
 
 func (s *supervisor) note(relay bool) {
@@ -66,7 +60,6 @@ func (s *supervisor) note(relay bool) {
 }
 
 func (s *supervisor) run(ctx context.Context) error {
-	s.twins = s.engine.Twins()
 	for {
 		relay, remote := s.engine.Status().Relay, s.Home.Ledger.IsRemote()
 		parts, running := errgroup.WithContext(ctx)
@@ -93,7 +86,7 @@ func (s *supervisor) keepsHistory() bool {
 	if status.Stopped != nil {
 		return false
 	} else if home.Ledger.IsRemote() {
-		return s.archive.Load() || s.hasBeenRelay(status.Self)
+		return s.archive.Load() || s.engine.HasBeenRelay()
 	}
 	return s.archive.Load() && store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data)
 }
@@ -126,16 +119,10 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	s.awaitTurn(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
-	beside.Go(func() {
-		for sleep(ctx, standingInterval) {
-			s.loop.inTurn(func(time.Time) { s.engine.RepeatStanding() })
-		}
-	})
 	if address := s.Home.Ledger.Standby; address != "" {
 		if relay {
-			s.loop.urgently(func(time.Time) { s.twins.Expect(linkField, standbyField) })
+			s.loop.urgently(func(time.Time) { s.engine.Twins().Expect(linkField, standbyField) })
 		}
-		beside.Go(func() { s.reviewTwins(ctx) })
 		beside.Go(func() {
 			if sleep(ctx, firstLinksLead) {
 				s.repeat(ctx, relay, s.linkRemote(standbyField, address), s.engine.Status)
@@ -145,31 +132,12 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	s.repeat(ctx, relay, live, s.engine.Status)
 }
 
-func (s *supervisor) reviewTwins(ctx context.Context) {
-	defer s.hasStandby.Store(false)
-	ledgers := LedgerNetwork(s.network.ID)
-	defer s.transport.PassOn(ledgers, "", false)
-	reviewedAt := s.clock.Now()
-	for sleep(ctx, twinsReviewInterval) {
-		s.loop.urgently(func(now time.Time) {
-			if pause := now.Sub(reviewedAt) - twinsReviewInterval; pause > shortestPause {
-				s.twins.Woke(now, pause)
-			}
-			reviewedAt = now
-			s.twins.Review(now, s.engine.Status().Final)
-			s.hasStandby.Store(s.twins.HasWholeStandby())
-			address, isOpen := s.twins.Passage(now)
-			s.transport.PassOn(ledgers, address, isOpen)
-		})
-	}
-}
-
 // repeat calls live again whenever it returns, and reports each end that no change of role explains.
 func (s *supervisor) repeat(ctx context.Context, relay bool, live func(context.Context, bool) error, status func() engine.Status) {
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		began, roleChanges := time.Now(), status().RoleChanges
 		err := live(ctx, relay)
-		if now := status(); ctx.Err() != nil || now.Relay != relay || now.RoleChanges != roleChanges || errors.Is(err, errHandedBack) {
+		if now := status(); ctx.Err() != nil || now.Relay != relay || now.RoleChanges != roleChanges {
 			pause = shortestRestartPause
 			continue
 		}
@@ -281,7 +249,7 @@ type validatorEnd = socket.End[link.Notice, link.Report]
 
 // link carries reports to the engine until the link ends. If the validator has become a relay or a leaf since this
 // ledger node was started, it closes the link at once. watch runs beside it.
-func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name string, watch func(*validatorEnd)) (ended error) {
+func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name string, watch func(*validatorEnd)) error {
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
 	defer end.Close()
@@ -289,16 +257,12 @@ func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name
 	twin := &engine.Twin{LedgerLink: end, Name: name, Version: socket.SharedVersion(stream), Unpublished: name == standbyField}
 	s.loop.urgently(func(now time.Time) {
 		if s.engine.Status().Relay == relay {
-			s.twins.Join(now, twin)
+			s.engine.Twins().Join(now, twin)
 		} else {
 			end.Close()
 		}
 	})
-	defer s.loop.urgently(func(now time.Time) {
-		if s.twins.Leave(now, twin); twin.HandedBack {
-			ended = errHandedBack
-		}
-	})
+	defer s.loop.urgently(func(now time.Time) { s.engine.Twins().Leave(now, twin) })
 	for {
 		reports, err := end.Receive()
 		if err != nil {
@@ -309,7 +273,7 @@ func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool, name
 				reports[i] = link.Listening{Address: onMachine(stream.RemoteAddr(), listening.Address)}
 			}
 		}
-		s.loop.urgently(func(now time.Time) { s.twins.Hear(now, twin, reports...) })
+		s.loop.urgently(func(now time.Time) { s.engine.Twins().Hear(now, twin, reports...) })
 	}
 }
 

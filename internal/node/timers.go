@@ -16,19 +16,6 @@ const (
 	steadyLife                                = 10 * time.Second
 	// firstLinksLead lets the ledger node at ledger.link, whose addresses are the published ones, be the active one at first.
 	firstLinksLead = time.Second
-	// twinsReviewInterval is how often a validator with two ledger nodes looks whether the active one still does its work.
-	twinsReviewInterval = 250 * time.Millisecond
-	// A standby probes its peers every probeGap, or every probeLife while all is well. It calls one every probeStagger, and gives
-	// each probePatience. So it knows of a cut that it shares with its twin before that has been cut off for a turn of 3 s.
-	probeGap, probeLife         = 500 * time.Millisecond, 10 * time.Second
-	probeStagger, probePatience = 10 * time.Millisecond, 2 * time.Second
-	// A validator repeats its standing every standingInterval, and its ledger node relies on that for standingLife.
-	standingInterval, standingLife = 250 * time.Millisecond, 4 * time.Second
-	// A validator takes a silence of its own of over shortestPause for a pause, and doesn't hold that against its ledger nodes.
-	shortestPause = 2 * standingInterval
-	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
-	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
-	longestDrought = 6 * time.Second
 	// clockWatchInterval is how often a validator looks whether the machine's clock has been set.
 	clockWatchInterval = 200 * time.Millisecond
 	// predecessorPatience is how long a killed ledger node may take to let go of its directory.

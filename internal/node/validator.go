@@ -37,8 +37,8 @@ type validator struct {
 	steps [engine.Steps]prometheus.Histogram
 	// slewed is how many nanoseconds the machine's clock has been slewed by since the start.
 	slewed atomic.Int64
-	// leafThrough is an epoch up to which the validator is known never to have been a relay.
-	leafThrough atomic.Uint32
+	// passage is where calls for the ledger node are passed on. Only the loop uses it.
+	passage string
 	// archive is set once its ledger node is known to keep every block.
 	archive atomic.Bool
 }
@@ -158,6 +158,10 @@ func (v *validator) assemble() {
 func (v *validator) review() (halted bool, err error) {
 	status := v.engine.Status()
 	v.supervisor.note(status.Relay)
+	if status.Twins.Passage != v.passage {
+		v.passage = status.Twins.Passage
+		v.transport.PassOn(LedgerNetwork(v.network.ID), v.passage)
+	}
 	return status.Stopped != nil, nil
 }
 

@@ -12,4 +12,6 @@
 
 **Shorter tries.** Each failed try doubled the time for which the first machine might be stuck, from 3 s to 6 and 12 s, which would explain the 17 s. A hand-back now resets that, unless the standby was slow too. This is tested on the rule alone, and not on a real narrow line. The tries themselves remain.
 
-**Tests.** `TestAFirstTwinThatOnlySeemsInReachNeverGetsALongerTurn`, `TestAFirstTwinThatIsStuckAtEveryTryNeverGetsALongerTurn`, `TestAFirstTwinGetsALongerTurnIfItsStandbyWasSlowToo`. `TestAFirstTwinWithAHiddenFaultIsNotTriedWhileStakeIsLow` is expected to fail. `TestAFirstTwinThatHadAHiddenFaultDoesNotStayAway` has the four cases in which any mend must bring the machine back. They pass today only because it never stays away.
+**Mended** by deleting the cause: there is no probe and no automatic hand-back. See [twins](../twins.md#second-design-only-silence).
+
+**Tests.** `TestOnlyAnOperatorHandsBack`, and on real sockets `TestAnOperatorHandsBackByStoppingTheStandby`.

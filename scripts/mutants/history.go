@@ -5,7 +5,7 @@ func init() { mutants = append(mutants, historyMutants...) }
 // historyMutants each let a migration, a restart or a bucket lose some of the history, or hide that it is lost.
 var historyMutants = []mutant{
 	{"history: a silent validator's ledger node speaks of the present", ledgerNode + "/status.go",
-		`if s.Relay && !s.standsBy && s.Condition != condition.Halted {`, `if false {`, []string{ledgerNode, node}},
+		`&& s.Relay && !s.standsBy && s.Condition != condition.Halted {`, `&& false {`, []string{ledgerNode, node}},
 	{"history: a home looks for outcomes only above the new origin", "internal/migration/check.go",
 		`later.Event > 0`, `later.Event > old.Height`, []string{"internal/migration"}},
 	{"history: a backup gets a fresh signing record", "internal/migration/convert.go",
@@ -21,7 +21,7 @@ var historyMutants = []mutant{
 	{"history: an archive waits for the scrub to find a lost bundle", "internal/ledgernode/store/bundle_list.go",
 		`; !found {`, `; !found && false {`, []string{"internal/ledgernode/store"}},
 	{"history: a retired archive on another machine is not started", "internal/node/supervisor.go",
-		` || s.hasBeenRelay(status.Self)`, ``, []string{"internal/node"}},
+		` || s.engine.HasBeenRelay()`, ``, []string{"internal/node"}},
 	{"history: what ended in the kept history leaves its ref free", "internal/migration/lost_blocks.go",
 		`leaf.First || hasRef && !c.begun[key]`, `leaf.First || false`, []string{"internal/migration"}},
 	{"history: a new archive takes the bucket's word", "internal/ledgernode/bucket/advance.go",
@@ -97,7 +97,7 @@ var historyMutants = []mutant{
 	{"history: a backup of an abandoned chain skips to a checkpoint", "internal/ledgernode/catchup/descent.go",
 		`descentPatience) && !s.disownIfUnproven()`, `descentPatience)`, []string{"internal/ledgernode/catchup"}},
 	{"history: a restored relay serves desks in a stall", ledgerNode + "/status.go",
-		`status.MayBeRestored = n.mayBeRestored()`, ``, []string{ledgerNode}},
+		`= n.mayBeRestored(), n.drought`, `= false, n.drought`, []string{ledgerNode}},
 	{"history: blocks that were given up below a gap stay", "internal/ledgernode/replica/given_up.go",
 		`ends = append(ends, gap.First-1)`, `ends = append(ends, gap.Last*0)`, []string{"internal/ledgernode/bucket"}},
 	{"history: members' histories that were given up stay", "internal/ledgernode/histories/log.go",

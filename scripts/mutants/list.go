@@ -993,14 +993,12 @@ var mutants = []mutant{
 		`t.fails(other != nil)`, `t.fails(false)`, []string{audit}},
 
 	// Ledger nodes that may be out of touch.
-	{"out of touch: a silent validator's last word stands", node + "/status.go",
-		`time.Since(*toldAt) > standingLife`, `time.Since(*toldAt) > 1000*standingLife`, []string{node}},
 	{"out of touch: an observer ignores its relay's height", observer + "/standing.go",
 		`Final: max(final.Height, o.target)`, `Final: final.Height`, []string{observer}},
 	{"out of touch: a search that was cut short shows a lie", observer + "/fork.go",
 		`if errors.Is(ctx.Err(), context.DeadlineExceeded) {`, `if false {`, []string{observer}},
-	{"out of touch: a stuck ledger node stays active", engine + "/takeover.go",
-		`has[stuck] = isOpen &&`, `has[stuck] = false &&`, []string{engine}},
+	{"out of touch: a silent ledger node stays active", engine + "/twins.go",
+		`active.silentFor++; `, ``, []string{engine}},
 	{"out of touch: a version starts without a ledger node", engine + "/twins.go",
 		`genesis.OldestVersion) < version`, `genesis.OldestVersion)+1 < version`, []string{engine}},
 }

@@ -18,8 +18,9 @@ FIRST, SECOND = HOSTS = "127.0.0.1", "127.0.0.2"
 # A validator listens on the API's port too.
 VALIDATORS = "127.0.0.3"
 # When the active machines fail, and how. Each failure lasts for longer than a transfer may wait.
-# The first machines take over again as soon as they can, so the second fail just as those return.
-FAILING = (24, FIRST, "killed"), (38, SECOND, "killed"), (64, FIRST, "frozen"), (90, FIRST, "wiped"), (118, FIRST, "frozen"), (132, SECOND, "frozen")
+# The second fail just as the first return. Where they don't, an operator hands back by restarting them.
+FAILING = ((24, FIRST, "killed"), (38, SECOND, "killed"), (64, FIRST, "frozen"), (84, SECOND, "restarted"), (90, FIRST, "wiped"),
+           (112, SECOND, "restarted"), (118, FIRST, "frozen"), (132, SECOND, "frozen"))
 # When the second machines are killed while they stand by.
 IDLE_KILLED_SECONDS = 160
 AWAY_SECONDS, START_SECONDS = 14, 5
@@ -84,8 +85,9 @@ class Standbys:
             if active == FIRST:
                 expect("standbys", f"the relays with a standby that is ready at {seconds} s", RELAYS, list(filter(self.is_ready, RELAYS)))
             expect("standbys", f"the relays that are on {active} at {seconds} s", RELAYS, [relay for relay in RELAYS if self.is_active(relay, active)])
-            self.strike(RELAYS, host, how == "frozen", AWAY_SECONDS)
-            sleep_until(seconds + AWAY_SECONDS)
+            away = 0 if how == "restarted" else AWAY_SECONDS
+            self.strike(RELAYS, host, how == "frozen", away)
+            sleep_until(seconds + away)
             for relay in RELAYS:
                 if how == "wiped":
                     shutil.rmtree(self.data / f"validators/{relay}/ledger")

@@ -153,7 +153,7 @@ func (d *desks) send(orders []*order, turn int) {
 
 // submit does what the API does with a submission.
 func (d *desks) submit(p *process, now time.Time, orders []*order) {
-	if p.ledger.Status().Condition == condition.CatchingUp {
+	if p.ledger.StatusAt(p.clock()).Condition == condition.CatchingUp {
 		return
 	}
 	var fresh []*order

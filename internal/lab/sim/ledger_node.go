@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/watchdog"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
 // A validator's process supervises a ledger node as package node does. The two are processes
@@ -26,6 +27,8 @@ const shortestRestartPause, longestRestartPause = 100 * time.Millisecond, time.S
 type supervision struct {
 	// child is its ledger node. It is set even before that has opened its ledger.
 	child *process
+	// seat is, in a ledger node's process, its validator's end of the link.
+	seat *engine.Twin
 	// looked is set once the validator has decided whether it needs a ledger node, and wasRelay is whether it was a
 	// relay then. resting is set during the pause before a restart.
 	looked, wasRelay, resting bool
@@ -55,7 +58,8 @@ func (p *process) supervise() {
 	p.post(true, func(now time.Time) {
 		if !child.dead && p.engine.Status().Relay == relay {
 			end := &validatorEnd{child: child}
-			p.engine.Attach(now, end)
+			child.seat = &engine.Twin{LedgerLink: end}
+			p.engine.Twins().Join(now, child.seat)
 			p.killIfHung(end, watchdog.Watchdog{})
 		} else if !child.dead {
 			child.end(false)
@@ -103,8 +107,13 @@ func (j *judge) foundHung(p *process) {
 
 // childEnded has the validator notice that, and start another after a pause.
 func (p *process) childEnded() {
+	child := p.child
 	p.child, p.ledgerNode, p.looked, p.resting = nil, nil, false, true
-	p.post(true, p.engine.Detach)
+	p.post(true, func(now time.Time) {
+		if child.seat != nil {
+			p.engine.Twins().Leave(now, child.seat)
+		}
+	})
 	p.after(shortestRestartPause+p.world.upTo(longestRestartPause-shortestRestartPause), func() {
 		p.post(true, func(time.Time) { p.resting = false })
 	})
@@ -214,7 +223,7 @@ func (p *process) report(on *socket[messages.Report], report messages.Report) {
 		p.world.onFinal(parent, progress.Final)
 	}
 	on.send(p, parent, report, messages.AppendReport, messages.ReadReport, func(reports []messages.Report) {
-		parent.post(true, func(now time.Time) { parent.engine.Hear(now, reports...) })
+		parent.post(true, func(now time.Time) { parent.engine.Twins().Hear(now, p.seat, reports...) })
 	})
 }
 

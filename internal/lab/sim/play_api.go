@@ -166,7 +166,7 @@ func (f *front) admit(p *process, s *stream) (err error) {
 }
 
 func (f *front) status() api.Status {
-	status := f.ledger.Status()
+	status := f.ledger.StatusAt(f.clock())
 	described := api.Status{Condition: api.Healthy, Unsure: status.Unsure, Fetched: status.Fetched, Halted: status.Condition == condition.Halted, Final: status.Final}
 	described.KnownFinal = status.Validator.Final
 	if status.Condition == condition.CatchingUp {

@@ -91,8 +91,8 @@ type Ledger struct {
 	// that key out of reach of all that desks talk to. See journal/two-processes.md.
 	Link    string `toml:"link"`
 	LinkKey string `toml:"link_key"`
-	// Standby is like Link, for a second machine. Its ledger node follows the first, and takes over if that is lost,
-	// hangs or falls behind, and back again likewise. That costs seconds, and not the time to call an operator.
+	// Standby is like Link, for a second machine. Its ledger node follows the first, and takes over if that is lost
+	// or hangs. That costs seconds, and not the time to call an operator.
 	// It is off by default, because it takes a third machine. Set it on a relay that has more stake than the network's
 	// slack. See journal/slack.md.
 	Standby string `toml:"standby"`

@@ -14,3 +14,17 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="TidewaterNotCurrent",instance="stuck"}', value: 1}
+  - name: One relay is on its standby, one has lost its standby, and one has never had any.
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_on_standby{job="tidewater",instance="on"}', values: 1x60}
+      - {series: 'tidewater_standby_expected{job="tidewater",instance="lost"}', values: 1x60}
+      - {series: 'tidewater_standby_ready{job="tidewater",instance="lost"}', values: 0x60}
+      - {series: 'tidewater_standby_expected{job="tidewater",instance="single"}', values: 0x60}
+      - {series: 'tidewater_standby_ready{job="tidewater",instance="single"}', values: 0x60}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="TidewaterOnStandby",instance="on"}', value: 1}
+          - {labels: '{alertname="TidewaterNoStandby",instance="lost"}', value: 1}

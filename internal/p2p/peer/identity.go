@@ -125,8 +125,7 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		if t.passOn(&s.socket, hello.SupportedProtos, visit) {
 			return nil, errPassedOn
 		}
-		forProbe := t.answerForTwins(hello.SupportedProtos)
-		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil && forProbe == nil {
+		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil {
 			return nil, err
 		}
 		if b, found := t.bearerOf(hello.SupportedProtos, t.protocols.link, t.protocols.introduction); found && visit.sit(b) {
@@ -134,7 +133,7 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (
 		}
 		s.socket.shift.pause()
 		defer s.socket.shift.resume()
-		return forProbe, visit.stand(ctx)
+		return nil, visit.stand(ctx)
 	}
 	s.tls = gate.Server(&s.socket, config)
 	err = s.handshake(ctx, t.handshakes)

@@ -19,24 +19,23 @@ var errPassedOn = errors.New("the call is for another node")
 
 type passage struct {
 	protocol, address string
-	isOpen            bool
 	lifetime          context.Context
 	close             context.CancelFunc
 	// hangUps has the context.CancelFunc of each key's last call.
 	hangUps sync.Map
 }
 
-// PassOn says where the node of another network is, if anywhere, and whether its calls go there or are refused. A change ends
+// PassOn says where the node of another network is, if anywhere, so that its calls go there. A change ends
 // those that were passed on before. Calls of it may not overlap.
-func (t *Transport) PassOn(network [32]byte, address string, isOpen bool) {
+func (t *Transport) PassOn(network [32]byte, address string) {
 	old := t.passage.Load()
-	if old != nil && old.address == address && old.isOpen == isOpen {
+	if old != nil && old.address == address {
 		return
 	}
 	if old != nil {
 		old.close()
 	}
-	next := &passage{protocol: protocolsOf(network).link, address: address, isOpen: isOpen}
+	next := &passage{protocol: protocolsOf(network).link, address: address}
 	next.lifetime, next.close = context.WithCancel(t.lifetime)
 	t.passage.Store(next)
 }
@@ -44,7 +43,7 @@ func (t *Transport) PassOn(network [32]byte, address string, isOpen bool) {
 // passOn takes over a socket whose first message has been read, if the protocols that it offers show it to be such a call.
 func (t *Transport) passOn(socket *corkedSocket, offered []string, visit *visit) bool {
 	p := t.passage.Load()
-	if p == nil || !p.isOpen {
+	if p == nil || p.address == "" {
 		return false
 	}
 	b, found := t.bearerOf(offered, p.protocol)

@@ -106,7 +106,7 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	}
 	for _, final := range effects.Final {
 		e.steps.Finish(e.config.Log, &final.Header, timeline.Sealed, now)
-		e.afterSaves(now, func(time.Time) { e.announce(final) })
+		e.afterSaves(now, func(now time.Time) { e.announce(now, final) })
 	}
 	for _, offence := range effects.Offences {
 		e.config.Transport.Ban(offence.Peer, offence.Reason)
@@ -137,11 +137,14 @@ func (e *Engine) send(now time.Time, envelopes []overlay.Envelope) {
 }
 
 // announce takes a block whose proof of finality is on disk.
-func (e *Engine) announce(final chain.FinalBlock) {
+func (e *Engine) announce(now time.Time, final chain.FinalBlock) {
 	if final.Height <= e.final.Height {
 		return
 	}
 	e.final = final
+	if !chain.IsClosing(final.Height) {
+		e.drought.Note(e.network.IsEmergency(final.Iteration), now)
+	}
 	if history := e.config.History; history.ResolvedTo() > 0 {
 		history.Keep(final.Header)
 	}

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
@@ -126,12 +127,16 @@ type Engine struct {
 	roleChanges uint64
 	absences    absences
 	steps       timeline.Timeline
+	drought     condition.Drought
 	status      atomic.Pointer[Status]
+	// leafThrough is an epoch up to which the validator is known never to have been a relay.
+	leafThrough atomic.Uint32
 }
 
 // Open locks the data directory and recovers what is in it, and then reads the clock. Call Tick next.
 func Open(config Config, clock func() time.Time) (*Engine, error) {
 	e := &Engine{config: config, network: config.History.First(), alarm: newAlarm(), stale: true}
+	e.twins = Twins{seats: e, log: config.Log, versions: map[string]uint32{}}
 	e.introductions.random = rand.New(rand.NewChaCha8(e.seedFor("introductions")))
 	if err := e.open(clock); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -220,6 +225,9 @@ func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
 
 // Tick acts on the time. Call it by Deadline.
 func (e *Engine) Tick(now time.Time) {
+	if !e.isSilent() {
+		e.twins.review(now)
+	}
 	if e.halted() {
 		e.settle(now)
 		return
@@ -251,11 +259,11 @@ func (e *Engine) Deadline() time.Time {
 	case e.isSilent():
 		return time.Time{}
 	case e.idle || e.halted():
-		return timer.FirstDeadline(e.introductions.askAt, e.stagger.deadline(), e.readKeysAt)
+		return timer.FirstDeadline(e.introductions.askAt, e.stagger.deadline(), e.readKeysAt, e.twins.reviewAt)
 	case !e.thaw.until.IsZero():
 		return e.thaw.until
 	}
-	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline(), e.readKeysAt)
+	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline(), e.readKeysAt, e.twins.reviewAt)
 }
 
 // settle runs at the end of every call of the engine. It lets each part act on what the others have done, until none

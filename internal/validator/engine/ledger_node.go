@@ -8,12 +8,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A relay has a ledger node, which is another process. Whoever runs the engine starts a ledger node while Status.Relay
-// is set, attaches the link to it, and starts another if it ends or hangs. A ledger node can't change the role that it
+// is set, gives its link to Twins, and starts another if it ends or hangs. A ledger node can't change the role that it
 // was started for. So when the validator becomes a relay or a leaf the engine closes the link, which ends any ledger
 // node that it has.
 
@@ -30,8 +29,6 @@ type ledgerNode struct {
 	following bool
 	// greeted is set once the link's first notice has been sent. owesPong is set from a Ping until its answer.
 	greeted, owesPong bool
-	// owesVerdict is set from a Check until any Verdict, or until a candidate is final without one.
-	owesVerdict bool
 	// headway counts its reports of Progress, and isolated and repairing are what the last one said.
 	headway             uint64
 	isolated, repairing bool
@@ -45,8 +42,8 @@ type ledgerNode struct {
 	correctedAt time.Time
 }
 
-// Attach starts a link to a ledger node, when there is no other.
-func (e *Engine) Attach(now time.Time, to LedgerLink) {
+// attach starts a link to a ledger node, when there is no other.
+func (e *Engine) attach(now time.Time, to LedgerLink) {
 	attached := &ledgerNode{LedgerLink: to}
 	e.ledger = attached
 	e.tellTable(now)
@@ -78,8 +75,8 @@ func (e *Engine) Headway() uint64 {
 	return e.ledger.headway
 }
 
-// Detach ends the link to the ledger node, if there is one. The validator goes on voting.
-func (e *Engine) Detach(now time.Time) {
+// detach ends the link to the ledger node, if there is one. The validator goes on voting.
+func (e *Engine) detach(now time.Time) {
 	e.closeLedgerLink()
 	e.settle(now)
 }
@@ -92,8 +89,8 @@ func (e *Engine) closeLedgerLink() {
 	}
 }
 
-// Hear takes the reports that have come from the ledger node. It may modify their slice.
-func (e *Engine) Hear(now time.Time, reports ...link.Report) {
+// hear takes the reports that have come from the ledger node. It may modify their slice.
+func (e *Engine) hear(now time.Time, reports ...link.Report) {
 	if e.ledger == nil {
 		return
 	}
@@ -108,11 +105,7 @@ func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 		switch report := report.(type) {
 		case link.Progress:
 			e.ledger.headway, e.ledger.isolated, e.ledger.repairing = e.ledger.headway+1, report.Isolated, report.Repairing
-			if !chain.IsClosing(report.Final.Height) && !e.network.IsEmergency(report.Final.Iteration) {
-				e.ledger.owesVerdict = false
-			}
 		case link.Verdict:
-			e.ledger.owesVerdict = false
 			e.steps.Note(e.core.Ratified+1, timeline.Checked, now)
 		case link.Forked:
 			e.checkFork(report.From, report.Proof)
@@ -136,11 +129,6 @@ func (e *Engine) isFollowed() bool { return e.ledger != nil && e.ledger.followin
 func (e *Engine) tell(now time.Time, notices ...link.Notice) {
 	if len(notices) > 0 && e.isFollowed() {
 		e.noteSteps(now, notices)
-		for _, notice := range notices {
-			if _, isCheck := notice.(link.Check); isCheck {
-				e.ledger.owesVerdict = true
-			}
-		}
 		e.tellStanding(e.judge())
 		e.sendAfterSaves(now, notices...)
 	}
@@ -199,9 +187,9 @@ func (e *Engine) tellStanding(status Status) {
 	}
 }
 
-// RepeatStanding shows the ledger node that its validator still runs. Without that it would not know whether its last
+// repeatStanding shows the ledger node that its validator still runs. Without that it would not know whether its last
 // Standing still holds.
-func (e *Engine) RepeatStanding() {
+func (e *Engine) repeatStanding() {
 	if e.isFollowed() {
 		e.ledger.Send(e.ledger.standing)
 	}

@@ -8,13 +8,29 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A relay may have two ledger nodes, either of which will do. Peers keep one link for each validator, and a relay has
 // one lane, so only one of the two is active. The other stands by: it has its ledger open, and fetches each final block
-// from the active one. It takes over when that one's link ends, or when it is the fitter: see takeover.go. It then has
+// from the active one. It takes over when that one's link ends or falls silent, and for no other reason. It then has
 // only to dial its peers, and fetch a block or two. The ledger node that it has replaced starts afresh, and stands by.
+// An operator hands back by restarting the active one.
+
+// Waits are counted in reviews, so a time in which the validator itself was frozen counts against nobody.
+const (
+	// Two ledger nodes are reviewed every reviewGap. A single one is only told every standingGap that its validator still runs.
+	reviewGap, standingGap = 250 * time.Millisecond, time.Second
+	// longestSilence (3 s) is for how many reviews the active one may say nothing, though it has been pinged. It gets twice
+	// that beside a standby that is far behind.
+	longestSilence = 12
+	// firstCalls (3 s) is for how many reviews a ledger node whose address is published takes only direct calls.
+	firstCalls = 12
+	// A standby is ready while its newest final block is at most readyLag older than its twin's. It can't catch up from
+	// a twin that is silent, so it is hurried in unless it is further behind than mostLag, which takes seconds to fetch.
+	readyLag, mostLag = 8 * time.Second, time.Minute
+)
 
 // A Twin is the link to one of a validator's ledger nodes.
 type Twin struct {
@@ -25,21 +41,17 @@ type Twin struct {
 	Version uint32
 	// Unpublished says that no peer knows its address.
 	Unpublished bool
-	// HandedBack is set if its link was ended though nothing was wrong with it.
-	HandedBack bool
 
 	// address is where it listens for other ledger nodes, once it has said so.
 	address string
-	heardAt time.Time
-	// dialsFrom is when it opened or was made active, whichever is later.
-	dialsFrom time.Time
-	// final is its newest final height. wasCurrent is set once it has kept up with the chain as the active one.
-	final      uint64
-	wasCurrent bool
+	// silentFor counts the reviews since it last spoke, and dialsFor those since it opened or was made active.
+	silentFor, dialsFor int
+	// finalAt is the time in its newest final block.
+	finalAt time.Time
 	// takesOver is set from when it is made active until it says that it is. What it says meanwhile is a standby's.
 	takesOver bool
-	// isolated and repairing are as in its last link.Progress. owesPong is for the pings that it gets while it stands by.
-	isolated, repairing, owesPong bool
+	// repairing is as in its last link.Progress. owesPong is for the pings that it gets while it stands by.
+	repairing, owesPong bool
 }
 
 // isOpen reports whether there is such a ledger node, and it has opened its ledger.
@@ -47,33 +59,15 @@ func (t *Twin) isOpen() bool { return t != nil && t.address != "" }
 
 // seats is the part of an Engine that Twins uses.
 type seats interface {
-	Attach(time.Time, LedgerLink)
-	Detach(time.Time)
-	Hear(time.Time, ...link.Report)
+	attach(time.Time, LedgerLink)
+	detach(time.Time)
+	hear(time.Time, ...link.Report)
 	Ping() (unanswered bool)
-	ledgerState() ledgerState
+	repeatStanding()
 	isRelay() bool
 	proposedRelays() stake.Set
 	attachStandby(now time.Time, to LedgerLink, follows string)
 	detachStandby()
-}
-
-// ledgerState is how the active ledger node fares.
-type ledgerState struct {
-	// executed is the height that it has executed, and ratified the height that it should.
-	executed, ratified uint64
-	// isolated and owesVerdict are as in ledgerNode.
-	isolated, owesVerdict bool
-	// stalled is set while the validator sees no new blocks, which may be because it is cut off itself.
-	stalled bool
-}
-
-func (e *Engine) ledgerState() ledgerState {
-	state := ledgerState{executed: e.router.Executed(), ratified: e.core.Ratified, stalled: e.core.Stalled}
-	if e.ledger != nil {
-		state.isolated, state.owesVerdict = e.ledger.isolated, e.ledger.owesVerdict
-	}
-	return state
 }
 
 func (e *Engine) isRelay() bool { return e.roster.IsRelay(e.self) }
@@ -92,25 +86,22 @@ type Twins struct {
 	seats           seats
 	log             *slog.Logger
 	active, standby *Twin
-	// executed is as of the last Review.
-	executed uint64
-	troubles [handicaps]trouble
-	// unsureUntil is how long the validator may itself be behind, after a pause or a stall.
-	unsureUntil time.Time
+	// isPair is set once a standby is expected or has joined.
+	isPair bool
+	// reviewAt is zero while there is no ledger node.
+	reviewAt time.Time
 	// versions has the Version of each that is expected or has ever listened, by Name. One that is down may come back as it was.
 	versions map[string]uint32
 	// warnedOf is the last version that the log has said they hold up.
 	warnedOf uint32
 }
 
-// Twins returns what attaches ledger nodes to the engine. Call it once.
-func (e *Engine) Twins() *Twins {
-	e.twins = Twins{seats: e, log: e.config.Log, versions: map[string]uint32{}}
-	return &e.twins
-}
+// Twins returns what attaches ledger nodes to the engine.
+func (e *Engine) Twins() *Twins { return &e.twins }
 
 // Expect names ledger nodes that the validator should have. Until one has listened, it counts as of the oldest build.
 func (t *Twins) Expect(names ...string) {
+	t.isPair = true
 	for _, name := range names {
 		if _, known := t.versions[name]; !known {
 			t.versions[name] = 0
@@ -139,16 +130,13 @@ func (t *Twins) Join(now time.Time, twin *Twin) {
 		t.activate(now, twin)
 		return
 	}
-	t.standby = twin
+	t.standby, t.isPair = twin, true
 	t.introduce(now)
 }
 
 func (t *Twins) activate(now time.Time, twin *Twin) {
-	t.active, twin.heardAt, twin.dialsFrom = twin, now, now
-	for h := range t.troubles {
-		t.troubles[h].fineAt = now
-	}
-	t.seats.Attach(now, twin.LedgerLink)
+	t.active, t.reviewAt, twin.silentFor, twin.dialsFor = twin, now.Add(reviewGap), 0, 0
+	t.seats.attach(now, twin.LedgerLink)
 }
 
 func (t *Twins) introduce(now time.Time) {
@@ -168,14 +156,10 @@ func (t *Twins) Leave(now time.Time, twin *Twin) {
 	if twin == next {
 		return
 	}
-	t.active = nil
-	t.seats.Detach(now)
+	t.active, t.reviewAt = nil, time.Time{}
+	t.seats.detach(now)
 	if next != nil {
-		say := t.log.Warn
-		if twin.HandedBack {
-			say = t.log.Info
-		}
-		say("the standby ledger node takes over", "from", twin.Name, "to", next.Name, "final", next.final)
+		t.log.Warn("the standby ledger node takes over", "from", twin.Name, "to", next.Name)
 		next.takesOver = true
 		t.activate(now, next)
 	}
@@ -183,16 +167,16 @@ func (t *Twins) Leave(now time.Time, twin *Twin) {
 
 // Hear takes a ledger node's reports, and passes on those of the active one.
 func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
-	twin.heardAt = now
+	twin.silentFor = 0
 	reports = slices.DeleteFunc(reports, func(report link.Report) bool {
 		switch report := report.(type) {
 		case link.Progress:
-			twin.final, twin.takesOver = report.Final.Height, twin.takesOver && !report.Fresh
-			twin.isolated, twin.repairing = report.Isolated, report.Repairing
+			twin.finalAt, twin.repairing = time.UnixMilli(int64(report.Final.Time)), report.Repairing
+			twin.takesOver = twin.takesOver && !report.Fresh
 		case link.Pong:
 			twin.owesPong = false
 		case link.Listening:
-			t.versions[twin.Name], twin.dialsFrom = twin.Version, now
+			t.versions[twin.Name], twin.dialsFor = twin.Version, 0
 			if twin.address = report.Address; twin == t.active {
 				t.introduce(now)
 			}
@@ -206,27 +190,65 @@ func (t *Twins) Hear(now time.Time, twin *Twin, reports ...link.Report) {
 				reports = append(reports, link.Reach{Relays: all})
 			}
 		}
-		t.seats.Hear(now, reports...)
+		t.seats.hear(now, reports...)
 	}
 }
 
-// Passage returns the active ledger node's address, and whether peers' calls to the validator are to be passed on to it. One that
-// they know gets a turn to make its links directly, since a link keeps its route.
-func (t *Twins) Passage(now time.Time) (address string, isOpen bool) {
-	if !t.active.isOpen() {
-		return "", false
+// review runs at reviewAt, and replaces an active ledger node that has fallen silent.
+func (t *Twins) review(now time.Time) {
+	if !timer.HasPassed(t.reviewAt, now) {
+		return
 	}
-	return t.active.address, t.active.Unpublished || now.Sub(t.active.dialsFrom) >= firstTurn
+	t.seats.repeatStanding()
+	if !t.isPair {
+		t.reviewAt = now.Add(standingGap)
+		return
+	}
+	active := t.active
+	t.reviewAt, active.dialsFor = now.Add(reviewGap), active.dialsFor+1
+	// One that is opening its ledger answers no ping, so it gets as long as the standby has needed.
+	if active.silentFor++; !t.seats.Ping() || !active.isOpen() && !t.isStandbyWithin(mostLag) {
+		active.silentFor = 0
+	}
+	if t.pingStandby() && (active.silentFor >= 2*longestSilence || active.silentFor >= longestSilence && t.isStandbyWithin(mostLag)) {
+		t.Leave(now, active)
+	}
 }
 
-// HasStandby reports whether a second ledger node is ready to take over.
-func (t *Twins) HasStandby() bool {
-	return t.standby.isOpen() && t.standby.final+mostLag >= t.active.final
+// pingStandby reports whether it has answered the last ping, and if so sends another.
+func (t *Twins) pingStandby() bool {
+	if !t.standby.isOpen() || t.standby.owesPong {
+		return false
+	}
+	t.standby.owesPong = true
+	t.standby.Send(link.Ping{})
+	return true
 }
 
-// HasWholeStandby is HasStandby, but false while an archive's standby lacks some of the history.
-func (t *Twins) HasWholeStandby() bool {
-	return t.HasStandby() && !t.standby.repairing
+func (t *Twins) isStandbyWithin(lag time.Duration) bool {
+	return t.standby.isOpen() && t.active.finalAt.Sub(t.standby.finalAt) <= lag
+}
+
+// TwinsStatus is how a validator's ledger nodes stand.
+type TwinsStatus struct {
+	// Ready means that a second one could take over now. On an archive it has the whole history too.
+	Ready bool
+	// OnStandby means that the active one is at an address that neither desks nor peers know.
+	OnStandby bool
+	// Passage is where peers' calls to the validator are to be passed on, or empty. A ledger node that they know first
+	// gets some time to make its links directly, since a link keeps its route.
+	Passage string
+}
+
+func (t *Twins) status() (s TwinsStatus) {
+	if t.active == nil {
+		return s
+	}
+	s.Ready, s.OnStandby = t.isStandbyWithin(readyLag) && !t.standby.repairing, t.active.Unpublished
+	if t.isPair && (t.active.Unpublished || t.active.dialsFor >= firstCalls) {
+		s.Passage = t.active.address
+	}
+	return s
 }
 
 // attachStandby has a second ledger node follow the one at an address. It is told only who is who, and how far the chain is.
