@@ -37,6 +37,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
 | [timers](timers.md) | What each wait of consensus guards against, the sum of the longest wait, and how we relate to other designs |
 | [transport](transport.md) | Each limit on links and batches, and how files are synced, mended and fetched |
+| [packets](packets.md) | What a packet costs on real machines, and why links stay on TCP |
 | [entitlement](entitlement.md) | A leaf may use only a few relays, and every link has a quota |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values (partly superseded) |
 | [network](network.md) | Links, and batches against their erasure-coded rival |
