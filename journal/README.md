@@ -797,7 +797,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [765](bugs/bug-765-a-signal-failed-an-export.md) | SIGTERM made `export --follow` fail | mended |
 | [767](bugs/bug-767-two-fixes-had-no-guard.md) | two fixes had lost their tests | mended |
 | [960](bugs/bug-960-a-read-only-opening.md) | a ledger node could not start if `opening.state` was read-only | mended |
-| [961](bugs/bug-961-a-key-that-cannot-be-marked.md) | a key on a read-only mount can get a second signing record | **open** |
+| [961](bugs/bug-961-a-key-that-cannot-be-marked.md) | a key on a read-only mount can get a second signing record | mended |
 | [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | **open** |
 | [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | **open** |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | **open** |

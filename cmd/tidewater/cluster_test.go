@@ -67,6 +67,23 @@ func TestFoundingNeedsOnlyPublicKeys(t *testing.T) {
 	clitest.Self.Fail(t, dir, initialize+"moved.key", "has run before")
 }
 
+func TestAKeyThatCannotBeMarkedGetsAHomeOnlyOnItsOwnersWord(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	validator, member := clitest.Self.Succeed(t, dir, "keygen validator --plain --out one.key"), clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out desk.key")
+	clitest.WriteText(t, dir, "validators.csv", "name,stake,public_key\none,1,"+validator+"\n")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+member+",operator\n")
+	clitest.WriteText(t, dir, "holdings.csv", "member,account,asset,quantity\n7,1,USD,5\n")
+	clitest.WriteText(t, dir, "addresses.csv", "validator,peer,api\n0,one:7400,\n")
+	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --holdings holdings.csv --out .")
+	long := strings.Repeat("k", 245) // The mark's name is too long to write, even for root.
+	must.Succeed(t, os.Rename(filepath.Join(dir, "one.key"), filepath.Join(dir, long)))
+
+	initialize := "init --home home --genesis genesis.json --opening opening.state --addresses addresses.csv --key " + long
+	clitest.Self.Fail(t, dir, initialize, "can't be marked as used")
+	clitest.Self.Succeed(t, dir, initialize+" --never-voted")
+}
+
 func TestAnObserversHomeNeedsAPermitForItsKeyAndChain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

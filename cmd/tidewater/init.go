@@ -20,6 +20,7 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var dir string
+	var neverVoted bool
 	home := config.Default()
 	home.Paths.Opening, home.Paths.Addresses = "", ""
 	command := &cobra.Command{
@@ -38,7 +39,7 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 			home.Ledger.Peer = cmp.Or(home.Ledger.Peer, roster.PortsAbove(home.Listen.Peer, roster.LedgerPortOffset))
 			home.Ledger.Admin = cmp.Or(home.Ledger.Admin, roster.PortsAbove(home.Listen.Admin, 2))
 			home.History.ArchiveByStake = home.History.Archive || !command.Flags().Changed("archive")
-			name, err := initHome(dir, home)
+			name, err := initHome(dir, home, neverVoted)
 			if err != nil {
 				return err
 			}
@@ -49,6 +50,7 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 	flags.SortFlags = false
 	flags.StringVar(&dir, "home", "", "directory to make")
 	addHomeFlags(flags, &home)
+	flags.BoolVar(&neverVoted, "never-voted", false, "for a key whose directory is read-only, and which so can't be marked as used: you vouch that it has never run on this network")
 	cli.Require(command, "home", "key", "genesis")
 	command.MarkFlagsOneRequired("addresses", "join")
 	return command
@@ -92,7 +94,7 @@ func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 }
 
 // initHome makes a validator's or an observer's home, and returns in words whose it is.
-func initHome(dir string, home config.Home) (string, error) {
+func initHome(dir string, home config.Home, neverVoted bool) (string, error) {
 	if file, err := genesis.LoadCurrent(home.Paths.Genesis); err == nil && home.Paths.Opening != "" { // What follows reports a bad genesis.
 		if err := replica.CheckOpening(file, home.Paths.Opening); err != nil {
 			return "", fmt.Errorf("--opening: %w", err)
@@ -102,6 +104,6 @@ func initHome(dir string, home config.Home) (string, error) {
 		permit, err := founding.InitObserver(dir, home)
 		return fmt.Sprintf("an observer of member %d", permit.Member), err
 	}
-	validator, err := founding.Init(dir, home)
+	validator, err := founding.Init(dir, home, neverVoted)
 	return cmp.Or(validator.Name, "a newcomer"), err
 }

@@ -331,7 +331,8 @@ func TestARestartEndsAStallAfterAHaltByMistakeWasTakenBack(t *testing.T) {
 	d.start(d.homes...)
 	stopLoad := d.load()
 	d.stop(d.homes[3])
-	d.succeed("restart draft --retire-absent --wait 0s" + d.halt(d.homes[3])) // This and the Halt are left lying about.
+	// This draft and the Halt are left lying about. With one report it has a loss, if that ledger was behind its validator.
+	d.succeed("restart draft --retire-absent --declare-loss --wait 0s" + d.halt(d.homes[3]))
 	d.shell("rm -r validators/3/data/signing")
 	d.start(d.homes[3])
 	d.succeed("rotate-keys --timeout 3m --home validators/3")

@@ -81,7 +81,7 @@ func (n *network) join() (*validator, epoch.Newcomer) {
 	home.Listen, home.Peers.Join = config.Listen{Peer: port(0), API: port(1)}, []string{n.validators[0].home.Listen.Peer}
 	home.Ledger.Peer, home.Ledger.Admin = port(3), ""
 	n.check(key.Write(home.Paths.Key))
-	public, err := founding.Init(dir, home)
+	public, err := founding.Init(dir, home, false)
 	n.check(err)
 	v := &validator{network: n, number: len(n.validators), api: n.client.Connect(client.Node{Address: home.Listen.API})}
 	v.home, err = config.Load(dir)

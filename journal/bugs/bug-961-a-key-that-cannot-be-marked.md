@@ -4,6 +4,6 @@
 
 **How it shows.** `init` marks a key as used with a file beside it, and goes on in silence if it can't write there. After a lost volume, a second `init` then makes an empty signing record, and the validator can sign twice. An empty disk without `init` is safe.
 
-**Not built.** `init` could refuse unless its caller says that the key has never voted.
+**Fix.** `init` writes the mark before the home, and fails if it can't. `--never-voted` lets an operator with a read-only key vouch for it. We also thought of making no signing record in that case, but then a network founded in containers could never start.
 
-**Test.** `TestAKeyThatCannotBeMarkedGetsNoSecondHome` is expected to fail.
+**Test.** `TestAKeyThatCannotBeMarkedGetsAHomeOnlyOnItsOwnersWord`.

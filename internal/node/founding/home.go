@@ -23,8 +23,8 @@ import (
 
 // Init makes a home for a validator that has never voted, and returns its entry in the genesis file. For a newcomer,
 // which is not in that file, the entry has only its keys. The files that home names are relative to the working
-// directory.
-func Init(dir string, home config.Home) (validator genesis.Validator, err error) {
+// directory. It marks the key as used, and fails if it can't, unless the caller vouches that the key has neverVoted.
+func Init(dir string, home config.Home, neverVoted bool) (validator genesis.Validator, err error) {
 	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
 		return validator, fmt.Errorf("%s is a home already; a second empty signing record could let its validator sign twice", dir)
 	}
@@ -41,6 +41,15 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if err := cmp.Or(checkStarted(file, home.Paths.Genesis), checkUnused(home.Paths.Key, file, validator), fitToRole(&home, file, validator)); err != nil {
 		return validator, err
 	}
+	keyPath := home.Paths.Key
+	if err := markUsed(keyPath, file); err != nil && !neverVoted {
+		return validator, err
+	}
+	defer func() {
+		if err != nil {
+			_ = os.Remove(markOf(keyPath, file)) // If it stays, the next init says how to remove it.
+		}
+	}()
 	if err := home.Write(dir); err != nil {
 		return validator, err
 	}
@@ -51,7 +60,6 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if err != nil {
 		return validator, errors.Join(err, os.Remove(filepath.Join(dir, config.FileName)))
 	}
-	markUsed(home.Paths.Key, file)
 	return validator, nil
 }
 

@@ -31,7 +31,10 @@ func checkUnused(keyPath string, file *genesis.File, validator genesis.Validator
 	return err
 }
 
-// markUsed does what it can: a key's directory may not be writable.
-func markUsed(keyPath string, file *genesis.File) {
-	_ = durable.WriteFile(markOf(keyPath, file), []byte("Keep this with the key. It stops a second `tidewater init`.\n"))
+func markUsed(keyPath string, file *genesis.File) error {
+	if err := durable.WriteFile(markOf(keyPath, file), []byte("Keep this with the key. It stops a second `tidewater init`.\n")); err != nil {
+		return fmt.Errorf("%s can't be marked as used, so nothing shows whether it has had a home, and a second empty signing record could let it sign twice. "+
+			"Make its directory writable, or add --never-voted if it has never run on this network: %w", keyPath, err)
+	}
+	return nil
 }
