@@ -299,7 +299,7 @@ var mutants = []mutant{
 	{"undoing a block leaves its trades in the queues", ledger + "/ledger.go",
 		`l.queues.Revert(&top.tradeLog)`, ``, []string{ledger}},
 	{"a ref is open if any trade has the number that its index suggests", ledger + "/trades/trade.go",
-		`open.Newest.Key == key`, `true`, []string{ledger}},
+		`case t.sides[0].Newest.Key == key:`, `case true:`, []string{ledger}},
 	{"a block may name a batch twice", mempool + "/blocks.go",
 		`h != nil && h.inspection == p.chain.inspections, `, ``, []string{mempool, sim}},
 

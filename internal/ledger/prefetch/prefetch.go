@@ -11,6 +11,9 @@ func Start[T any](value *T) { lines(unsafe.Pointer(value), 1) }
 // Whole fetches all of a value.
 func Whole[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// Bytes fetches so many bytes, from a value's start on.
+func Bytes[T any](value *T, size uintptr) { lines(unsafe.Pointer(value), size) }
+
 // Slice fetches all of a short slice.
 func Slice[T any](values []T) {
 	if len(values) > 0 {
@@ -24,10 +27,4 @@ func Beyond[T any](list []T) {
 	if cap(list) >= len(list)+far {
 		Slice(list[len(list)+near : len(list)+far])
 	}
-}
-
-// Next fetches the memory after a value that has just been allocated, where the next of its size will most likely be.
-func Next[T any](value *T) *T {
-	lines(unsafe.Pointer(value), 2*unsafe.Sizeof(*value))
-	return value
 }

@@ -50,7 +50,7 @@ func (x *Run) nextAlarm() (next alarmKey, found bool) {
 // fileAlarms files those of the trades up to a number.
 func (x *Run) fileAlarms(last uint64) {
 	a := &x.queues.alarms
-	for _, t := range x.register.byNumber.From([1]uint64{a.newest + 1}) {
+	for t := range x.register.from(a.newest + 1) {
 		if t.number > last {
 			break
 		}

@@ -90,7 +90,7 @@ func (q *Queues) moveHorizon(time int64) {
 		if key.time() > last {
 			break
 		}
-		q.countFlows(&q.pressure.due, dated.trade, change)
+		q.countFlows(&q.pressure.due, dated.trade(), change)
 	}
 }
 

@@ -40,7 +40,7 @@ func (x *Run) isSought(t *trade) bool { return x.Protocol >= 3 || x.isLive(t) }
 // restorePassed undoes what those searches have done to the index, which a node that has restarted knows nothing of.
 func (x *Run) restorePassed() {
 	x.queues.unmatched = unmatched{}
-	for _, t := range x.register.byNumber.All() {
+	for t := range x.register.from(0) {
 		if t.step == instruction.Unmatched {
 			x.queues.unmatched.add(t)
 		}

@@ -31,12 +31,12 @@ func Encode(e codec.Encoder, r *Register) {
 
 // From yields the rows of the trades from a number on.
 func (r *Register) From(number uint64) rowlog.Rows {
-	return rowlog.TreeFrom(&r.byNumber, number, encodeTrade)
+	return rowlog.TreeFrom(&r.byNumber, number, recordEncoder())
 }
 
 // Changed yields the rows that differ from an earlier version's.
 func (r *Register) Changed(since *Register) rowlog.Rows {
-	return rowlog.TreeChanges(&since.byNumber, &r.byNumber, encodeTrade)
+	return rowlog.TreeChanges(&since.byNumber, &r.byNumber, recordEncoder())
 }
 
 func encodeClock(e codec.Encoder, r *Register) {
@@ -82,6 +82,11 @@ func encodeClock(e codec.Encoder, r *Register) {
 	if r.phase == running {
 		r.run.encode(e)
 	}
+}
+
+func recordEncoder() func(codec.Encoder, *record) {
+	var t trade
+	return func(e codec.Encoder, r *record) { encodeTrade(e, r.unpack(&t)) }
 }
 
 func encodeTrade(e codec.Encoder, t *trade) {
@@ -168,7 +173,7 @@ func (d *registerDecoder) clock(r *Register) {
 		r.funded = append(r.funded, d.Number()<<numberBits|d.Number())
 	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
-		r.repayments = append(r.repayments, d.body())
+		r.repayments = append(r.repayments, slices.Clone(d.body()))
 	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		r.notices.Add(notice{d.Number(), d.Number(), d.Number(), d.Number()})
@@ -198,7 +203,7 @@ func (d *registerDecoder) keyOfPosition(key []uint64) {
 	}
 }
 
-func (d *registerDecoder) trade(number uint64) *trade {
+func (d *registerDecoder) trade(number uint64) *record {
 	sides := d.Count(2)
 	t := d.side()
 	if sides == 2 {
@@ -235,12 +240,13 @@ func (d *registerDecoder) trade(number uint64) *trade {
 	}
 	t.day = int32(day)
 	t.setLapse(d.calendar)
-	return &t
+	t.pack()
+	return t.record
 }
 
-// body reads an instruction's body, and parses it into d.in.
+// body reads an instruction's body, and parses it into d.in. The decoder must be one of bytes that are in memory.
 func (d *registerDecoder) body() []byte {
-	body := d.Take(d.Count(codec.BufferSize))
+	body := d.Borrow(d.Count(codec.BufferSize))
 	if d.in.ParseValidBody(body) != nil {
 		d.Fail("bad open instruction")
 	}

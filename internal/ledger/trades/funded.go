@@ -39,16 +39,16 @@ func (x *Run) BeginDue() { x.register.phase, x.register.judged = judging, datedK
 
 // judgeNext judges the next few trades of the due time in hand, and reports false if there are none.
 func (x *Run) judgeNext() bool {
-	r, some := x.register, x.some[:0]
+	r := x.register
 	for key, dated := range x.queues.dated.From(r.judged) {
-		if key.time() != x.Now || len(some) == judgedAtOnce {
+		if key.time() != x.Now || len(x.found) == judgedAtOnce {
 			break
 		}
-		some, r.judged = append(some, dated.trade), key.successor()
+		x.found, r.judged = append(x.found, dated.record), key.successor()
 	}
-	x.some = some
+	some := x.unpacked()
 	x.Charge(state.SeekWork + len(some)*state.JudgeWork)
-	for _, t := range x.warmed(&x.some, x.resolveDebits, x.reachDebits) {
+	for _, t := range x.warmed(&some, x.resolveDebits, x.reachDebits) {
 		if t.isDueAfterHours() || x.isFunded(t) {
 			r.funded = append(r.funded, uint64(t.sides[0].Sender)<<numberBits|t.number)
 		} else {
@@ -94,14 +94,11 @@ func inRounds(funded []uint64) []uint64 {
 func (x *Run) settleNextFunded() bool {
 	r := x.register
 	count := min(len(r.funded), settledAtOnce, 1+x.Budget.Left()/state.ChangeWork)
-	x.some = x.some[:0]
 	for _, entry := range r.funded[:count] {
-		if t := r.trade(entry % (1 << numberBits)); t != nil {
-			x.some = append(x.some, t)
-		}
+		x.found = append(x.found, r.record(entry%(1<<numberBits)))
 	}
 	r.funded = r.funded[count:]
-	for _, t := range x.warmed(&x.some, x.resolveTrade, x.reachTrade) {
+	for _, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade) {
 		if t.isDueAfterHours() && t.step == instruction.AwaitingDate {
 			x.postpone(t) // A cycle might come too late for it to be judged in the morning.
 		} else if !x.settleFunded(t) {

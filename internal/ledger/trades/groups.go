@@ -68,7 +68,7 @@ func (x *Run) awaitedBy(group []*trade) []*trade {
 	all := slices.Clone(group)
 	for i := 0; i < len(all); i++ {
 		for _, l := range all[i].extra().links {
-			if next := x.follow(l); next != nil && !x.isAmong(group, l.key) && !slices.Contains(all, next) {
+			if next := x.follow(l); next != nil && !x.isAmong(group, l.key) && !slices.ContainsFunc(all, next.is) {
 				all = append(all, next)
 			}
 		}

@@ -29,7 +29,7 @@ func (x *Run) CheckInvariants() {
 		haveSameKeys(&q.owing, &rebuilt.owing) && haveSameKeys(&q.heirs, &rebuilt.heirs) && haveSameKeys(&q.obstructed, &rebuilt.obstructed) &&
 		q.awaited.counts.Len() == rebuilt.awaited.counts.Len() && haveSameKeys(&q.untried, &rebuilt.untried) && q.urgent == rebuilt.urgent && q.days.Len() == rebuilt.days.Len() && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
-	for _, t := range x.register.byNumber.All() {
+	for t := range x.register.from(0) {
 		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
 		for leg := range t.owing {
 			taken, brought := q.pressureOn(leg.from, q.pressure.horizon)
@@ -44,7 +44,7 @@ func (x *Run) CheckInvariants() {
 		return
 	}
 	invariant.Check(x.register.notices.Len() == 0, "the clock is done, but has notices to pass on")
-	for _, t := range x.register.byNumber.All() {
+	for t := range x.register.from(0) {
 		invariant.Check(!x.isOverdue(t) && t.deferredTo == 0 && !x.register.filingOf(t).admitted, "the clock is done, but owes trade %d an outcome", t.number)
 		invariant.Check(t.step != instruction.Failing || t.obstruction&3 != 0 || t.wakes != 0, "nothing would wake trade %d", t.number)
 		if kind := state.Obstacle(t.obstruction >> 2); kind == state.Suspension || kind == state.Freeze {

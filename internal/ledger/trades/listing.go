@@ -66,7 +66,7 @@ func (r *Register) ListNamed(member uint32, keys []instruction.RefKey, isWanted 
 		}
 	}
 	slices.SortFunc(named, func(a, b *trade) int { return cmp.Compare(a.number, b.number) })
-	for _, t := range slices.Compact(named) {
+	for _, t := range slices.CompactFunc(named, (*trade).is) {
 		items = t.appendListed(items, member)
 	}
 	return items

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -54,7 +53,7 @@ func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*
 type loadingRow struct {
 	number      uint64
 	start, size int
-	trade       *trade
+	trade       *record
 }
 
 func (d *registerDecoder) rows(rows []loadingRow, data []byte, numbered uint64) (err error) {
@@ -93,7 +92,7 @@ func (r *Register) Index(beside func(func())) *Queues {
 		beside(func() { queues <- QueuesOf(&frozen) })
 	}
 	var sizes []int
-	for _, t := range r.byNumber.All() {
+	for t := range r.from(0) {
 		r.count(t, 1)
 		for _, member := range t.members {
 			sizes = append(sizes, make([]int, max(int(member)+1-len(sizes), 0))...)
@@ -111,13 +110,8 @@ func (r *Register) Index(beside func(func())) *Queues {
 func QueuesOf(r *Register) *Queues {
 	q := &Queues{alarms: alarms{newest: r.numbered}}
 	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
-	all := r.all()
-	q.debts.owed.Reserve(len(all) * 3 / 2) // About half of all trades have two legs.
-	for i, t := range all {
-		if i+2*stepsApart < len(all) {
-			prefetch.Whole(all[i+2*stepsApart])
-			q.debts.prefetch(all[i+stepsApart])
-		}
+	q.debts.owed.Reserve(r.Len() * 3 / 2) // About half of all trades have two legs.
+	for t := range r.allWarmed(q.debts.prefetch) {
 		f := r.filingOf(t)
 		keys := f.keys()
 		if q.replaceInRest(filing{}, f, &queueKeys{}, &keys); keys.short != (shortKey{}) {
@@ -146,7 +140,7 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 	loaded := r.byNumber
 	q.recent = recentIndex{}
 	var numbers []uint64
-	for _, later := range [...]*btree.Tree[[1]uint64, *trade]{&tip.byNumber, &loaded} {
+	for _, later := range [...]*btree.Tree[[1]uint64, *record]{&tip.byNumber, &loaded} {
 		for key := range btree.Changes(&base.byNumber, later) {
 			numbers = append(numbers, key[0])
 		}
@@ -159,11 +153,12 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 		own.open, own.borrowed, own.claims, own.aside = s.open, s.borrowed, s.claims, s.aside
 	}
 	for _, number := range slices.Compact(numbers) {
-		old, next := tip.trade(number), loaded.Get([1]uint64{number})
+		old, next := tip.trade(number), loaded.Get([1]uint64{number}).trade()
 		r.replace(old, next)
 		q.replace(tip.filingOf(old), r.filingOf(next))
 	}
-	for _, dated, found := q.dated.First(); found && r.filingOf(dated.trade).admitted; _, dated, found = q.dated.First() {
-		q.replace(filing{dated.trade, false}, filing{dated.trade, true})
+	for key, dated, found := q.dated.First(); found && r.hasAdmitted(key); key, dated, found = q.dated.First() {
+		t := dated.trade()
+		q.replace(filing{t, false}, filing{t, true})
 	}
 }

@@ -39,13 +39,10 @@ func (x *Run) failsOver(t *trade, record int64) bool {
 }
 
 // couponsOwed returns those of a trade's bond that it fails over, and whose record times are from the first up to now.
-func (x *Run) couponsOwed(t *trade, first int64) (owed []*instruction.Instruction) {
-	for coupon := range x.rest.CouponsOf(x.Assets.Index(t.bond)) {
-		if coupon.Record != 0 && first <= coupon.Record && coupon.Record <= x.Now && x.failsOver(t, coupon.Record) {
-			owed = append(owed, coupon)
-		}
-	}
-	return owed
+func (x *Run) couponsOwed(t *trade, first int64) []*instruction.Instruction {
+	return slices.DeleteFunc(slices.Collect(x.rest.CouponsOf(x.Assets.Index(t.bond))), func(coupon *instruction.Instruction) bool {
+		return coupon.Record == 0 || coupon.Record < first || coupon.Record > x.Now || !x.failsOver(t, coupon.Record)
+	})
 }
 
 // raiseClaims notes the claims in the trade, which must be a copy that is not in the register.

@@ -98,7 +98,7 @@ func (x *Run) setCashAccounts(t *trade) {
 }
 
 // matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the
-// nearest in amount, and then the oldest. That may be dead: see liveMatchFor.
+// nearest in amount, and then the oldest. That may be dead: see liveMatchFor. The next call may overwrite it.
 func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 	side, oneSided := in.Kind.OtherSide()
 	if !oneSided {
@@ -109,8 +109,10 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 		x.restorePassed()
 	}
 	like := x.queues.unmatched.like(first)
-	if t := like.first; t != nil && t.hasTerms(own.wanted(first, t.optional.given())) && x.isSought(t) {
-		best = x.ifTolerated(t, in)
+	if like.first != nil {
+		if t := like.first.unpack(&x.otherSide); t.hasTerms(own.wanted(first, t.optional.given())) && x.isSought(t) {
+			best = x.ifTolerated(t, in)
+		}
 	}
 	for group := termSet(0); group <= allTerms && like.others > 0; group++ {
 		next, found := x.queues.unmatched.others.Seek(first.in(group, 0))

@@ -266,7 +266,7 @@ func (x *Run) admitNext() bool {
 	if x.queues.dated.Len()%state.Stride == 0 {
 		x.prefetchDue()
 	}
-	switch t := dated.trade; {
+	switch t := dated.trade(); {
 	case x.stopUnlessLive(t) || x.postpone(t):
 	case t.hasLinks():
 		x.consider(t, false)
@@ -282,13 +282,14 @@ func (x *Run) admitNext() bool {
 // answerNext ends a cycle for its next fresh trade, and reports false if there is none. If the trade has fallen due and
 // has had no outcome since, it gets its last try. Nothing else refuses such a trade for a shortage.
 func (x *Run) answerNext() bool {
-	_, old, found := x.queues.fresh.First()
+	_, packed, found := x.queues.fresh.First()
 	if !found {
 		return false
 	}
+	old := packed.trade()
 	t := *old
 	if t.fresh = false; old.step != instruction.AwaitingDate {
-		x.replace(old, new(t))
+		x.replace(old, &t)
 	} else if !x.stopUnlessLive(old) {
 		x.tryInEarnest(old, &t)
 	}

@@ -147,7 +147,7 @@ func (x *Run) refuseInGroup(refused *trade, group []*trade, refusal instruction.
 		return
 	}
 	for _, old := range group {
-		if old != refused {
+		if !old.is(refused) {
 			x.park(old)
 			continue
 		}

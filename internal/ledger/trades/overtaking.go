@@ -60,7 +60,7 @@ func (x *Run) fallenDue(first, last int64) (trades []*trade) {
 	clear(counts)
 	for dated := range each {
 		if counts[dated.sender]++; counts[dated.sender] <= share {
-			trades = append(trades, dated.trade)
+			trades = append(trades, dated.trade())
 		}
 	}
 	return trades

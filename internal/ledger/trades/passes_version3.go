@@ -88,7 +88,7 @@ func (x *Run) nextFresh() (fresh []*trade) {
 	p, usual := &x.register.pass, x.freshPerWindow()
 	last := usual * 3 / 2
 	for _, t := range x.queues.fresh.From(p.next) {
-		if fresh = append(fresh, t); len(fresh) == usual+last {
+		if fresh = append(fresh, t.trade()); len(fresh) == usual+last {
 			break
 		}
 	}

@@ -30,7 +30,7 @@ func (x *Run) Reach(p *state.Prepared) {
 	maySettle := p.Schedule.Due <= x.Now
 	if p.Kind.OneSided() {
 		if other := x.queues.unmatched.byTerms.Get(p.OtherSide).first; other != nil {
-			prefetch.Whole(other)
+			other.prefetch()
 		} else {
 			x.queues.unmatched.byTerms.Prefetch(guessedTerms(p, p.Kind))
 			maySettle = false
@@ -72,6 +72,26 @@ func (x *Run) warmed(trades *[]*trade, steps ...func(*trade)) iter.Seq2[int, *tr
 	}
 }
 
+// unpacked returns the trades of the records that x.found has, of which some may be nil, and empties that. They are overwritten
+// by the next call.
+func (x *Run) unpacked() []*trade {
+	const ahead = 2 * stepsApart
+	if len(x.room) < len(x.found) {
+		x.room = make([]trade, len(x.found))
+	}
+	x.some = x.some[:0]
+	for i := -ahead; i < len(x.found); i++ {
+		if i+ahead < len(x.found) {
+			x.found[i+ahead].prefetch()
+		}
+		if i >= 0 && x.found[i] != nil {
+			x.some = append(x.some, x.found[i].unpack(&x.room[i]))
+		}
+	}
+	x.found = x.found[:0]
+	return x.some
+}
+
 // prefetchDue asks for the next stride of trades that the clock will admit.
 func (x *Run) prefetchDue() {
 	count := 0
@@ -79,7 +99,7 @@ func (x *Run) prefetchDue() {
 		if count++; count > state.Stride {
 			break
 		}
-		prefetch.Whole(dated.trade)
+		dated.prefetch()
 	}
 }
 

@@ -43,7 +43,7 @@ type datedKey [3]uint64
 
 // A datedTrade has a copy of the trade's lapse and sender, so that going through a night's need not load them.
 type datedTrade struct {
-	trade  *trade
+	*record
 	lapse  int64
 	sender uint32
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
@@ -24,7 +25,7 @@ type Queues struct {
 	// dated has the trades that the clock has yet to admit. alarms has the others, by when they wake or lapse.
 	dated  btree.Tree[datedKey, datedTrade]
 	alarms alarms
-	fresh  btree.Tree[freshKey, *trade]
+	fresh  btree.Tree[freshKey, *record]
 	// short has each queued trade under the position that it lacks. otherLegs has it under the other one that it would
 	// debit, if any.
 	short     btree.Set[shortKey]
@@ -81,20 +82,33 @@ type filing struct {
 }
 
 // A replacement is one filing taking the place of another.
-type replacement struct{ old, next filing }
+type replacement struct {
+	old, next               *record
+	wasAdmitted, isAdmitted bool
+}
+
+func (f filing) packed() *record {
+	if f.trade == nil {
+		return nil
+	}
+	return f.record
+}
 
 func (r *Register) filingOf(t *trade) filing {
 	if t == nil || t.step != instruction.AwaitingDate {
 		return filing{trade: t}
 	}
-	key := t.datedKey()
-	return filing{t, slices.Compare(key[:], r.admitted[:]) <= 0}
+	return filing{t, r.hasAdmitted(t.datedKey())}
 }
+
+func (r *Register) hasAdmitted(key datedKey) bool { return slices.Compare(key[:], r.admitted[:]) <= 0 }
 
 // replace is the only way in which a block changes an open trade. Either version may be nil.
 func (x *Run) replace(old, next *trade) {
 	r := x.register
-	x.Charge(state.ChangeWork)
+	if x.Charge(state.ChangeWork); invariant.Enabled && old != nil {
+		invariant.Check(old.record == r.record(old.number) && old != next, "trade %d is replaced by way of a stale copy", old.number)
+	}
 	r.replace(old, next)
 	if x.refile(r.filingOf(old), r.filingOf(next)); x.Overtaking && !owesAlike(old, next) {
 		x.noteDebts(old, -1)
@@ -111,7 +125,7 @@ func (x *Run) replace(old, next *trade) {
 
 func (x *Run) refile(old, next filing) {
 	x.queues.replace(old, next)
-	x.log.replacements = append(withRoom(x.log.replacements), replacement{old, next})
+	x.log.replacements = append(withRoom(x.log.replacements), replacement{old.packed(), next.packed(), old.admitted, next.admitted})
 }
 
 // withRoom readies a long list for one more. By itself it would grow by only a quarter at a time.
@@ -130,7 +144,7 @@ func (q *Queues) Revert(undo *UndoLog) {
 		q.unmatched.change(key, q.unmatched.others.Add)
 	}
 	for _, made := range slices.Backward(undo.replacements) {
-		q.replace(made.next, made.old)
+		q.replace(filing{made.next.trade(), made.isAdmitted}, filing{made.old.trade(), made.wasAdmitted})
 	}
 }
 
@@ -181,10 +195,10 @@ func (q *Queues) replace(old, next filing) {
 func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	q.alarms.rekey(was.alarm, is.alarm)
 	if vacate(&q.fresh, was.fresh, is.fresh) {
-		q.fresh.Put(is.fresh, next.trade)
+		q.fresh.Put(is.fresh, next.record)
 	}
 	if vacate(&q.dated, was.dated, is.dated) {
-		q.dated.Put(is.dated, datedTrade{next.trade, next.lapse, next.sides[0].Sender})
+		q.dated.Put(is.dated, datedTrade{next.record, next.lapse, next.sides[0].Sender})
 	}
 	q.debts.replace(old.trade, next.trade)
 	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)

@@ -1,6 +1,7 @@
 package trades
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -12,10 +13,10 @@ import (
 // the trades in every order that execution needs. So a block never scans all the trades, but only seeks those that it
 // wants.
 //
-// Each block that changes the register has its own version. Only byNumber points to trades, and the other indexes name
-// them by number. A seek then follows no pointers, and the garbage collector has one tree to scan.
+// Each block that changes the register has its own version. Only byNumber points to the trades' records, and the other
+// indexes name them by number.
 type Register struct {
-	byNumber btree.Tree[[1]uint64, *trade]
+	byNumber btree.Tree[[1]uint64, *record]
 	byRef    *refIndex
 	byMember [][]uint64 // by member index; it may be shorter than the members
 	// refs counts the open instructions, the Cancels included, borrowed the trades in spare room, and aside those that await
@@ -73,8 +74,22 @@ type share struct {
 
 func NewRegister() *Register { return &Register{byRef: newRefIndex(0)} }
 
-// trade returns the open trade with a number, or nil if that trade has ended.
-func (r *Register) trade(number uint64) *trade { return r.byNumber.Get([1]uint64{number}) }
+// trade returns a copy of the open trade with a number, or nil if that trade has ended.
+func (r *Register) trade(number uint64) *trade { return r.record(number).trade() }
+
+func (r *Register) record(number uint64) *record { return r.byNumber.Get([1]uint64{number}) }
+
+// from yields the open trades from a number on. Each is overwritten by the next.
+func (r *Register) from(first uint64) iter.Seq[*trade] {
+	return func(yield func(*trade) bool) {
+		var t trade
+		for _, packed := range r.byNumber.From([1]uint64{first}) {
+			if !yield(packed.unpack(&t)) {
+				return
+			}
+		}
+	}
+}
 
 // shareOf returns a copy of a member's share. To change it, use ownShare.
 func (r *Register) shareOf(member uint32) share {
@@ -91,7 +106,7 @@ func (r *Register) ownShare(member uint32) *share {
 	return &r.shares[member]
 }
 
-// replace puts one version of a trade in the place of another. Either may be nil.
+// replace puts one version of a trade in the place of another. Either may be nil. It packs the next.
 func (r *Register) replace(old, next *trade) {
 	if old != nil {
 		r.count(old, -1)
@@ -101,7 +116,8 @@ func (r *Register) replace(old, next *trade) {
 	}
 	if next != nil {
 		r.count(next, 1)
-		r.byNumber.Put([1]uint64{next.number}, next)
+		next.pack()
+		r.byNumber.Put([1]uint64{next.number}, next.record)
 	}
 	r.index(old, next)
 }

@@ -107,12 +107,32 @@ func (r *Register) index(old, next *trade) {
 	}
 }
 
-func (r *Register) all() []*trade {
-	all := make([]*trade, 0, r.Len())
-	for _, t := range r.byNumber.All() {
-		all = append(all, t)
+// allWarmed is from(0), but each trade takes a step some time before its turn.
+func (r *Register) allWarmed(step func(*trade)) iter.Seq[*trade] {
+	return func(yield func(*trade) bool) {
+		var records [64]*record
+		var room [len(records)]trade
+		some := records[:0]
+		flush := func() bool {
+			for i, packed := range some {
+				step(packed.unpack(&room[i]))
+			}
+			for i := range some {
+				if !yield(&room[i]) {
+					return false
+				}
+			}
+			some = some[:0]
+			return true
+		}
+		for _, packed := range r.byNumber.All() {
+			packed.prefetch()
+			if some = append(some, packed); len(some) == len(records) && !flush() {
+				return
+			}
+		}
+		flush()
 	}
-	return all
 }
 
 func (r *Register) indexAfresh() {
@@ -123,12 +143,12 @@ func (r *Register) indexAfresh() {
 // fillIndexes needs byMember's lists to be empty.
 func (r *Register) fillIndexes() {
 	r.byRef = newRefIndex(r.refs)
-	all := r.all()
-	for i, t := range all {
-		if i+2*stepsApart < len(all) {
-			prefetch.Whole(all[i+2*stepsApart])
-			r.byRef.prefetch(all[i+stepsApart].sides[0].Newest.Key)
+	prefetchRefs := func(t *trade) {
+		for open := range t.withRequest {
+			r.byRef.prefetch(open.Newest.Key)
 		}
+	}
+	for t := range r.allWarmed(prefetchRefs) {
 		for open := range t.withRequest {
 			slot, contents := r.byRef.claim(open.Newest.Key, t.number)
 			*slot = contents // Nobody else has this index yet.
@@ -149,7 +169,7 @@ func (r *Register) indexMembers(t *trade) {
 	}
 }
 
-// tradesOf yields the trades that a member is a party to, in order from a number on.
+// tradesOf yields the trades that a member is a party to, in order from a number on. Each is overwritten by the next.
 func (r *Register) tradesOf(member uint32, first uint64) iter.Seq[*trade] {
 	return func(yield func(*trade) bool) {
 		if int(member) >= len(r.byMember) {
@@ -157,15 +177,15 @@ func (r *Register) tradesOf(member uint32, first uint64) iter.Seq[*trade] {
 		}
 		start, _ := slices.BinarySearch(r.byMember[member], first)
 		// The trades lie all over memory, so a few are found and fetched together.
-		var found [32]*trade
+		var found [32]*record
+		var t trade
 		for numbers := range slices.Chunk(r.byMember[member][start:], len(found)) {
 			for i, number := range numbers {
-				if found[i] = r.trade(number); found[i] != nil {
-					prefetch.Whole(found[i])
-				}
+				found[i] = r.record(number)
+				found[i].prefetch()
 			}
-			for _, t := range found[:len(numbers)] {
-				if t != nil && !yield(t) {
+			for _, packed := range found[:len(numbers)] {
+				if packed != nil && !yield(packed.unpack(&t)) {
 					return
 				}
 			}

@@ -26,7 +26,7 @@ func TestTheIndexesServeEveryVersionAndGiveBackTheirMemory(t *testing.T) {
 			listed++
 		}
 		for i, each := range trades {
-			if found, _ := version.find(each.sides[0].Newest.Key); listed != open || (found == each) != (i < open) {
+			if found, _ := version.find(each.sides[0].Newest.Key); listed != open || (found != nil && found.number == each.number) != (i < open) {
 				t.Fatalf("with %d open, %d are listed, and trade %d is found as %v", open, listed, i, found)
 			}
 		}

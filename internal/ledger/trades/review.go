@@ -23,7 +23,7 @@ func (x *Run) BeginRecord() { x.register.reviewing, x.register.recording = 1, tr
 // reviewNext goes on to the next trade that needs anything, and sees to it.
 func (x *Run) reviewNext() {
 	r, passed := x.register, 0
-	for _, t := range r.byNumber.From([1]uint64{r.reviewing}) {
+	for t := range r.from(r.reviewing) {
 		x.Charge(state.EventWork)
 		r.reviewing, passed = t.number+1, passed+1
 		if x.review(t) || passed == reviewedAtOnce {

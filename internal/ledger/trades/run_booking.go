@@ -38,11 +38,12 @@ func (x *Run) bookNext(n *nettingRun) bool {
 // bookSlice settles all of a slice, or nothing, and reports which.
 func (x *Run) bookSlice(slice []decided) bool {
 	x.Charge(len(slice) * state.TryWork)
-	trades := make([]*trade, len(slice))
-	for i, s := range slice {
-		if trades[i] = x.register.trade(s.number); trades[i] == nil {
-			return false
-		}
+	for _, s := range slice {
+		x.found = append(x.found, x.register.record(s.number))
+	}
+	trades := x.unpacked()
+	if len(trades) < len(slice) {
+		return false
 	}
 	sums := tally{Update: x.Update, figures: newFigureList(2 * len(slice)), lines: make([]line, 0, 2*len(slice))}
 	for i, t := range x.warmed(&trades, x.resolveTrade, x.reachTrade) {

@@ -64,17 +64,16 @@ func (x *Run) copyNext(n *nettingRun) bool {
 		*in = newInput(n.roster.units.Len())
 	}
 	var ranks [listedAtOnce]uint32
-	x.some = x.some[:0]
 	for unit := range n.roster.units.From(in.next) {
-		if t := x.register.trade(unit.number()); t != nil {
-			ranks[len(x.some)], x.some = uint32(unit.class()), append(x.some, t)
+		if t := x.register.record(unit.number()); t != nil {
+			ranks[len(x.found)], x.found = uint32(unit.class()), append(x.found, t)
 		}
 		if in.next, count = unit.successor(), count+1; count == listedAtOnce {
 			break
 		}
 	}
 	x.Charge(count * state.CopyWork)
-	for i, t := range x.warmed(&x.some, x.resolveTrade, x.reachTrade) {
+	for i, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade) {
 		if !t.hasLinks() {
 			x.copyTrade(n, x.reprice(t), ranks[i])
 		} else if group, isReady := x.readyGroupOf(t); isReady && len(group) <= instruction.MaxGroup {

@@ -72,10 +72,10 @@ func (x *Run) chooseTrades(n *nettingRun) bool {
 }
 
 // dueFrom yields the trades that await a time which has come, from a key on.
-func (x *Run) dueFrom(first datedKey) iter.Seq2[datedKey, *trade] {
-	return func(yield func(datedKey, *trade) bool) {
+func (x *Run) dueFrom(first datedKey) iter.Seq2[datedKey, *record] {
+	return func(yield func(datedKey, *record) bool) {
 		for key, dated := range x.queues.dated.From(first) {
-			if key.time() > x.Now || !yield(key, dated.trade) {
+			if key.time() > x.Now || !yield(key, dated.record) {
 				return
 			}
 		}
@@ -95,10 +95,10 @@ func (x *Run) countDue(most int) (count int) {
 func (x *Run) searchFrom(fresh int, sweeps bool) []*trade {
 	w := x.newWindow(max(x.Limits.Window, fresh*4/3), fresh)
 	for _, t := range x.queues.fresh.All() {
-		w.offer(t)
+		w.offer(t.trade())
 	}
 	for _, t := range x.dueFrom(datedKey{}) {
-		w.offer(t)
+		w.offer(t.trade())
 	}
 	if sweeps {
 		w.sweep()
@@ -111,24 +111,22 @@ func (x *Run) searchFrom(fresh int, sweeps bool) []*trade {
 
 // listQueued lists the next few queued trades, and reports false if there are none.
 func (x *Run) listQueued(r *roster) bool {
-	x.some = x.some[:0]
 	for key := range x.queues.short.From(r.nextQueued) {
-		if x.some, r.nextQueued = append(x.some, x.register.trade(key.number())), key.successor(); len(x.some) == listedAtOnce {
+		if x.found, r.nextQueued = append(x.found, x.register.record(key.number())), key.successor(); len(x.found) == listedAtOnce {
 			break
 		}
 	}
-	return x.listAll(r, x.some)
+	return x.listAll(r, x.unpacked())
 }
 
 // listDue is listQueued for those that have fallen due. Most of them will settle, so they join no queue until the run is over.
 func (x *Run) listDue(r *roster) bool {
-	x.some = x.some[:0]
 	for key, t := range x.dueFrom(r.nextDue) {
-		if x.some, r.nextDue = append(x.some, t), key.successor(); len(x.some) == listedAtOnce {
+		if x.found, r.nextDue = append(x.found, t), key.successor(); len(x.found) == listedAtOnce {
 			break
 		}
 	}
-	return x.listAll(r, x.some)
+	return x.listAll(r, x.unpacked())
 }
 
 func (x *Run) listAll(r *roster, trades []*trade) (any bool) {

@@ -1,12 +1,10 @@
 package trades
 
 import (
-	"bytes"
 	"iter"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -147,7 +145,7 @@ func (x *Run) reportIfNew(old, t *trade, outcome instruction.Outcome, progress i
 	if outcome != old.step {
 		x.report(old, t, outcome, progress)
 	} else {
-		x.replace(old, new(*t))
+		x.replace(old, t)
 	}
 }
 
@@ -155,16 +153,13 @@ func (x *Run) end(old *trade, outcome instruction.Outcome) {
 	x.report(old, new(*old), outcome, old.progress())
 }
 
-// report writes an outcome for each of a changed trade's instructions. If the trade is still open, a copy of it takes
-// the place of old, which is nil for a new trade. Copying only then keeps a trade that ends at once off the heap.
+// report writes an outcome for each of a changed trade's instructions. If the trade is still open, it takes the place
+// of old, which is nil for a new trade.
 func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
 	x.Charge(2 * t.surcharge())
 	shared := x.Said(progress)
 	for i := range t.instructions() {
 		open := &t.sides[i]
-		if open.Newest.Height == 0 && !outcome.Ended() {
-			open.Body = bytes.Clone(open.Body) // The body must outlive its block.
-		}
 		if x.EmitFor(open, outcome, shared); outcome == instruction.Settled {
 			x.noteSettlement(open.Newest.Key, uint64(open.User), t.since)
 		}
@@ -173,9 +168,9 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 	switch {
 	case outcome == instruction.RepoOpened:
 		t.request = nil
-		x.replace(old, new(*t))
+		x.replace(old, t)
 	case !outcome.Ended():
-		x.replace(old, prefetch.Next(new(*t)))
+		x.replace(old, t)
 		return
 	case old != nil:
 		x.replace(old, nil)

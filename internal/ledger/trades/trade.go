@@ -15,15 +15,12 @@ import (
 // could pass one unit to and fro for ever, and write two leaves each time.
 const maxParts = 100
 
-// A trade is an open instruction, or two that are matched. Earlier blocks' versions of the register share its memory,
-// so a trade that is in the register never changes: a changed copy takes its place. It just fills 384 bytes, one of the
-// allocator's sizes, so what few trades have belongs in extras.
+// A trade is an open instruction, or two that are matched. The register keeps it as a record, and hands out copies. So two
+// pointers may differ and yet be to one trade, and a change counts only once Run.replace has been given it. What needs a
+// pointer belongs in extras.
 type trade struct {
 	// number orders trades by their arrival or, if they were matched, by their match.
 	number uint64
-	// request is the Cancel that waits for the other side's, if there is one.
-	request *state.OpenInstruction
-	extras  *extras
 
 	// The seller gives securities and the buyer cash. For cash alone, the buyer is the From account.
 	seller, buyer           state.Party
@@ -65,12 +62,17 @@ type trade struct {
 	closing, followed bool
 	wishes            wishes
 
-	// sides has the trade's one instruction or, if it is matched, the deliverer's and the receiver's. The first
-	// instruction's terms are the ones that settle. This field comes late in the struct, since netting reads the fields
-	// above and not this one, and so loads less memory.
-	sides [2]state.OpenInstruction
 	// optional is its optional matching terms, which are needed only while it is unmatched.
 	optional optionalTerms
+
+	// sides has the trade's one instruction or, if it is matched, the deliverer's and the receiver's. The first
+	// instruction's terms are the ones that settle.
+	sides [2]state.OpenInstruction
+	// request is the Cancel that waits for the other side's, if there is one.
+	request *state.OpenInstruction
+	extras  *extras
+	// record is the one that it was unpacked from, or last packed in.
+	record *record
 }
 
 // A standing is where the clock keeps a trade that is short or awaits its date.
@@ -161,6 +163,9 @@ func (t *trade) addTaker(in *instruction.Instruction, members *state.Members) {
 	}
 }
 
+// is reports whether two copies are of one trade.
+func (t *trade) is(other *trade) bool { return t.number == other.number }
+
 func (t *trade) instructions() []state.OpenInstruction {
 	if t.matched {
 		return t.sides[:]
@@ -168,17 +173,20 @@ func (t *trade) instructions() []state.OpenInstruction {
 	return t.sides[:1]
 }
 
-// withRequest yields the trade's instructions, and then its request if it has one.
-func (t *trade) withRequest(yield func(*state.OpenInstruction) bool) {
-	_ = yield(&t.sides[0]) && (!t.matched || yield(&t.sides[1])) && (t.request == nil || yield(t.request))
+// withRequest yields copies of the trade's instructions, and then of its request if it has one.
+func (t *trade) withRequest(yield func(state.OpenInstruction) bool) {
+	_ = yield(t.sides[0]) && (!t.matched || yield(t.sides[1])) && (t.request == nil || yield(*t.request))
 }
 
 // named returns the trade's instruction or request that has a ref, or nil.
 func (t *trade) named(key instruction.RefKey) *state.OpenInstruction {
-	for open := range t.withRequest {
-		if open.Newest.Key == key {
-			return open
-		}
+	switch {
+	case t.sides[0].Newest.Key == key:
+		return &t.sides[0]
+	case t.matched && t.sides[1].Newest.Key == key:
+		return &t.sides[1]
+	case t.request != nil && t.request.Newest.Key == key:
+		return t.request
 	}
 	return nil
 }

@@ -34,8 +34,12 @@ type Run struct {
 	rest     Rest
 	// signed is memory for reading who has signed an open instruction.
 	signed instruction.Instruction
-	// some is memory for the trades of one step.
-	some []*trade
+	// otherSide is memory for matchFor.
+	otherSide trade
+	// These three are memory for the trades of one step: see unpacked.
+	found []*record
+	room  []trade
+	some  []*trade
 	// cleared counts the dead sides that the block's instructions have ended.
 	cleared int
 	// extraWork is what they have been charged by chargeExtra.

@@ -109,7 +109,7 @@ func (x *Run) couponsUnreached(t *trade) (owed []*instruction.Instruction) {
 	if key := t.owingKey(); x.Protocol < 3 || key == (owingKey{}) || key[1] >= uint64(x.Calendar.DateAt(x.Now)) {
 		return nil
 	}
-	for coupon := range x.rest.UnreachedCouponsOf(x.Assets.Index(t.bond)) {
+	for _, coupon := range slices.Collect(x.rest.UnreachedCouponsOf(x.Assets.Index(t.bond))) {
 		if !slices.Contains(t.extra().claims, coupon.RefKey()) {
 			owed = append(owed, x.recordedNow(coupon))
 		}

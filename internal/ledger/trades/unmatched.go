@@ -18,7 +18,7 @@ type unmatched struct {
 
 // alike are the trades whose mandatory terms have one hash.
 type alike struct {
-	first *trade
+	first *record
 	// others counts their keys in the tree.
 	others int
 }
@@ -34,7 +34,7 @@ func (u *unmatched) like(key matchKey) alike { return u.byTerms.Get(key.hash()) 
 func (u *unmatched) add(t *trade) {
 	hash := new(t.matchKey(t.kind)).hash()
 	if like := u.byTerms.Get(hash); like.first == nil {
-		u.byTerms.Set(hash, alike{t, like.others})
+		u.byTerms.Set(hash, alike{t.record, like.others})
 		return
 	}
 	for key := range t.matchKeys {
@@ -45,7 +45,7 @@ func (u *unmatched) add(t *trade) {
 func (u *unmatched) remove(t *trade) {
 	hash := new(t.matchKey(t.kind)).hash()
 	like := u.byTerms.Get(hash)
-	if like.first == t {
+	if like.first == t.record {
 		u.byTerms.Set(hash, alike{nil, like.others})
 	}
 	if like.others > 0 {
