@@ -49,7 +49,7 @@ type frontier struct {
 // ago. A closing block is ignored: it has its parent's time, and could not have held anything.
 func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	f := &c.frontier
-	if block.Time == f.blockTime {
+	if !c.cadence.note(block, now) {
 		return
 	}
 	age := max(decisionTime, min(now.Sub(time.UnixMilli(int64(block.Time))), now.Sub(f.learnedAt)))

@@ -9,41 +9,17 @@ import (
 // A signature costs every relay as much as three transfers do, and a message costs the relay that takes it as much as a
 // hundred. So a member's instructions are gathered, and go in one envelope.
 //
-// A member with nothing outstanding sends at once. Any other's envelopes leave by a timetable that counts back from the
-// next block, or as soon as they are large. The figures are for 2 s blocks.
-//
-//   - One leaves just before each of the four cuts that a relay makes on a large network. Any between would only wait there.
-//   - The one at 160 ms is the last that reaches a proposer in the farthest region. The departure at 280 ms keeps it
-//     small, and so quick to check.
-//   - The one at 80 ms reaches a proposer nearby.
-//   - While blocks are late they open at odd times, and envelopes then leave at least every 200 ms.
-
-// departures are the timetable, in thousandths of the block interval before a block.
-var departures = [...]time.Duration{780, 470, 240, 140, 80, 40}
+// A member with nothing outstanding sends at once. Any other's envelopes leave up to four times for each block, as its
+// cadence says, or as soon as they are large.
 
 // An envelope is large at largeEnvelope instructions, unless they have come in under largeTime, as from a file. Its relay
 // must send it some twenty times, so a busy member's go out sooner in pieces, through several.
 const largeEnvelope, largeTime = 1024, 50 * time.Millisecond
 
-// untilDeparture is the time until the next departure. It expects blocks at whole intervals after the newest, whose age
-// is negative if it is not known. A wrong clock can't make the wait longer than the timetable's longest gap.
-func untilDeparture(interval, age time.Duration) time.Duration {
-	if age < 0 {
-		return interval / blindGathering
-	}
-	left := interval - age%interval
-	for _, departure := range departures {
-		if wait := left - interval*departure/1000; wait > 0 {
-			return wait
-		}
-	}
-	return left + interval - interval*departures[0]/1000
-}
-
 // SignWith has the client sign the instruction in one envelope with the sender's others of about the same time. Each key
-// then signs six times for each block, and twice as often while blocks are late, or once for each 1,024 instructions if that is more often.
+// then signs up to four times for each block, or once for each 1,024 instructions if that is more often.
 //
-// Unless the sender has nothing outstanding, the client keeps the instruction for up to a third of the block interval, which
+// Unless the sender has nothing outstanding, the client keeps the instruction for up to two fifths of the gap between blocks, which
 // seldom makes it miss a block, or for up to 2 s while relays are overloaded. The caller must not change the memory that the instruction points to. Any signatures that
 // it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
 func SignWith(signers ...instruction.Signer) SubmitOption {
@@ -96,17 +72,8 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 	if at.signed || c.senders[at.sender] == 0 {
 		return linger
 	}
-	age := now.Sub(time.UnixMilli(int64(c.frontier.blockTime)))
-	if c.frontier.blocks == 0 {
-		age = -1
-	}
-	interval := c.table.network.Parameters.BlockInterval.Duration()
-	wait := untilDeparture(interval, age)
-	if c.lateness > lagMargin || age > 2*interval {
-		wait = min(wait, interval/10)
-	}
 	// A machine that is short of cores saves most by signing less often.
-	return max(wait, min(c.slack/2, longestGathering/2), c.queueing.spacing(now))
+	return max(c.cadence.untilDeparture(now), min(c.slack/2, longestGathering/2), c.queueing.spacing(now))
 }
 
 // isLastCall reports whether the next block is so close that the way to a far relay may decide whether an envelope makes it.

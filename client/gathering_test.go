@@ -8,32 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/bubble"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
-
-func TestABusyMembersEnvelopesLeaveByTheTimetableAndALoneTransferAtOnce(t *testing.T) {
-	c, block := offlineClient(), time.UnixMilli(1_800_000_000_000)
-	c.table.network = &chain.Network{Parameters: genesis.Parameters{BlockInterval: 2000}}
-	if got := c.gatherTime(platform{}, block); got != linger {
-		t.Errorf("with nothing outstanding, it gathers for %v", got)
-	}
-	c.senders.count(0, 1)
-	if got := c.gatherTime(platform{}, block); got != 40*time.Millisecond {
-		t.Errorf("before it has seen a block, it gathers for %v", got)
-	}
-	c.frontier.blocks, c.frontier.blockTime = 1, uint64(block.UnixMilli())
-	for after, want := range map[time.Duration]time.Duration{-1500: 40, 150: 290, 800: 260, 1700: 20, 1830: 10, 1920: 520, 2250: 190, 4500: 200, 61_500: 20} {
-		if got := c.gatherTime(platform{}, block.Add(after*time.Millisecond)); got != want*time.Millisecond {
-			t.Errorf("%d ms after a block, it gathers for %v, want %d ms", after, got, want)
-		}
-	}
-}
 
 // gatherUntilTold keeps the client from ending its gathering by the clock, and returns what ends it.
 func (c *Client) gatherUntilTold(at platform) func() {

@@ -26,7 +26,7 @@ func (p *pace) review(f *frontier, interval time.Duration, now time.Time) {
 	p.congested = now.Sub(p.backloggedAt) < congestionMemory
 	if f.blocks > 1 {
 		p.lateness = max(f.gap, now.Sub(f.learnedAt)) - interval
-		p.backOff = min(max(now.Sub(f.learnedAt)-interval-stallTime, 0)/2, maxBackOff)
+		p.backOff = min(max(now.Sub(f.learnedAt)-interval-stallTime, 0)/2, longestBackOff)
 	}
 }
 

@@ -21,7 +21,7 @@ func offlineClient() *Client {
 		receipts:          must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
 		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, submissions: map[uint64]*submission{}, tails: tails{byKey: map[keyName]*tail{}}},
 	}
-	c.table = latestTable(c.receipts)
+	c.table, c.cadence.interval = latestTable(c.receipts), modelInterval
 	for validator := range stake.Index(2) {
 		c.links = append(c.links, &link{
 			node: &candidate{linked: true}, validator: validator, serving: true, working: true, outgoing: make(chan outgoing, maxUnacknowledged),

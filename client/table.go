@@ -147,6 +147,7 @@ func (c *Client) followTable(now time.Time) {
 		return
 	}
 	c.table = latestTable(c.receipts)
+	c.cadence.interval = c.table.network.Parameters.BlockInterval.Duration()
 	if c.finalEpoch < c.table.Number && c.final > c.table.since {
 		c.final, c.newest = c.table.since, nil // Only a retired table has signed the block that we believed, so it may be forged.
 		c.leapedTo = min(c.leapedTo, c.final)

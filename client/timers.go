@@ -6,9 +6,12 @@ import "time"
 const (
 	// linger is how long an instruction that could leave at once waits for others to share its message.
 	linger = 4 * time.Millisecond
-	// blindGathering is for when the next block's time is not known. Instructions are then gathered to be signed
-	// together for 1/50 of the block interval, which is 40 ms of 2 s.
-	blindGathering = 50
+	// blindGathering is how long instructions are gathered before the client has seen a block.
+	blindGathering = 40 * time.Millisecond
+	// lastCall is how long before a block an envelope must leave, to reach a proposer in the farthest region.
+	lastCall = 160 * time.Millisecond
+	// longestGap is the most that the client expects between two blocks, unless the configured interval is longer.
+	longestGap = 4 * time.Second
 	// longestGathering bounds how long a gathering keeps growing behind a backlog. It needs a bound because callers'
 	// contexts are not looked at until it is sent.
 	longestGathering = 2 * time.Second
@@ -35,8 +38,8 @@ const (
 	congestionMemory = 10 * time.Second
 	// lateBlockTime is how late a block must be for the network to count as slow.
 	lateBlockTime = time.Second
-	// stallTime is how late it must be for the chain to count as stalled. maxBackOff bounds the waits in a stall.
-	stallTime, maxBackOff = 2 * time.Second, 5 * time.Second
+	// stallTime is how late it must be for the chain to count as stalled. longestBackOff bounds the waits in a stall.
+	stallTime, longestBackOff = 2 * time.Second, 5 * time.Second
 	// lagMargin is how late a relay may be with a block's receipts, beyond its round trip, once another relay has shown
 	// that the block is final. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond

@@ -21,6 +21,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [loosening](loosening.md) | Which commands need a ref, and how a ref stands for one amendment |
 | [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
 | [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
+| [simpler-client](simpler-client.md) | A home relay, one rule for sending again, and departures that follow the blocks |
 | [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |
 
 | The main job | |
@@ -801,7 +802,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | **open** |
 | [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | **open** |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | **open** |
-| [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | **open** |
+| [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
 | [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | **open** |
 | [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
 | [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |

@@ -6,6 +6,6 @@
 
 **Cause.** While a block is late, `client/gathering.go` sends every tenth of an interval.
 
-**Tried.** A floor of 200 ms cut an overloaded p99 from 5.43 to 4.88 s. It is not merged.
+**The fix.** The client goes by the gaps between the blocks that it has seen, and has one timetable, whether or not a block is late: four departures for a gap of over 1 s, two down to 400 ms, and one below. See [a simpler client](../simpler-client.md).
 
-**Test.** None yet.
+**Test.** `TestABusyMembersEnvelopesLeaveAFewTimesForEachBlockThatReallyComes`.

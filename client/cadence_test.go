@@ -1,0 +1,51 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// departuresBefore returns how long before the fourth of some evenly spaced blocks a busy member's envelopes leave, in
+// milliseconds. The client learns of each block only after the next has been made.
+func departuresBefore(interval, gap time.Duration) (leads []int64) {
+	c, start := offlineClient(), time.UnixMilli(1_800_000_000_000)
+	c.cadence.interval = interval
+	c.senders.count(0, 1)
+	for pair := range time.Duration(3) {
+		made := start.Add((pair - 3) * gap)
+		c.advance(&receipt.Block{Height: uint64(1 + 2*pair), Time: uint64(made.UnixMilli())}, made.Add(gap))
+	}
+	for now := start.Add(-lastCall); now.Before(start.Add(gap - lastCall)); {
+		now = now.Add(c.gatherTime(platform{}, now))
+		leads = append(leads, start.Add(gap).Sub(now).Milliseconds())
+	}
+	return leads
+}
+
+// Late blocks made a client send more (bug 751).
+func TestABusyMembersEnvelopesLeaveAFewTimesForEachBlockThatReallyComes(t *testing.T) {
+	for gap, want := range map[time.Duration][]int64{250: {160}, 500: {335, 160}, 1000: {510, 160}, 2000: {1360, 660, 280, 160}, 3000: {1960, 910, 340, 160}} {
+		for _, interval := range []time.Duration{250, min(gap, 2000)} {
+			if got := departuresBefore(interval*time.Millisecond, gap*time.Millisecond); !slices.Equal(got, want) {
+				t.Errorf("with blocks %d ms apart and an interval of %d, they leave %v ms before one, want %v", gap, interval, got, want)
+			}
+		}
+	}
+}
+
+func TestALoneTransferLeavesAtOnceAndNoClockKeepsAnEnvelopeLong(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now)
+	if got := c.gatherTime(platform{}, now); got != linger {
+		t.Errorf("with nothing outstanding, it gathers for %v", got)
+	}
+	c.senders.count(0, 1)
+	for skew := -time.Hour; skew < time.Hour; skew += 7777 * time.Millisecond {
+		if got := c.gatherTime(platform{}, now.Add(skew)); got <= 0 || got > 800*time.Millisecond {
+			t.Fatalf("with its clock %v ahead, it gathers for %v", skew, got)
+		}
+	}
+}
