@@ -8,7 +8,7 @@ import (
 )
 
 // A table is a part of the state that can be too large to save whole at each checkpoint. To make one of a tree, use
-// rowlog's TreeFrom, TreeChanges and PutInTree.
+// rowlog's RowsOf, ChangedRows and PutInTree.
 type table struct {
 	// from yields its rows from a key on, and changed those that the blocks since an earlier snapshot have changed.
 	from    func(s *Snapshot, key uint64) rowlog.Rows

@@ -2,6 +2,7 @@ package rowlog
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
@@ -10,11 +11,11 @@ import (
 // Any tree whose keys are one word can be a table. Its values must never change once they are in it, must not be zero,
 // and must not have an empty encoding.
 
-// TreeFrom yields a tree's rows from a key on.
-func TreeFrom[Value any](tree *btree.Tree[[1]uint64, Value], first uint64, encode func(codec.Encoder, Value)) Rows {
+// RowsOf yields the rows of some of a tree's entries.
+func RowsOf[Value any](entries iter.Seq2[[1]uint64, Value], encode func(codec.Encoder, Value)) Rows {
 	return func(yield func(uint64, []byte) bool) {
 		e := codec.NewEncoder()
-		for key, value := range tree.From([1]uint64{first}) {
+		for key, value := range entries {
 			e.Reset()
 			if encode(e, value); !yield(key[0], e.Bytes()) {
 				return
@@ -23,13 +24,13 @@ func TreeFrom[Value any](tree *btree.Tree[[1]uint64, Value], first uint64, encod
 	}
 }
 
-// TreeChanges yields the rows that differ from those of an earlier fork. It compares their bytes, so the result doesn't
+// ChangedRows yields the rows that differ from those of an earlier fork. It compares their bytes, so the result doesn't
 // depend on which values a node happens to share between the two.
-func TreeChanges[Value comparable](old, next *btree.Tree[[1]uint64, Value], encode func(codec.Encoder, Value)) Rows {
+func ChangedRows[Value comparable](changes iter.Seq2[[1]uint64, btree.Change[Value]], encode func(codec.Encoder, Value)) Rows {
 	return func(yield func(uint64, []byte) bool) {
 		var none Value
 		was, is := codec.NewEncoder(), codec.NewEncoder()
-		for key, change := range btree.Changes(old, next) {
+		for key, change := range changes {
 			was.Reset()
 			if is.Reset(); change.New != none {
 				if encode(is, change.New); change.Old != none {

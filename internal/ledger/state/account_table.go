@@ -16,12 +16,12 @@ func (t *AccountTable) Fork() AccountTable { return AccountTable{t.Tree.Fork()} 
 
 // Rows yields the rows from a key on.
 func (t *AccountTable) Rows(key uint64) rowlog.Rows {
-	return rowlog.TreeFrom(&t.Tree, key, encodeAccountRow)
+	return rowlog.RowsOf(t.From([1]uint64{key}), encodeAccountRow)
 }
 
 // Changed yields the rows that differ from an earlier version's.
 func (t *AccountTable) Changed(since *AccountTable) rowlog.Rows {
-	return rowlog.TreeChanges(&since.Tree, &t.Tree, encodeAccountRow)
+	return rowlog.ChangedRows(btree.Changes(&since.Tree, &t.Tree), encodeAccountRow)
 }
 
 // Load makes the table from an earlier version, and the rows that read puts.

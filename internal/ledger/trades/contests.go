@@ -86,11 +86,11 @@ func (q *Queues) moveHorizon(time int64) {
 	if q.pressure.horizon = time; first == last {
 		return
 	}
-	for key, dated := range q.dated.From(datedKey{uint64(first + 1)}) {
+	for key := range q.dated.From(datedKey{uint64(first + 1)}) {
 		if key.time() > last {
 			break
 		}
-		q.countFlows(&q.pressure.due, dated.trade(), change)
+		q.countFlows(&q.pressure.due, q.register.trade(key.number()), change)
 	}
 }
 

@@ -31,12 +31,12 @@ func Encode(e codec.Encoder, r *Register) {
 
 // From yields the rows of the trades from a number on.
 func (r *Register) From(number uint64) rowlog.Rows {
-	return rowlog.TreeFrom(&r.byNumber, number, recordEncoder())
+	return rowlog.RowsOf(r.byNumber.from(number), recordEncoder())
 }
 
 // Changed yields the rows that differ from an earlier version's.
 func (r *Register) Changed(since *Register) rowlog.Rows {
-	return rowlog.TreeChanges(&since.byNumber, &r.byNumber, recordEncoder())
+	return rowlog.ChangedRows(r.byNumber.changesSince(&since.byNumber), recordEncoder())
 }
 
 func encodeClock(e codec.Encoder, r *Register) {
@@ -127,7 +127,7 @@ type registerDecoder struct {
 // brought those up to date, and Index or Follow has been called.
 func Decode(d *codec.Decoder, earlier *Register, books []*state.Book) *Register {
 	r := (&registerDecoder{Decoder: d, books: books}).register()
-	r.byNumber = earlier.byNumber.Fork()
+	r.byNumber = earlier.byNumber.fork()
 	return r
 }
 

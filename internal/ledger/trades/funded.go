@@ -40,11 +40,11 @@ func (x *Run) BeginDue() { x.register.phase, x.register.judged = judging, datedK
 // judgeNext judges the next few trades of the due time in hand, and reports false if there are none.
 func (x *Run) judgeNext() bool {
 	r := x.register
-	for key, dated := range x.queues.dated.From(r.judged) {
+	for key := range x.queues.dated.From(r.judged) {
 		if key.time() != x.Now || len(x.found) == judgedAtOnce {
 			break
 		}
-		x.found, r.judged = append(x.found, dated.record), key.successor()
+		x.found, r.judged = append(x.found, r.record(key.number())), key.successor()
 	}
 	some := x.unpacked()
 	x.Charge(state.SeekWork + len(some)*state.JudgeWork)

@@ -31,11 +31,7 @@ func (r *Register) Load(read func(rowlog.Put) error, m *state.Members, books []*
 			err = cmp.Or(decode(rows[:half]), <-done)
 		}
 		for _, row := range rows {
-			if row.trade == nil {
-				r.byNumber.Remove([1]uint64{row.number})
-			} else {
-				r.byNumber.Put([1]uint64{row.number}, row.trade)
-			}
+			r.byNumber.set(row.number, row.trade)
 		}
 		rows, data = rows[:0], data[:0]
 		return err
@@ -108,7 +104,7 @@ func (r *Register) Index(beside func(func())) *Queues {
 
 // QueuesOf makes a register's queues. The keys of those by position are scattered, so it gathers them first.
 func QueuesOf(r *Register) *Queues {
-	q := &Queues{alarms: alarms{newest: r.numbered}}
+	q := &Queues{register: r, alarms: alarms{newest: r.numbered}}
 	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
 	q.debts.owed.Reserve(r.Len() * 3 / 2) // About half of all trades have two legs.
 	for t := range r.allWarmed(q.debts.prefetch) {
@@ -140,25 +136,25 @@ func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 	loaded := r.byNumber
 	q.recent = recentIndex{}
 	var numbers []uint64
-	for _, later := range [...]*btree.Tree[[1]uint64, *record]{&tip.byNumber, &loaded} {
-		for key := range btree.Changes(&base.byNumber, later) {
+	for _, later := range [...]*recordTable{&tip.byNumber, &loaded} {
+		for key := range later.changesSince(&base.byNumber) {
 			numbers = append(numbers, key[0])
 		}
 	}
 	slices.Sort(numbers)
-	r.byNumber, r.byRef, r.byMember, r.refs, r.borrowed = tip.byNumber.Fork(), tip.byRef, slices.Clone(tip.byMember), tip.refs, tip.borrowed
+	r.byNumber, r.byRef, r.byMember, r.refs, r.borrowed = tip.byNumber.fork(), tip.byRef, slices.Clone(tip.byMember), tip.refs, tip.borrowed
 	r.aside = tip.aside
 	for member, s := range tip.shares {
 		own := r.ownShare(uint32(member))
 		own.open, own.borrowed, own.claims, own.aside = s.open, s.borrowed, s.claims, s.aside
 	}
 	for _, number := range slices.Compact(numbers) {
-		old, next := tip.trade(number), loaded.Get([1]uint64{number}).trade()
+		old, next := tip.trade(number), loaded.get(number).trade()
 		r.replace(old, next)
 		q.replace(tip.filingOf(old), r.filingOf(next))
 	}
-	for key, dated, found := q.dated.First(); found && r.hasAdmitted(key); key, dated, found = q.dated.First() {
-		t := dated.trade()
+	for key, _, found := q.dated.First(); found && r.hasAdmitted(key); key, _, found = q.dated.First() {
+		t := r.trade(key.number())
 		q.replace(filing{t, false}, filing{t, true})
 	}
 }

@@ -88,7 +88,7 @@ func (x *Run) NextLastCall(latest int64) int64 {
 			break
 		}
 		x.Charge(state.ScanWork)
-		latest = min(latest, dated.lapse)
+		latest = min(latest, dated.lapse())
 	}
 	x.register.noCallBefore = latest
 	return latest
@@ -259,14 +259,14 @@ func (x *Run) ringNextAlarm() bool {
 // admitNext puts the next due trade in its queue, without trying it. It reports false if there is none. The trade itself
 // doesn't change, which saves copying it: the register only notes how far the clock has come.
 func (x *Run) admitNext() bool {
-	next, dated, found := x.queues.dated.First()
+	next, _, found := x.queues.dated.First()
 	if !found || next.time() > x.Now {
 		return false
 	}
 	if x.queues.dated.Len()%state.Stride == 0 {
 		x.prefetchDue()
 	}
-	switch t := dated.trade(); {
+	switch t := x.register.trade(next.number()); {
 	case x.stopUnlessLive(t) || x.postpone(t):
 	case t.hasLinks():
 		x.consider(t, false)
@@ -282,11 +282,11 @@ func (x *Run) admitNext() bool {
 // answerNext ends a cycle for its next fresh trade, and reports false if there is none. If the trade has fallen due and
 // has had no outcome since, it gets its last try. Nothing else refuses such a trade for a shortage.
 func (x *Run) answerNext() bool {
-	_, packed, found := x.queues.fresh.First()
+	key, _, found := x.queues.fresh.First()
 	if !found {
 		return false
 	}
-	old := packed.trade()
+	old := x.register.trade(key.number())
 	t := *old
 	if t.fresh = false; old.step != instruction.AwaitingDate {
 		x.replace(old, &t)

@@ -45,22 +45,22 @@ func (x *Run) Overtake(h Hazards) {
 
 // fallenDue returns each member's share of the trades that await a due time from first to last, in the order of those.
 func (x *Run) fallenDue(first, last int64) (trades []*trade) {
-	each := func(yield func(datedTrade) bool) {
+	each := func(yield func(datedKey, datedTrade) bool) {
 		for key, dated := range x.queues.dated.From(datedKey{uint64(first)}) {
-			if key.time() > last || !yield(dated) {
+			if key.time() > last || !yield(key, dated) {
 				return
 			}
 		}
 	}
 	counts := make([]int, len(x.Members.List))
-	for dated := range each {
-		counts[dated.sender]++
+	for _, dated := range each {
+		counts[dated.sender()]++
 	}
 	share := fairShare(counts, mostOvertaking)
 	clear(counts)
-	for dated := range each {
-		if counts[dated.sender]++; counts[dated.sender] <= share {
-			trades = append(trades, dated.trade())
+	for key, dated := range each {
+		if counts[dated.sender()]++; counts[dated.sender()] <= share {
+			trades = append(trades, x.register.trade(key.number()))
 		}
 	}
 	return trades

@@ -87,8 +87,8 @@ func (x *Run) expectedWindowWork() int {
 func (x *Run) nextFresh() (fresh []*trade) {
 	p, usual := &x.register.pass, x.freshPerWindow()
 	last := usual * 3 / 2
-	for _, t := range x.queues.fresh.From(p.next) {
-		if fresh = append(fresh, t.trade()); len(fresh) == usual+last {
+	for key := range x.queues.fresh.From(p.next) {
+		if fresh = append(fresh, x.register.trade(key.number())); len(fresh) == usual+last {
 			break
 		}
 	}

@@ -95,11 +95,11 @@ func (x *Run) unpacked() []*trade {
 // prefetchDue asks for the next stride of trades that the clock will admit.
 func (x *Run) prefetchDue() {
 	count := 0
-	for _, dated := range x.queues.dated.All() {
+	for key := range x.queues.dated.All() {
 		if count++; count > state.Stride {
 			break
 		}
-		dated.prefetch()
+		x.register.record(key.number()).prefetch()
 	}
 }
 

@@ -42,15 +42,20 @@ func (t *trade) seniority() uint64 {
 type datedKey [3]uint64
 
 // A datedTrade has a copy of the trade's lapse and sender, so that going through a night's need not load them.
-type datedTrade struct {
-	*record
-	lapse  int64
-	sender uint32
+// The members' indexes take 16 bits, and all times up to instruction.MaxTime the rest.
+type datedTrade uint64
+
+func (t *trade) dated() datedTrade {
+	return datedTrade(min(t.lapse, 1<<48-1))<<16 | datedTrade(t.sides[0].Sender)
 }
+
+func (d datedTrade) lapse() int64   { return int64(d >> 16) }
+func (d datedTrade) sender() uint16 { return uint16(d) }
 
 func (t *trade) datedKey() datedKey { return datedKey{uint64(t.due), t.bond, t.seniority()} }
 
-func (k datedKey) time() int64 { return int64(k[0]) }
+func (k datedKey) time() int64    { return int64(k[0]) }
+func (k datedKey) number() uint64 { return k[2] % (1 << numberBits) }
 
 func (k datedKey) successor() datedKey { return datedKey{k[0], k[1], k[2] + 1} }
 
@@ -81,6 +86,7 @@ type freshKey [2]uint64
 
 func (t *trade) freshKey() freshKey { return freshKey{t.bond, t.seniority()} }
 
+func (k freshKey) number() uint64      { return k[1] % (1 << numberBits) }
 func (k freshKey) successor() freshKey { return freshKey{k[0], k[1] + 1} }
 
 // A shortKey is a trade's place in the queue of the position that it lacks: by class, then the greatest need first.

@@ -21,11 +21,13 @@ import (
 // Each key ends with the trade's number. Wherever the rules allow, keys start with the asset. The clock goes through
 // a large day by bond, and so works in one corner of each tree at a time, which stays in the processor's cache.
 type Queues struct {
+	// register is the version that they index, while a block is executed.
+	register  *Register
 	unmatched unmatched
 	// dated has the trades that the clock has yet to admit. alarms has the others, by when they wake or lapse.
 	dated  btree.Tree[datedKey, datedTrade]
 	alarms alarms
-	fresh  btree.Tree[freshKey, *record]
+	fresh  btree.Set[freshKey]
 	// short has each queued trade under the position that it lacks. otherLegs has it under the other one that it would
 	// debit, if any.
 	short     btree.Set[shortKey]
@@ -194,11 +196,9 @@ func (q *Queues) replace(old, next filing) {
 // replaceInRest is replace for all but the queues by position.
 func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	q.alarms.rekey(was.alarm, is.alarm)
-	if vacate(&q.fresh, was.fresh, is.fresh) {
-		q.fresh.Put(is.fresh, next.record)
-	}
+	rekey(&q.fresh, was.fresh, is.fresh)
 	if vacate(&q.dated, was.dated, is.dated) {
-		q.dated.Put(is.dated, datedTrade{next.record, next.lapse, next.sides[0].Sender})
+		q.dated.Put(is.dated, next.dated())
 	}
 	q.debts.replace(old.trade, next.trade)
 	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)

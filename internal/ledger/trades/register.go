@@ -16,7 +16,7 @@ import (
 // Each block that changes the register has its own version. Only byNumber points to the trades' records, and the other
 // indexes name them by number.
 type Register struct {
-	byNumber btree.Tree[[1]uint64, *record]
+	byNumber recordTable
 	byRef    *refIndex
 	byMember [][]uint64 // by member index; it may be shorter than the members
 	// refs counts the open instructions, the Cancels included, borrowed the trades in spare room, and aside those that await
@@ -77,13 +77,13 @@ func NewRegister() *Register { return &Register{byRef: newRefIndex(0)} }
 // trade returns a copy of the open trade with a number, or nil if that trade has ended.
 func (r *Register) trade(number uint64) *trade { return r.record(number).trade() }
 
-func (r *Register) record(number uint64) *record { return r.byNumber.Get([1]uint64{number}) }
+func (r *Register) record(number uint64) *record { return r.byNumber.get(number) }
 
 // from yields the open trades from a number on. Each is overwritten by the next.
 func (r *Register) from(first uint64) iter.Seq[*trade] {
 	return func(yield func(*trade) bool) {
 		var t trade
-		for _, packed := range r.byNumber.From([1]uint64{first}) {
+		for _, packed := range r.byNumber.from(first) {
 			if !yield(packed.unpack(&t)) {
 				return
 			}
@@ -111,13 +111,13 @@ func (r *Register) replace(old, next *trade) {
 	if old != nil {
 		r.count(old, -1)
 		if next == nil || next.number != old.number {
-			r.byNumber.Remove([1]uint64{old.number})
+			r.byNumber.set(old.number, nil)
 		}
 	}
 	if next != nil {
 		r.count(next, 1)
 		next.pack()
-		r.byNumber.Put([1]uint64{next.number}, next.record)
+		r.byNumber.set(next.number, next.record)
 	}
 	r.index(old, next)
 }
@@ -146,7 +146,7 @@ func (r *Register) count(t *trade, change int) {
 
 // Fork returns a version that may be changed. The original must never change again.
 func (r Register) Fork() *Register {
-	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
+	r.byNumber, r.stirred, r.offers = r.byNumber.fork(), r.stirred.Fork(), r.offers.Fork()
 	r.revokedKeys, r.notices, r.lifted = r.revokedKeys.Fork(), r.notices.Fork(), r.lifted.Fork()
 	r.claimedOn, r.run = r.claimedOn.Fork(), r.run.fork()
 	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
@@ -154,7 +154,7 @@ func (r Register) Fork() *Register {
 }
 
 // Len counts the open trades.
-func (r *Register) Len() int { return r.byNumber.Len() }
+func (r *Register) Len() int { return r.byNumber.size }
 
 // OpenUnder returns the open instruction that has a ref, or nil.
 func (r *Register) OpenUnder(key instruction.RefKey) *state.OpenInstruction {

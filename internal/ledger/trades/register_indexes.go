@@ -125,8 +125,7 @@ func (r *Register) allWarmed(step func(*trade)) iter.Seq[*trade] {
 			some = some[:0]
 			return true
 		}
-		for _, packed := range r.byNumber.All() {
-			packed.prefetch()
+		for _, packed := range r.byNumber.from(0) {
 			if some = append(some, packed); len(some) == len(records) && !flush() {
 				return
 			}

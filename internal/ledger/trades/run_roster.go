@@ -74,8 +74,8 @@ func (x *Run) chooseTrades(n *nettingRun) bool {
 // dueFrom yields the trades that await a time which has come, from a key on.
 func (x *Run) dueFrom(first datedKey) iter.Seq2[datedKey, *record] {
 	return func(yield func(datedKey, *record) bool) {
-		for key, dated := range x.queues.dated.From(first) {
-			if key.time() > x.Now || !yield(key, dated.record) {
+		for key := range x.queues.dated.From(first) {
+			if key.time() > x.Now || !yield(key, x.register.record(key.number())) {
 				return
 			}
 		}
@@ -83,7 +83,10 @@ func (x *Run) dueFrom(first datedKey) iter.Seq2[datedKey, *record] {
 }
 
 func (x *Run) countDue(most int) (count int) {
-	for range x.dueFrom(datedKey{}) {
+	for key := range x.queues.dated.All() {
+		if key.time() > x.Now {
+			break
+		}
 		if count++; count == most {
 			break
 		}
@@ -94,8 +97,8 @@ func (x *Run) countDue(most int) (count int) {
 // searchFrom returns the trades of a partial run, which has so many fresh ones.
 func (x *Run) searchFrom(fresh int, sweeps bool) []*trade {
 	w := x.newWindow(max(x.Limits.Window, fresh*4/3), fresh)
-	for _, t := range x.queues.fresh.All() {
-		w.offer(t.trade())
+	for key := range x.queues.fresh.All() {
+		w.offer(x.register.trade(key.number()))
 	}
 	for _, t := range x.dueFrom(datedKey{}) {
 		w.offer(t.trade())

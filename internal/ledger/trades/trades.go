@@ -58,5 +58,6 @@ type UndoLog struct {
 
 // Begin starts a block, which changes its own fork of the register, and the queues.
 func Begin(u *state.Update, r *Register, q *Queues, log *UndoLog, rest Rest) *Run {
+	q.register = r
 	return &Run{Update: u, register: r, queues: q, log: log, rest: rest}
 }

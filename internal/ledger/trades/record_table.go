@@ -1,0 +1,210 @@
+package trades
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+)
+
+// A recordTable has the records by their trades' numbers. A night looks each trade up three or four times, in no order. Numbers
+// are given out one after another, so this is a tree of their digits, in which a look compares no keys and misses the cache once.
+//
+// The zero value is empty. Like a btree.Tree, a fork shares its nodes with the original, and copies each before it first changes it.
+type recordTable struct {
+	root digitNode
+	// shift is where the root's digit is in a number.
+	shift      uint
+	size       int
+	generation uint64
+}
+
+const digitBits, digitMask = 6, 1<<6 - 1
+
+// A digitNode has an entry for each digit that is present: a record in a leaf, and otherwise a child. So a trade that outlasts
+// all its neighbours keeps no room for them.
+type digitNode struct {
+	present uint64
+	// generation is that of the table which may change the entries in place.
+	generation uint64
+	children   []digitNode
+	// A record that is removed leaves a nil, until those are most. Closing the gap at once would move the whole leaf.
+	records []*record
+	gaps    int
+}
+
+// find returns where a digit's entry is, or belongs.
+func (n *digitNode) find(digit uint64) (at int, isPresent bool) {
+	bit := uint64(1) << (digit & digitMask)
+	return bits.OnesCount64(n.present & (bit - 1)), n.present&bit != 0
+}
+
+// fork returns a table that may be changed. The original must never change again.
+func (t recordTable) fork() recordTable {
+	t.generation++
+	return t
+}
+
+func (t *recordTable) get(number uint64) *record {
+	if number>>t.shift > digitMask {
+		return nil
+	}
+	for n, shift := &t.root, t.shift; ; shift -= digitBits {
+		switch at, isPresent := n.find(number >> (shift & 63)); {
+		case !isPresent:
+			return nil
+		case shift == 0:
+			return n.records[at]
+		default:
+			n = &n.children[at]
+		}
+	}
+}
+
+// raise gives the table a new root, above the old.
+func (t *recordTable) raise() {
+	if t.shift += digitBits; t.root.present != 0 {
+		t.root = digitNode{present: 1, generation: t.generation, children: []digitNode{t.root}}
+	}
+}
+
+func (t *recordTable) own(n *digitNode) {
+	if n.generation != t.generation {
+		n.generation, n.children, n.records = t.generation, slices.Clone(n.children), slices.Clone(n.records)
+	}
+}
+
+// set gives a number its record. Nil removes it.
+func (t *recordTable) set(number uint64, r *record) {
+	if r == nil {
+		if t.get(number) != nil {
+			t.removeUnder(&t.root, t.shift, number)
+		}
+		return
+	}
+	for number>>t.shift > digitMask {
+		t.raise()
+	}
+	n := &t.root
+	for shift := t.shift; shift > 0; shift -= digitBits {
+		t.own(n)
+		at, isPresent := n.find(number >> shift)
+		if !isPresent {
+			n.present, n.children = n.present|1<<(number>>shift&digitMask), slices.Insert(n.children, at, digitNode{generation: t.generation})
+		}
+		n = &n.children[at]
+	}
+	t.own(n)
+	switch at, isPresent := n.find(number); {
+	case !isPresent:
+		if n.records == nil { // The next numbers are about to follow.
+			n.records = make([]*record, 0, 1+digitMask-number&digitMask)
+		}
+		n.present, n.records, t.size = n.present|1<<(number&digitMask), slices.Insert(n.records, at, r), t.size+1
+	case n.records[at] == nil:
+		n.records[at], n.gaps, t.size = r, n.gaps-1, t.size+1
+	default:
+		n.records[at] = r
+	}
+}
+
+func (t *recordTable) removeUnder(n *digitNode, shift uint, number uint64) {
+	t.own(n)
+	at, _ := n.find(number >> shift)
+	if shift == 0 {
+		if n.records[at], n.gaps, t.size = nil, n.gaps+1, t.size-1; 4*n.gaps > 3*len(n.records) {
+			n.closeGaps()
+		}
+	} else if t.removeUnder(&n.children[at], shift-digitBits, number); n.children[at].present == 0 {
+		n.present, n.children = n.present&^(1<<(number>>shift&digitMask)), slices.Delete(n.children, at, at+1)
+		if 4*len(n.children) < cap(n.children) {
+			n.children = append([]digitNode(nil), n.children...)
+		}
+	}
+}
+
+func (n *digitNode) closeGaps() {
+	kept := make([]*record, 0, len(n.records)-n.gaps)
+	for at, left := 0, n.present; left != 0; at, left = at+1, left&(left-1) {
+		if n.records[at] == nil {
+			n.present &^= left & -left
+		} else {
+			kept = append(kept, n.records[at])
+		}
+	}
+	n.records, n.gaps = kept, 0
+}
+
+// from yields the records from a number on, in order, and fetches them ahead. The table must not change meanwhile.
+func (t *recordTable) from(first uint64) iter.Seq2[[1]uint64, *record] {
+	return func(yield func([1]uint64, *record) bool) { t.root.ascend(t.shift, 0, first, yield) }
+}
+
+// ascend takes the lowest number that the node could have.
+func (n *digitNode) ascend(shift uint, lowest, first uint64, yield func([1]uint64, *record) bool) (more bool) {
+	const ahead = 4
+	for at, left := 0, n.present; left != 0; at, left = at+1, left&(left-1) {
+		number := lowest | uint64(bits.TrailingZeros64(left))<<shift
+		switch {
+		case number>>shift < first>>shift:
+		case shift > 0:
+			if !n.children[at].ascend(shift-digitBits, number, first, yield) {
+				return false
+			}
+		case n.records[at] != nil:
+			if n.records[min(at+ahead, len(n.records)-1)].prefetch(); !yield([1]uint64{number}, n.records[at]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// changesSince is as btree.Changes.
+func (t *recordTable) changesSince(earlier *recordTable) iter.Seq2[[1]uint64, btree.Change[*record]] {
+	return func(yield func([1]uint64, btree.Change[*record]) bool) {
+		old := *earlier
+		for old.shift < t.shift {
+			old.raise()
+		}
+		t.root.differences(&old.root, t.shift, 0, yield)
+	}
+}
+
+func (n *digitNode) differences(old *digitNode, shift uint, lowest uint64, yield func([1]uint64, btree.Change[*record]) bool) (more bool) {
+	if n.present == old.present && isSameMemory(n.children, old.children) && isSameMemory(n.records, old.records) {
+		return true
+	}
+	for left := n.present | old.present; left != 0; left &= left - 1 {
+		digit := uint64(bits.TrailingZeros64(left))
+		if shift > 0 {
+			more = n.child(digit).differences(old.child(digit), shift-digitBits, lowest|digit<<shift, yield)
+		} else {
+			change := btree.Change[*record]{Old: old.record(digit), New: n.record(digit)}
+			more = change.Old == change.New || yield([1]uint64{lowest | digit}, change)
+		}
+		if !more {
+			return false
+		}
+	}
+	return true
+}
+
+func isSameMemory[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+var noDigits digitNode
+
+func (n *digitNode) child(digit uint64) *digitNode {
+	if at, isPresent := n.find(digit); isPresent {
+		return &n.children[at]
+	}
+	return &noDigits
+}
+
+func (n *digitNode) record(digit uint64) *record {
+	if at, isPresent := n.find(digit); isPresent {
+		return n.records[at]
+	}
+	return nil
+}
