@@ -30,10 +30,12 @@ func (s *slot[Value]) isEmpty() bool { return s.value == *new(Value) }
 // collide. The order of slots never reaches an outcome or a snapshot.
 var tableSecret = maphash.String(maphash.MakeSeed(), "")
 
-func New(entries int) Table { return Table{slots: make([]slot[uint64], 2*entries+8)} }
+func New(entries int) Table { return Table{slots: make([]slot[uint64], slotsFor(entries))} }
 
 // Reserve makes room for so many more keys.
-func (t *Map[Value]) Reserve(keys int) { t.resize(2*(t.used+keys) + 8) }
+func (t *Map[Value]) Reserve(keys int) { t.resize(slotsFor(t.used + keys)) }
+
+func slotsFor(keys int) int { return max(min(2*keys+8, large), keys+keys*2/5) }
 
 func Scramble(key uint64) uint64 {
 	high, low := bits.Mul64(key^tableSecret, 0x9e3779b97f4a7c15)
@@ -71,10 +73,17 @@ func (t *Map[Value]) Get(key uint64) (value Value) {
 	return t.slots[t.find(key)].value
 }
 
+// From large slots on, a map is fuller: its searches wait for memory however short they are, and it takes much of that.
+const large = 1 << 18
+
 // Set stores a value. Zero removes the key.
 func (t *Map[Value]) Set(key uint64, value Value) {
-	if t.used*2 >= len(t.slots) {
-		t.resize(2*len(t.slots) + 8)
+	switch size := len(t.slots); {
+	case 2*t.used < size:
+	case size < large:
+		t.resize(2*size + 8)
+	case 4*t.used >= 3*size:
+		t.resize(size + size/2)
 	}
 	at, next := t.find(key), slot[Value]{key, value}
 	switch was := &t.slots[at]; {
@@ -120,6 +129,6 @@ func (t *Map[Value]) Clone() Map[Value] { return Map[Value]{slices.Clone(t.slots
 func (t *Map[Value]) Prefetch(key uint64) {
 	if t.used > 0 {
 		at := t.home(key)
-		prefetch.Slice(t.slots[at:min(at+2, len(t.slots))])
+		prefetch.Slice(t.slots[at:min(at+3, len(t.slots))])
 	}
 }

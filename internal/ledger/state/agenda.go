@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 )
 
 // Instructions don't wait for the settlement clock. While it is behind, what they do is noted on its agenda, and it
@@ -119,9 +120,19 @@ type credit struct {
 // leads sums up an agenda by figure. It follows from the agenda alone, so it is made afresh when a block is undone.
 type leads struct {
 	byFigure map[Figure]lead
+	// mayLead has a bit for the hash of each figure there, and for some that have left. The clock asks about four positions
+	// of each trade, nearly always in vain, and this is small enough to stay in the cache.
+	mayLead *[1 << leadBits / 64]uint64
 	// credits has an entry for each event of the agenda, and reached is as in the agenda.
 	credits []credit
 	reached int
+}
+
+const leadBits = 20
+
+func (l *leads) bitOf(f Figure) (word *uint64, bit uint64) {
+	hash := hashtable.Scramble(uint64(f)) >> (64 - leadBits)
+	return &l.mayLead[hash/64], 1 << (hash % 64)
 }
 
 func leadsOf(a agenda) leads {
@@ -173,14 +184,15 @@ func (l *leads) pop(e Event) {
 }
 
 func (l *leads) store(f Figure, ahead lead) {
-	switch {
-	case ahead.net == Supply{} && ahead.unspent == 0:
+	if ahead.net == (Supply{}) && ahead.unspent == 0 {
 		delete(l.byFigure, f)
-	case l.byFigure == nil:
-		l.byFigure = map[Figure]lead{f: ahead}
-	default:
-		l.byFigure[f] = ahead
+		return
 	}
+	if l.byFigure == nil {
+		l.byFigure, l.mayLead = map[Figure]lead{}, new([1 << leadBits / 64]uint64)
+	}
+	word, bit := l.bitOf(f)
+	l.byFigure[f], *word = ahead, *word|bit
 }
 
 // Note puts an event on the agenda.
@@ -214,7 +226,10 @@ func (u *Update) noteChange(f Figure, by int64) bool {
 
 // leadOf returns how far a figure is ahead of whoever asks. Nothing is ahead of an instruction.
 func (u *Update) leadOf(f Figure) lead {
-	if !u.OnClock {
+	if !u.OnClock || len(u.leads.byFigure) == 0 {
+		return lead{}
+	}
+	if word, bit := u.leads.bitOf(f); *word&bit == 0 {
 		return lead{}
 	}
 	return u.leads.byFigure[f]

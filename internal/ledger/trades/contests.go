@@ -13,7 +13,9 @@ import (
 
 // flows sums up what some trades would take from each position, and bring to it.
 type flows struct {
-	out, in sums
+	out sums
+	// in and credited can be read only after catchUp.
+	in laggingSums
 	// credited counts the positions of in, by their member's index plus one.
 	credited hashtable.Map[int]
 }
@@ -55,11 +57,7 @@ func (q *Queues) countFlows(f *flows, t *trade, change int) {
 	}
 	for leg := range t.moving {
 		f.out.add(q.debts.wordOf(leg.from), leg.quantity, change)
-		to := q.debts.wordOf(leg.to)
-		before, member := f.in.Get(to), uint64(leg.to.Member)+1
-		if f.in.add(to, leg.quantity, change); before == (state.Supply{}) || f.in.Get(to) == (state.Supply{}) {
-			f.credited.Set(member, f.credited.Get(member)+change)
-		}
+		q.pressure.note(f, f.in.add(q.debts.wordOf(leg.to), leg.quantity, change))
 	}
 	if t.isRepo() && !t.closing { // It may open and close within the backlog.
 		closing := *t
@@ -68,17 +66,33 @@ func (q *Queues) countFlows(f *flows, t *trade, change int) {
 	}
 }
 
+// note counts a position that some flows have begun or ceased to credit.
+func (p *pressure) note(f *flows, c crossing) {
+	if member := c.position>>(state.AccountBits+shortAssetBits) + 1; c.change != 0 {
+		f.credited.Set(member, f.credited.Get(member)+c.change)
+	}
+}
+
+func (p *pressure) catchUp() {
+	for _, f := range [...]*flows{&p.due, &p.held} {
+		for f.in.lags() {
+			p.note(f, f.in.makeNext())
+		}
+	}
+}
+
 // pressureOn returns the most that the trades which are due by some time may take from a position, and bring to it.
 func (q *Queues) pressureOn(key state.PositionKey, time int64) (taken, brought uint64) {
 	q.moveHorizon(time)
 	p, word := &q.pressure, q.debts.wordOf(key)
 	if p.releases > 0 {
-		taken, brought = capped(p.held.out.Get(word)), capped(p.held.in.Get(word))
+		taken, brought = capped(p.held.out.Get(word)), capped(p.held.in.lagged(word))
 	}
-	return min(taken+capped(p.due.out.Get(word)), state.MaxPosition), min(brought+capped(p.due.in.Get(word)), state.MaxPosition)
+	return min(taken+capped(p.due.out.Get(word)), state.MaxPosition), min(brought+capped(p.due.in.lagged(word)), state.MaxPosition)
 }
 
 func (q *Queues) moveHorizon(time int64) {
+	defer q.pressure.catchUp()
 	first, last, change := q.pressure.horizon, time, 1
 	if last < first {
 		first, last, change = last, first, -1
@@ -86,11 +100,15 @@ func (q *Queues) moveHorizon(time int64) {
 	if q.pressure.horizon = time; first == last {
 		return
 	}
+	var numbers []uint64
 	for key := range q.dated.From(datedKey{uint64(first + 1)}) {
 		if key.time() > last {
 			break
 		}
-		q.countFlows(&q.pressure.due, q.register.trade(key.number()), change)
+		numbers = append(withRoom(numbers), key.number())
+	}
+	for t := range q.register.each(numbers) {
+		q.countFlows(&q.pressure.due, t, change)
 	}
 }
 

@@ -25,18 +25,6 @@ type debts struct {
 
 const shortAssetBits = 24
 
-// sums has a quantity for each position. Nobody need hold what it instructs, so those take two words.
-type sums struct{ hashtable.Map[state.Supply] }
-
-// add adds a quantity if change is 1, and takes it off if change is -1.
-func (s *sums) add(position, quantity uint64, change int) {
-	if sum := s.Get(position); change > 0 {
-		s.Set(position, sum.Plus(quantity))
-	} else {
-		s.Set(position, sum.Minus(quantity))
-	}
-}
-
 // capped returns a sum, but at most what a position can hold. So two can be added.
 func capped(sum state.Supply) uint64 {
 	if sum.Exceeds(state.MaxPosition) {
@@ -149,15 +137,11 @@ func (d *debts) risksOf(member uint32) *risks {
 	return &d.risks[member]
 }
 
+// prefetch asks for what a trade's positions owe. It gives no number to a new asset.
 func (d *debts) prefetch(t *trade) {
 	for leg := range t.moving {
-		d.prefetchOne(leg.from)
+		d.owed.low.Prefetch(leg.from.Word()<<shortAssetBits | d.assets.Get(leg.from.Asset))
 	}
-}
-
-// prefetchOne gives no number to a new asset, since that may not exist.
-func (d *debts) prefetchOne(key state.PositionKey) {
-	d.owed.Prefetch(key.Word()<<shortAssetBits | d.assets.Get(key.Asset))
 }
 
 // noteDebts puts on the agenda how an instruction has changed what is owed, so that the clock sees that in its turn.

@@ -41,10 +41,10 @@ func (x *Run) BeginDue() { x.register.phase, x.register.judged = judging, datedK
 func (x *Run) judgeNext() bool {
 	r := x.register
 	for key := range x.queues.dated.From(r.judged) {
-		if key.time() != x.Now || len(x.found) == judgedAtOnce {
+		if key.time() != x.Now || len(x.wanted) == judgedAtOnce {
 			break
 		}
-		x.found, r.judged = append(x.found, r.record(key.number())), key.successor()
+		x.wanted, r.judged = append(x.wanted, key.number()), key.successor()
 	}
 	some := x.unpacked()
 	x.Charge(state.SeekWork + len(some)*state.JudgeWork)
@@ -95,7 +95,7 @@ func (x *Run) settleNextFunded() bool {
 	r := x.register
 	count := min(len(r.funded), settledAtOnce, 1+x.Budget.Left()/state.ChangeWork)
 	for _, entry := range r.funded[:count] {
-		x.found = append(x.found, r.record(entry%(1<<numberBits)))
+		x.wanted = append(x.wanted, entry%(1<<numberBits))
 	}
 	r.funded = r.funded[count:]
 	for _, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade) {

@@ -9,9 +9,10 @@ import (
 
 // Keys counts the keys in all the queues.
 func (q *Queues) Keys() int {
+	q.pressure.catchUp()
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
 		q.awaited.counts.Len() + q.untried.Len() + q.debts.owed.Len() + q.debts.feared.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
-		q.pressure.due.out.Len() + q.pressure.due.in.Len() + q.pressure.held.out.Len() + q.pressure.held.in.Len() +
+		q.pressure.due.out.Len() + q.pressure.due.in.words() + q.pressure.held.out.Len() + q.pressure.held.in.words() +
 		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len() + q.debts.unmade.Len() + q.obstructed.Len()
 }
 

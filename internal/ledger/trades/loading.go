@@ -106,8 +106,8 @@ func (r *Register) Index(beside func(func())) *Queues {
 func QueuesOf(r *Register) *Queues {
 	q := &Queues{register: r, alarms: alarms{newest: r.numbered}}
 	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
-	q.debts.owed.Reserve(r.Len() * 3 / 2) // About half of all trades have two legs.
-	for t := range r.allWarmed(q.debts.prefetch) {
+	q.debts.owed.low.Reserve(r.Len() * 3 / 2) // About half of all trades have two legs.
+	for t := range r.from(0) {
 		f := r.filingOf(t)
 		keys := f.keys()
 		if q.replaceInRest(filing{}, f, &queueKeys{}, &keys); keys.short != (shortKey{}) {

@@ -263,7 +263,7 @@ func (x *Run) admitNext() bool {
 	if !found || next.time() > x.Now {
 		return false
 	}
-	if x.queues.dated.Len()%state.Stride == 0 {
+	if x.queues.dated.Len()%fetchedAtOnce == 0 {
 		x.prefetchDue()
 	}
 	switch t := x.register.trade(next.number()); {

@@ -2,6 +2,7 @@ package trades
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
@@ -19,6 +20,9 @@ func (x *Run) Resolve(p *state.Prepared) {
 		x.queues.unagreed.Prefetch(pairOf(p.FromGuess.Member, p.ToGuess.Member, true))
 		x.queues.unagreed.Prefetch(pairOf(p.ToGuess.Member, p.FromGuess.Member, true))
 	}
+	if p.Schedule.Due > x.Now || p.Schedule.Wait {
+		x.queues.debts.assets.Prefetch(p.Bond)
+	}
 	if x.queues.short.Len() > 0 {
 		x.queues.lacked.prefetch(wordsOf(state.PositionKey{Party: p.ToGuess.Party, Asset: p.Bond}).hash())
 		x.queues.lacked.prefetch(wordsOf(state.PositionKey{Party: p.FromGuess.Party, Asset: p.Cash}).hash())
@@ -35,10 +39,6 @@ func (x *Run) Reach(p *state.Prepared) {
 			x.queues.unmatched.byTerms.Prefetch(guessedTerms(p, p.Kind))
 			maySettle = false
 		}
-	}
-	if p.Schedule.Due > x.Now || p.Schedule.Wait {
-		x.queues.debts.prefetchOne(state.PositionKey{Party: p.FromGuess.Party, Asset: p.Bond})
-		x.queues.debts.prefetchOne(state.PositionKey{Party: p.ToGuess.Party, Asset: p.Cash})
 	}
 	x.Update.Reach(p, maySettle)
 }
@@ -72,35 +72,32 @@ func (x *Run) warmed(trades *[]*trade, steps ...func(*trade)) iter.Seq2[int, *tr
 	}
 }
 
-// unpacked returns the trades of the records that x.found has, of which some may be nil, and empties that. They are overwritten
-// by the next call.
+// unpacked returns those that are open of the trades whose numbers x.wanted has, and empties that. They are overwritten by the
+// next call.
 func (x *Run) unpacked() []*trade {
-	const ahead = 2 * stepsApart
-	if len(x.room) < len(x.found) {
-		x.room = make([]trade, len(x.found))
+	if x.some = x.some[:0]; len(x.room) < len(x.wanted) {
+		x.room = make([]trade, len(x.wanted))
 	}
-	x.some = x.some[:0]
-	for i := -ahead; i < len(x.found); i++ {
-		if i+ahead < len(x.found) {
-			x.found[i+ahead].prefetch()
-		}
-		if i >= 0 && x.found[i] != nil {
-			x.some = append(x.some, x.found[i].unpack(&x.room[i]))
+	for numbers := range slices.Chunk(x.wanted, fetchedAtOnce) {
+		for _, packed := range x.register.byNumber.getAll(numbers) {
+			if packed != nil {
+				x.some = append(x.some, packed.unpack(&x.room[len(x.some)]))
+			}
 		}
 	}
-	x.found = x.found[:0]
+	x.wanted = x.wanted[:0]
 	return x.some
 }
 
-// prefetchDue asks for the next stride of trades that the clock will admit.
+// prefetchDue asks for the next few trades that the clock will admit.
 func (x *Run) prefetchDue() {
-	count := 0
+	numbers := make([]uint64, 0, fetchedAtOnce)
 	for key := range x.queues.dated.All() {
-		if count++; count > state.Stride {
+		if numbers = append(numbers, key.number()); len(numbers) == fetchedAtOnce {
 			break
 		}
-		x.register.record(key.number()).prefetch()
 	}
+	x.register.byNumber.getAll(numbers)
 }
 
 // prefetchLacked asks whether any trade lacks a position of this one's.
@@ -114,10 +111,7 @@ func (x *Run) prefetchLacked(t *trade) {
 // resolveTrade and reachTrade are the two steps to an open trade's positions.
 func (x *Run) resolveTrade(t *trade) { x.ResolveExchange(t.seller, t.buyer, t.bond) }
 
-func (x *Run) reachTrade(t *trade) {
-	x.ReachExchange(t.seller, t.buyer, t.bond, t.cash)
-	x.queues.debts.prefetch(t)
-}
+func (x *Run) reachTrade(t *trade) { x.ReachExchange(t.seller, t.buyer, t.bond, t.cash) }
 
 // resolveDebits and reachDebits are the same for only those that it debits.
 func (x *Run) resolveDebits(t *trade) {

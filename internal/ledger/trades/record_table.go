@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // A recordTable has the records by their trades' numbers. A night looks each trade up three or four times, in no order. Numbers
@@ -46,20 +47,40 @@ func (t recordTable) fork() recordTable {
 	return t
 }
 
-func (t *recordTable) get(number uint64) *record {
+func (t *recordTable) get(number uint64) *record { return t.leafOf(number).record(number) }
+
+// leafOf returns the leaf that would have a number, without reading it.
+func (t *recordTable) leafOf(number uint64) *digitNode {
 	if number>>t.shift > digitMask {
-		return nil
+		return &noDigits
 	}
-	for n, shift := &t.root, t.shift; ; shift -= digitBits {
-		switch at, isPresent := n.find(number >> (shift & 63)); {
-		case !isPresent:
-			return nil
-		case shift == 0:
-			return n.records[at]
-		default:
-			n = &n.children[at]
+	n := &t.root
+	for shift := t.shift; shift > 0; shift -= digitBits {
+		n = n.child(number >> (shift & 63))
+	}
+	return n
+}
+
+// fetchedAtOnce is how many misses of the cache are made to overlap.
+const fetchedAtOnce = 32
+
+// getAll is get for up to fetchedAtOnce numbers, and also asks for the records' memory.
+func (t *recordTable) getAll(numbers []uint64) (records [fetchedAtOnce]*record) {
+	var leaves [fetchedAtOnce]*digitNode
+	for i, number := range numbers {
+		leaves[i] = t.leafOf(number)
+		prefetch.Start(leaves[i])
+	}
+	for i, number := range numbers {
+		if at, isPresent := leaves[i].find(number); isPresent {
+			prefetch.Start(&leaves[i].records[at])
 		}
 	}
+	for i, number := range numbers {
+		records[i] = leaves[i].record(number)
+		records[i].prefetch()
+	}
+	return records
 }
 
 // raise gives the table a new root, above the old.

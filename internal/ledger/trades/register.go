@@ -91,6 +91,20 @@ func (r *Register) from(first uint64) iter.Seq[*trade] {
 	}
 }
 
+// each yields those that are open of the trades with some numbers. Each is overwritten by the next.
+func (r *Register) each(numbers []uint64) iter.Seq[*trade] {
+	return func(yield func(*trade) bool) {
+		var t trade
+		for some := range slices.Chunk(numbers, fetchedAtOnce) {
+			for _, packed := range r.byNumber.getAll(some) {
+				if packed != nil && !yield(packed.unpack(&t)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // shareOf returns a copy of a member's share. To change it, use ownShare.
 func (r *Register) shareOf(member uint32) share {
 	if int(member) < len(r.shares) {

@@ -107,33 +107,6 @@ func (r *Register) index(old, next *trade) {
 	}
 }
 
-// allWarmed is from(0), but each trade takes a step some time before its turn.
-func (r *Register) allWarmed(step func(*trade)) iter.Seq[*trade] {
-	return func(yield func(*trade) bool) {
-		var records [64]*record
-		var room [len(records)]trade
-		some := records[:0]
-		flush := func() bool {
-			for i, packed := range some {
-				step(packed.unpack(&room[i]))
-			}
-			for i := range some {
-				if !yield(&room[i]) {
-					return false
-				}
-			}
-			some = some[:0]
-			return true
-		}
-		for _, packed := range r.byNumber.from(0) {
-			if some = append(some, packed); len(some) == len(records) && !flush() {
-				return
-			}
-		}
-		flush()
-	}
-}
-
 func (r *Register) indexAfresh() {
 	r.byMember = make([][]uint64, len(r.byMember))
 	r.fillIndexes()
@@ -142,18 +115,28 @@ func (r *Register) indexAfresh() {
 // fillIndexes needs byMember's lists to be empty.
 func (r *Register) fillIndexes() {
 	r.byRef = newRefIndex(r.refs)
-	prefetchRefs := func(t *trade) {
-		for open := range t.withRequest {
-			r.byRef.prefetch(open.Newest.Key)
-		}
+	type named struct {
+		key    instruction.RefKey
+		number uint64
 	}
-	for t := range r.allWarmed(prefetchRefs) {
-		for open := range t.withRequest {
-			slot, contents := r.byRef.claim(open.Newest.Key, t.number)
+	fetched := make([]named, 0, 2*fetchedAtOnce)
+	flush := func() {
+		for _, ref := range fetched {
+			slot, contents := r.byRef.claim(ref.key, ref.number)
 			*slot = contents // Nobody else has this index yet.
 		}
-		r.indexMembers(t)
+		fetched = fetched[:0]
 	}
+	for t := range r.from(0) {
+		for open := range t.withRequest {
+			r.byRef.prefetch(open.Newest.Key)
+			fetched = append(fetched, named{open.Newest.Key, t.number})
+		}
+		if r.indexMembers(t); len(fetched) >= fetchedAtOnce {
+			flush()
+		}
+	}
+	flush()
 }
 
 // indexMembers appends a trade's number to the lists of its two members. It is called for trades in the order of their
@@ -170,24 +153,10 @@ func (r *Register) indexMembers(t *trade) {
 
 // tradesOf yields the trades that a member is a party to, in order from a number on. Each is overwritten by the next.
 func (r *Register) tradesOf(member uint32, first uint64) iter.Seq[*trade] {
-	return func(yield func(*trade) bool) {
-		if int(member) >= len(r.byMember) {
-			return
-		}
+	var numbers []uint64
+	if int(member) < len(r.byMember) {
 		start, _ := slices.BinarySearch(r.byMember[member], first)
-		// The trades lie all over memory, so a few are found and fetched together.
-		var found [32]*record
-		var t trade
-		for numbers := range slices.Chunk(r.byMember[member][start:], len(found)) {
-			for i, number := range numbers {
-				found[i] = r.record(number)
-				found[i].prefetch()
-			}
-			for _, packed := range found[:len(numbers)] {
-				if packed != nil && !yield(packed.unpack(&t)) {
-					return
-				}
-			}
-		}
+		numbers = r.byMember[member][start:]
 	}
+	return r.each(numbers)
 }

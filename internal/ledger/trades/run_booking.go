@@ -39,7 +39,7 @@ func (x *Run) bookNext(n *nettingRun) bool {
 func (x *Run) bookSlice(slice []decided) bool {
 	x.Charge(len(slice) * state.TryWork)
 	for _, s := range slice {
-		x.found = append(x.found, x.register.record(s.number))
+		x.wanted = append(x.wanted, s.number)
 	}
 	trades := x.unpacked()
 	if len(trades) < len(slice) {

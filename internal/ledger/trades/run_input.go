@@ -63,22 +63,25 @@ func (x *Run) copyNext(n *nettingRun) bool {
 	if in.next == (precedence{}) {
 		*in = newInput(n.roster.units.Len())
 	}
-	var ranks [listedAtOnce]uint32
+	var units [listedAtOnce]precedence
 	for unit := range n.roster.units.From(in.next) {
-		if t := x.register.record(unit.number()); t != nil {
-			ranks[len(x.found)], x.found = uint32(unit.class()), append(x.found, t)
-		}
+		units[count], x.wanted = unit, append(x.wanted, unit.number())
 		if in.next, count = unit.successor(), count+1; count == listedAtOnce {
 			break
 		}
 	}
 	x.Charge(count * state.CopyWork)
-	for i, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade) {
-		if !t.hasLinks() {
-			x.copyTrade(n, x.reprice(t), ranks[i])
+	left := units[:count]
+	for _, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade) {
+		for left[0].number() != t.number { // That one has ended.
+			left = left[1:]
+		}
+		rank := uint32(left[0].class())
+		if left = left[1:]; !t.hasLinks() {
+			x.copyTrade(n, x.reprice(t), rank)
 		} else if group, isReady := x.readyGroupOf(t); isReady && len(group) <= instruction.MaxGroup {
 			x.Charge((len(group) - 1) * state.CopyWork)
-			x.copyGroup(n, group, ranks[i], nil)
+			x.copyGroup(n, group, rank, nil)
 		}
 	}
 	return count > 0

@@ -71,11 +71,11 @@ func (x *Run) chooseTrades(n *nettingRun) bool {
 	return true
 }
 
-// dueFrom yields the trades that await a time which has come, from a key on.
-func (x *Run) dueFrom(first datedKey) iter.Seq2[datedKey, *record] {
-	return func(yield func(datedKey, *record) bool) {
+// dueFrom yields the keys of the trades that await a time which has come, from one on.
+func (x *Run) dueFrom(first datedKey) iter.Seq[datedKey] {
+	return func(yield func(datedKey) bool) {
 		for key := range x.queues.dated.From(first) {
-			if key.time() > x.Now || !yield(key, x.register.record(key.number())) {
+			if key.time() > x.Now || !yield(key) {
 				return
 			}
 		}
@@ -83,10 +83,7 @@ func (x *Run) dueFrom(first datedKey) iter.Seq2[datedKey, *record] {
 }
 
 func (x *Run) countDue(most int) (count int) {
-	for key := range x.queues.dated.All() {
-		if key.time() > x.Now {
-			break
-		}
+	for range x.dueFrom(datedKey{}) {
 		if count++; count == most {
 			break
 		}
@@ -100,8 +97,8 @@ func (x *Run) searchFrom(fresh int, sweeps bool) []*trade {
 	for key := range x.queues.fresh.All() {
 		w.offer(x.register.trade(key.number()))
 	}
-	for _, t := range x.dueFrom(datedKey{}) {
-		w.offer(t.trade())
+	for key := range x.dueFrom(datedKey{}) {
+		w.offer(x.register.trade(key.number()))
 	}
 	if sweeps {
 		w.sweep()
@@ -115,7 +112,7 @@ func (x *Run) searchFrom(fresh int, sweeps bool) []*trade {
 // listQueued lists the next few queued trades, and reports false if there are none.
 func (x *Run) listQueued(r *roster) bool {
 	for key := range x.queues.short.From(r.nextQueued) {
-		if x.found, r.nextQueued = append(x.found, x.register.record(key.number())), key.successor(); len(x.found) == listedAtOnce {
+		if x.wanted, r.nextQueued = append(x.wanted, key.number()), key.successor(); len(x.wanted) == listedAtOnce {
 			break
 		}
 	}
@@ -124,8 +121,8 @@ func (x *Run) listQueued(r *roster) bool {
 
 // listDue is listQueued for those that have fallen due. Most of them will settle, so they join no queue until the run is over.
 func (x *Run) listDue(r *roster) bool {
-	for key, t := range x.dueFrom(r.nextDue) {
-		if x.found, r.nextDue = append(x.found, t), key.successor(); len(x.found) == listedAtOnce {
+	for key := range x.dueFrom(r.nextDue) {
+		if x.wanted, r.nextDue = append(x.wanted, key.number()), key.successor(); len(x.wanted) == listedAtOnce {
 			break
 		}
 	}

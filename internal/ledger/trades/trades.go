@@ -37,9 +37,9 @@ type Run struct {
 	// otherSide is memory for matchFor.
 	otherSide trade
 	// These three are memory for the trades of one step: see unpacked.
-	found []*record
-	room  []trade
-	some  []*trade
+	wanted []uint64
+	room   []trade
+	some   []*trade
 	// cleared counts the dead sides that the block's instructions have ended.
 	cleared int
 	// extraWork is what they have been charged by chargeExtra.
