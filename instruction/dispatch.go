@@ -127,6 +127,7 @@ func (s Sealed) Sending() Dispatch {
 // WithoutDispatch returns the envelope as its signers sealed it.
 func (s Sealed) WithoutDispatch() Sealed {
 	s.Dispatch = nil
+	s.Hints = s.Hints[:min(len(s.Hints), s.HintsSize())]
 	return s
 }
 
@@ -160,9 +161,9 @@ func (c jointCheck) addDispatch(e *Envelope) error {
 		permit := wire.NewReader(fields[len(fields)-permitSize:])
 		expiry := int64(permit.Uint64())
 		observer = new(Key(permit.Take(len(Key{}))))
-		if err := c.add(signer, nil, permit.Take(ed25519.SignatureSize), PermitMessage(c.verifier.chainID, signer.member, signer.keyVersion, expiry, *observer)); err != nil {
+		if err := c.add(signer, nil, permit.Take(ed25519.SignatureSize), PermitMessage(c.verifier.chainID, signer.member, signer.keyVersion, expiry, *observer), nil); err != nil {
 			return err
 		}
 	}
-	return c.add(signer, observer, e.Dispatch[len(fields):], message)
+	return c.add(signer, observer, e.Dispatch[len(fields):], message, e.hint(len(e.consents)))
 }

@@ -18,6 +18,7 @@ type Envelope struct {
 	Deadlines []int64
 
 	signers
+	wantsHints bool
 }
 
 // An ItemError is what is wrong with one of an envelope's several instructions.

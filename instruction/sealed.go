@@ -35,6 +35,8 @@ type Sealed struct {
 	// Seal is the rest: the seed and the signatures. A node that only replays a final block may lack it.
 	Seal   []byte
 	Bodies [][]byte
+	// Hints make its signatures quicker to check, and are no part of it. They are nil, or of HintsSize.
+	Hints []byte
 }
 
 // ReadSealed finds the parts of an encoded envelope, which then share data. It validates no instruction.
@@ -56,7 +58,7 @@ func ReadSealed(data []byte) (Sealed, error) {
 		_, err := Decode(data)
 		return Sealed{}, err
 	}
-	s := Sealed{nil, data[:size:size], data[size:], bodies}
+	s := Sealed{Contents: data[:size:size], Seal: data[size:], Bodies: bodies}
 	if load := s.Load(); load > MaxEnvelopeLoad {
 		return Sealed{}, invalid("envelope", "counts for %d bytes, over the limit of %d", load, MaxEnvelopeLoad)
 	}

@@ -107,8 +107,7 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 	}
 }
 
-// The library changes its way of multiplying at about 190, 500 and 800 terms.
-// So faults go all through batches of each size.
+// The way of multiplying changes with the number of terms, so faults go all through batches of each size.
 func TestAFaultIsFoundAnywhereInABatch(t *testing.T) {
 	key := Key(multiple(5, 0))
 	verifier := NewVerifier(testChain, func(uint64, uint64) (Key, bool) { return key, true })

@@ -95,7 +95,7 @@ The last column is one later run of `go test -run - -bench NAME`, on an AMD EPYC
 | `Weighing`, `Vote` | Checking votes together, and each of them | 500 and 110 µs | 70 to 100 µs a vote: `BenchmarkVerifyEach` |
 | `Key` | Each key that a certificate's check adds up | 1.4 µs | [Up to 1 ms for 600](starts.md#checking-a-certificate) |
 | `Add` | Each signature in a sum | 2 µs | 0.8 µs: `BenchmarkAddAHundred` |
-| `Equation`, `Signature` | Checking desks' signatures together, and each of them | 100 and 19 µs | 60 µs for two, and 15 to 19 µs each: `BenchmarkVerifyAll` in `instruction` |
+| `Equation`, `Signer`, `Signature`, `Root` | Checking desks' signatures together, each key, each signature, and each without a hint | 100, 8, 4 and 4.3 µs | [`BenchmarkEquation`](signature-hints.md), on a Xeon without AVX-512 |
 | `Instruction`, `BatchKilobyte` | The mempool's other work, on what desks submit and on other relays' batches | 3.5 and 20 µs | 3.5 µs a transfer, in a real relay's profile at `62eb38a` |
 | `Unpacking` | Parsing an instruction of an envelope, and hashing it into its signers' trees | 1.2 µs | 1.3 µs: `open` in `BenchmarkRecorded` |
 | `Submission`, `Receipt` | The API's work for each | 60 and 2 µs | 5 µs a transfer in all, in that profile |

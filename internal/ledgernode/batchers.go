@@ -32,7 +32,7 @@ func (b batchers) Verify(all ...mempool.Signature) bool {
 	defer joint.Release()
 	for _, s := range all {
 		key := b.soleKey(s.Signer)
-		if key == nil && isWrong(s) || key != nil && !joint.Add(key, new(key.Challenge(s.Bytes, s.Message)), s.Bytes) {
+		if key == nil && isWrong(s) || key != nil && !joint.Add(key, new(key.Challenge(s.Bytes, s.Message)), s.Bytes, nil) {
 			return false
 		}
 	}

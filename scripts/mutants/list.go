@@ -532,6 +532,8 @@ var mutants = []mutant{
 		`case in.Kind == Petition || s.consents[0].ownKey != nil:`, `case false:`, []string{instruction}},
 	{"wrong signatures by one key can cancel out", "internal/protocol/equation/equation.go",
 		`e.random.Read(weight[:])`, `e.random.Read(weight[:0])`, []string{instruction}},
+	{"a hint picks the sign of R", "internal/protocol/equation/sum.go",
+		`x.IsNegative() == int(encoded[31]>>7)`, `true`, []string{"internal/protocol/equation"}},
 	{"an envelope's leaves all have one salt", "instruction/consent.go",
 		`[8:], uint64(first+i))`, `[8:], uint64(0*first))`, []string{instruction}},
 	{"a receipt's file may say what its proof doesn't", receipt + "/file.go",
@@ -960,7 +962,7 @@ var mutants = []mutant{
 	{"a flooding member's signatures are checked all the same", api + "/admission.go",
 		`flooding && s.hasNoRoomForNew(ctx, sent)`, `flooding && false`, []string{api}},
 	{"admission lets a wrong signature through", "internal/ledgernode/replica/admission.go",
-		`len(envelopes) > 1 && r.verifier.VerifyEnvelopes(envelopes...) == nil`, `true`, []string{replica, api}},
+		`envelopes[from:to]...`, `envelopes[to:to]...`, []string{replica, api}},
 
 	// Busy relays.
 	{"a relay undoes a candidate to execute a later one", ledgerNode + "/follower.go",

@@ -202,7 +202,7 @@ func (p packet) isHistory() bool { return p.channel == peer.CatchUp && catchup.I
 
 // envelopes returns those of the first batch, with their signatures if it has them.
 func (p packet) envelopes() (encoded [][]byte) {
-	batch, err := mempool.Decode(p.batches()[0])
+	batch, err := mempool.DecodeHinted(p.batches()[0])
 	if err != nil {
 		return nil
 	}
@@ -214,7 +214,7 @@ func (p packet) envelopes() (encoded [][]byte) {
 
 // batcher returns who made the first batch, or no validator's index if that is garbled.
 func (p packet) batcher() stake.Index {
-	batch, err := mempool.Decode(p.batches()[0])
+	batch, err := mempool.DecodeHinted(p.batches()[0])
 	if err != nil {
 		return stake.MaxValidators
 	}

@@ -33,6 +33,7 @@ var errWrongSignatures = errors.New("these are not the batch's signatures")
 //
 // A relay that replays final blocks doesn't need desks' signatures. So the envelopes' seals come last, and the part
 // before them, the unsigned batch, holds their hash. A batch thus has the same digest, signed or unsigned.
+// Between relays the envelopes' hints may follow the seals. They count for nothing, and are not stored.
 type Batch struct {
 	// Digest is the SHA-256 of Data, which is the unsigned batch.
 	Digest chain.Hash
@@ -170,15 +171,44 @@ func (b *Batch) readSeals() error {
 	return r.Finish()
 }
 
-// Signed returns the encoded batch with its signatures, or nil if it came without them.
-func (b *Batch) Signed() []byte {
-	if len(b.encoded) != b.Size {
-		return nil
+// DecodeHinted is Decode for a batch in a message between relays, which may end with hints.
+func DecodeHinted(data []byte) (*Batch, error) {
+	sizes := wire.NewReader(data)
+	size := min(uint64(sizes.Uint32())+uint64(sizes.Uint32()), uint64(len(data)))
+	b, err := Decode(data[:size:size])
+	if err != nil || len(data) == int(size) {
+		return b, err
 	}
-	return b.encoded
+	hints := wire.NewReader(data[size:])
+	for i := range b.Envelopes {
+		b.Envelopes[i].Hints = hints.Take(b.Envelopes[i].HintsSize())
+	}
+	if b.encoded = data; hints.Finish() != nil {
+		return nil, errWrongSignatures
+	}
+	return b, nil
 }
 
-func (b *Batch) signatures() []byte { return b.encoded[len(b.Data):] }
+// appendHints appends the envelopes' hints to their encoded batch, with zeros for those that have none.
+func appendHints(data []byte, envelopes []instruction.Sealed) []byte {
+	for _, e := range envelopes {
+		data = append(append(data, e.Hints...), make([]byte, e.HintsSize()-len(e.Hints))...)
+	}
+	return data
+}
+
+// forRelays is Signed, with the hints if the batch came with any. It is no longer than the batch's Load.
+func (b *Batch) forRelays() []byte { return b.encoded }
+
+// Signed returns the encoded batch with its signatures, or nil if it came without them.
+func (b *Batch) Signed() []byte {
+	if len(b.encoded) < b.Size {
+		return nil
+	}
+	return b.encoded[:b.Size:b.Size]
+}
+
+func (b *Batch) signatures() []byte { return b.encoded[len(b.Data):min(b.Size, len(b.encoded))] }
 
 // Signatures returns about how many signatures a batch has to check.
 func (b *Batch) Signatures() int {

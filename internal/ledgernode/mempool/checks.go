@@ -138,7 +138,7 @@ func (c *checker) verify(checks []*check, load int) {
 	})
 }
 
-// verifyTogether runs off the loop. If the joint check fails, each batch gets a check of its own.
+// verifyTogether runs off the loop.
 func verifyTogether(checks []*check, verifier Verifier) {
 	var readable []*check
 	var toCheck [][]*instruction.Envelope
@@ -151,10 +151,8 @@ func verifyTogether(checks []*check, verifier Verifier) {
 			c.signedAt = append(c.signedAt, e.SignedAt)
 		}
 	}
-	if len(toCheck) > 1 && verifier.VerifyEnvelopes(slices.Concat(toCheck...)...) == nil {
-		return
-	}
+	faults := instruction.FindFaults(len(toCheck), func(from, to int) error { return verifier.VerifyEnvelopes(slices.Concat(toCheck[from:to]...)...) })
 	for i, c := range readable {
-		c.fault = verifier.VerifyEnvelopes(toCheck[i]...)
+		c.fault = faults[i]
 	}
 }

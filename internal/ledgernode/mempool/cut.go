@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -169,8 +170,11 @@ func (p *Pool) makeBatch(slot Slot, contents []*submission) *heldBatch {
 			envelopes[i] = ExpressForm(s.Envelope)
 		}
 	}
-	// This can't fail, since Submit took only envelopes that fit.
-	batch, _ := Decode(WithSignature(EncodeSealed(p.Self, slot.Serial(), envelopes), p.Network.ID, p.Roster.Sign))
+	data := WithSignature(EncodeSealed(p.Self, slot.Serial(), envelopes), p.Network.ID, p.Roster.Sign)
+	if p.Network.Version >= genesis.Version4 { // An older build takes hints for an attack.
+		data = appendHints(data, envelopes)
+	}
+	batch, _ := DecodeHinted(data)            // This can't fail, since Submit took only envelopes that fit.
 	batch.opened.Store(true)            // Its envelopes were opened at the door.
 	h := p.shelf.byDigest[batch.Digest] // A relay that has restarted may make one that a block has named already.
 	if h == nil {

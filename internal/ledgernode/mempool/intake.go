@@ -135,7 +135,7 @@ func (p *Pool) receiveBatch(from stake.Index, b *Batch, isAnswer bool, provenSlo
 
 // decode returns nil unless the data is a well-formed batch with its desks' signatures.
 func (p *Pool) decode(from stake.Index, data []byte) *Batch {
-	batch, err := Decode(data)
+	batch, err := DecodeHinted(data)
 	if err == nil && batch.Count == 0 {
 		err = errEmptyBatch
 	}

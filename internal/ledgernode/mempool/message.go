@@ -102,9 +102,9 @@ func listed(slots []Slot) []Slot {
 // inMessages parts batches into as many as one message holds.
 func inMessages(batches []*heldBatch) (parts [][]*heldBatch) {
 	for len(batches) > 0 {
-		count, size := 1, batches[0].Size
-		for ; count < min(len(batches), maxPushed) && size+batches[count].Size <= maxPushSize; count++ {
-			size += batches[count].Size
+		count, size := 1, len(batches[0].forRelays())
+		for ; count < min(len(batches), maxPushed) && size+len(batches[count].forRelays()) <= maxPushSize; count++ {
+			size += len(batches[count].forRelays())
 		}
 		parts, batches = append(parts, batches[:count]), batches[count:]
 	}
@@ -114,7 +114,7 @@ func inMessages(batches []*heldBatch) (parts [][]*heldBatch) {
 func signedOf(batches []*heldBatch) [][]byte {
 	encoded := make([][]byte, len(batches))
 	for i, h := range batches {
-		encoded[i] = h.Signed()
+		encoded[i] = h.forRelays()
 	}
 	return encoded
 }

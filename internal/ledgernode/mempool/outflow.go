@@ -76,7 +76,7 @@ func (o *outflow) flow() {
 				o.resumeAt = o.now.Add(outflowTick)
 				return
 			}
-			o.Peers.Send(b.to, AnswerOf(next.Signed()))
+			o.Peers.Send(b.to, AnswerOf(next.forRelays()))
 			o.clock, b.virtualTime = max(o.clock, b.virtualTime), b.nextEnd()
 		}
 		if b.parcels = b.parcels[1:]; len(b.parcels) == 0 {

@@ -39,14 +39,14 @@ func firstFault(e *instruction.Envelope, check func(*instruction.Instruction) er
 	return nil
 }
 
-// CheckSignatures gives a verdict for each envelope. It takes processor time, and never waits for the disk.
+// CheckSignatures gives a verdict for each envelope, and fills in its hints. It takes processor time, and never waits for the disk.
 func (r *Replica) CheckSignatures(envelopes []*instruction.Envelope) []error {
-	verdicts := make([]error, len(envelopes))
-	if len(envelopes) > 1 && r.verifier.VerifyEnvelopes(envelopes...) == nil {
-		return verdicts
+	for _, e := range envelopes {
+		e.WantHints()
 	}
+	verdicts := instruction.FindFaults(len(envelopes), func(from, to int) error { return r.verifier.VerifyEnvelopes(envelopes[from:to]...) })
 	for i, e := range envelopes {
-		if verdicts[i] = r.verifier.VerifyEnvelopes(e); errors.Is(verdicts[i], instruction.ErrUnknownKey) {
+		if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
 			// This gives a better error, which says in which instruction and field the unknown member is.
 			verdicts[i] = cmp.Or(firstFault(e, r.view.Load().members.CheckNames), verdicts[i])
 		}

@@ -24,7 +24,7 @@ func TestASignatureThatPassesAmongOthersPassesAlone(t *testing.T) {
 
 	joint := equation.New()
 	defer joint.Release()
-	if together, alone := joint.Add(key, &challenge, signature) && joint.Holds(), r.Verify(0, message, signature); !together || !alone {
+	if together, alone := joint.Add(key, &challenge, signature, nil) && joint.Holds(), r.Verify(0, message, signature); !together || !alone {
 		t.Errorf("it passes among others: %t, and alone: %t", together, alone)
 	}
 }

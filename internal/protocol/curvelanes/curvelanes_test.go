@@ -151,7 +151,7 @@ func TestASumIsTheLibrarys(t *testing.T) {
 			sum.AddFixed(NewFixed(encoded), factor)
 			include(p, factor)
 		}
-		if !sum.AddEncoded(encodings, factors) || sum.IsSmallOrder() != want.IsSmallOrder() {
+		if !sum.AddEncoded(encodings, factors, nil) || sum.IsSmallOrder() != want.IsSmallOrder() {
 			t.Fatalf("round %d: a point is refused, or the sum has the wrong order", round)
 		}
 		if sum.AddFixed(NewFixed(encode(want.Neg(want))), [32]byte{1}); !sum.IsSmallOrder() {
@@ -213,7 +213,7 @@ func FuzzASumIsTheLibrarys(f *testing.F) {
 			encodings[i], own = encoded, own+1
 		}
 		sum, fixed := NewSum(), NewFixed(encoded)
-		added := sum.AddEncoded(encodings, slices.Repeat([][16]byte{[16]byte(short[:])}, len(encodings)))
+		added := sum.AddEncoded(encodings, slices.Repeat([][16]byte{[16]byte(short[:])}, len(encodings)), nil)
 		p, err := libraryDecode(encoded)
 		if valid := err == nil; added != valid || (fixed != nil) != valid {
 			t.Fatalf("%x is added: %v, and fixed: %v, but the library says %v", encoded, added, fixed != nil, err)
@@ -243,7 +243,7 @@ func BenchmarkSum(b *testing.B) {
 	}
 	points := slices.Repeat([][32]byte{base}, len(factors))
 	for name, work := range map[string]func(){
-		"64 encoded": func() { sum.AddEncoded(points, factors) },
+		"64 encoded": func() { sum.AddEncoded(points, factors, nil) },
 		"one fixed":  func() { sum.AddFixed(fixed, base) },
 		"the end":    func() { sum.IsSmallOrder() },
 	} {

@@ -52,6 +52,15 @@ func (e *element) reduced(lane int) (out limbs) {
 	return out
 }
 
+// bytes takes limbs that are reduced.
+func (l limbs) bytes() (out [32]byte) {
+	for i := range 4 {
+		spent := i * (64 - limbBits)
+		binary.LittleEndian.PutUint64(out[8*i:], l[i]>>spent|l[i+1]<<(limbBits-spent))
+	}
+	return out
+}
+
 func (e *element) double(a *element) { sumAndDifference(e, new(element), a, a) }
 func (e *element) negate(a *element) { sumAndDifference(new(element), e, &element{}, a) }
 

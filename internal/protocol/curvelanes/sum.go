@@ -78,9 +78,14 @@ func NewSum() (s Sum) {
 }
 
 // AddEncoded adds each point times its factor, which must be odd. It reports false, and adds nothing, unless all the
-// points are valid under the rules of ZIP-215.
-func (s *Sum) AddEncoded(encoded [][32]byte, factors [][16]byte) bool {
+// points are valid under the rules of ZIP-215. It writes each point's x to its place in xs, if that has one.
+func (s *Sum) AddEncoded(encoded [][32]byte, factors [][16]byte, xs []*[32]byte) bool {
 	points, valid := decode(encoded)
+	for i, x := range xs {
+		if valid && x != nil {
+			*x = points[i/lanes].x.reduced(i % lanes).bytes()
+		}
+	}
 	for i := 0; valid && i < len(points); i++ {
 		tables := tablesOf(points[i])
 		for lane, factor := range factors[i*lanes : min((i+1)*lanes, len(factors))] {

@@ -1,10 +1,9 @@
 // Package equation checks many Ed25519 signatures at once, under ZIP-215.
 //
 // A signature (R, s) by the key A is right if R + kA − sB has small order, where k is its challenge. An equation adds
-// those up, each times a random z of 128 bits, so that wrong ones can't cancel out.
-//
-// The library's own batch multiplies a key once for each of its signatures, which is two-thirds of the multiplying. But
-// there are only so many signers. Here each key has one term, whose factor is the sum of its signatures' zk.
+// those up, each times a secret random z of at least 64 bits, so wrong ones cancel out with odds of 1 in 2^64. Nobody can
+// try that offline. Each key has one term, whose factor is the sum of its signatures' zk. journal/signature-hints.md has
+// the figures.
 package equation
 
 import (
@@ -16,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
@@ -24,9 +24,10 @@ import (
 
 // An Equation is some signatures that pass or fail together.
 type Equation struct {
-	// nonces has each signature's R, and weights its z.
+	// nonces has each signature's R, weights its z, and hints its hint or nil.
 	nonces  [][32]byte
 	weights [][16]byte
+	hints   []*Hint
 	// keys has each key once, at the index that places gives. factors goes with it. They and base, which is the sum of
 	// all zs, are reduced only at the end.
 	keys    []*Key
@@ -37,7 +38,13 @@ type Equation struct {
 	random *rand.ChaCha8
 	// These only keep their memory.
 	weight, term, product big.Int
+	points                []edwards25519.Point
+	sum                   sum
 }
+
+// A Hint is the x of a signature's R, which takes half of a check's time to compute and a twentieth to confirm. It needs no
+// trust: a wrong one costs that time, and changes no verdict.
+type Hint = [32]byte
 
 var equations = sync.Pool{New: func() any {
 	var seed [32]byte
@@ -51,19 +58,25 @@ func New() *Equation { return equations.Get().(*Equation) }
 // Release keeps the equation's memory for another. It must not be used again.
 func (e *Equation) Release() {
 	clear(e.places)
-	e.nonces, e.weights, e.keys, e.factors = e.nonces[:0], e.weights[:0], e.keys[:0], e.factors[:0]
+	clear(e.hints)
+	e.nonces, e.weights, e.hints, e.keys, e.factors = e.nonces[:0], e.weights[:0], e.hints[:0], e.keys[:0], e.factors[:0]
 	e.base.SetUint64(0)
 	equations.Put(e)
 }
 
-// Add takes a signature of 64 bytes. It reports false, and adds nothing, if its s is out of range.
-func (e *Equation) Add(key *Key, challenge *Challenge, signature []byte) bool {
-	if !scalar.ScMinimalVartime(signature[32:]) {
+// Add takes a signature of 64 bytes, and a hint or nil. It reports false, and adds nothing, if its s is out of range.
+func (e *Equation) Add(key *Key, challenge *Challenge, signature []byte, hint *Hint) bool {
+	if setLittleEndian(&e.term, signature[32:]).Cmp(curvelanes.Order) >= 0 {
 		return false
 	}
 	var weight [16]byte
-	e.random.Read(weight[:])
-	weight[0] |= 1
+	if e.random.Read(weight[:]); curvelanes.Available {
+		weight[0] |= 1
+		setLittleEndian(&e.weight, weight[:])
+	} else {
+		e.weight.SetInt64(shortWeight(&weight))
+	}
+	e.addWeighted(&e.base)
 
 	place, known := e.places[key]
 	if !known {
@@ -71,16 +84,16 @@ func (e *Equation) Add(key *Key, challenge *Challenge, signature []byte) bool {
 		e.keys, e.factors = append(e.keys, key), slices.Grow(e.factors, 1)[:place+1]
 		e.factors[place].SetUint64(0)
 	}
-	setLittleEndian(&e.weight, weight[:])
-	e.addWeighted(&e.factors[place], challenge[:])
-	e.addWeighted(&e.base, signature[32:])
-	e.nonces, e.weights = append(e.nonces, [32]byte(signature)), append(e.weights, weight)
+	setLittleEndian(&e.term, challenge[:])
+	e.addWeighted(&e.factors[place])
+	e.nonces, e.weights, e.hints = append(e.nonces, [32]byte(signature)), append(e.weights, weight), append(e.hints, hint)
 	return true
 }
 
-func (e *Equation) addWeighted(sum *big.Int, term []byte) {
-	sum.Add(sum, e.product.Mul(setLittleEndian(&e.term, term), &e.weight))
-}
+// shortWeight is the z without the lanes, which take an odd one of 128 bits.
+func shortWeight(weight *[16]byte) int64 { return int64(binary.LittleEndian.Uint64(weight[:])) }
+
+func (e *Equation) addWeighted(sum *big.Int) { sum.Add(sum, e.product.Mul(&e.term, &e.weight)) }
 
 func setLittleEndian(n *big.Int, bytes []byte) *big.Int {
 	reversed := make([]byte, 0, sha512.Size)
@@ -91,13 +104,13 @@ func setLittleEndian(n *big.Int, bytes []byte) *big.Int {
 }
 
 // reduced returns a factor modulo the base point's order, in little-endian bytes.
-func (e *Equation) reduced(factor *big.Int) (out [scalar.ScalarSize]byte) {
+func (e *Equation) reduced(factor *big.Int) (out [32]byte) {
 	e.product.DivMod(factor, curvelanes.Order, &e.term)
 	slices.Reverse(e.term.FillBytes(out[:]))
 	return out
 }
 
-func (e *Equation) baseFactor() [scalar.ScalarSize]byte { return e.reduced(e.weight.Neg(&e.base)) }
+func (e *Equation) baseFactor() [32]byte { return e.reduced(e.weight.Neg(&e.base)) }
 
 // A Key is a public key with the tables that speed up checks: those of the lanes, or else the library's. Making one
 // takes as long as checking twenty signatures, so keep it.
@@ -135,31 +148,34 @@ var (
 )
 
 // Holds reports whether all the signatures are right.
-func (e *Equation) Holds() bool {
-	if !curvelanes.Available {
-		return e.holdsByLibrary()
-	}
-	sum := curvelanes.NewSum()
-	if !sum.AddEncoded(e.nonces, e.weights) {
-		return false
-	}
-	for i, key := range e.keys {
-		sum.AddFixed(key.fixed, e.reduced(&e.factors[i]))
-	}
-	sum.AddFixed(fixedBasePoint(), e.baseFactor())
-	return sum.IsSmallOrder()
-}
+func (e *Equation) Holds() bool { return e.holds(false) }
 
-// holdsByLibrary takes three times as long.
-func (e *Equation) holdsByLibrary() bool {
-	nonces, weights := make([]curve.EdwardsPoint, len(e.nonces)), make([]scalar.Scalar, len(e.nonces))
-	for i := range nonces {
-		if _, err := nonces[i].SetCompressedY((*curve.CompressedEdwardsY)(&e.nonces[i])); err != nil {
+// HoldsAndHints is Holds, and if that is true it has overwritten each hint with the right one.
+func (e *Equation) HoldsAndHints() bool { return e.holds(true) }
+
+func (e *Equation) holds(writesHints bool) bool {
+	if curvelanes.Available {
+		return e.holdsInLanes(writesHints)
+	}
+	e.points, e.sum.terms = slices.Grow(e.points[:0], len(e.nonces))[:len(e.nonces)], e.sum.terms[:0]
+	for i, hint := range e.hints {
+		if !decode(&e.points[i], &e.nonces[i], hint) {
 			return false
 		}
-		_, _ = weights[i].SetBits(append(e.weights[i][:], make([]byte, 16)...)) // Can't fail: the size is right.
+		if writesHints && hint != nil {
+			x, _, _, _ := e.points[i].ExtendedCoordinates() // Its z is 1.
+			*hint = Hint(x.Bytes())
+		}
+		e.sum.terms = append(e.sum.terms, term{&e.points[i], shortWeight(&e.weights[i])})
 	}
-	scalarOf := func(reduced [scalar.ScalarSize]byte) *scalar.Scalar {
+	total, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(e.sum.total().Bytes()))
+	return err == nil && total.Add(total, e.sumOfKeys()).IsSmallOrder()
+}
+
+// sumOfKeys includes the base point's term.
+func (e *Equation) sumOfKeys() *curve.EdwardsPoint {
+	const mostAtOnce = 190 // With more the library ignores the keys' tables, and takes twice as long.
+	scalarOf := func(reduced [32]byte) *scalar.Scalar {
 		s, _ := scalar.NewFromBits(reduced[:]) // Can't fail: the size is right.
 		return s
 	}
@@ -167,14 +183,26 @@ func (e *Equation) holdsByLibrary() bool {
 	for i, key := range e.keys {
 		keys, factors = append(keys, key.expanded), append(factors, scalarOf(e.reduced(&e.factors[i])))
 	}
-	var sum curve.EdwardsPoint
-	return sum.ExpandedMultiscalarMulVartime(factors, keys, pointersTo(weights), pointersTo(nonces)).IsSmallOrder()
+	total := curve.NewEdwardsPoint()
+	for first := 0; first < len(keys); first += mostAtOnce {
+		end := min(first+mostAtOnce, len(keys))
+		total.Add(total, new(curve.EdwardsPoint).ExpandedMultiscalarMulVartime(factors[first:end], keys[first:end], nil, nil))
+	}
+	return total
 }
 
-func pointersTo[T any](values []T) []*T {
-	pointers := make([]*T, len(values))
-	for i := range values {
-		pointers[i] = &values[i]
+// holdsInLanes reads no hint, since eight square roots at once take as little time.
+func (e *Equation) holdsInLanes(writesHints bool) bool {
+	sum, xs := curvelanes.NewSum(), []*Hint(nil)
+	if writesHints {
+		xs = e.hints
 	}
-	return pointers
+	if !sum.AddEncoded(e.nonces, e.weights, xs) {
+		return false
+	}
+	for i, key := range e.keys {
+		sum.AddFixed(key.fixed, e.reduced(&e.factors[i]))
+	}
+	sum.AddFixed(fixedBasePoint(), e.baseFactor())
+	return sum.IsSmallOrder()
 }

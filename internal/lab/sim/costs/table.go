@@ -33,8 +33,9 @@ type Table struct {
 	// Votes that are checked together take Weighing once, and Vote for each vote.
 	Weighing, Vote time.Duration
 
-	// Desks' signatures that are checked together take Equation once, and Signature for each signature.
-	Equation, Signature time.Duration
+	// Desks' signatures that are checked together take Equation once, Signer for each key, Signature for each signature, and
+	// Root for each that has no hint.
+	Equation, Signer, Signature, Root time.Duration
 	// Instruction is the rest of the work on an instruction that a desk submits. Unpacking is for each instruction in
 	// an envelope that is checked: parsing it, and hashing it into its signers' trees. BatchKilobyte is for the
 	// mempool's bookkeeping.
@@ -62,7 +63,7 @@ func Measured() Table {
 		Dial: 100 * microsecond, Handshake: 500 * microsecond,
 		Sign: 370 * microsecond, Pairing: 1500 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
 		Weighing: 500 * microsecond, Vote: 110 * microsecond,
-		Equation: 100 * microsecond, Signature: 19 * microsecond,
+		Equation: 100 * microsecond, Signer: 8 * microsecond, Signature: 4 * microsecond, Root: 4300 * nanosecond,
 		Instruction: 3500 * nanosecond, Unpacking: 1200 * nanosecond, BatchKilobyte: 20 * microsecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
 		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
 		Start: 15 * time.Millisecond, Row: 20 * microsecond, Position: 200 * nanosecond,
@@ -72,7 +73,7 @@ func Measured() Table {
 // Weigh charges each row as if it were so many. A light workload then loads ledger nodes as a heavy one would, and takes
 // the simulator far less time. The limits on batches and blocks are not scaled.
 func (t *Table) Weigh(rows float64) {
-	for _, cost := range []*time.Duration{&t.Instruction, &t.Unpacking, &t.BatchKilobyte, &t.Receipt, &t.Signature} {
+	for _, cost := range []*time.Duration{&t.Instruction, &t.Unpacking, &t.BatchKilobyte, &t.Receipt, &t.Signature, &t.Root} {
 		*cost = time.Duration(float64(*cost) * rows)
 	}
 	t.Jobs[job.Ledger] *= rows
