@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,47 @@ func openRecording(b *testing.B) recording {
 	return recording{&Replica{store: saved}, Config{Network: network, Beside: inGoroutine, Opening: io.NewSectionReader(opening, 0, must.Get(opening.Stat()).Size())}}
 }
 
+// A round is batches that are checked together, as they come from their batchers.
+type round [][]byte
+
+// roundsOf gives a block's batches their hints, and gathers them as a pool does.
+func roundsOf(block PastBlock, admitting Verifier) (rounds []round) {
+	const enough = 2000
+	signatures := enough
+	for _, held := range block.Contents {
+		opened, data := must.Get(held.Open()), slices.Clone(held.Signed())
+		for _, e := range opened {
+			e.WantHints()
+		}
+		must.Do(admitting.VerifyEnvelopes(opened...))
+		for _, e := range opened {
+			data = append(data, e.Hints...)
+		}
+		if signatures >= enough {
+			rounds, signatures = append(rounds, nil), 0
+		}
+		rounds[len(rounds)-1], signatures = append(rounds[len(rounds)-1], data), signatures+held.Signatures()
+	}
+	return rounds
+}
+
+func (r round) open() (batches []*mempool.Batch, envelopes []*instruction.Envelope) {
+	for _, data := range r {
+		batch := must.Get(mempool.DecodeHinted(data))
+		batches, envelopes = append(batches, batch), append(envelopes, must.Get(batch.Open())...)
+	}
+	return batches, envelopes
+}
+
+// verifier knows the keys of the genesis file, and remembers nothing that the replica has checked.
+func (r recording) verifier() Verifier {
+	file := r.config.Network.Genesis
+	return instruction.NewVerifier(file.ChainID(), func(member, _ uint64) (instruction.Key, bool) {
+		at := slices.IndexFunc(file.Members, func(m genesis.Member) bool { return m.ID == member })
+		return instruction.Key(file.Members[at].Key), true
+	})
+}
+
 // BenchmarkRecorded measures what every ledger node does for the instructions of a real run, and fails if any outcome differs
 // from that run's. The state's hash may differ, so a recording outlasts a change to checkpoints.
 // Run it with GOGC=50 -cpu 1 -benchtime 1x.
@@ -56,19 +98,22 @@ func BenchmarkRecorded(b *testing.B) {
 	}
 	for b.Loop() {
 		from.config.Store = must.Get(store.Open(disk.OS{}, b.TempDir(), store.Options{}))
-		v := &validator{Replica: must.Get(Open(from.config))}
+		v, admitting := &validator{Replica: must.Get(Open(from.config))}, from.verifier()
 		for height := uint64(1); height <= from.store.Height(); height++ {
 			block := must.Get(from.readPastBlock(height))
-			for i, held := range block.Contents {
+			rounds := roundsOf(block, admitting)
+			block.Contents = nil
+			for _, r := range rounds {
+				var batches []*mempool.Batch
 				var opened []*instruction.Envelope
-				timed("open", func() {
-					block.Contents[i] = must.Get(mempool.Decode(held.Signed()))
-					opened = must.Get(block.Contents[i].Open())
-				})
+				timed("open", func() { batches, opened = r.open() })
 				timed("verify", func() { must.Do(v.verifier.VerifyEnvelopes(opened...)) })
+				block.Contents = append(block.Contents, batches...)
+			}
+			for _, held := range block.Contents {
 				timed("store", func() { must.Do(v.store.PutBatch(held.Digest, held.Signed())) })
 				rows += held.Count
-				for name, count := range map[string]int{"batches": 1, "envelopes": len(opened), "signatures": held.Signatures(), "size": held.Size, "load": held.Load} {
+				for name, count := range map[string]int{"batches": 1, "envelopes": len(held.Envelopes), "signatures": held.Signatures(), "size": held.Size, "load": held.Load} {
 					counts[name] += count
 				}
 			}
