@@ -174,7 +174,7 @@ func (p *Pool) makeBatch(slot Slot, contents []*submission) *heldBatch {
 	if p.Network.Version >= genesis.Version4 { // An older build takes hints for an attack.
 		data = appendHints(data, envelopes)
 	}
-	batch, _ := DecodeHinted(data)            // This can't fail, since Submit took only envelopes that fit.
+	batch, _ := DecodeHinted(data)      // This can't fail, since Submit took only envelopes that fit.
 	batch.opened.Store(true)            // Its envelopes were opened at the door.
 	h := p.shelf.byDigest[batch.Digest] // A relay that has restarted may make one that a block has named already.
 	if h == nil {
