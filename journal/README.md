@@ -61,6 +61,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block (partly superseded) |
 | [funded-trades](funded-trades.md) | Funded trades overtake a backlog, the night costs half, and a larger last window |
 | [debts-outlast-obstacles](debts-outlast-obstacles.md) | How a closing leg or a claim waits for a suspension, a freeze or a quota to pass |
+| [a-night-without-pauses](a-night-without-pauses.md) | Only a transfer whose ending is in doubt waits, and the clock works in small blocks that follow at once |
 | [turns](turns.md) | What may go ahead of a clock that is behind, and the exceptions that must stay |
 | [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
@@ -493,7 +494,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [689](bugs/bug-689-a-leaf-insists-at-the-start.md) | a leaf insists on a full relay as the network starts | **open** |
 | [709](bugs/bug-709-a-rest-outlasts-a-stall.md) | a rest doesn't end during a stall | mended |
 | [710](bugs/bug-710-no-last-call-after-a-holiday.md) | in a long stall, a trade that a holiday has spared gets no last call | mended |
-| [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | **open** |
+| [711](bugs/bug-711-a-contesting-transfer-waits.md) | a transfer that contests a backlog waits for it | mended |
 | [712](bugs/bug-712-a-nights-first-block.md) | ten members can make a night's first block take over an interval | **open** |
 | [713](bugs/bug-713-priorities-halve-a-large-night.md) | mixed priorities halve what a large night settles | mended |
 | [716](bugs/bug-716-a-vain-claim-refused-a-circle.md) | an older trade that could not settle had a circle refused | mended |
@@ -800,7 +801,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [767](bugs/bug-767-two-fixes-had-no-guard.md) | two fixes had lost their tests | mended |
 | [960](bugs/bug-960-a-read-only-opening.md) | a ledger node could not start if `opening.state` was read-only | mended |
 | [961](bugs/bug-961-a-key-that-cannot-be-marked.md) | a key on a read-only mount can get a second signing record | mended |
-| [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | **open** |
+| [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | mended |
 | [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | **open** |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | **open** |
 | [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |

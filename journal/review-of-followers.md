@@ -18,3 +18,13 @@
 
 The last case that the script `runs` had then is confirmed: with `top`, it required bug 865. But it now passes if followers are told between slices. The case after it fails then, so the script is as strict as before.
 The script `register` fails without the fix of bug 866.
+
+## A second review, of the fix of bugs 975 and 976
+
+It was model-run too, and found nothing.
+
+| Tried | Result |
+|---|---|
+| 6,000 random nights with chains, groups and parts among three accounts, whose juniors all pay into a fourth. A check that knows no netting then asks whether a ready senior would be covered without its juniors | None of 10,474 waiting seniors would. Before the fix 207 would |
+| 1,500 of those with a hold or a cancellation and a new follower in mid-run, some with restores | The same endings at a budget of one as with none |
+| Four real validators, of which one is killed about the due time: 100 leaders, each with 15 followers side by side and 15 in a row | Every follower settled, and no junior |

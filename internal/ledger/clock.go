@@ -20,26 +20,49 @@ func (r *registry) isBehind() bool { return !r.register.IsIdle() || len(r.Agenda
 
 // paceAt returns the clock's pace in a child of this block. A closing block has its parent's time, and keeps its pace.
 func (r *registry) paceAt(time int64) state.Pace {
-	switch {
-	case !r.isBehind():
+	switch isOld := r.amendments.Epoch.Version < 4; {
+	case !r.isBehind() && isOld:
 		return state.Pace{}
+	case !r.isBehind():
+		return state.FirstPace
 	case time == r.Time:
 		return r.Agenda.Pace
+	case isOld:
+		return r.Agenda.Pace.AfterInVersion3(time-r.Time, r.interval())
 	}
-	return r.Agenda.Pace.After(time-r.Time, r.interval())
+	return r.Agenda.Pace.After(time - r.Time)
+}
+
+// setBudget gives the block its budget. The share of one that desks wait for is small at any pace.
+func (x *execution) setBudget(parent *registry) {
+	x.Agenda.Pace = parent.paceAt(x.block.Time)
+	limit, isHurried := x.Limits.Budget, x.block.Hurried || len(x.block.Bodies) > 0
+	if !isHurried || x.Protocol < 4 {
+		limit = x.Agenda.Pace.Of(limit)
+	}
+	x.Budget = state.BudgetOf(limit, isHurried)
 }
 
 func (r *registry) interval() int64 {
 	return r.amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds()
 }
 
-// IsLongCycleDue reports whether an empty block may take a while to execute, if it follows the newest block and has the
-// same time. It may if the clock is behind, or a cycle is due that has many trades to see to.
-func (l *Ledger) IsLongCycleDue() bool {
+// An Outlook is the work that lies before the settlement clock. It decides only when a node does things.
+type Outlook struct {
+	// IsBehind says that the newest block has left the clock work to do. IsCycleLong says that its closing block may take a
+	// while: the clock is behind, or a cycle is due that has many trades to see to.
+	IsBehind, IsCycleLong bool
+	// Night is the next time at which many trades fall due, if that is near, and otherwise 0.
+	Night int64
+}
+
+// Outlook returns that of the newest block.
+func (l *Ledger) Outlook() Outlook {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tip := l.tip()
-	return tip.isBehind() || tip.register.CycleAt(tip.Time) == trades.RegularCycle && l.queues.HasWork(tip.Time, l.Limits.Work)
+	isLong := tip.isBehind() || tip.register.CycleAt(tip.Time) == trades.RegularCycle && l.queues.HasWork(tip.Time, l.Limits.Work)
+	return Outlook{tip.isBehind(), isLong, l.queues.NextNight(tip.Time, &l.Limits)}
 }
 
 // A Clock is where the settlement clock stands after a block.
@@ -61,6 +84,7 @@ func (at *layer) describeClock() Clock {
 func (x *execution) beginBlock() {
 	if x.runClockTo(state.BlockBegins); x.Overtaking {
 		begins := x.Retract()
+		x.trading.LetTransfersOn()
 		x.trading.Overtake(trades.Hazards{Record: x.paying.NextClaims(), Repayment: x.payouts.NextRepayment(), CutOff: x.Hours().NextCutOff(x.Clock - 1)})
 		x.Note(begins)
 	}
@@ -77,6 +101,7 @@ func (x *execution) endBlock() {
 		x.runClockTo(state.Tick)
 	} else {
 		x.runClockTo(state.ClosingTick)
+		x.trading.PrepareForNight()
 	}
 	if invariant.Enabled {
 		x.trading.CheckInvariants()

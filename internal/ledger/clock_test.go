@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // enterLikeThis has a block enter so many trades, which stay open.
@@ -31,23 +30,19 @@ func TestTheClockDoesLessAfterSlowPairsOfBlocks(t *testing.T) {
 	d := newDepository(t)
 	d.enterLikeThis(2000, instruction.DVP, instruction.Schedule{Hold: true, GiveUp: d.now + 10_000})
 	d.Limits.Budget = 400_000
-	interval := d.tip().amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds()
 	lapsedAfter := func(gap int64) int {
 		d.now += gap
 		d.Apply(Block{Time: d.now, Hurried: true})
 		return len(d.Apply(Block{Time: d.now}).Leaves)
 	}
-	whole, slow, slower, least, better := lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(60_000), lapsedAfter(interval)
-	if got, want := [...]int{whole, slow, slower, least, better}, [...]int{100, 50, 25, 25, 38}; got != want {
+	first, quick, quicker, slow, least := lapsedAfter(60_000), lapsedAfter(600), lapsedAfter(600), lapsedAfter(3000), lapsedAfter(60_000)
+	if got, want := [...]int{first, quick, quicker, slow, least}, [...]int{25, 38, 57, 38, 25}; got != want {
 		t.Errorf("the closing blocks lapsed %d trades, and not %d", got, want)
 	}
 }
 
 // No block's time shows how slow the machines are until the first two closing blocks have been executed.
 func TestABacklogBeginsWithSmallBlocks(t *testing.T) {
-	if openbug.Fails(t, 748, "the first closing blocks lapsed") {
-		return
-	}
 	d := newDepository(t)
 	d.enterLikeThis(2000, instruction.DVP, instruction.Schedule{Hold: true, GiveUp: d.now + 10_000})
 	d.Limits.Budget = 400_000
@@ -64,9 +59,6 @@ func TestABacklogBeginsWithSmallBlocks(t *testing.T) {
 
 // The overdraft fails whatever the dated trades bring, so it can take nothing from the transfer after it.
 func TestATransferWhoseEndingIsCertainDoesNotWait(t *testing.T) {
-	if openbug.Fails(t, 711, "still waits") {
-		return
-	}
 	s := newScript(t, 1)
 	s.block("1s", "20x dated# FOP 2>0 bond=1 due=2s")
 	s.block("2s", "")
@@ -83,10 +75,10 @@ func TestOnlyTradesThatAreDueOrShortMakeACycleLong(t *testing.T) {
 	d.Limits.Work = 100
 	d.enterLikeThis(200, instruction.Deliver, instruction.Schedule{Wait: true})
 	d.enterLikeThis(200, instruction.DVP, instruction.Schedule{Due: d.now + 2000})
-	if d.IsLongCycleDue() {
+	if d.Outlook().IsCycleLong {
 		t.Error("unmatched and later trades hold a closing block back")
 	}
-	if d.block(gift("G", 0, 1, 1)); !d.IsLongCycleDue() {
+	if d.block(gift("G", 0, 1, 1)); !d.Outlook().IsCycleLong {
 		t.Error("trades that are due don't")
 	}
 }

@@ -30,9 +30,8 @@ func (l *Ledger) begin(block Block) *execution {
 	l.layers = append(l.layers, top)
 	u := l.store.Begin(&parent.Version, &top.Version, &top.undo, &l.Limits, len(block.Bodies))
 	u.Protocol = parent.amendments.Epoch.Version
-	top.Agenda.Pace = parent.paceAt(block.Time)
-	u.Budget = state.BudgetOf(top.Agenda.Pace.Of(l.Limits.Budget), block.Hurried || len(block.Bodies) > 0)
 	x := &execution{Update: u, layer: top, ledger: l, block: block, trading: trades.Begin(u, top.register, l.queues, &top.tradeLog, &top.registry)}
+	x.setBudget(&parent.registry)
 	x.paying, top.payouts = payouts.Begin(u, parent.payouts)
 	x.vetting, top.users = users.Begin(u, parent.users, x)
 	u.BondWatcher, u.CreditWatcher = x.paying, x.trading

@@ -9,18 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
-func TestATransferThatContestsABacklogEndsInItsOwnBlock(t *testing.T) {
-	if openbug.Fails(t, 711, "it still waits") {
-		return
-	}
-	s := newScript(t, 1)
-	s.block("1s", "20x dated# FOP 0>2 bond=10 due=2s")
-	s.block("2s", "")
-	if s.block("3s", "urgent FOP 0>3 bond=10"); s.play.fates["urgent"] == "" {
-		t.Fatal("it still waits")
-	}
-}
-
 // New cut-offs stand in for a new zone, since no instruction asks for one. They can't move the day's start.
 func TestTheBusinessDayCanFollowClocksThatGoForward(t *testing.T) {
 	if openbug.Fails(t, 684, "the day has not begun") {

@@ -22,7 +22,7 @@ func TestWhatActsInItsOwnBlockDoesNotWaitForABacklog(t *testing.T) {
 		"revocation": {func(*Limits) {}, "anna ADD_USER by=1 user=anna role=instruct unlimited\nit FOP 1>0 bond=100 due=2s as=anna\nlater FOP 1>0 bond=1 due=1h",
 			"stop REVOKE_USER by=1 user=anna", "cancelled"},
 		"dismissal": {func(*Limits) {}, "it COUPON 1> bond=10 EUR=1 due=2s", "out DISMISS by=0 subject=1 office=issuer", "not permitted"},
-		"no room to wait": {func(l *Limits) { l.Aside, l.Open = 1, 60 }, "cover FOP 1>0 bond=100 due=2s\nowed FOP 1>2 bond=1 due=1h",
+		"no room to wait": {func(l *Limits) { l.Aside, l.Open = 1, 60 }, "cover FOP 1>0 bond=100 due=2s\nowed FOP 1>2 bond=1 due=1h\nfails FOP 77>0 bond=500 due=2s",
 			"61x short# FOP 0>2 bond=500\nit FOP 0>2 bond=200", noRoom},
 		"a ninth payout": {func(*Limits) {}, "4x early# COUPON 1> bond=10 EUR=1 due=2s",
 			"4x late# COUPON 1> bond=10 EUR=9000_00\nit COUPON 1> bond=10 EUR=1", noRoom},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/link/timeline"
@@ -39,6 +40,8 @@ type executor struct {
 	starved bool
 	// heldUntil is when to execute a closing block that is being held back, or zero if none is.
 	heldUntil time.Time
+	// hasQuickCycles says that the last closing block with a long cycle took under quickCycle.
+	hasQuickCycles bool
 	// executed is the height of the highest block that has been executed.
 	executed uint64
 }
@@ -53,10 +56,9 @@ type execution struct {
 	block   *chain.Block
 	batches []*mempool.Batch
 	results chain.Results
-	// longCycleNext says that executing this block's closing block may take a while. If so, holdsBack sets holdEnds,
-	// and the closing block waits until then at most.
-	longCycleNext bool
-	holdEnds      time.Time
+	outlook ledger.Outlook
+	// holdEnds is when this block's closing block has been held back for long enough: see holdsBack.
+	holdEnds time.Time
 	// change is the change of epoch whose hash is in the results, if any.
 	change *epoch.Change
 }
@@ -98,16 +100,19 @@ func (n *Node) startNextJob(now time.Time) {
 	}
 }
 
+// quickCycle is the most that a receipt waits for the settlement clock, so that this needn't wait for a seal.
+const quickCycle = time.Second
+
 // holdsBack reports whether to put off executing a closing block, so that a long cycle of open trades in it doesn't
 // delay receipts.
 //
 // The closing block's seal makes its parent final, and that needs none of the closing block's own results. But the
 // executor does one job at a time, so if it began the cycle, finalizing the parent would wait behind it. So the closing
 // block waits until its parent is final. It waits for at most an iteration's timeout: if no seal has come by then, the
-// next height will soon need its results.
+// next height will soon need its results. A node whose cycles are quick doesn't wait, or it would be idle for half of a night.
 func (n *Node) holdsBack(now time.Time, block hashedBlock) bool {
 	parent := n.executions[block.Parent]
-	if !parent.longCycleNext || !chain.IsClosing(block.Height) || parent.block.Height <= n.final.Height {
+	if !parent.outlook.IsCycleLong || n.hasQuickCycles || !chain.IsClosing(block.Height) || parent.block.Height <= n.final.Height {
 		return false
 	}
 	if parent.holdEnds.IsZero() {
@@ -135,12 +140,13 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 		cost += instructionCost * time.Duration(batch.Count)
 	}
 	var err error
+	isLong := chain.IsClosing(block.Height) && n.executions[block.Parent].outlook.IsCycleLong
 	n.startJob(cost, func() error {
 		done.results, err = n.replica.Execute(done.block, done.batches)
 		if errors.Is(err, replica.ErrUnknownParent) {
 			return nil
 		}
-		done.change, done.longCycleNext = n.replica.ChangeAfter(block.hash), n.replica.IsLongCycleDue()
+		done.change, done.outlook = n.replica.ChangeAfter(block.hash), n.replica.Outlook()
 		return err
 	}, func(now time.Time) {
 		if err != nil {
@@ -148,6 +154,9 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 			return
 		}
 		n.executions[block.hash], n.executed, n.movedAt = done, max(n.executed, block.Height), now
+		if isLong {
+			n.hasQuickCycles = now.Sub(since) < quickCycle
+		}
 		if !chain.IsClosing(block.Height) {
 			n.steps.Note(block.Height, timeline.Executing, since)
 			n.steps.Note(block.Height, timeline.Executed, now)
@@ -181,24 +190,24 @@ func (n *Node) startFinalizing() {
 
 // finalize makes blocks final in the replica, and runs off the loop. It skips any that catching up has made final
 // already, and returns the others.
-func finalize(ledger *replica.Replica, finals []finalization) ([]finalization, error) {
-	height := ledger.Final().Height
+func finalize(own *replica.Replica, finals []finalization) ([]finalization, error) {
+	height := own.Final().Height
 	finals = slices.DeleteFunc(finals, func(final finalization) bool { return final.Height <= height })
 	var blocks []chain.FinalBlock
 	for _, final := range finals {
 		// Usually the block has been executed, and this does nothing. But an observer executes each block only here,
 		// and on a relay a snapshot sync may have undone the execution.
-		if _, err := ledger.Execute(final.Block, final.batches); err != nil {
+		if _, err := own.Execute(final.Block, final.batches); err != nil {
 			return nil, err
 		}
 		blocks = append(blocks, final.FinalBlock)
 	}
-	if err := ledger.Finalize(blocks...); err != nil {
+	if err := own.Finalize(blocks...); err != nil {
 		return nil, err
 	}
 	for index, final := range finals {
 		// An error can be ignored, since only the console and the metrics show the tally.
-		if outcomes, err := ledger.Outcomes(final.Height); err == nil {
+		if outcomes, err := own.Outcomes(final.Height); err == nil {
 			finals[index].Outcomes = outcomes.Tally()
 		}
 	}

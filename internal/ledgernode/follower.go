@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
@@ -174,7 +175,11 @@ func (n *Node) follow(now time.Time) {
 	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() && !n.pool.AwaitsOffers() && !n.pool.AwaitsChecks(now) {
 		batches := n.host.Select(now, n.path.Blocks)
 		next := &chain.Block{Header: chain.Header{Electorate: n.config.History.First().ElectorateAfter(&n.forest.TipBlock().Header)}, Batches: batches}
-		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next), NeededTime: n.pool.NeededTime(next)})
+		selection := link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next), NeededTime: n.pool.NeededTime(next)}
+		if outlook := n.executions[n.selectFor].outlook; outlook != (ledger.Outlook{}) {
+			selection = hurried(selection, outlook, n.TrueTime(now), n.electorate().Parameters.BlockInterval.Duration())
+		}
+		n.report(selection)
 		n.selectFor = chain.Hash{}
 		if short := n.pool.ShortfallOf(next); short.LeftOut > max(short.Taken/10, mempool.MaxSize) {
 			n.config.Log.Info("its proposal leaves batches waiting", "height", n.tipHeight()+1, "taken", short.Taken, "left", short.LeftOut, "unchecked", short.Unchecked, "window", short.Window)

@@ -150,13 +150,21 @@ def backlog(record: Record) -> list[Verdict]:
     """An instruction awaits its turn only behind earlier work, and is then carried out as of its own block. A funded trade settles as of its due time, in the first block from then on."""
     turns, funded, blocks, ahead = Verdict("turns"), Verdict("funded"), chain(record), 0
     start_ms, oldest = record.run["start_unix_ms"], oldest_work(record)
+    due_times = {start_ms + row.due_ms for row in record.rows if row.due_ms}
+    first_dated = {header.time_ms: height for height, header in sorted(blocks.items(), reverse=True)}
+
+    def was_behind(height: int, dated_ms: int) -> bool:
+        """The clock may stand at the block's own time if trades fall due then, or an earlier block has that time too."""
+        work_ms = oldest.get(height, math.inf)
+        return work_ms < dated_ms or work_ms == dated_ms and (dated_ms in due_times or first_dated.get(dated_ms, height) < height)
+
     for step in (step for step in record.steps if step.step == "awaiting its turn"):
-        turns.expect(oldest.get(step.height, math.inf) < start_ms + step.block_ms, step, "though the clock was not behind")
+        turns.expect(was_behind(step.height, start_ms + step.block_ms), step, "though the clock was not behind")
     for (_, ref), outcomes in histories(record).items():
         for before, outcome in itertools.pairwise([*outcomes, {}]):
             if before.get("step") == "awaiting its turn":
                 turns.expect(outcome and time_of(outcome) == before["block_ms"], ref, "came at", before["block_ms"], "and goes on with", outcome)
-                turns.expect(oldest[before["height"]] < before["block_ms"], ref, "awaited its turn, though the clock was not behind")
+                turns.expect(was_behind(before["height"], before["block_ms"]), ref, "awaited its turn, though the clock was not behind")
         if ref.endswith("-funded") and blocks:
             ending, due_ms = outcomes[-1], ms_of(outcomes[0]["due"])
             first = min(height for height, header in blocks.items() if header.time_ms >= due_ms)

@@ -25,34 +25,32 @@ const (
 // desks fetch receipts at once, and leave execution only part of a core. Its trades may take longer, and transfers not.
 const SpareRoomWork = 9000
 
-// standardBudget is about a second, so that a closing block is done before the next height gives up on its proposers.
+// standardBudget is about a second. A block that desks are waiting for has only a share.
 const standardBudget, hurriedShare = 1_000_000_000, 16
 
-// A Pace cuts the budget on a network whose machines are too slow for it, so that the clock's work doesn't hold back
-// transfers. Blocks' times show that, and are the same for all nodes. The zero value cuts nothing.
+// A Pace cuts the budget to what the network's machines can do without holding transfers back. Blocks' times show that,
+// and are the same for all nodes. The zero value cuts nothing.
 type Pace struct {
 	// cut is in parts of wholePace.
 	cut int
 }
 
-const (
-	// A faulty proposer can make pairs of blocks slow, but can't take more than mostCut.
-	wholePace, mostCut, recovery = 16, 12, 2
-	// toleratedDelay is how many milliseconds more than the interval a pair of blocks may take.
-	toleratedDelay = 1000
-)
+// A faulty proposer can make pairs of blocks slow, but can't take more than mostCut.
+const wholePace, mostCut = 16, 12
 
-// After returns the pace once a pair of blocks that left the clock behind has taken so many milliseconds. A slow pair cuts
-// the budget to what would have made it just tolerable, but at most by half. A punctual one gives some back.
-func (p Pace) After(took, interval int64) Pace {
-	switch tolerated, left := interval+toleratedDelay, wholePace-p.cut; {
-	case took > tolerated:
-		left = max(int(int64(left)*tolerated/took), left/2)
-		return Pace{min(wholePace-left, mostCut)}
-	case took <= interval:
-		return Pace{max(p.cut-recovery, 0)}
-	}
-	return p
+// FirstPace begins each backlog. A closing block's cost shows only two pairs later, so it must suit the slowest network.
+var FirstPace = Pace{mostCut}
+
+// While the clock is behind, one pair of blocks follows another at once. Each should take from quickPair to slowPair
+// milliseconds: transfers wait for about two pairs, and the votes of each leave the clock idle for a while.
+const quickPair, slowPair = 1400, 2000
+
+// After returns the pace once such a pair has taken so long. It grows by at most a half, since the pair may have been
+// timed by a quick proposer.
+func (p Pace) After(took int64) Pace {
+	left := int64(wholePace - p.cut)
+	wanted := left * min(max(took, quickPair), slowPair) / took
+	return Pace{wholePace - int(min(max(wanted, wholePace-mostCut), left*3/2, wholePace))}
 }
 
 // Of returns what is left of a budget.

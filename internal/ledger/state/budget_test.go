@@ -6,12 +6,24 @@ import (
 )
 
 func TestTheBudgetFollowsHowLongPairsOfBlocksTake(t *testing.T) {
+	pace := FirstPace
+	for i, pair := range []struct {
+		took int64
+		left int
+	}{{60_000, 400}, {1500, 400}, {1, 600}, {1000, 800}, {600, 1200}, {600, 1600}, {2000, 1600}, {2500, 1200}, {9000, 400}} {
+		if pace = pace.After(pair.took); pace.Of(1600) != pair.left {
+			t.Fatalf("pair %d took %d ms, and left %d of the budget and not %d", i, pair.took, pace.Of(1600), pair.left)
+		}
+	}
+}
+
+func TestTheBudgetOfVersion3BeginsWhole(t *testing.T) {
 	var pace Pace
 	for i, pair := range []struct {
 		took int64
 		left int
 	}{{2000, 1600}, {3000, 1600}, {4000, 1200}, {2500, 1200}, {60_000, 600}, {60_000, 400}, {60_000, 400}, {2000, 600}, {100, 800}} {
-		if pace = pace.After(pair.took, 2000); pace.Of(1600) != pair.left {
+		if pace = pace.AfterInVersion3(pair.took, 2000); pace.Of(1600) != pair.left {
 			t.Fatalf("pair %d took %d ms, and left %d of the budget and not %d", i, pair.took, pace.Of(1600), pair.left)
 		}
 	}

@@ -94,7 +94,7 @@ func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, pro
 
 // Said returns a progress as a leaf takes it, with the clock's time if the clock is at work.
 func (u *Update) Said(progress instruction.Progress) *instruction.Progress {
-	if u.OnClock {
+	if u.OnClock || u.Belated {
 		progress.Clock = u.Now
 	}
 	if progress == (instruction.Progress{}) {

@@ -135,9 +135,10 @@ type Update struct {
 
 	// OnClock says that the settlement clock is at work, and not an instruction. now is the time of whichever it is.
 	// overtaking says that it is an instruction, and that the clock is behind.
-	OnClock, Overtaking bool
-	Now                 int64
-	Budget              Budget
+	// Belated says that the instruction is from an earlier block, and counts as of that.
+	OnClock, Overtaking, Belated bool
+	Now                          int64
+	Budget                       Budget
 
 	parent       *Version
 	undo         *UndoLog

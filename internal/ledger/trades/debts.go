@@ -11,12 +11,16 @@ type debts struct {
 	// owed is what their legs would take. Without a further instruction they may come to want more: feared for the closing
 	// legs of repos that have yet to open, and parts for the claims of protocol versions 2 and 3.
 	owed, feared, parts sums
+	// pending is what the instructions that await their turn may come to owe, with both legs of a repo.
+	pending sums
 	// undelivered is what a payout may raise claims on, by member and bond, and lent counts the repos among that. sweeps
 	// counts the standing orders that debit a position, and swept those that credit it.
 	undelivered         sums
 	lent, sweeps, swept hashtable.Map[int]
 	// unmade is what the instructions that await their turn would add to the supply, by the code of its asset.
 	unmade sums
+	// purchases is the sum of the members' own.
+	purchases int
 	// assets has a short number for each asset's code, so that a position fits in a word.
 	assets hashtable.Table
 	// risks is by member index, and may be shorter than the members.
@@ -117,6 +121,9 @@ func (d *debts) count(t *trade, change int) {
 				d.risksOf(member).turns += change
 			}
 		}
+		if !t.kind.OneSided() || t.extras.turn.matches {
+			d.countPending(t, change)
+		}
 	case t.kind == instruction.Sweep:
 		d.risksOf(t.buyer.Member).sweeps += change
 	case t.isRepo():
@@ -127,6 +134,17 @@ func (d *debts) count(t *trade, change int) {
 		}
 	case t.bond != 0:
 		d.risksOf(t.seller.Member).sales += change
+	}
+}
+
+func (d *debts) countPending(t *trade, change int) {
+	for leg := range t.moving {
+		d.pending.add(d.wordOf(leg.from), leg.quantity, change)
+	}
+	if t.isRepo() && !t.closing {
+		closing := *t
+		closing.turnRound()
+		d.countPending(&closing, change)
 	}
 }
 

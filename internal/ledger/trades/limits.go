@@ -37,7 +37,7 @@ func (x *Run) isNearQuota(member uint32) bool {
 		return true
 	}
 	const legs = 2
-	d, p := &x.queues.debts, &x.queues.pressure
+	d := &x.queues.debts
 	risks, currencies := d.risksOf(member), len(x.BondWatcher.Due().Currencies)
 	most := legs + currencies*x.Books[member].Accounts.Size() + d.swept.Len()
 	if currencies > 0 || len(x.register.repayments) > 0 {
@@ -47,9 +47,5 @@ func (x *Run) isNearQuota(member uint32) bool {
 	if fits(most + 2*legs*risks.trades) { // That spares most members a look at the pressure.
 		return false
 	}
-	x.queues.moveHorizon(x.Now)
-	if most += p.due.credited.Get(uint64(member) + 1); p.releases > 0 {
-		most += p.held.credited.Get(uint64(member) + 1)
-	}
-	return !fits(most)
+	return !fits(most + x.queues.countCredited(member, x.Now))
 }

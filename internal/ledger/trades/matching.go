@@ -39,7 +39,7 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 // enter is the rest of Enter. If the instruction has awaited its turn, the trade takes the place of waiting.
 func (x *Run) enter(p *state.Prepared, t *trade, lot state.Lot, waiting *trade) instruction.Outcome {
 	other, mustWait := x.liveMatchFor(&p.Instruction, t)
-	if mustWait || x.Overtaking && (other != nil && x.isEntangled(other) || !p.Schedule.Hold && x.entryContests(t, other) || other == nil && x.contestsShare(p, *t)) {
+	if mustWait || x.Overtaking && waiting == nil && (other != nil && x.isEntangled(other) || !p.Schedule.Hold && x.entryContests(t, other) || other == nil && x.contestsShare(p, *t)) {
 		return x.enterLater(p, new(*t), lot)
 	}
 	if refusal := x.takeLinks(t, p, waiting); refusal != state.Unrefused {

@@ -82,12 +82,18 @@ func fairShare(wants []int, total int) int {
 func (x *Run) staysFunded(t *trade, h Hazards) bool {
 	d := &x.queues.debts
 	for _, member := range t.members {
-		if t.sidesOf(member) != 0 && d.risksOf(member).turns > 0 {
+		// What waits may be about this trade, or be a sale that bears claims, or a sweep.
+		if t.sidesOf(member) != 0 && d.risksOf(member).turns > 0 && (x.Protocol < 4 || x.isEntangled(t) || min(h.Record, h.Repayment, h.CutOff) <= x.Now) {
 			return false
 		}
 	}
 	for leg := range t.moving {
-		if feared := x.inOneWord(d.feared.Get(d.wordOf(leg.from))) + x.claimedBeside(t, leg); feared >= mostOwed || x.inOneWord(d.owed.Get(d.wordOf(leg.from)))+feared > x.Balance(leg.from) {
+		word := d.wordOf(leg.from)
+		feared := x.inOneWord(d.feared.Get(word)) + x.claimedBeside(t, leg)
+		if pending := capped(d.pending.Get(word)); pending > 0 && x.Protocol >= 4 {
+			feared += x.withTolerance(pending, d.risksOf(leg.from.Member).purchases, leg.from.Asset)
+		}
+		if feared >= mostOwed || x.inOneWord(d.owed.Get(word))+feared > x.Balance(leg.from) {
 			return false
 		}
 	}

@@ -31,11 +31,22 @@ func (x *Run) reachOn(key state.PositionKey, isCash bool) (r reach) {
 	if _, paysOut := due.Debits[key]; paysOut && risks.issues > 0 || sweeps && d.sweeps.Get(word) > 0 {
 		r.byOthers = state.MaxPosition
 	}
-	if count := uint64(risks.purchases); count > 0 && r.byTrades > 0 {
-		tolerance := x.Settlement.Tolerance(state.AssetName(key.Asset))
-		r.byOthers = min(r.byOthers+count*min(max(tolerance.Small, tolerance.Large), state.MaxPosition/count), state.MaxPosition)
+	if r.byTrades > 0 {
+		r.byOthers = x.withTolerance(r.byOthers, risks.purchases, key.Asset)
+	}
+	if r.brought > 0 && x.Protocol >= 4 {
+		r.brought = x.withTolerance(r.brought, d.purchases, key.Asset)
 	}
 	return r
+}
+
+// withTolerance adds to an amount the most by which so many waiting purchases may match above their own.
+func (x *Run) withTolerance(amount uint64, purchases int, currency uint64) uint64 {
+	if purchases == 0 {
+		return amount
+	}
+	count, tolerance := uint64(purchases), x.Settlement.Tolerance(state.AssetName(currency))
+	return min(amount+count*min(max(tolerance.Small, tolerance.Large), state.MaxPosition/count), state.MaxPosition)
 }
 
 // A claimsBound is the most that the first few of the block's DuePayouts.Claiming may have a member pay in a currency.
@@ -86,6 +97,7 @@ func (d *debts) wordOfOwing(member uint32, bond uint64) uint64 {
 func (d *debts) countIndirect(t *trade, change int) {
 	if t.kind == instruction.Receive && t.awaitsTurn() {
 		d.risksOf(t.buyer.Member).purchases += change
+		d.purchases += change
 	}
 	for _, member := range t.members {
 		d.risksOf(member).trades += change

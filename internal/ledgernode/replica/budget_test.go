@@ -11,7 +11,7 @@ import (
 )
 
 // A height ends empty if its parent was slow. Were its two blocks slow too, no transfer would get in until a backlog was gone.
-func TestOnlyTheClosingBlockOfAProposedBlockHasAWholeBudget(t *testing.T) {
+func TestOnlyTheClosingBlockOfAProposedBlockHasALargeBudget(t *testing.T) {
 	v := newWorld(t).validator()
 	v.ledger.Limits.Budget = 400_000
 	var trades [][]byte
@@ -30,7 +30,7 @@ func TestOnlyTheClosingBlockOfAProposedBlockHasAWholeBudget(t *testing.T) {
 		return must.Get(v.Outcomes(empty.Height)).Len()
 	}
 	emergency, itsClosing, proposed, whole := lapsedIn(chain.WaveLength-1), lapsedIn(chain.WaveLength-1), lapsedIn(0), lapsedIn(0)
-	if most := max(emergency, itsClosing, proposed); most == 0 || whole < 10*most {
+	if most := max(emergency, itsClosing, proposed); most == 0 || whole < 3*most {
 		t.Errorf("the four blocks lapsed %d, %d, %d and %d trades", emergency, itsClosing, proposed, whole)
 	}
 }

@@ -161,8 +161,8 @@ func (r *Replica) ChangeAfter(block chain.Hash) *epoch.Change {
 	return nil
 }
 
-// IsLongCycleDue reports whether the closing block of the block that was executed last may take a while.
-func (r *Replica) IsLongCycleDue() bool { return r.view.Load().ledger.IsLongCycleDue() }
+// Outlook returns the settlement clock's, after the block that was executed last.
+func (r *Replica) Outlook() ledger.Outlook { return r.view.Load().ledger.Outlook() }
 
 // reach executes and undoes blocks as needed, until e's block is among those applied to the ledger.
 func (r *Replica) reach(e *execution) error {

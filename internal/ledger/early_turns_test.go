@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// drawBlocksOfTransfers returns a small night behind which the clock stays, and then blocks of transfers that often need its proceeds.
+func drawBlocksOfTransfers(random *rand.Rand) (blocks []string) {
+	refs := 0
+	pick := func(words ...string) string { return words[random.IntN(len(words))] }
+	account := func() string { return pick("0", "1", "2", "77") }
+	line := func(format string, args ...any) string {
+		refs++
+		return fmt.Sprintf("r%d %s\n", refs, fmt.Sprintf(format, args...))
+	}
+	trade := func(most int, schedule string) string {
+		route, bonds, cash := account()+">"+account(), fmt.Sprint("bond=", 1+random.IntN(most)), fmt.Sprint("EUR=", 1+random.IntN(1000*most))
+		switch random.IntN(5) {
+		case 0:
+			return line("DVP %s %s %s %s", route, bonds, cash, schedule)
+		case 1:
+			return line("PAY %s %s %s", route, cash, schedule)
+		case 2:
+			return line("DELIVER_FREE %s %s %s", route, bonds, schedule) + line("RECEIVE_FREE %s %s %s", route, bonds, schedule)
+		}
+		return line("FOP %s %s %s", route, bonds, schedule)
+	}
+	seller := account()
+	night := "20x own# PAY 3>3 EUR=100_00 due=2s\n" + line("FOP 3>%s bond=100 due=2s", seller)
+	needy := pick(line("FOP %s>%s bond=110", seller, account()), line("DELIVER %s>1 bond=110 EUR=5", seller)+line("RECEIVE %s>1 bond=110 EUR=5", seller))
+	for range random.IntN(5) {
+		night += trade(70, pick("due=2s", "due=2s", "due=2s", "due=2s wait", "due=2s partial", "due=3500ms", "due=4500ms give-up=5s", "due=7s"))
+	}
+	for blocks = []string{night, ""}; len(blocks) < 8; {
+		block := ""
+		if len(blocks) == 2 {
+			block = needy
+		}
+		for range random.IntN(3) {
+			switch target := fmt.Sprint("r", 1+random.IntN(refs)); random.IntN(16) {
+			case 0:
+				block += line("%s by=%s target=%s", pick("CANCEL", "HOLD", "RELEASE"), account(), target)
+			case 1:
+				block += line("%s by=0 subject=%s", pick("SUSPEND", "REINSTATE"), pick("2", "77"))
+			case 2:
+				block += line("OPEN >%s %s", account(), pick("", "unsolicited"))
+			case 3:
+				block += trade(60, pick("wait", "due=7s", "wait after="+target))
+			default:
+				block += trade(120, "")
+			}
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+func TestATransferThatGoesOnBeforeItsTurnChangesNoEnding(t *testing.T) {
+	early := 0
+	for seed := range uint64(200) {
+		blocks := drawBlocksOfTransfers(rand.New(rand.NewPCG(seed, 0)))
+		play := func(budget int) map[string]string {
+			s := newScript(t, budget)
+			for i, block := range blocks {
+				before := maps.Clone(s.play.fates)
+				s.block(fmt.Sprint(i+1, "s"), block)
+				for ref, fate := range s.play.fates {
+					if before[ref] == "" && s.play.last.Clock == parseTime("2s") && i > 2 && strings.Contains(blocks[2], ref+" ") && strings.HasPrefix(fate, "settled") {
+						early++
+					}
+				}
+			}
+			s.play.catchUp()
+			return s.play.fates
+		}
+		idle := play(math.MaxInt)
+		for _, budget := range []int{1, 8000, 100_000} {
+			if got := play(budget); !maps.Equal(got, idle) {
+				t.Fatalf("seed %d, at a budget of %d:\n%s\nends as\n%v\nand not\n%v", seed, budget, strings.Join(blocks, "--\n"), got, idle)
+			}
+		}
+	}
+	if early < 5 {
+		t.Errorf("only %d transfers have gone on before their turns", early)
+	}
+}

@@ -1,0 +1,15 @@
+package state
+
+// AfterInVersion3 is After for protocol versions 2 and 3, in which a backlog begins with a whole budget. A slow pair cuts
+// that to what would have made it just tolerable, but at most by half. A punctual one gives some back.
+func (p Pace) AfterInVersion3(took, interval int64) Pace {
+	const toleratedDelay, recovery = 1000, 2
+	switch tolerated, left := interval+toleratedDelay, wholePace-p.cut; {
+	case took > tolerated:
+		left = max(int(int64(left)*tolerated/took), left/2)
+		return Pace{min(wholePace-left, mostCut)}
+	case took <= interval:
+		return Pace{max(p.cut-recovery, 0)}
+	}
+	return p
+}

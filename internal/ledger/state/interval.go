@@ -1,0 +1,38 @@
+package state
+
+// An Interval sums up what instructions have changed between the clock's time and the present, apart from positions.
+type Interval struct {
+	// ended has how far the debts of each position have fallen. changed has the settings of accounts and members that were set.
+	ended   map[Figure]uint64
+	changed map[Figure]bool
+}
+
+// Interval goes through the whole agenda.
+func (u *Update) Interval() Interval {
+	v := Interval{map[Figure]uint64{}, map[Figure]bool{}}
+	for _, e := range u.Agenda.Events {
+		if e.Kind != Changed {
+			continue
+		}
+		switch f := Figure(e.Subject); f &^ (unsolicitedFigure - 1) {
+		case OwedFigure:
+			if e.Value < 0 {
+				v.ended[f] = min(v.ended[f]+uint64(-e.Value), MaxPosition)
+			}
+		case unsolicitedFigure, cashFigure, suspendedFigure:
+			v.changed[f] = true
+		}
+	}
+	return v
+}
+
+// Ended returns the most that a position may have owed at any point, beyond what it owes now.
+func (v Interval) Ended(at Place) uint64 { return v.ended[OwedFigure|at.Figure()] }
+
+// HasChanged reports whether an account or its member may have had other settings at some point.
+func (v Interval) HasChanged(p Party) bool {
+	return v.changed[unsolicitedFigure|Figure(p.Word())] || v.changed[cashFigure|Figure(p.Word())] || v.changed[suspendedFigure|Figure(p.Member)]
+}
+
+// Least returns the least that a position has held at any point from the clock's time to the present.
+func (u *Update) Least(at Place) uint64 { return u.Read(&at) - u.leads.byFigure[at.Figure()].unspent }
