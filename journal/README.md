@@ -14,6 +14,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [confirming-a-restart](confirming-a-restart.md) | How verifiers, clients, gateways and observers stop at a restart, and a desk lists what it lost |
 | [checked-netting](checked-netting.md) | A search proposes, a check gives seniors their cover, and slices decide nothing |
 | [one-run](one-run.md) | How a run pauses, outlives a revocation, and stays fair on a deep book |
+| [a-shorter-decision](a-shorter-decision.md) | Why a check no longer tears a tight day down, and knots that are decided apart |
 | [fresh-reads](fresh-reads.md) | A read is fresh by the certified time, or it fails, in place of five guesses |
 | [large-books](large-books.md) | How a million open trades are listed in bounded memory, at any round trip |
 | [cosigners-refs](cosigners-refs.md) | Why a cosigner signs under a ref of its own |

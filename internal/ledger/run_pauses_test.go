@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 )
 
@@ -116,5 +117,33 @@ func TestAnUpgradeAtAnyPointOfABacklogSettlesItsCircles(t *testing.T) {
 		if s.play.catchUp(); s.countSettled("there", "back") != 40 || s.play.fates["cash"] == "" || s.play.fates["rival"] != "" {
 			t.Fatalf("after %d steps: %v", steps, s.play.fates)
 		}
+	}
+}
+
+// The stranger's circle is booked while the gridlock is still being decided, whatever becomes of the ledger between the blocks.
+func TestARunBooksItsSmallKnotsFirst(t *testing.T) {
+	d, pay := crowd(t, 50, 500)
+	s, due := &script{T: t, play: newPlay(d), sent: map[string]sent{}}, instruction.Schedule{Due: parseTime("1h"), Wait: true}
+	d.Limits.Open, d.Limits.Budget = 1<<14, math.MaxInt
+	var gridlock []instruction.Instruction
+	for i := range 9000 {
+		gridlock = append(gridlock, pay(fmt.Sprint("grid", i), i%50, (i+1+i/50%49)%50, uint64(1+i*i%997), due))
+	}
+	d.block(gridlock...)
+	s.block("59m", "there PAY 2>3 EUR=5000_00 due=1h\nback PAY 3>2 EUR=5000_00 due=1h")
+	s.play.Limits.Budget = 2_000_000
+	for i := 0; s.play.fates["there"] == ""; i++ {
+		s.play.upset(i%2 == 0)
+		s.play.apply(Block{Time: parseTime("1h")})
+	}
+	for i := range 3 {
+		s.play.upset(i%2 == 0)
+		s.play.apply(Block{Time: parseTime("1h")})
+	}
+	if len(s.play.fates) != 2 {
+		t.Fatalf("%d trades have ended by then", len(s.play.fates))
+	}
+	if s.play.catchUp(); len(s.play.fates) < 4500 {
+		t.Errorf("only %d trades end", len(s.play.fates))
 	}
 }

@@ -19,11 +19,11 @@ var runMutants = []mutant{
 	{"runs: a payment within one account needs no cover", ledger + "/trades/run_input.go",
 		`uint64(position.Held) >= leg.quantity`, `position.Held >= 0`, []string{ledger, naive}},
 	{"runs: a checkpoint forgets the steps that are paid", ledger + "/trades/run_encoding.go",
-		`uint64(n.stage), uint64(n.paid)`, `uint64(n.stage), 0`, []string{ledger, naive}},
+		`uint64(n.plans), uint64(n.paid)`, `uint64(n.plans), 0`, []string{ledger, naive}},
 	{"runs: the input has what transfers have left", ledger + "/trades/run_input.go",
 		`int64(x.AsOfNow(at.Figure(), int(held)))`, `int64(held)`, []string{ledger, naive}},
 	{"runs: a junior takes a follower's cover", ledger + "/netting/decide.go",
-		`plan = rehearse(t, bounds)`, `plan.Slices = problem.Decided`, []string{ledger}},
+		`publish(rehearse(s))`, `publish(&Plan{Slices: problem.Decided, IsLast: true})`, []string{ledger}},
 	{"runs: followers are told between slices", ledger + "/trades/moment.go",
 		` || r.phase == running:`, `:`, []string{ledger, naive}},
 }

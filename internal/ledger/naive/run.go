@@ -155,7 +155,7 @@ func (n *Ledger) decideOn(listed []unit, isRegular bool) (set [][]share, drained
 			p.add(u)
 		}
 	}
-	plan, last := netting.Decide(p.Problem).Within(math.MaxInt), int32(-1)
+	plan, last := netting.DecideAll(p.Problem), int32(-1)
 	for _, booking := range slices.Concat(plan.Slices...) {
 		if booking.Unit > last {
 			last, worst = booking.Unit, p.units[booking.Unit].rank()
@@ -168,7 +168,7 @@ func (n *Ledger) decideOn(listed []unit, isRegular bool) (set [][]share, drained
 		}
 	}
 	if p.Decided != nil {
-		plan = netting.Decide(p.Problem).Within(math.MaxInt)
+		plan = netting.DecideAll(p.Problem)
 	}
 	for _, bookings := range plan.Slices {
 		set = append(set, p.sharesOf(bookings))

@@ -101,21 +101,6 @@ func withinReach(trades []Trade, balances []int64, m *meter) []int32 {
 	return slices.DeleteFunc(admitted, func(number int32) bool { return hopeless[number] })
 }
 
-func (s *solver) takeByValue(balances []int64, ranks []uint32) {
-	trades := make([]Trade, len(s.admitted))
-	for i, number := range s.admitted {
-		s.spend(1)
-		trades[i] = s.candidates[number].Trade
-	}
-	byValue := searchByValue(trades, ranks, balances, s.effort.Value, s.meter)
-	s.spent += byValue.spent
-	for i, taken := range byValue.taken {
-		if s.spend(2); taken {
-			s.flip(s.admitted[i])
-		}
-	}
-}
-
 // takeFurther adds each trade that can settle on top of the set, with any others that it needs.
 func (s *solver) takeFurther() {
 	var leftOut []int32

@@ -11,19 +11,17 @@ import (
 //
 // Two bounds keep its work in proportion to the units, and at both the senior wins:
 //
-//   - A member has only so many steps for trials that are undone. After that the juniors don't come back.
-//   - A unit is looked at only so often. After that it bars its positions to all juniors, and so needs no more looks.
+//   - A member has only so many steps. After that the juniors don't come back, and its seniors need no more
+//     trials: they bar their positions to all juniors.
+//   - A unit is looked at only so often. After that it bars its positions too, and so needs no more looks.
 type check struct {
-	*set
-	work *worklist
+	worklist
 	// isGentle makes a check that drops only a unit's juniors for it, and at its bounds leaves the set as it is.
-	isGentle bool
-	// looks has what each unit has spent of mostLooks, and spare the steps that each member has left for trials that are undone.
-	looks     []uint8
+	isGentle  bool
 	mostLooks uint8
-	spare     map[uint32]int
-	// bars has the lowest rank that may take from each position.
-	bars []uint32
+	// common is the steps that anybody may use, which an honest day doesn't exhaust. spare is what each member has left after that.
+	common int
+	spare  []int
 	// undone lists the units whose trial was undone. Any later change may let them succeed, and changes counts those.
 	undone  []undoneTrial
 	changes int
@@ -35,46 +33,66 @@ type undoneTrial struct {
 }
 
 // A patience is the bounds of a check. Each member's spare steps are its share of spareSteps, and stepsPerUnit for each of its units.
+// Its first few count many times, since one trial may take hundreds.
 type patience struct {
 	looks                    uint8
 	spareSteps, stepsPerUnit int
 }
 
-// looksPerTake is what taking a unit counts for, since that may drop many others.
-const looksPerTake = 7
+// looksPerTake is what taking a unit counts for, since that may drop many others. fewLooks is all that it gets once its member has
+// no steps left.
+const looksPerTake, fewLooks = 7, 2
 
-// newCheck starts from some of a set's units.
-func newCheck(s *set, units []int32, bounds patience, isGentle bool) *check {
-	c := &check{set: s, work: newWorklist(len(s.Units), len(s.Positions), s.meter), isGentle: isGentle, looks: make([]uint8, len(s.Units)),
-		mostLooks: bounds.looks, spare: map[uint32]int{}, bars: slices.Repeat([]uint32{math.MaxUint32}, len(s.Positions))}
-	s.spend(len(s.Positions))
-	for _, number := range units {
-		if s.spend(2); s.kept[number] != s.Units[number].whole() {
-			c.spare[s.Units[number].Member] += bounds.stepsPerUnit
+// sharesOf returns each member's steps for the open units.
+func (s *set) sharesOf(bounds patience) (shares []int) {
+	const few, times = 64, 20
+	members := 0
+	for _, number := range s.open {
+		member := int(s.entries[number].member)
+		if s.spend(1); member >= len(shares) {
+			shares = append(shares, make([]int, member+1-len(shares))...)
 		}
-		if !s.isWhole(number) {
-			c.work.add(number)
+		if shares[member]++; shares[member] == 1 {
+			members++
 		}
 	}
-	for member := range c.spare {
-		c.spare[member] += bounds.spareSteps / len(c.spare)
+	for member, units := range shares {
+		s.spend(1)
+		shares[member] = (units+times*min(units, few))*bounds.stepsPerUnit + bounds.spareSteps/members
 	}
-	return c
+	return shares
 }
 
-func (c *check) run() {
+// check must be the first since the set was indexed.
+func (s *set) check(bounds patience, isGentle bool) {
+	c := &check{worklist: worklist{set: s, heaps: newHeaps(s.meter)}, isGentle: isGentle, mostLooks: bounds.looks,
+		common: bounds.stepsPerUnit * len(s.open), spare: s.sharesOf(bounds)}
+	for _, number := range s.open {
+		s.spend(1)
+		if s.entries[number].looks = 0; !s.isWhole(number) {
+			c.list(number)
+		}
+	}
 	for again := true; again; again = c.retryUndone() {
-		for number := c.work.pop(); number != none; number = c.work.pop() {
+		for number := c.pop(); number != none; number = c.pop() {
+			began := c.total
 			c.look(number)
 			c.commit()
+			if c.common > 0 {
+				c.common -= c.total - began
+			} else {
+				c.spare[c.entries[number].member] -= c.total - began
+			}
 		}
 	}
 }
+
+func (c *check) stepsFor(e *entry) int { return max(c.common, 0) + c.spare[e.member] }
 
 // retryUndone lists the units whose trial was undone before the last change, and reports whether there are any.
 func (c *check) retryUndone() (found bool) {
 	for ; len(c.undone) > 0 && c.undone[0].changes < c.changes; c.undone = c.undone[1:] {
-		c.work.add(c.undone[0].unit)
+		c.list(c.undone[0].unit)
 		found = true
 	}
 	return found
@@ -84,30 +102,31 @@ func (c *check) retryUndone() (found bool) {
 func (c *check) commit() {
 	for _, change := range c.takeTrail() {
 		if c.changes++; !c.isWhole(change.unit) {
-			c.work.add(change.unit)
+			c.list(change.unit)
 		}
 		for _, m := range c.movesOf(change.unit) {
-			c.work.stir(m.at)
+			c.spend(1)
+			c.stir(m.at)
 		}
 	}
 }
 
 // look serves a unit that is covered or passed over, and otherwise leaves it to wait for whatever could change that.
 func (c *check) look(number int32) {
-	u := &c.Units[number]
+	e := &c.entries[number]
 	c.spend(2)
 	switch {
-	case c.isWhole(number) || c.looks[number] == math.MaxUint8:
-	case c.looks[number] >= c.mostLooks:
+	case c.isWhole(number) || e.looks == math.MaxUint8:
+	case e.looks >= c.mostLooks || e.looks >= fewLooks && c.stepsFor(e) <= 0:
 		c.retire(number)
-	case u.Parts != nil && u.Securities.moves():
-		c.looks[number]++
+	case e.hasParts:
+		e.looks++
 		c.lookAtParts(number)
 	default:
-		c.looks[number]++
-		if at := c.lacks(number, u.whole()); at != none {
-			c.work.sleep(number, at)
-		} else if !c.serve(number, u.whole()) {
+		e.looks++
+		if m := c.lacks(number, e.whole); m != nil {
+			c.sleep(number, m, -m.by)
+		} else if !c.serve(number, e.whole) {
 			c.undone = append(c.undone, undoneTrial{number, c.changes})
 		}
 	}
@@ -116,22 +135,25 @@ func (c *check) look(number int32) {
 // lookAtParts is look for a trade that allows parts. A part is all that the seller holds, with what its juniors take. If the buyer can't
 // pay for that, the best rank of those juniors stays, and then the next. If a circle can't spare all that they take, it may spare less.
 func (c *check) lookAtParts(number int32) {
-	u, has := &c.Units[number], c.settled[number]
-	seller := u.Securities.From
-	partWith := func(back int64) Size { return u.partFor(c.net[seller].plus(has.Securities).plus(back).clamped()) }
-	back, isDear := c.juniorsTake(seller, u.Rank).clamped(), false
-	for tier := c.firstTier[seller]; partWith(back).Securities > has.Securities && c.lacks(number, partWith(back)) != none; tier++ {
-		if isDear = true; back == 0 {
-			c.work.sleep(number, seller)
-			c.work.sleep(number, u.Cash.From)
-			return
-		}
-		back = c.juniorsTake(seller, max(c.tiers[tier].rank, u.Rank)).clamped()
+	u, has, seller := &c.Units[number], c.entries[number].settled, &c.movesOf(number)[0]
+	partWith := func(back int64) Size {
+		return u.partFor(c.places[seller.at].net.plus(has.Securities).plus(back).clamped())
 	}
-	tried := has
-	for back = min(back, u.Securities.Quantity); ; back /= 2 {
-		c.spend(2)
-		if due := partWith(back); due.Securities > has.Securities && due != tried {
+	var dear *move
+	backs, tried := c.juniorsTakeByRank(seller.at, u.Rank), has
+	most := c.places[seller.at].net.plus(backs[0]).clamped()
+	for ; len(backs) > 0 && partWith(backs[0]).Securities > has.Securities; backs = backs[1:] {
+		lacked := c.lacks(number, partWith(backs[0]))
+		if c.spend(4); lacked == nil {
+			break
+		}
+		dear = lacked
+	}
+	for back := min(append(backs, 0)[0], u.Securities.Quantity); len(backs) > 0; back /= 2 {
+		c.spend(4)
+		if due := partWith(back); due.Securities <= has.Securities {
+			break
+		} else if due != tried {
 			if tried = due; c.serve(number, due) {
 				return
 			}
@@ -140,102 +162,83 @@ func (c *check) lookAtParts(number int32) {
 			break
 		}
 	}
-	if c.work.sleep(number, seller); isDear {
-		c.work.sleep(number, u.Cash.From)
+	if dear != nil {
+		c.watch(number, seller)
+		c.watch(number, dear)
+	} else if most < math.MaxInt64 {
+		c.sleep(number, seller, max(most+1, c.least(number).Securities-has.Securities))
 	}
 	if tried != has {
 		c.undone = append(c.undone, undoneTrial{number, c.changes})
 	}
 }
 
-// lacks returns a position that wouldn't cover so much of a unit even without what its juniors take, or none.
-func (c *check) lacks(number int32, due Size) int32 {
-	for _, m := range c.movesOf(number) {
-		if c.spend(1); m.by > 0 {
-			continue
-		}
-		left := c.net[m.at].plus(m.of(due) - m.of(c.settled[number]))
-		if left.isNegative() && left.add(c.juniorsTake(m.at, c.Units[number].Rank)).isNegative() {
-			return m.at
+// lacks returns a debit that its position wouldn't cover for so much of a unit, even without what its juniors take, or nil.
+func (c *check) lacks(number int32, due Size) *move {
+	e, moves := &c.entries[number], c.movesOf(number)
+	for i := range moves {
+		if m := &moves[i]; m.by < 0 {
+			c.spend(2)
+			if left := c.places[m.at].net.plus(m.of(due) - m.of(e.settled)); left.isNegative() && left.add(c.juniorsTake(m.at, e.rank)).isNegative() {
+				return m
+			}
 		}
 	}
-	return none
+	return nil
 }
 
 // serve gives a unit its cover, and reports false if that had to be undone.
-func (c *check) serve(number int32, due Size) bool {
-	u, moves := &c.Units[number], c.movesOf(number)
-	if slices.ContainsFunc(moves, func(m move) bool { return m.by < 0 && u.Rank > c.bars[m.at] }) {
+func (c *check) serve(number int32, due Size) (isServed bool) {
+	e := &c.entries[number]
+	if slices.ContainsFunc(c.movesOf(number), func(m move) bool { return m.by < 0 && c.tiers[m.tier].isBarred }) {
 		c.retire(number)
 		return true
 	}
 	c.resize(number, due)
-	deadline := c.total + c.spare[u.Member]
-	var isServed bool
+	deadline := c.total + c.stepsFor(e)
 	if c.isGentle {
-		isServed = c.dropJuniors(u.Rank, deadline)
+		isServed = c.dropJuniors(e.rank, deadline)
 	} else {
+		if c.stepsFor(e) <= 0 && len(c.overdrawn.securities)+len(c.overdrawn.cash) > 0 {
+			c.bar(number)
+		}
 		isServed = c.repair(func(at int32, rank uint32) bool {
-			return rank > u.Rank || c.total >= deadline || !slices.ContainsFunc(moves, func(m move) bool { return m.at == at && m.by < 0 })
+			c.isHasty = c.total >= deadline
+			return rank > e.rank || c.isHasty || !c.debits(number, at)
 		})
+		c.isHasty = false
 	}
 	if isServed {
-		c.looks[number] += looksPerTake
+		e.looks += looksPerTake
 	} else {
-		c.undo()
-		c.spare[u.Member] = deadline - c.total
+		c.undo(0)
 	}
 	return isServed
 }
 
-// dropJuniors ends the overdrafts by dropping only units below a rank, or else drops none. It reports which. If a repair fails, it
-// looks for one junior that is enough by itself, and that nothing depends on.
-func (s *set) dropJuniors(rank uint32, deadline int) bool {
-	short, first := slices.Clone(s.overdrawn), len(s.trail)
-	if s.repair(func(_ int32, other uint32) bool { return other > rank && s.total < deadline }) {
-		return true
-	}
-	s.undoFrom(first)
-	for i := s.firstTier[short[0]+1] - 1; i >= s.firstTier[short[0]] && s.tiers[i].rank > rank; i-- {
-		for _, junior := range s.takers[s.tiers[i].first:][:s.tiers[i].count] {
-			if s.total >= deadline {
-				return false
-			} else if s.isEnough(junior.unit, short) {
-				s.drop(junior.unit)
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// isEnough reports whether dropping a unit would leave no position overdrawn, if only those that are short now are.
-func (s *set) isEnough(number int32, short []int32) bool {
-	mended := 0
-	for _, m := range s.movesOf(number) {
-		if s.spend(2); s.net[m.at].plus(m.of(s.kept[number]) - m.of(s.settled[number])).isNegative() {
-			return false
-		} else if slices.Contains(short, m.at) {
-			mended++
-		}
-	}
-	return mended == len(short)
+func (t *table) debits(number, at int32) bool {
+	return slices.ContainsFunc(t.movesOf(number), func(m move) bool { return m.at == at && m.by < 0 })
 }
 
 // retire ends the looks at a unit. No junior may take from its positions any more, so it can't come to be passed over.
 func (c *check) retire(number int32) {
-	if c.looks[number] = math.MaxUint8; c.isGentle {
+	if c.entries[number].looks = math.MaxUint8; c.isGentle {
 		return
 	}
-	rank := c.Units[number].Rank
+	c.bar(number)
+	c.isHasty = true
+	c.repair(nil)
+	c.isHasty = false
+}
+
+// bar drops all of a unit's juniors from its positions, and keeps them out. That may overdraw others.
+func (c *check) bar(number int32) {
 	for _, m := range c.movesOf(number) {
-		if m.by > 0 {
-			continue
-		}
-		c.bars[m.at] = min(c.bars[m.at], rank)
-		for tier := c.lastTier(m.at); tier != nil && tier.rank > rank; tier = c.lastTier(m.at) {
-			c.drop(c.takers[tier.first].unit)
+		for i := c.places[m.at].lastTier; m.by < 0 && i != m.tier; i = c.tiers[i].senior {
+			c.spend(1)
+			for c.tiers[i].isBarred = true; c.tiers[i].count > 0; {
+				c.drop(c.takers[c.tiers[i].first].unit)
+			}
 		}
 	}
-	c.repair(nil)
 }

@@ -19,7 +19,7 @@ const mostChosen = 1 << 17
 func Choose(candidates []Candidate, balances []int64, effort Effort) Choice {
 	s := newSolver(candidates, balances, mostChosen, nil)
 	s.effort = effort
-	s.takeByValue(balances, nil)
+	s.takeByValue(balances)
 	s.takeFurther()
 	putOff := slices.Clone(s.taken)
 	undecided, changed := s.protect()

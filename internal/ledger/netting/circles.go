@@ -1,9 +1,7 @@
 package netting
 
 import (
-	"container/heap"
 	"math"
-	"math/bits"
 	"slices"
 )
 
@@ -15,30 +13,30 @@ import (
 func (s *set) keepOnlyNeeded() {
 	var next []int32
 	for _, number := range s.open {
-		if s.spend(1); s.settled[number] != s.kept[number] {
-			next = append(next, number)
+		e := &s.entries[number]
+		if s.spend(1); e.settled != e.kept {
+			e.looks, next = 0, append(next, number)
 		}
 	}
-	s.spend(len(s.Positions))
-	waiting, looks := make([]creditHeap, len(s.Positions)), make([]uint8, len(s.Units))
+	// Only a position that an open unit debits can need a credit, so its last tier can stand for it.
+	heaps, waiting := newHeaps(s.meter), make([]heapTop, len(s.tiers))
 	wakeBeside := func(number int32) {
 		for _, m := range s.movesOf(number) {
-			credits := &waiting[m.at]
-			if s.spend(1); len(*credits) > 0 && !s.net[m.at].plus(-(*credits)[0].quantity).isNegative() {
-				s.spend(2 * bits.Len(uint(len(*credits))))
-				next = append(next, heap.Pop(credits).(credit).unit)
+			at := &s.places[m.at]
+			if s.spend(2); at.lastTier != none && waiting[at.lastTier] != 0 && !at.net.plus(-heaps.least(waiting[at.lastTier])).isNegative() {
+				next = append(next, heaps.pop(&waiting[at.lastTier]))
 			}
 		}
 	}
 	for len(next) > 0 {
 		number := next[len(next)-1]
 		next = next[:len(next)-1]
-		moves := s.movesOf(number)
+		e, moves := &s.entries[number], s.movesOf(number)
 		s.spend(4 + len(moves))
-		brings := func(m move) int64 { return m.of(s.settled[number]) - m.of(s.kept[number]) }
-		i := slices.IndexFunc(moves, func(m move) bool { return s.net[m.at].plus(-brings(m)).isNegative() })
-		if looks[number]++; i >= 0 && looks[number] < math.MaxUint8 {
-			heap.Push(&waiting[moves[i].at], credit{brings(moves[i]), number})
+		brings := func(m move) int64 { return m.of(e.settled) - m.of(e.kept) }
+		i := slices.IndexFunc(moves, func(m move) bool { return s.places[m.at].net.plus(-brings(m)).isNegative() })
+		if e.looks++; i >= 0 && e.looks < math.MaxUint8 {
+			heaps.push(&waiting[s.places[moves[i].at].lastTier], brings(moves[i]), number)
 			wakeBeside(number)
 			continue
 		}
@@ -48,25 +46,4 @@ func (s *set) keepOnlyNeeded() {
 			wakeBeside(change.unit)
 		}
 	}
-}
-
-type credit struct {
-	quantity int64
-	unit     int32
-}
-
-// A creditHeap has the smallest credit first, and of equal ones the most junior.
-type creditHeap []credit
-
-func (h creditHeap) Len() int      { return len(h) }
-func (h creditHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *creditHeap) Push(c any)   { *h = append(*h, c.(credit)) }
-
-func (h creditHeap) Less(i, j int) bool {
-	return h[i].quantity < h[j].quantity || h[i].quantity == h[j].quantity && h[i].unit > h[j].unit
-}
-
-func (h *creditHeap) Pop() (last any) {
-	last, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
-	return last
 }

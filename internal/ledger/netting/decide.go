@@ -1,95 +1,130 @@
 package netting
 
-// A proposer returns the units that a pass starts from, on top of a set that is all kept. It may be wrong in any way.
-type proposer func(s *set, isRanked bool) []int32
+import "slices"
+
+// A proposer adds any units that overdraw nothing to a set that is all kept. It may be wrong in any way.
+type proposer func(s *set, isRanked bool)
 
 // mostCirclePasses is more than one, since the check that follows a circle pass can break up circles too. More gain nothing.
 const mostCirclePasses = 3
 
-// leastYield ends them sooner, after one that has found less than that part of the units. A gridlock would take three times as long.
+// leastYield ends them sooner, after one that has found less than that part of the units. So do more steps than an honest day takes.
+// A gridlock would take three times as long.
 const leastYield = 64
 
-// decide is the whole decision.
-func decide(problem *Problem, m *meter) *Plan {
-	if !problem.isSound(m) {
-		return &Plan{Steps: m.steps()}
-	}
-	t, bounds := newTable(problem, m), patience{looks: 48, stepsPerUnit: 300}
+// patienceFor returns the bounds for one of so many batches.
+func patienceFor(problem *Problem, batches int) patience {
+	bounds := patience{looks: 48, stepsPerUnit: 100}
 	if problem.Thorough {
-		bounds.spareSteps = 1 << 22
+		bounds.spareSteps = 1 << 22 / batches
 	}
-	plan := new(Plan)
+	return bounds
+}
+
+// decide is the whole decision, from one of its plans on. Each is the same wherever it begins.
+func decide(problem *Problem, first int, m *meter, publish func(*Plan)) {
+	if !problem.isSound(m) {
+		publish(&Plan{IsLast: true})
+		return
+	}
+	s := &set{table: newTable(problem, m)}
 	if problem.Decided != nil {
-		plan = rehearse(t, bounds)
-	} else if len(t.open) > 0 {
-		s := newSet(t)
-		if !s.takeAll() {
-			s.passes(bySearch, bounds)
-		}
-		plan.Slices = s.slice(largestCircle)
+		publish(rehearse(s))
+		return
 	}
-	plan.Steps = m.steps()
-	return plan
+	s.leaveOutHopeless()
+	s.leaveOutOverflows()
+	s.forgetSlack()
+	batches := s.batches()
+	if first >= len(batches) {
+		publish(&Plan{IsLast: true})
+		return
+	}
+	bounds, effort := patienceFor(problem, len(batches)), EffortFor(0, true)
+	search := search{bounds, Effort{Priority: effort.Priority / len(batches), Further: effort.Further / len(batches)}}
+	for i := first; i < len(batches); i++ {
+		m.begin(i > 0, len(batches[i][0]))
+		publish(&Plan{Slices: s.decideOn(batches[i], search.propose, bounds), IsLast: i == len(batches)-1})
+	}
+}
+
+// decideOn returns a batch's slices. It leaves nothing in the set that a later batch depends on.
+func (s *set) decideOn(knots batch, propose proposer, bounds patience) [][]Booking {
+	var all, hard []int32
+	for _, knot := range knots {
+		if all = append(all, knot...); !s.takeAll(knot) {
+			hard = append(hard, knot...)
+		}
+	}
+	if s.cursor = 0; len(hard) > 0 {
+		sortNumbers(s.meter, hard)
+		s.index(hard)
+		s.passes(propose, bounds)
+	}
+	sortNumbers(s.meter, all)
+	sliced := s.slice(all, largestCircle)
+	s.index(nil)
+	return sliced
+}
+
+// takeAll takes every unit of a knot if they can all settle, which spares an easy night the search.
+func (s *set) takeAll(knot []int32) bool {
+	book := func(isTaken bool) {
+		for _, number := range knot {
+			s.spend(2)
+			for _, m := range s.movesOf(number) {
+				s.spend(1)
+				s.places[m.at].net = s.places[m.at].net.plus(signed(m.by, isTaken))
+			}
+		}
+	}
+	book(true)
+	for _, number := range knot {
+		if s.spend(2); slices.ContainsFunc(s.movesOf(number), func(m move) bool { return s.places[m.at].net.isNegative() }) {
+			book(false)
+			return false
+		}
+	}
+	for _, number := range knot {
+		s.spend(1)
+		s.entries[number].settled = s.entries[number].whole
+	}
+	return true
 }
 
 func (s *set) passes(propose proposer, bounds patience) {
+	all, deadline := s.open, s.total+8*bounds.spareSteps+6*bounds.stepsPerUnit*max(len(s.open), 1024)
 	s.rankedPass(propose, bounds)
 	found := s.circlePass(propose)
 	if found == 0 {
 		return
 	}
 	for circles := 1; found > 0; circles++ {
-		if s.rankedPass(propose, bounds); circles == mostCirclePasses || found < len(s.open)/leastYield {
+		if s.rankedPass(propose, bounds); circles == mostCirclePasses || found < len(all)/leastYield || s.total > deadline {
 			break
 		}
 		found = s.circlePass(propose)
 	}
-	s.lastCheck(bounds)
-}
-
-// takeAll takes every unit if they can all settle, which spares an easy night the search.
-func (s *set) takeAll() bool {
-	for _, number := range s.open {
-		s.resize(number, s.Units[number].whole())
-	}
-	for _, at := range s.overdrawn {
-		if s.spend(1); s.net[at].isNegative() {
-			s.undo()
-			return false
-		}
-	}
-	s.trail, s.overdrawn = nil, nil
-	return true
+	s.lastCheck(all, bounds)
 }
 
 // rankedPass adds a set that passes no senior over, unless the senior's cover depends on its juniors.
 func (s *set) rankedPass(propose proposer, bounds patience) {
-	s.start(propose(s, true))
-	newCheck(s, s.open, bounds, false).run()
-	s.keep(everything)
+	propose(s, true)
+	s.check(bounds, false)
+	s.keep()
 }
 
 // circlePass adds a set that can do without none of its units, and returns how many those are.
 func (s *set) circlePass(propose proposer) int {
-	s.start(propose(s, false))
+	propose(s, false)
 	s.keepOnlyNeeded()
-	return s.keep(everything)
+	return s.keep()
 }
 
 // lastCheck sees to the seniors whose cover came only in a later pass than the one in which their juniors took it. It drops
 // nothing but a unit's own juniors, so it undoes no earlier check's work.
-func (s *set) lastCheck(bounds patience) {
-	s.keep(nothing)
-	newCheck(s, s.open, bounds, true).run()
+func (s *set) lastCheck(all []int32, bounds patience) {
+	s.reopen(all)
+	s.check(bounds, true)
 }
-
-func (s *set) start(proposed []int32) {
-	for _, number := range proposed {
-		s.resize(number, s.Units[number].whole())
-	}
-	s.repair(nil)
-	s.takeTrail()
-}
-
-func everything(int32) bool { return true }
-func nothing(int32) bool    { return false }

@@ -95,6 +95,8 @@ func (c changes) overflows() bool {
 type pass struct {
 	*Problem
 	before, after []Size
+	// isSlack, unless it is nil, says which positions hold all that could be taken from them. No junior there matters.
+	isSlack func(at int32) bool
 }
 
 func (p pass) closing() changes {
@@ -117,7 +119,7 @@ func (p pass) isPassedOver(i int) bool {
 	u, closing, juniors := &p.Units[i], p.closing(), changes{}
 	for j := range p.Units {
 		for at, by := range p.changesOf(j) {
-			if p.Units[j].Rank > u.Rank && by.Sign() < 0 {
+			if p.Units[j].Rank > u.Rank && by.Sign() < 0 && (p.isSlack == nil || !p.isSlack(at)) {
 				juniors.at(at).Sub(juniors.at(at), by)
 			}
 		}
@@ -168,36 +170,79 @@ func hasVastLeg(u Unit) bool {
 }
 
 func proposing(r *rand.Rand, inTwo int) proposer {
-	return func(s *set, _ bool) []int32 {
-		return slices.DeleteFunc(slices.Clone(s.open), func(int32) bool { return r.IntN(2) >= inTwo })
+	return func(s *set, _ bool) {
+		s.start(slices.DeleteFunc(slices.Clone(s.open), func(int32) bool { return r.IntN(2) >= inTwo }))
 	}
 }
 
-func newTestSet(p *Problem) *set { return newSet(newTable(p, &meter{weight: 1, limit: math.MaxInt})) }
+func newTestSet(p *Problem) *set {
+	s := &set{table: newTable(p, &meter{weight: 1, limit: math.MaxInt})}
+	s.leaveOutHopeless()
+	s.leaveOutOverflows()
+	s.index(s.open)
+	return s
+}
+
+func (s *set) sizes() (settled []Size) {
+	for _, e := range s.entries {
+		settled = append(settled, e.settled)
+	}
+	return settled
+}
 
 func TestThePassesKeepTheirRulesWhateverIsProposed(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
+	checkPasses(t, false)
+}
+
+func TestThePassesKeepTheirRulesWithOnlyTheTightPositions(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	checkPasses(t, true)
+}
+
+// slackIn judges by the units that may settle.
+func slackIn(p *Problem, open []int32) func(at int32) bool {
+	left := pass{Problem: p}.closing()
+	for _, number := range open {
+		for at, by := range (changes{}).add(&p.Units[number], p.Units[number].whole(), 1) {
+			if by.Sign() < 0 {
+				left.at(at).Add(left.at(at), by)
+			}
+		}
+	}
+	return func(at int32) bool { return left.at(at).Sign() >= 0 }
+}
+
+func checkPasses(t *testing.T, forgetsSlack bool) {
 	withCause := 0
 	for seed := range *problems {
 		r := rand.New(rand.NewPCG(seed, 0))
 		problem := drawProblem(r)
 		isVast := slices.ContainsFunc(problem.Positions, func(at Position) bool { return at.Held > ordinaryLeg }) || slices.ContainsFunc(problem.Units, hasVastLeg)
 		bounds := patience{looks: [...]uint8{1, 10, 128}[seed%3], spareSteps: [...]int{0, 200, 1 << 22}[seed/3%3]}
-		s, propose := newTestSet(&problem), [...]proposer{bySearch, proposing(r, 0), proposing(r, 1), proposing(r, 2)}[seed/9%4]
+		s, propose := newTestSet(&problem), [...]proposer{search{bounds, EffortFor(0, true)}.propose, proposing(r, 0), proposing(r, 1), proposing(r, 2)}[seed/9%4]
+		all, isSlack := s.open, (func(int32) bool)(nil)
+		if forgetsSlack {
+			isSlack = slackIn(&problem, all)
+			s.forgetSlack()
+			s.index(all)
+		}
 		for _, isRanked := range []bool{true, false, true} {
-			p := pass{&problem, slices.Clone(s.settled), s.settled}
+			p := pass{Problem: &problem, before: s.sizes(), isSlack: isSlack}
 			if isRanked {
 				s.rankedPass(propose, bounds)
 			} else {
 				s.circlePass(propose)
 			}
+			p.after = s.sizes()
 			if closing := p.closing(); closing.overdraws() || closing.overflows() {
 				t.Fatalf("seed %d leaves %v", seed, closing)
 			}
 			for i := range p.Units {
 				switch {
-				case isVast && !slices.Contains(s.open, int32(i)): // It might have overflowed a position.
+				case isVast && !slices.Contains(all, int32(i)): // It might have overflowed a position.
 				case !isRanked && p.after[i] != p.before[i] && !p.closing().add(&p.Units[i], p.after[i], -1).add(&p.Units[i], p.before[i], 1).overdraws():
 					t.Fatalf("seed %d: the circle pass could do without unit %d", seed, i)
 				case !isRanked || !p.isPassedOver(i):
@@ -208,11 +253,11 @@ func TestThePassesKeepTheirRulesWhateverIsProposed(t *testing.T) {
 				}
 			}
 		}
-		before := slices.Clone(s.settled)
-		if s.lastCheck(bounds); (pass{&problem, before, s.settled}).closing().overdraws() {
+		before := s.sizes()
+		if s.lastCheck(all, bounds); (pass{Problem: &problem, before: before, after: s.sizes()}).closing().overdraws() {
 			t.Fatalf("seed %d: the last check overdraws", seed)
 		}
-		for i, size := range s.settled {
+		for i, size := range s.sizes() {
 			if size.Securities < before[i].Securities && problem.Units[i].Rank == problem.Units[0].Rank {
 				t.Fatalf("seed %d: the last check drops unit %d, which is nobody's junior", seed, i)
 			}
@@ -231,9 +276,7 @@ func book(t *testing.T, p *Problem, plan *Plan) []Size {
 			if settled[b.Unit] != (Size{}) {
 				t.Fatalf("unit %d is booked twice", b.Unit)
 			}
-			if settled[b.Unit] = b.Size; p.Units[b.Unit].Group != nil {
-				settled[b.Unit] = Size{1, 1}
-			}
+			settled[b.Unit] = p.Units[b.Unit].sizeOf(b)
 			held.add(&p.Units[b.Unit], settled[b.Unit], 1)
 		}
 		if len(slice) == 0 || held.overdraws() || held.overflows() {
@@ -249,25 +292,25 @@ func TestNeitherSlicesNorPausesChangeWhatSettles(t *testing.T) {
 	for seed := range *problems / 3 {
 		r := rand.New(rand.NewPCG(seed, 1))
 		p := drawProblem(r)
-		plan, paused := Decide(p).Within(math.MaxInt), Decide(p)
+		plan, paused := DecideAll(p), Decide(p, 0)
 		for steps := 0; steps < plan.Steps; steps += 1 + r.IntN(plan.Steps/10+1) {
-			if paused.Within(steps) != nil {
+			if paused.Within(0, steps) != nil {
 				t.Fatalf("seed %d has a plan within %d steps, and takes %d", seed, steps, plan.Steps)
 			}
 		}
-		if !reflect.DeepEqual(paused.Within(plan.Steps), plan) || paused.Within(plan.Steps-1) != nil {
+		if !reflect.DeepEqual(paused.Within(0, plan.Steps), plan) || paused.Within(0, plan.Steps-1) != nil {
 			t.Fatalf("seed %d: pausing has changed the plan, or its steps", seed)
 		}
 		whole := p
 		whole.Slice = largestCircle
-		if inOne := Decide(whole).Within(math.MaxInt); len(inOne.Slices) > 1 || !slices.Equal(book(t, &whole, inOne), book(t, &p, plan)) {
+		if inOne := DecideAll(whole); len(inOne.Slices) > 1 || !slices.Equal(book(t, &whole, inOne), book(t, &p, plan)) {
 			t.Fatalf("seed %d: slices of %d change what settles", seed, p.Slice)
 		}
 	}
 }
 
 func settledOf(t *testing.T, p Problem) (settled []bool) {
-	for _, size := range book(t, &p, Decide(p).Within(math.MaxInt)) {
+	for _, size := range book(t, &p, DecideAll(p)) {
 		settled = append(settled, size != Size{})
 	}
 	return settled
@@ -317,8 +360,8 @@ func TestACircleTooLargeToBookLeavesTheRestAlone(t *testing.T) {
 	for size, want := range map[int32]int{most - 1: most + 3, most + 5: 4} {
 		p := Problem{Positions: holding(make([]int64, 2*(size+4))...), Units: slices.Concat(ring(0, 2), ring(2, size), ring(size+2, 2)), Slice: 2}
 		s := newTestSet(&p)
-		s.takeAll()
-		plan := &Plan{Slices: s.slice(most)}
+		s.takeAll(s.open)
+		plan := &Plan{Slices: s.slice(s.open, most)}
 		if book(t, &p, plan); len(slices.Concat(plan.Slices...)) != want {
 			t.Errorf("beside a circle of %d, %d settle", size, len(slices.Concat(plan.Slices...)))
 		}
@@ -346,9 +389,11 @@ func TestTheStepsStayInProportionToTheUnits(t *testing.T) {
 			}
 			slices.SortStableFunc(p.Units, func(a, b Unit) int { return int(a.Rank) - int(b.Rank) })
 			s := newTestSet(&p)
-			onlyJuniors := func(s *set, _ bool) []int32 { return slices.Clone(s.open[count:]) }
+			onlyJuniors := func(s *set, _ bool) {
+				s.start(slices.DeleteFunc(slices.Clone(s.open), func(number int32) bool { return number < count }))
+			}
 			s.passes(onlyJuniors, patience{looks: 128, stepsPerUnit: 300})
-			if perUnit = append(perUnit, s.total/len(p.Units)); !slices.Contains(s.settled, Size{1, 1}) && !slices.Contains(s.settled, Size{0, 1}) {
+			if perUnit = append(perUnit, s.total/len(p.Units)); !slices.ContainsFunc(s.sizes(), func(size Size) bool { return size != Size{} }) {
 				t.Errorf("%s: nothing settles", name)
 			}
 		}
@@ -359,8 +404,8 @@ func TestTheStepsStayInProportionToTheUnits(t *testing.T) {
 }
 
 func TestADecisionThatIsGivenUpEnds(t *testing.T) {
-	d := Decide(Problem{Positions: holding(make([]int64, 200)...), Units: ring(0, 100)})
-	d.Within(10)
+	d := Decide(Problem{Positions: holding(make([]int64, 200)...), Units: ring(0, 100)}, 0)
+	d.Within(0, 10)
 	limits := d.limits
 	for d = nil; ; runtime.GC() {
 		select {

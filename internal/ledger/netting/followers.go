@@ -25,11 +25,10 @@ type rehearsal struct {
 	named     map[uint64]int32
 	followers map[uint64][]int32
 
-	ready   precedenceHeap
-	isReady []bool
+	ready precedenceHeap
 	// short has the units that wait for each position, by the level at which it may cover them.
-	short []creditHeap
-	looks []uint8
+	short []heapTop
+	heaps heaps
 	// spare is the steps that each member has left for trials that are undone.
 	spare map[uint32]int
 	plan  Plan
@@ -38,21 +37,22 @@ type rehearsal struct {
 func (u *Unit) isFollower() bool { return len(u.After) > 0 }
 
 // rehearse returns the plan that is left of the one which has been decided.
-func rehearse(t *table, bounds patience) *Plan {
-	units, positions := len(t.Units), len(t.Positions)
-	t.spend(units + positions)
-	r := &rehearsal{set: newSet(t), bounds: bounds, brought: make([]sum, positions), drained: make([]Size, units), hasEnded: make([]bool, units),
-		named: map[uint64]int32{}, followers: map[uint64][]int32{}, ready: precedenceHeap{Problem: t.Problem}, isReady: make([]bool, units),
-		short: make([]creditHeap, positions), looks: make([]uint8, units), spare: map[uint32]int{}, plan: Plan{Slices: t.Decided}}
+func rehearse(s *set) *Plan {
+	units, positions := len(s.Units), len(s.Positions)
+	s.spend(units + positions)
+	s.index(s.open)
+	r := &rehearsal{set: s, bounds: patienceFor(s.Problem, 1), brought: make([]sum, positions), drained: make([]Size, units), hasEnded: make([]bool, units),
+		named: map[uint64]int32{}, followers: map[uint64][]int32{}, ready: precedenceHeap{Problem: s.Problem},
+		short: make([]heapTop, positions), heaps: newHeaps(s.meter), spare: map[uint32]int{}, plan: Plan{Slices: s.Decided, IsLast: true}}
 	r.begin()
 	for r.ready.Len() > 0 {
 		r.spend(8)
 		number := heap.Pop(&r.ready).(int32)
-		r.isReady[number] = false
+		r.entries[number].isListed = false
 		r.look(number)
 	}
 	if r.plan.Slices == nil {
-		r.plan.Slices = r.slice(largestCircle)
+		r.plan.Slices = r.slice(r.open, largestCircle)
 	}
 	for number, size := range r.drained {
 		if r.spend(1); size != (Size{}) || r.hasEnded[number] {
@@ -69,8 +69,7 @@ func (r *rehearsal) begin() {
 			r.resize(b.Unit, r.Units[b.Unit].sizeOf(b))
 		}
 	}
-	r.repair(nil)
-	r.takeTrail()
+	r.start(nil)
 	for _, number := range r.open {
 		if r.spend(1); !r.isWhole(number) {
 			r.sleep(number)
@@ -92,7 +91,9 @@ func (r *rehearsal) begin() {
 }
 
 // has returns how much of a unit has settled, in the set and in the drain.
-func (r *rehearsal) has(number int32) Size { return cmp.Or(r.drained[number], r.settled[number]) }
+func (r *rehearsal) has(number int32) Size {
+	return cmp.Or(r.drained[number], r.entries[number].settled)
+}
 
 func (r *rehearsal) isSettled(number int32) bool {
 	return r.hasEnded[number] || !r.Units[number].isFollower() && r.isWhole(number)
@@ -107,15 +108,15 @@ func (r *rehearsal) awaitsLeader(number int32) bool {
 }
 
 func (r *rehearsal) wake(number int32) {
-	if r.spend(1); !r.isReady[number] && r.looks[number] < math.MaxUint8 && !r.isSettled(number) && !r.awaitsLeader(number) {
+	if r.spend(1); !r.entries[number].isListed && r.entries[number].looks < math.MaxUint8 && !r.isSettled(number) && !r.awaitsLeader(number) {
 		r.spend(8)
-		r.isReady[number] = true
+		r.entries[number].isListed = true
 		heap.Push(&r.ready, number)
 	}
 }
 
 // level is what the drain would find in a position.
-func (r *rehearsal) level(at int32) sum { return r.net[at].add(r.brought[at]) }
+func (r *rehearsal) level(at int32) sum { return r.places[at].net.add(r.brought[at]) }
 
 // leftBy returns what a debit would leave in its position, if the unit's juniors took nothing from it.
 func (r *rehearsal) leftBy(number int32, m move, due Size) sum {
@@ -126,8 +127,7 @@ func (r *rehearsal) leftBy(number int32, m move, due Size) sum {
 func (r *rehearsal) sleep(number int32) {
 	u, moves := &r.Units[number], r.movesOf(number)
 	wait := func(at int32, more int64) {
-		r.spend(8)
-		heap.Push(&r.short[at], credit{r.level(at).plus(more).clamped(), number})
+		r.heaps.push(&r.short[at], r.level(at).plus(more).clamped(), number)
 	}
 	for _, m := range moves {
 		if r.spend(2); m.by < 0 && u.Parts == nil {
@@ -147,9 +147,8 @@ func (r *rehearsal) sleep(number int32) {
 // stir wakes the units that a change to another may have covered.
 func (r *rehearsal) stir(number int32) {
 	for _, m := range r.movesOf(number) {
-		for short := &r.short[m.at]; len(*short) > 0 && (*short)[0].quantity <= r.level(m.at).clamped(); {
-			r.spend(8)
-			r.wake(heap.Pop(short).(credit).unit)
+		for short := &r.short[m.at]; *short != 0 && r.heaps.least(*short) <= r.level(m.at).clamped(); {
+			r.wake(r.heaps.pop(short))
 		}
 	}
 }
@@ -159,10 +158,10 @@ func (r *rehearsal) look(number int32) {
 	if r.awaitsLeader(number) {
 		return
 	}
-	r.looks[number]++
+	r.entries[number].looks++
 	var held []int32
 	hold := func(unit int32) {
-		if r.keepOne(unit, r.settled[unit]) {
+		if r.keepOne(unit, r.entries[unit].settled) {
 			held = append(held, unit)
 		}
 	}
@@ -187,7 +186,7 @@ func (r *rehearsal) look(number int32) {
 // try reports whether any more of a unit settles. Its part is as in lookAtParts.
 func (r *rehearsal) try(number int32) bool {
 	u, has := &r.Units[number], r.has(number)
-	if u.Parts == nil || !u.Securities.moves() {
+	if !u.hasParts() {
 		return r.serve(number, u.whole())
 	}
 	seller, tried := u.Securities.From, has
@@ -198,9 +197,11 @@ func (r *rehearsal) try(number int32) bool {
 		tried = due
 		return isNew && r.serve(number, due)
 	}
-	back := r.juniorsTake(seller, u.Rank).clamped()
-	for tier := r.firstTier[seller]; back > 0 && r.lacks(number, u.partFor(r.level(seller).plus(has.Securities).plus(back).clamped())); tier++ {
-		back = r.juniorsTake(seller, max(r.tiers[tier].rank, u.Rank)).clamped()
+	back := int64(0)
+	for _, back = range r.juniorsTakeByRank(seller, u.Rank) {
+		if !r.lacks(number, u.partFor(r.level(seller).plus(has.Securities).plus(back).clamped())) {
+			break
+		}
 	}
 	for back = min(back, u.Securities.Quantity); back > 0; back /= 2 {
 		if tryWith(back) {
@@ -225,13 +226,11 @@ func (r *rehearsal) serve(number int32, due Size) bool {
 	u, moves, has := &r.Units[number], r.movesOf(number), r.has(number)
 	fromSet := func(m move) int64 { return min(r.brought[m.at].plus(m.of(due)-m.of(has)).clamped(), 0) }
 	for _, m := range moves {
-		if r.net[m.at] = r.net[m.at].plus(fromSet(m)); r.net[m.at].isNegative() {
-			r.overdrawn = append(r.overdrawn, m.at)
-		}
+		r.add(&m, fromSet(m))
 	}
 	if deadline := r.total + r.spareOf(u.Member); !r.dropJuniors(u.Rank, deadline) {
 		for _, m := range moves {
-			r.net[m.at] = r.net[m.at].plus(-fromSet(m))
+			r.add(&m, -fromSet(m))
 		}
 		r.spare[u.Member] = deadline - r.total
 		return false

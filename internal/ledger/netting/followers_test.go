@@ -22,7 +22,7 @@ func TestARehearsalOnlyDropsJuniorsAndNeedsNoFollowerThatItDoesNotReach(t *testi
 			followers = append(followers, u)
 			return true
 		})
-		plan, first := Decide(p).Within(math.MaxInt), len(p.Units)
+		plan, first := DecideAll(p), len(p.Units)
 		if p.Decided = plan.Slices; p.Decided == nil {
 			continue
 		}
@@ -34,7 +34,7 @@ func TestARehearsalOnlyDropsJuniorsAndNeedsNoFollowerThatItDoesNotReach(t *testi
 		for i := range p.Units {
 			p.Units[i].IsFollowed, p.Names = true, append(p.Names, uint64(i))
 		}
-		rehearsed := Decide(p).Within(math.MaxInt)
+		rehearsed := DecideAll(p)
 		before, after := book(t, &p, plan), book(t, &p, rehearsed)
 		inAll, best := slices.Clone(after), uint32(math.MaxUint32)
 		for _, b := range rehearsed.Drained {
@@ -59,7 +59,7 @@ func TestARehearsalOnlyDropsJuniorsAndNeedsNoFollowerThatItDoesNotReach(t *testi
 				reached.Units, reached.Names = append(reached.Units, u), append(reached.Names, uint64(i))
 			}
 		}
-		if !reflect.DeepEqual(Decide(reached).Within(math.MaxInt).Slices, rehearsed.Slices) {
+		if !reflect.DeepEqual(DecideAll(reached).Slices, rehearsed.Slices) {
 			t.Fatalf("seed %d depends on followers that are never ready", seed)
 		}
 	}

@@ -1,81 +1,116 @@
 package netting
 
 import (
+	"math"
 	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
 )
 
-// A Decision works out a Plan, a piece at a time. It only remembers how far it has got with a pure function, so any number
+// A Decision works out its plans, a piece at a time. It only remembers how far it has got with a pure function, so any number
 // of versions of a ledger can share it, and one that is lost can be made again from its Problem.
 type Decision struct {
 	mutex   sync.Mutex
 	problem *Problem
+	// plans has those from the first on that are done, and the next takes at least so many steps.
+	first int
+	plans []*Plan
+	steps int
 	// The work has a goroutine of its own, which runs only while Within waits for it. The cleanup ends one that is given up.
 	limits  chan int
 	reports chan report
 	cleanup runtime.Cleanup
-	last    report
 }
 
-// A report says how many steps the work takes at least. The last one has the plan.
+// A report says how many steps a plan takes at least, or has the plan.
 type report struct {
 	steps int
 	plan  *Plan
 }
 
-// Decide does no work yet. A Decision that is given up needs no closing.
-func Decide(problem Problem) *Decision { return &Decision{problem: &problem} }
+// Decide does no work yet, and none for the plans before the first. A Decision that is given up needs no closing.
+func Decide(problem Problem, first int) *Decision { return &Decision{problem: &problem, first: first} }
+
+// DecideAll returns all of a problem's plans as one.
+func DecideAll(problem Problem) *Plan {
+	d, all := Decide(problem, 0), new(Plan)
+	for i := 0; !all.IsLast; i++ {
+		plan := d.Within(i, math.MaxInt)
+		all = &Plan{append(all.Slices, plan.Slices...), plan.Drained, all.Steps + plan.Steps, plan.IsLast}
+	}
+	return all
+}
 
 func (d *Decision) start() {
-	problem, limits, reports := d.problem, make(chan int), make(chan report)
+	problem, first, limits, reports := d.problem, d.first, make(chan int), make(chan report)
 	go func() {
-		m := &meter{weight: weightOf(problem), limits: limits, reports: reports}
-		m.awaitLimit()
-		plan := decide(problem, m)
-		reports <- report{plan.Steps, plan}
+		m := &meter{weight: weightOf(len(problem.Units)), limits: limits, reports: reports}
+		if m.awaitLimit(); first > 0 {
+			m.limit, m.resumed = math.MaxInt, m.limit
+		}
+		decide(problem, first, m, func(plan *Plan) {
+			plan.Steps = m.steps()
+			if reports <- (report{plan: plan}); !plan.IsLast {
+				m.awaitLimit()
+				m.resumed = m.limit
+			}
+		})
 	}()
 	d.limits, d.reports, d.cleanup = limits, reports, runtime.AddCleanup(d, func(limits chan int) { close(limits) }, limits)
 }
 
-// Within returns the plan if it takes at most so many steps in all, and otherwise nil. The answer doesn't depend on earlier
-// calls, but their work is not done again.
-func (d *Decision) Within(steps int) *Plan {
+// Within returns a plan if it takes at most so many steps, and otherwise nil. It must have returned the one before that, which was
+// not the last. The answer doesn't depend on earlier calls, but their work is not done again.
+func (d *Decision) Within(index, steps int) *Plan {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.last.plan == nil && d.last.steps <= steps {
+	if index -= d.first; index == len(d.plans) && d.steps <= steps {
 		if d.limits == nil {
 			d.start()
 		}
 		d.limits <- steps
-		if d.last = <-d.reports; d.last.plan != nil {
+		last := <-d.reports
+		if d.steps = last.steps; last.plan != nil {
+			d.plans = append(d.plans, last.plan)
+		}
+		if last.plan != nil && last.plan.IsLast {
 			d.cleanup.Stop()
 		}
 	}
-	if d.last.steps > steps {
+	if index == len(d.plans) || d.plans[index].Steps > steps {
 		return nil
 	}
-	return d.last.plan
+	return d.plans[index]
 }
 
 // A meter counts a decision's steps, and pauses it at a limit. A step takes about 16 ns. The nil meter counts nothing.
 type meter struct {
-	// total is what has been spent, of which each counts as weight steps.
-	total, weight, limit int
-	limits               <-chan int
-	reports              chan<- report
+	// total is what has been spent after so many steps before. Each counts as weight steps.
+	before, total, weight, limit int
+	// resumed is the limit from which a later plan begins.
+	resumed int
+	limits  <-chan int
+	reports chan<- report
 }
 
 // weightOf allows for a problem that doesn't fit the processor's cache.
-func weightOf(problem *Problem) int {
-	if len(problem.Units) > 1<<16 {
+func weightOf(units int) int {
+	if units > 1<<16 {
 		return 2
 	}
 	return 1
 }
 
-func (m *meter) steps() int { return m.total * m.weight }
+// begin counts the steps for a batch whose knots have about so many units. The first also pays for what has come before.
+func (m *meter) begin(isLater bool, units int) {
+	if m.before = m.steps(); isLater {
+		m.before, m.limit = 0, m.resumed
+	}
+	m.total, m.weight = 0, weightOf(units)
+}
+
+func (m *meter) steps() int { return m.before + m.total*m.weight }
 
 func (m *meter) spend(steps int) {
 	if m != nil {

@@ -4,8 +4,9 @@
 // once. A set of trades can settle if every position covers its net change. Finding the best such set is NP-hard, and every
 // ledger node must find the same one. So all of this is in whole numbers, and counts its own steps.
 //
-// Decide works in passes. In each a search only proposes a set, and a check has the last word. So a poor or exhausted search
-// costs value, and can't break a rule:
+// Decide sorts the units into knots that don't matter to each other (knots.go). A knot that can't settle whole gets passes. In
+// each a search only proposes a set (propose.go), and a check has the last word. So a poor or exhausted search costs value, and
+// can't break a rule:
 //
 //  1. A ranked pass passes no senior over, unless the senior's cover depends on its juniors (check.go).
 //  2. A circle pass adds only trades without which its set would overdraw a position (circles.go). A ranked pass follows it.
@@ -13,8 +14,8 @@
 //
 // If some units come after the set's, a second decision has its juniors give way to those (followers.go).
 //
-// The searches (propose.go) are shared with protocol versions 2 and 3, whose results a change to them must keep.
-// journal/checked-netting.md and journal/netting.md have what else was tried.
+// The solver is shared with protocol versions 2 and 3, whose results a change to it must keep.
+// journal/checked-netting.md and journal/a-shorter-decision.md have what else was tried.
 package netting
 
 import (
@@ -32,7 +33,7 @@ type Leg struct {
 // A Trade settles both of its legs or neither. No position is used for both securities and cash.
 type Trade struct{ Securities, Cash Leg }
 
-// Budget is the most steps that the search by value gets for up to 100,000 trades. They take about 0.15 s, and twice as many gain at most 0.2% of value.
+// Budget is the most steps that the search by value of protocol versions 2 and 3 gets.
 const Budget = 10_000_000
 
 // maxValue is the most that one trade counts for, in minor units of any currency.
@@ -41,22 +42,7 @@ const maxValue = 1 << 44
 // value is what settling a trade is worth. A free delivery is worth the least, unless another trade needs it.
 func (t *Trade) value() int64 { return min(t.Cash.Quantity, maxValue) + 1 }
 
-// searchByValue finds a valuable set that overdraws nothing, in about so many steps. The trades' order decides between those that do
-// equally well.
-//
-//  1. Take every trade.
-//  2. While a position is overdrawn, drop the trade that removes most overdraft for the value that is lost.
-//  3. Try each dropped trade again, repair what that overdraws, and keep the result if it is worth more.
-//
-// A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses includes the rest
-// of the chain, and taking a trade again brings the rest of its chain back.
-func searchByValue(trades []Trade, ranks []uint32, balances []int64, budget int, m *meter) *search {
-	s := newSearch(trades, balances, m)
-	s.ranks = ranks
-	s.repairAll(budget / 2)
-	s.improve(budget / 2)
-	return s
-}
+const none = -1
 
 // admissible returns the trades that the search may take, by priority. It leaves out any that would take a
 // position's balance plus all its debits and credits beyond an int64. So no subset can overflow, in any order.
@@ -104,4 +90,29 @@ func signed(quantity int64, positive bool) int64 {
 		quantity = -quantity
 	}
 	return quantity
+}
+
+// listsOf lists each position's debits and credits among some trades, in order. All lists share one allocation.
+func listsOf(trades []Trade, numbers []int32, positions int, m *meter) (debits, credits [][]int32) {
+	counts, room := make([]struct{ debits, credits int32 }, positions), make([]int32, 4*len(numbers))
+	for _, number := range numbers {
+		m.spend(2)
+		for leg := range trades[number].moving {
+			counts[leg.From].debits++
+			counts[leg.To].credits++
+		}
+	}
+	debits, credits = make([][]int32, positions), make([][]int32, positions)
+	for i, count := range counts {
+		m.spend(1)
+		debits[i], room = room[:0:count.debits], room[count.debits:]
+		credits[i], room = room[:0:count.credits], room[count.credits:]
+	}
+	for _, number := range numbers {
+		m.spend(4)
+		for leg := range trades[number].moving {
+			debits[leg.From], credits[leg.To] = append(debits[leg.From], number), append(credits[leg.To], number)
+		}
+	}
+	return debits, credits
 }

@@ -13,7 +13,7 @@ func trade(seller, buyer int32, quantity, amount int64) Trade {
 }
 
 func selectByValue(trades []Trade, balances []int64, budget int) []bool {
-	return searchByValue(trades, nil, balances, budget, nil).taken
+	return searchByValue(trades, balances, budget).taken
 }
 
 func TestWhatIsSelected(t *testing.T) {
@@ -136,7 +136,7 @@ func hub(spokes int32) (trades []Trade, balances []int64) {
 // Each seller has few steps. If each could still look through the hub's deliveries, the work would be their square.
 func TestAPositionDoesNotLookFurtherThanItsSteps(t *testing.T) {
 	trades, balances := hub(2000)
-	s := newSearch(trades, balances, nil)
+	s := newSearch(trades, balances)
 	s.steps = 250
 	s.cheapestDrop(2)
 	if s.steps < -10 {

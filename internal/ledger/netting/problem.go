@@ -94,17 +94,26 @@ func (u *Unit) sizeOf(b Booking) Size {
 // trades is how many trades the unit has.
 func (u *Unit) trades() int { return max(len(u.Group), 1) }
 
-// whole is the size of all that is left of the unit. A group has no quantities of its own, so any size but zero will do.
+// whole is the size of all that is left of the unit. A group has no quantities of its own, so its size only says what it is worth.
 func (u *Unit) whole() Size {
 	if u.Group != nil {
-		return Size{1, 1}
+		size := Size{1, 1}
+		for _, t := range u.Group {
+			size.Cash += min(t.Cash.Quantity, maxValue)
+		}
+		return size
 	}
 	return Size{u.Securities.Quantity, u.Cash.Quantity}
 }
 
+func (u *Unit) hasParts() bool { return u.Parts != nil && u.Securities.moves() }
+
+// largestGroup is more than a ledger allows.
+const largestGroup = 32
+
 func (u *Unit) isSound() bool {
 	if u.Group != nil {
-		return u.Trade == Trade{} && u.Parts == nil && !slices.ContainsFunc(u.Group, func(t Trade) bool { return !t.isSound() })
+		return len(u.Group) <= largestGroup && u.Trade == Trade{} && u.Parts == nil && !slices.ContainsFunc(u.Group, func(t Trade) bool { return !t.isSound() })
 	}
 	p, left := u.Parts, u.whole()
 	return u.Trade.isSound() && (p == nil || min(p.Least, p.Minimum, p.Multiple, p.Done.Securities, p.Done.Cash) >= 0 &&
@@ -143,15 +152,16 @@ func (u *Unit) partFor(held int64) Size {
 	return Size{quantity, min(max(int64(paid)-parts.Done.Cash, 0), left.Cash)}
 }
 
-// A Plan is what a run settles. Booked in order, each slice leaves every position between zero and its most.
+// A Plan is some of what a run settles. Booked in order, each slice leaves every position between zero and its most.
 type Plan struct {
 	// Slices have each unit once at most, and each has its units in order. How they are cut changes nothing about the set.
 	// A circle that can't be cut is one slice, up to largestCircle.
 	Slices [][]Booking
 	// Drained is what the drain after the slices is expected to settle, with what those have settled of it. Only followers fill it.
 	Drained []Booking
-	// Steps is the work that the decision took.
-	Steps int
+	// Steps is the work that it took after the plan before it. IsLast says that the decision has no more.
+	Steps  int
+	IsLast bool
 }
 
 // A Booking is a unit that settles, and how much of it. The size of a group is zero.

@@ -1,111 +1,108 @@
 package netting
 
 import (
-	"math"
-	"sort"
+	"cmp"
 )
 
-// valueStepsPerTrade is what the search by value gets for each trade of a large problem.
-const valueStepsPerTrade = 100
-
-// bySearch proposes the most valuable set that the searches find. In a ranked pass, a short position gives up its juniors first.
-func bySearch(s *set, isRanked bool) (proposed []int32) {
-	o := newOffer(s)
-	if len(o.units) == 0 {
-		return nil
-	}
-	solver := newSolver(o.candidates, o.balances, math.MaxInt, s.meter)
-	if len(solver.admitted) == 0 {
-		return nil
-	}
-	solver.effort = EffortFor(len(solver.admitted), s.Thorough)
-	solver.effort.Value = max(solver.effort.Value, valueStepsPerTrade*len(solver.admitted))
-	var ranks []uint32
-	for _, place := range solver.admitted {
-		if s.spend(1); isRanked {
-			ranks = append(ranks, s.Units[o.units[place]].Rank)
-		}
-	}
-	solver.takeByValue(o.balances, ranks)
-	solver.takeFurther()
-	if _, changed := solver.protect(); changed {
-		solver.takeFurther()
-	}
-	for place, number := range o.units {
-		if s.spend(1); solver.taken[place] && (place == 0 || o.units[place-1] != number) {
-			proposed = append(proposed, number)
-		}
-	}
-	return proposed
+// A search proposes a valuable set:
+//
+//  1. Take every unit, and repair what that overdraws.
+//  2. Try each dropped unit again, with the deliveries that it allows. Repair that too, and keep the result if it is worth more.
+//  3. Have the solver look for what those rules of thumb have missed.
+type search struct {
+	// bounds are for step 2, and most for the solver's effort.
+	bounds patience
+	most   Effort
 }
 
-// An offer is what is left of a set's units, as the searches take it.
-type offer struct {
-	candidates []Candidate
-	// units has each candidate's unit.
-	units    []int32
-	balances []int64
+func (p search) propose(s *set, isRanked bool) {
+	s.ignoresRank = !isRanked
+	s.start(s.open)
+	s.improve(p.bounds)
+	s.ignoresRank = false
+	s.solve(p.most)
 }
 
-// newOffer leaves out what would overflow the searches' 64 bits. The check still sees to those units.
-func newOffer(s *set) *offer {
-	o, room := &offer{balances: make([]int64, len(s.Positions))}, make([]int64, len(s.Positions))
-	for at := range o.balances {
-		s.spend(1)
-		o.balances[at] = min(s.net[at].clamped(), math.MaxInt64/2)
-		room[at] = math.MaxInt64 - o.balances[at]
+// start takes some open units whole, and repairs that.
+func (s *set) start(units []int32) {
+	for _, number := range units {
+		s.resize(number, s.entries[number].whole)
+		s.takeTrail()
 	}
-	var left []int32
-	for _, number := range s.open {
-		if s.spend(1); !s.isWhole(number) {
-			left = append(left, number)
-		}
-	}
-	left = s.fitting(left, room, func(m move) int64 { return max(m.by, -m.by) })
-	o.candidates, o.units = make([]Candidate, 0, len(left)), make([]int32, 0, len(left))
-	for _, number := range left {
-		s.spend(len(s.movesOf(number)))
-		u := &s.Units[number]
-		candidate := Candidate{Trade: u.Trade, Member: u.Member}
-		if u.Rank < s.Units[left[len(left)-1]].Rank {
-			candidate.Standing = Older
-		}
-		if u.Group != nil {
-			o.addGroup(number, candidate, s.movesOf(number))
-			continue
-		}
-		candidate.Securities.Quantity -= s.kept[number].Securities
-		candidate.Cash.Quantity -= s.kept[number].Cash
-		o.candidates, o.units = append(o.candidates, candidate), append(o.units, number)
-	}
-	return o
+	s.repair(nil)
+	s.takeTrail()
 }
 
-// addGroup adds a trade for each of a group's moves, since the searches know only two legs. Each trades with a position of its own,
-// and passes a token on to the next in a ring. Nobody holds that token, so the ring settles whole or not at all.
-func (o *offer) addGroup(number int32, candidate Candidate, moves []move) {
-	ring := int32(len(o.balances))
-	for i, m := range moves {
-		token, outside := ring+int32(2*i), ring+int32(2*i+1)
-		candidate.Trade = Trade{Leg{token, ring + int32(2*((i+1)%len(moves))), 1}, Leg{outside, m.at, m.by}}
-		if m.by < 0 {
-			candidate.Cash = Leg{m.at, outside, -m.by}
+// improve tries the dropped units again, the most valuable first, until a round gains a sixteenth of the first. Each member has its own steps.
+func (s *set) improve(bounds patience) {
+	bounds.stepsPerUnit /= 2
+	shares := s.sharesOf(bounds)
+	for first := int64(0); ; {
+		var dropped []trial
+		for _, number := range s.open {
+			if s.spend(1); !s.isWhole(number) && shares[s.entries[number].member] > 0 {
+				dropped = append(dropped, trial{trade: number, loss: valueOf(s.entries[number].whole)})
+			}
 		}
-		o.candidates, o.units, o.balances = append(o.candidates, candidate), append(o.units, number), append(o.balances, 0, max(m.by, 0))
+		sortMetered(s.meter, dropped, func(a, b trial) int { return cmp.Or(cmp.Compare(b.loss, a.loss), cmp.Compare(a.trade, b.trade)) })
+		before := s.value
+		for _, unit := range dropped {
+			share, began := &shares[s.entries[unit.trade].member], s.total
+			if s.spend(2); *share > 0 && !s.isWhole(unit.trade) {
+				s.retry(unit.trade, began+*share)
+				*share -= s.total - began
+			}
+		}
+		gain := s.value - before
+		if first = max(first, gain); gain <= first/16 {
+			return
+		}
 	}
 }
 
-// mayDrop returns those of a position's debits that the search may drop. If it goes by ranks, they are the most junior in the set.
-func (s *search) mayDrop(debits []int32) []int32 {
-	if s.ranks == nil {
-		return debits
+// retry takes a unit back, drops others to repair what that overdraws, and undoes it all unless the set is now worth more.
+// If it goes by rank, it takes no senior's cover.
+func (s *set) retry(number int32, deadline int) {
+	e, before := &s.entries[number], s.value
+	kept := e.kept
+	s.resize(number, e.whole)
+	s.takeOnward(deadline)
+	s.keepOne(number, e.whole)
+	isBetter := s.repair(func(at int32, rank uint32) bool {
+		return s.value-before > 0 && s.total < deadline && (s.ignoresRank || rank >= e.rank || !s.debits(number, at))
+	})
+	if s.keepOne(number, kept); !isBetter || s.value-before <= 0 {
+		s.undo(0)
 	}
-	end := len(debits)
-	for ; end > 0 && (!s.taken[debits[end-1]] || debits[end-1] == s.kept) && !s.exhausted(); end-- {
-		s.steps--
+	s.takeTrail()
+}
+
+// takeOnward takes the dropped deliveries that the trail's units make possible, and so on down their chains, or round a circle.
+func (s *set) takeOnward(deadline int) {
+	for next := 0; next < len(s.trail) && s.total < deadline; next++ {
+		for _, m := range s.movesOf(s.trail[next].unit) {
+			if m.by < 0 || m.isCash {
+				continue
+			}
+			if onward := s.largestDropped(m.at); onward != none {
+				s.resize(onward, s.entries[onward].whole)
+			}
+		}
 	}
-	if end == 0 || s.kept != none && s.ranks[debits[end-1]] < s.ranks[s.kept] {
-		return nil
+}
+
+// largestDropped compares a few of the dropped debits that a position covers.
+func (s *set) largestDropped(at int32) int32 {
+	best, most, holds := int32(none), int64(0), s.places[at].net.clamped()
+	for i := s.places[at].lastTier; i != none && most < holds; i = s.tiers[i].senior {
+		tier := &s.tiers[i]
+		dropped := s.takers[tier.first+tier.count : tier.end]
+		s.spend(2 + min(len(dropped), compared))
+		for _, who := range dropped[:min(len(dropped), compared)] {
+			if takes := -s.moves[who.move].by; takes >= most && takes <= holds && !s.isWhole(who.unit) {
+				best, most = who.unit, takes
+			}
+		}
 	}
-	return debits[sort.Search(end, func(i int) bool { return s.ranks[debits[i]] >= s.ranks[debits[end-1]] }):end]
+	return best
 }

@@ -1,81 +1,140 @@
 package netting
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
 
-// candidates is how many of an overdrawn position's trades are compared in choosing one to drop. Comparing more gives
-// no better results.
-const candidates = 24
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
+)
 
-// repairAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its trades, so members
-// who contrive a hard case among themselves spend only their own steps. A position that has run out of steps drops its
-// least urgent trades without comparing them.
-func (s *search) repairAll(budget int) {
-	var overdrawn overdrafts
-	allowance := make([]int, len(s.net))
-	for position := range s.positions {
-		s.spend(1)
-		allowance[position] = budget / (2*len(s.admitted) + 1) * len(s.positions[position].debits)
-		s.noteIfOverdrawn(&overdrawn, int32(position))
-	}
-	unseen := s.countDebits()
-	for position := s.nextOverdrawn(&overdrawn); position != none; position = s.nextOverdrawn(&overdrawn) {
-		granted := min(allowance[position], Budget/2) // A drop can't pause.
-		s.steps = granted
-		number := s.cheapestDrop(position)
-		s.spent += granted - s.steps
-		s.spend(4 + granted - s.steps)
-		allowance[position] -= granted - s.steps
-		for number == none || !s.taken[number] {
-			unseen[position]--
-			number = s.positions[position].debits[unseen[position]]
-		}
-		s.flip(number)
-		s.noteOverdrafts(&overdrawn, number)
-	}
-}
+// A repair drops units until nothing is overdrawn. Which ones makes no difference to the rules, since a check follows. But it
+// decides whether a tight day settles: to drop a purchase that its buyer sells on relieves the buyer of nothing, and leaves the
+// seller short too. Such drops breed, and take four fifths of the set with them. So a position gives up its most junior debit
+// that does relieve it. journal/a-shorter-decision.md has the figures.
 
-func (s *search) countDebits() []int {
-	counts := make([]int, len(s.positions))
-	for number := range counts {
-		counts[number] = len(s.positions[number].debits)
-	}
-	return counts
-}
+// compared is how many of a position's units are compared in choosing one. More give no better results.
+const compared = 32
 
 // overdrafts has positions that may be overdrawn. Securities go first, since a trade that
 // lacks them can't settle, and choices about cash should not count on it.
 type overdrafts struct{ securities, cash []int32 }
 
-func (s *search) noteIfOverdrawn(list *overdrafts, position int32) {
-	switch {
-	case s.net[position] >= 0:
-	case s.positions[position].isCash:
-		list.cash = append(list.cash, position)
-	default:
-		list.securities = append(list.securities, position)
+func (o *overdrafts) note(at int32, isCash bool) {
+	if isCash {
+		o.cash = append(o.cash, at)
+	} else {
+		o.securities = append(o.securities, at)
 	}
 }
 
-func (s *search) noteOverdrafts(list *overdrafts, toggled int32) {
-	for _, leg := range s.trades[toggled].legs() {
-		if leg.moves() {
-			s.noteIfOverdrawn(list, leg.From)
-			s.noteIfOverdrawn(list, leg.To)
+// repair stops and reports false if a position has nothing left that is not kept, or that mayDrop allows. If that refuses a
+// rank, it is not asked about better ones.
+func (s *set) repair(mayDrop func(at int32, rank uint32) bool) bool {
+	o := &s.overdrawn
+	for securities, cash := 0, 0; ; {
+		var at int32
+		var next *int
+		switch s.spend(1); {
+		case securities < len(o.securities):
+			at, next = o.securities[securities], &securities
+		case cash < len(o.cash):
+			at, next = o.cash[cash], &cash
+		default:
+			o.securities, o.cash = o.securities[:0], o.cash[:0]
+			return true
+		}
+		if !s.places[at].net.isNegative() {
+			*next++
+		} else if number := s.cheapest(at, mayDrop); number != none {
+			s.drop(number)
+		} else {
+			return false
 		}
 	}
 }
 
-func (s *search) nextOverdrawn(list *overdrafts) int32 {
-	for _, queue := range [...]*[]int32{&list.securities, &list.cash} {
-		for len(*queue) > 0 {
-			position := (*queue)[0]
-			*queue = (*queue)[1:]
-			if s.net[position] < 0 {
-				return position
+// cheapest compares a few units of each tier, the most junior first, until it has one that relieves the position.
+func (s *set) cheapest(at int32, mayDrop func(at int32, rank uint32) bool) int32 {
+	best := trial{trade: none}
+	for i := s.places[at].lastTier; i != none && (best.relief == 0 || s.ignoresRank); i = s.tiers[i].senior {
+		tier := &s.tiers[i]
+		if s.spend(1); tier.count == 0 {
+			continue
+		}
+		if mayDrop != nil && !mayDrop(at, tier.rank) {
+			break
+		}
+		takers := s.takers[tier.first:][:tier.count]
+		if len(takers) == 1 && tier.senior == none && best.trade == none {
+			return takers[0].unit
+		}
+		for _, who := range s.sample(takers) {
+			this := s.weigh(at, who.unit)
+			if best.trade == none || this.cheaperThan(best) || this.relief > 0 && !best.cheaperThan(this) && this.trade > best.trade {
+				best = this
 			}
 		}
 	}
-	return none
+	return best.trade
+}
+
+// sample returns a few takers that stand together, and has their memory fetched together.
+func (s *set) sample(takers []taker) []taker {
+	count := compared
+	if s.isHasty {
+		count = 2
+	}
+	if len(takers) > count {
+		first := min(max(s.draw(len(takers)+count)-count, 0), len(takers)-count)
+		takers = takers[first:][:count]
+	}
+	if s.weight > 1 && len(takers) > 1 {
+		for _, who := range takers {
+			prefetch.Start(&s.entries[who.unit])
+			prefetch.Start(&s.moves[who.move])
+		}
+		for _, who := range takers {
+			s.prefetchPlaces(who.unit)
+		}
+	}
+	return takers
+}
+
+func (t *table) prefetchPlaces(number int32) {
+	for _, m := range t.movesOf(number) {
+		if !m.isCash {
+			prefetch.Start(&t.places[m.at])
+		}
+	}
+}
+
+// draw returns a number below a limit, which looks random.
+func (s *set) draw(limit int) int {
+	s.cursor = s.cursor*1664525 + 1013904223
+	return int(uint64(s.cursor) * uint64(limit) >> 32)
+}
+
+// weigh estimates a drop: the overdraft that it removes, against the value that goes and twice the overdraft that it passes on.
+func (s *set) weigh(at, number int32) trial {
+	e, moves := &s.entries[number], s.movesOf(number)
+	s.spend(2 + len(moves))
+	this, isCash, isSoldOn := trial{trade: number, loss: valueOf(e.settled) - valueOf(e.kept)}, false, false
+	for i := range moves {
+		m := &moves[i]
+		switch by, net := m.of(e.settled)-m.of(e.kept), s.places[m.at].net.clamped(); {
+		case m.at == at:
+			this.relief, isCash = min(-by, -net), m.isCash
+		case by <= max(net, 0):
+		case m.isCash:
+			this.loss += 2 * min(by-max(net, 0), maxValue)
+		default:
+			isSoldOn = true
+		}
+	}
+	if isSoldOn && isCash {
+		this.relief = 0
+	}
+	return this
 }
 
 // A trial is what dropping a trade would do: the value that is lost, and how much of the overdraft goes.
@@ -84,75 +143,42 @@ type trial struct {
 	loss, relief int64
 }
 
-// cheapestDrop returns the trade whose dropping loses the least value for each unit of the overdraft that it removes, or none if the
-// steps run out first. It goes round the position's trades from the least urgent, and carries on next time from where it stopped.
-func (s *search) cheapestDrop(overdrawn int32) int32 {
-	best, at := trial{trade: none}, &s.positions[overdrawn]
-	debits := s.mayDrop(at.debits)
-	for seen, tried := 0, 0; seen < len(debits) && tried < candidates && !s.exhausted(); seen++ {
-		s.steps--
-		at.cursor = (at.cursor + len(debits) - 1) % len(debits)
-		number := debits[at.cursor]
-		if !s.taken[number] || number == s.kept {
-			continue
-		}
-		tried++
-		this, possible := s.tryDrop(overdrawn, number)
-		if possible && (best.trade == none || this.cheaperThan(best)) {
-			best = this
-		}
-	}
-	return best.trade
-}
-
-func (s *search) tryDrop(overdrawn, number int32) (this trial, possible bool) {
-	mark, value, net := len(s.trail), s.value, s.net[overdrawn]
-	defer s.undo(mark)
-	possible = s.dropWithDependants(number)
-	return trial{trade: number, loss: value - s.value, relief: max(min(s.net[overdrawn], 0)-net, 0)}, possible
-}
-
 func (t trial) cheaperThan(other trial) bool {
 	high, low := bits.Mul64(uint64(t.loss), uint64(other.relief))
 	otherHigh, otherLow := bits.Mul64(uint64(other.loss), uint64(t.relief))
 	return high < otherHigh || high == otherHigh && low < otherLow
 }
 
-// dropWithDependants drops a trade, and the onward deliveries that needed its securities.
-func (s *search) dropWithDependants(number int32) bool {
-	leg := s.trades[number].Securities
-	if !leg.moves() {
-		s.toggle(number)
+// dropJuniors ends the overdrafts by dropping only units below a rank, or else drops none. It reports which. If a repair fails, it
+// looks for one junior that is enough by itself, and that nothing depends on.
+func (s *set) dropJuniors(rank uint32, deadline int) bool {
+	short, first := slices.Concat(s.overdrawn.securities, s.overdrawn.cash), len(s.trail)
+	if s.repair(func(_ int32, other uint32) bool { return other > rank && s.total < deadline }) {
 		return true
 	}
-	floor := min(s.net[leg.To], 0)
-	s.toggle(number)
-	for s.net[leg.To] < floor {
-		onward := s.bestFit(s.mayDrop(s.positions[leg.To].debits), true, floor-s.net[leg.To])
-		if onward == none || !s.dropWithDependants(onward) {
-			return false
+	s.undo(first)
+	for i := s.places[short[0]].lastTier; i != none && s.tiers[i].rank > rank; i = s.tiers[i].senior {
+		for _, junior := range s.takers[s.tiers[i].first:][:s.tiers[i].count] {
+			if s.total >= deadline {
+				return false
+			} else if s.isEnough(junior.unit, short) {
+				s.drop(junior.unit)
+				return true
+			}
 		}
 	}
-	return true
+	return false
 }
 
-// bestFit returns the smallest delivery that covers a quantity, or the largest if none does. It looks
-// only at trades that are in the set if taken is true, and only at dropped ones if it is false.
-func (s *search) bestFit(among []int32, taken bool, needed int64) int32 {
-	if s.exhausted() || len(among) > s.steps {
-		s.steps = min(s.steps, 0)
-		return none
-	}
-	s.steps -= len(among)
-	best, size := int32(none), int64(0)
-	for _, number := range among {
-		if s.taken[number] != taken || number == s.kept {
-			continue
-		}
-		quantity := s.trades[number].Securities.Quantity
-		if size < needed && quantity > size || quantity >= needed && quantity < size {
-			best, size = number, quantity
+// isEnough reports whether dropping a unit would leave no position overdrawn, if only those that are short now are.
+func (s *set) isEnough(number int32, short []int32) bool {
+	e, mended := &s.entries[number], 0
+	for _, m := range s.movesOf(number) {
+		if s.spend(2); s.places[m.at].net.plus(m.of(e.kept) - m.of(e.settled)).isNegative() {
+			return false
+		} else if slices.Contains(short, m.at) {
+			mended++
 		}
 	}
-	return best
+	return mended == len(short)
 }

@@ -2,37 +2,42 @@ package netting
 
 import "slices"
 
-// A set is how much of each unit settles, and what that leaves in each position. It knows who takes from a position by rank,
-// so it can tell what a unit's juniors have taken, and which of them should give way.
+// A set is how much of each unit settles, and what that leaves in each position. It knows who of its open units takes from a
+// position by rank, so it can tell what a unit's juniors have taken, and which of them should give way.
 type set struct {
 	*table
-	// settled is what each unit settles. Of that, kept is what earlier passes have decided, which is never given up.
-	settled, kept []Size
-	net           []sum
-
-	// A position's tiers are those from its firstTier to the next position's, the most senior first.
-	tiers     []tier
-	firstTier []int32
-	// debits says, for each move that is one, where it stands.
-	debits []debit
+	tiers  []tier
 	takers []taker
+	// value is what the set is worth. Only differences count, so it may wrap round.
+	value int64
 
 	// overdrawn lists the positions that may be, and trail the changes since the last call of takeTrail.
-	overdrawn []int32
+	overdrawn overdrafts
 	trail     []change
-	cursor    int
+	// cursor picks the units that are compared, and isHasty has a repair compare next to none. ignoresRank has it
+	// compare those of every tier.
+	cursor               uint32
+	isHasty, ignoresRank bool
+
+	// These are the slicer's, for each position and unit.
+	tills   []till
+	sliceOf []int32
 }
 
-// A tier is the units of one rank that debit one position.
+// A tier is the open units of one rank that debit one position.
 type tier struct {
-	// taken is what they take beyond what is kept. Those that take any are the count of takers from first on, in no order.
-	taken        sum
-	first, count int32
-	rank         uint32
+	// taken is what they take beyond what is kept. They are the takers from first to end, and count that take any come first.
+	taken             sum
+	first, count, end int32
+	rank              uint32
+	// senior is the position's next tier, or none.
+	at, senior int32
+	// sleepers and watchers are a worklist's. isBarred is a check's.
+	sleepers, watchers heapTop
+	isBarred           bool
 }
 
 type (
-	debit  struct{ tier, taker int32 }
 	taker  struct{ unit, move int32 }
 	change struct {
 		unit int32
@@ -40,81 +45,97 @@ type (
 	}
 )
 
-// newSet returns the empty set.
-func newSet(t *table) *set {
-	s := &set{table: t, settled: make([]Size, len(t.Units)), kept: make([]Size, len(t.Units)), net: make([]sum, len(t.Positions)),
-		firstTier: make([]int32, len(t.Positions)+1), debits: make([]debit, len(t.moves))}
-	counts, lastRank := make([]int32, len(t.Positions)), make([]uint32, len(t.Positions))
-	s.eachDebit(func(rank uint32, index, at int32) {
-		if counts[at] == 0 || lastRank[at] != rank {
-			counts[at], lastRank[at] = counts[at]+1, rank
-		}
-		s.debits[index].tier = counts[at] - 1
-	})
-	for at, position := range t.Positions {
+// index makes some units the open ones. They must be in order.
+func (s *set) index(units []int32) {
+	for i := range s.tiers {
 		s.spend(1)
-		s.net[at], s.firstTier[at+1] = sumOf(position.Held), s.firstTier[at]+counts[at]
+		at := &s.places[s.tiers[i].at]
+		*at = place{net: at.net, lastTier: none}
 	}
-	s.tiers = make([]tier, s.firstTier[len(t.Positions)])
-	s.eachDebit(func(rank uint32, index, at int32) {
-		s.debits[index].tier += s.firstTier[at]
-		tier := &s.tiers[s.debits[index].tier]
-		tier.rank, tier.count = rank, tier.count+1
-	})
+	s.open, s.tiers = units, slices.Grow(s.tiers[:0], 3*len(units)/2)
+	for _, number := range units {
+		rank, moves := s.entries[number].rank, s.movesOf(number)
+		s.spend(1 + len(moves))
+		for i := range moves {
+			if m := &moves[i]; m.by < 0 {
+				at := &s.places[m.at]
+				if at.lastTier == none || s.tiers[at.lastTier].rank != rank {
+					s.tiers = append(s.tiers, tier{rank: rank, at: m.at, senior: at.lastTier})
+					at.lastTier = int32(len(s.tiers) - 1)
+				}
+				m.tier, m.taker = at.lastTier, s.tiers[at.lastTier].end
+				s.tiers[m.tier].end++
+			}
+		}
+	}
 	room := int32(0)
-	for i, tier := range s.tiers {
-		s.tiers[i].first, s.tiers[i].count, room = room, 0, room+tier.count
+	for i := range s.tiers {
+		s.spend(1)
+		s.tiers[i].first, s.tiers[i].end, room = room, room+s.tiers[i].end, room+s.tiers[i].end
 	}
-	s.takers = make([]taker, room)
-	return s
-}
-
-func (s *set) eachDebit(visit func(rank uint32, index, at int32)) {
-	for _, number := range s.open {
-		s.spend(len(s.movesOf(number)))
-		for i, m := range s.movesOf(number) {
-			if m.by < 0 {
-				visit(s.Units[number].Rank, s.first[number]+int32(i), m.at)
+	s.takers = slices.Grow(s.takers[:0], int(room))[:room]
+	for _, number := range units {
+		e, moves := &s.entries[number], s.movesOf(number)
+		s.spend(1 + len(moves))
+		for i := range moves {
+			if m := &moves[i]; m.by < 0 {
+				m.taker += s.tiers[m.tier].first
+				s.takers[m.taker] = taker{number, e.first + int32(i)}
+				s.file(m, 0, m.of(e.kept)-m.of(e.settled))
 			}
 		}
 	}
 }
 
-func (s *set) isWhole(number int32) bool { return s.settled[number] == s.Units[number].whole() }
+func (s *set) isWhole(number int32) bool { return s.entries[number].settled == s.entries[number].whole }
 
-// resize changes how much of a unit settles. That may overdraw positions.
+func valueOf(size Size) int64 {
+	if size == (Size{}) {
+		return 0
+	}
+	return min(size.Cash, maxValue) + 1
+}
+
+// resize changes how much of an open unit settles. That may overdraw positions.
 func (s *set) resize(number int32, size Size) {
-	was, kept, moves := s.settled[number], s.kept[number], s.movesOf(number)
+	e, moves := &s.entries[number], s.movesOf(number)
+	was := e.settled
 	s.spend(1 + 2*len(moves))
-	s.settled[number], s.trail = size, append(s.trail, change{number, was})
+	e.settled, s.trail, s.value = size, append(s.trail, change{number, was}), s.value+valueOf(size)-valueOf(was)
 	for i := range moves {
 		m := &moves[i]
-		before, after, wasCovered := m.of(was), m.of(size), !s.net[m.at].isNegative()
-		if s.net[m.at] = s.net[m.at].plus(after - before); wasCovered && s.net[m.at].isNegative() {
-			s.overdrawn = append(s.overdrawn, m.at)
+		before, after := m.of(was), m.of(size)
+		if s.add(m, after-before); m.by < 0 {
+			s.file(m, m.of(e.kept)-before, m.of(e.kept)-after)
 		}
-		if m.by < 0 {
-			s.file(taker{number, s.first[number] + int32(i)}, m.of(kept)-before, m.of(kept)-after)
-		}
+	}
+}
+
+// add changes a move's position.
+func (s *set) add(m *move, by int64) {
+	net := &s.places[m.at].net
+	wasCovered := !net.isNegative()
+	if *net = net.plus(by); wasCovered && net.isNegative() {
+		s.overdrawn.note(m.at, m.isCash)
 	}
 }
 
 // file notes in its tier that a debit takes another quantity than before.
-func (s *set) file(who taker, before, after int64) {
-	debit := &s.debits[who.move]
-	tier := &s.tiers[debit.tier]
-	switch tier.taken = tier.taken.plus(after - before); {
-	case before == 0 && after != 0:
-		debit.taker, tier.count = tier.first+tier.count, tier.count+1
-		s.takers[debit.taker] = who
-	case before != 0 && after == 0:
-		tier.count--
-		last := s.takers[tier.first+tier.count]
-		s.takers[debit.taker], s.debits[last.move].taker = last, debit.taker
+func (s *set) file(m *move, before, after int64) {
+	tier := &s.tiers[m.tier]
+	if tier.taken = tier.taken.plus(after - before); (before == 0) == (after == 0) {
+		return
 	}
+	edge := tier.first + tier.count
+	if after == 0 {
+		edge--
+	}
+	tier.count += int32(signed(1, after != 0))
+	s.takers[m.taker], s.takers[edge] = s.takers[edge], s.takers[m.taker]
+	s.moves[s.takers[m.taker].move].taker, m.taker = m.taker, edge
 }
 
-func (s *set) drop(number int32) { s.resize(number, s.kept[number]) }
+func (s *set) drop(number int32) { s.resize(number, s.entries[number].kept) }
 
 // takeTrail returns the changes that can no longer be undone. They are valid until the next one.
 func (s *set) takeTrail() (trail []change) {
@@ -122,107 +143,72 @@ func (s *set) takeTrail() (trail []change) {
 	return trail
 }
 
-func (s *set) undo() { s.undoFrom(0) }
-
-// undoFrom undoes all but the first changes of the trail.
-func (s *set) undoFrom(first int) {
+// undo takes back all but the first changes of the trail.
+func (s *set) undo(first int) {
 	for _, change := range slices.Backward(s.trail[first:]) {
 		s.resize(change.unit, change.was)
 	}
-	s.trail, s.overdrawn = s.trail[:first], s.overdrawn[:0]
+	s.trail, s.overdrawn = s.trail[:first], overdrafts{s.overdrawn.securities[:0], s.overdrawn.cash[:0]}
 }
 
-// keep makes final what some units settle, and frees the others. It returns for how many that is a change.
-func (s *set) keep(isFinal func(number int32) bool) (changed int) {
+// keep makes final what the open units settle, and leaves open those that are not whole. It returns how many have gained.
+func (s *set) keep() (gained int) {
+	var left []int32
 	for _, number := range s.open {
-		kept := Size{}
-		if isFinal(number) {
-			kept = s.settled[number]
+		e := &s.entries[number]
+		if s.spend(1); e.kept != e.settled {
+			e.kept, gained = e.settled, gained+1
 		}
-		if s.keepOne(number, kept) {
-			changed++
+		if e.settled != e.whole {
+			left = append(left, number)
 		}
 	}
-	return changed
+	s.index(left)
+	return gained
 }
 
-// keepOne makes so much of a unit final, and reports whether that is a change.
+// reopen frees some units from what is kept of them, and makes them the open ones.
+func (s *set) reopen(units []int32) {
+	for _, number := range units {
+		s.spend(1)
+		s.entries[number].kept = Size{}
+	}
+	s.index(units)
+}
+
+// keepOne makes so much of an open unit final, and reports whether that is a change.
 func (s *set) keepOne(number int32, kept Size) bool {
-	if s.spend(1); kept == s.kept[number] {
+	e, moves := &s.entries[number], s.movesOf(number)
+	if s.spend(1); kept == e.kept {
 		return false
 	}
-	for i, m := range s.movesOf(number) {
-		if s.spend(1); m.by < 0 {
-			s.file(taker{number, s.first[number] + int32(i)}, m.of(s.kept[number])-m.of(s.settled[number]), m.of(kept)-m.of(s.settled[number]))
+	for i := range moves {
+		if m := &moves[i]; m.by < 0 {
+			s.spend(2)
+			s.file(m, m.of(e.kept)-m.of(e.settled), m.of(kept)-m.of(e.settled))
 		}
 	}
-	s.kept[number] = kept
+	e.kept = kept
 	return true
 }
 
 // juniorsTake returns what the units below a rank take from a position.
 func (s *set) juniorsTake(at int32, rank uint32) (taken sum) {
-	for i := s.firstTier[at+1] - 1; i >= s.firstTier[at] && s.tiers[i].rank > rank; i-- {
+	for i := s.places[at].lastTier; i != none && s.tiers[i].rank > rank; i = s.tiers[i].senior {
 		s.spend(1)
 		taken = taken.add(s.tiers[i].taken)
 	}
 	return taken
 }
 
-// lastTier returns the most junior tier that takes from a position, or nil.
-func (s *set) lastTier(at int32) *tier {
-	for i := s.firstTier[at+1] - 1; i >= s.firstTier[at]; i-- {
-		if s.spend(1); s.tiers[i].count > 0 {
-			return &s.tiers[i]
-		}
+// juniorsTakeByRank returns that, then what they take without the best rank among them, and so on down to zero.
+func (s *set) juniorsTakeByRank(at int32, rank uint32) []int64 {
+	all, taken := []int64{0}, sum{}
+	for i := s.places[at].lastTier; i != none && s.tiers[i].rank > rank; i = s.tiers[i].senior {
+		s.spend(2)
+		taken = taken.add(s.tiers[i].taken)
+		all = append(all, taken.clamped())
 	}
-	return nil
-}
-
-// repair has each overdrawn position give up its most junior debits. It stops and reports false if mayDrop refuses one,
-// or all are kept.
-func (s *set) repair(mayDrop func(at int32, rank uint32) bool) bool {
-	for i := 0; i < len(s.overdrawn); i++ {
-		for at := s.overdrawn[i]; s.net[at].isNegative(); {
-			tier := s.lastTier(at)
-			if mayDrop != nil && (tier == nil || !mayDrop(at, tier.rank)) {
-				return false
-			}
-			s.drop(s.cheapest(at, tier))
-		}
-	}
-	s.overdrawn = s.overdrawn[:0]
-	return true
-}
-
-// cheapest compares a few of a tier's units. Which of them goes makes no difference to the rules, but to drop just any passes
-// a larger overdraft on, and empties the set.
-func (s *set) cheapest(at int32, tier *tier) int32 {
-	takers, best := s.takers[tier.first:][:tier.count], trial{trade: none}
-	for range min(len(takers), candidates) {
-		s.cursor++
-		this := s.weigh(at, takers[s.cursor%len(takers)].unit)
-		if best.trade == none || this.cheaperThan(best) || !best.cheaperThan(this) && this.trade > best.trade {
-			best = this
-		}
-	}
-	return best.trade
-}
-
-// weigh estimates a drop: the overdraft that it removes, against the value that goes and the overdraft of cash that it passes on.
-// To count onward sales too saves a third of the steps, but settles less of every rank (journal/checked-netting.md).
-func (s *set) weigh(at, number int32) trial {
-	u, size, kept, moves := &s.Units[number], s.settled[number], s.kept[number], s.movesOf(number)
-	s.spend(1 + len(moves))
-	this := trial{trade: number, loss: min(size.Cash-kept.Cash, maxValue) + 1}
-	for i := range moves {
-		m := &moves[i]
-		by, net := m.of(size)-m.of(kept), s.net[m.at].clamped()
-		if m.at == at {
-			this.relief = min(-by, -net)
-		} else if by > max(net, 0) && (!u.Securities.moves() || m.at != u.Securities.To) {
-			this.loss += min(by-max(net, 0), maxValue)
-		}
-	}
-	return this
+	slices.Reverse(all)
+	return all
 }

@@ -1,73 +1,104 @@
 package netting
 
-// largestCircle is the most trades that are booked as one. It doesn't depend on the size of slices, so that decides nothing.
+// largestCircle is the most trades that are booked at once. A larger circle settles nothing.
 const largestCircle = 1 << 17
 
 // A slicer cuts a set into pieces that can be booked one after another. A piece starts with one unit. While it overdraws a position,
 // it takes another of the set's credits to that position. There always is one, since the whole set overdraws nothing. And whichever
 // pieces have been booked, the rest still ends with the same balances. So slicing decides nothing.
+//
+// It marks the units that are in a piece as listed.
 type slicer struct {
 	*set
-	// balances are those after the pieces so far, the one in hand included. short lists the positions that it may overdraw.
-	balances []sum
-	short    []int32
-	// credits lists, for each position, units of the set that credit it and may be in no piece yet.
-	credits  [][]int32
-	isPlaced []bool
-	piece    []int32
-	trades   int
+	units []int32
+	// short lists the positions that the piece in hand may overdraw.
+	short  []int32
+	piece  []int32
+	trades int
 }
 
-// slice returns the set in slices. A circle of more than mostTrades trades would hold up a block for seconds, so it doesn't settle.
-func (s *set) slice(mostTrades int) [][]Booking {
-	var units []int32
-	total := 0
-	for _, number := range s.open {
-		if s.spend(1); s.settles(number) {
+// A till is a position as the pieces so far leave it, the one in hand included.
+type till struct {
+	balance sum
+	// credits lists units of the set that credit it, and may be in no piece yet.
+	credits []int32
+	count   int32
+	isKnown bool
+}
+
+// slice returns some units of the set in slices. A circle of more than mostTrades trades would hold up a block for seconds, so it
+// doesn't settle.
+func (s *set) slice(all []int32, mostTrades int) [][]Booking {
+	units, total := make([]int32, 0, len(all)), 0
+	for _, number := range all {
+		if s.spend(2); s.settles(number) {
 			units, total = append(units, number), total+s.Units[number].trades()
 		}
 	}
-	sliceOf := make([]int32, len(s.Units))
 	if total > s.Slice {
-		c, current, filled := newSlicer(s, units), int32(0), 0
-		for _, number := range units {
-			for s.spend(1); !c.isPlaced[number] && s.settles(number); {
-				if !c.cutPiece(number, mostTrades) {
-					c.giveUp()
-					continue
-				}
-				if filled += c.trades; filled > s.Slice && filled > c.trades {
-					current, filled = current+1, c.trades
-				}
-				for _, placed := range c.piece {
-					sliceOf[placed] = current
-				}
-			}
-		}
+		s.cut(units, mostTrades)
 	}
 	var slices [][]Booking
 	for _, number := range units {
 		if s.spend(2); !s.settles(number) {
 			continue
 		}
-		for len(slices) <= int(sliceOf[number]) {
-			slices = append(slices, nil)
+		slice := 0
+		if total > s.Slice {
+			slice = int(s.sliceOf[number])
 		}
-		slices[sliceOf[number]] = append(slices[sliceOf[number]], s.Units[number].booking(number, s.settled[number]))
+		for len(slices) <= slice {
+			slices = append(slices, make([]Booking, 0, min(total, s.Slice)))
+		}
+		slices[slice] = append(slices[slice], s.Units[number].booking(number, s.entries[number].settled))
 	}
 	return slices
 }
 
+// cut gives each unit its slice.
+func (s *set) cut(units []int32, mostTrades int) {
+	c, current, filled := newSlicer(s, units), int32(0), 0
+	for _, number := range units {
+		for s.spend(1); !s.entries[number].isListed && s.settles(number); {
+			if !c.cutPiece(number, mostTrades) {
+				c.giveUp()
+				continue
+			}
+			if filled += c.trades; filled > s.Slice && filled > c.trades {
+				current, filled = current+1, c.trades
+			}
+			for _, placed := range c.piece {
+				s.sliceOf[placed] = current
+			}
+		}
+	}
+}
+
 // settles reports whether a unit is in the set. One without legs always is.
-func (s *set) settles(number int32) bool { return s.settled[number] != Size{} || s.isWhole(number) }
+func (s *set) settles(number int32) bool {
+	return s.entries[number].settled != Size{} || s.isWhole(number)
+}
 
 func newSlicer(s *set, units []int32) *slicer {
-	c := &slicer{set: s, balances: make([]sum, len(s.Positions)), credits: make([][]int32, len(s.Positions)), isPlaced: make([]bool, len(s.Units))}
-	for at, position := range s.Positions {
-		s.spend(1)
-		c.balances[at] = sumOf(position.Held)
+	if s.tills == nil {
+		s.tills, s.sliceOf = make([]till, len(s.places)), make([]int32, len(s.entries))
 	}
+	c, counts := &slicer{set: s, units: units}, 0
 	for _, number := range units {
+		for _, m := range s.movesOf(number) {
+			if s.spend(1); m.by > 0 {
+				c.tills[m.at].count++
+				counts++
+			}
+		}
+	}
+	room := make([]int32, counts)
+	for _, number := range units {
+		for _, m := range s.movesOf(number) {
+			if till := &c.tills[m.at]; !till.isKnown {
+				till.balance, till.credits, room, till.isKnown = sumOf(s.Positions[m.at].Held), room[:0:till.count], room[till.count:], true
+			}
+		}
 		c.listCredits(number)
 	}
 	return c
@@ -75,8 +106,8 @@ func newSlicer(s *set, units []int32) *slicer {
 
 func (c *slicer) listCredits(number int32) {
 	for _, m := range c.movesOf(number) {
-		if c.spend(2); m.of(c.settled[number]) > 0 {
-			c.credits[m.at] = append(c.credits[m.at], number)
+		if c.spend(2); m.of(c.entries[number].settled) > 0 {
+			c.tills[m.at].credits = append(c.tills[m.at].credits, number)
 		}
 	}
 }
@@ -86,7 +117,7 @@ func (c *slicer) cutPiece(first int32, mostTrades int) bool {
 	c.piece, c.short, c.trades = c.piece[:0], c.short[:0], 0
 	c.place(first)
 	for i := 0; i < len(c.short); i++ {
-		for at := c.short[i]; c.balances[at].isNegative(); {
+		for at := c.short[i]; c.tills[at].balance.isNegative(); {
 			if c.place(c.bestCredit(at)); c.trades > mostTrades {
 				return false
 			}
@@ -96,10 +127,12 @@ func (c *slicer) cutPiece(first int32, mostTrades int) bool {
 }
 
 func (c *slicer) place(number int32) {
-	c.isPlaced[number], c.piece, c.trades = true, append(c.piece, number), c.trades+c.Units[number].trades()
+	e := &c.entries[number]
+	e.isListed, c.piece, c.trades = true, append(c.piece, number), c.trades+int(e.trades)
 	for _, m := range c.movesOf(number) {
 		c.spend(2)
-		if c.balances[m.at] = c.balances[m.at].plus(m.of(c.settled[number])); m.by < 0 && c.balances[m.at].isNegative() {
+		balance := &c.tills[m.at].balance
+		if *balance = balance.plus(m.of(e.settled)); m.by < 0 && balance.isNegative() {
 			c.short = append(c.short, m.at)
 		}
 	}
@@ -107,18 +140,19 @@ func (c *slicer) place(number int32) {
 
 // bestCredit compares a few of the credits to an overdrawn position, and returns the one that leaves the fewest overdrawn.
 func (c *slicer) bestCredit(at int32) int32 {
-	best, least := int32(none), 0
-	for tried := 0; tried < min(len(c.credits[at]), candidates) && (best == none || least > 0); {
-		credits := c.credits[at]
+	best, least, till := int32(none), 0, &c.tills[at]
+	for tried := 0; tried < min(len(till.credits), compared) && (best == none || least > 0); {
 		c.cursor++
 		c.spend(2)
-		i := c.cursor % len(credits)
-		number := credits[i]
-		if c.isPlaced[number] || !c.settles(number) {
-			credits[i], c.credits[at] = credits[len(credits)-1], credits[:len(credits)-1]
+		i, last := c.cursor%uint32(len(till.credits)), len(till.credits)-1
+		number := till.credits[i]
+		if c.entries[number].isListed || !c.settles(number) {
+			till.credits[i], till.credits = till.credits[last], till.credits[:last]
 			continue
 		}
-		tried++
+		if tried++; last == 0 {
+			return number
+		}
 		if short := c.shortAfter(number, at); best == none || short < least {
 			best, least = number, short
 		}
@@ -129,7 +163,7 @@ func (c *slicer) bestCredit(at int32) int32 {
 // shortAfter counts how many more positions a unit would leave overdrawn, if it is placed for the sake of one.
 func (c *slicer) shortAfter(number, at int32) (short int) {
 	for _, m := range c.movesOf(number) {
-		if c.spend(2); (m.by < 0 || m.at == at) && c.balances[m.at].plus(m.of(c.settled[number])).isNegative() {
+		if c.spend(2); (m.by < 0 || m.at == at) && c.tills[m.at].balance.plus(m.of(c.entries[number].settled)).isNegative() {
 			short++
 		}
 	}
@@ -140,16 +174,21 @@ func (c *slicer) shortAfter(number, at int32) (short int) {
 // be trades that only happened to draw on the circle.
 func (c *slicer) giveUp() {
 	for _, number := range c.piece {
-		c.isPlaced[number] = false
+		c.entries[number].isListed = false
 		c.listCredits(number)
 		for _, m := range c.movesOf(number) {
-			c.balances[m.at] = c.balances[m.at].plus(-m.of(c.settled[number]))
+			c.tills[m.at].balance = c.tills[m.at].balance.plus(-m.of(c.entries[number].settled))
 		}
 	}
-	c.keep(func(number int32) bool { return c.isPlaced[number] })
+	var left []int32
+	for _, number := range c.units {
+		if c.spend(1); !c.entries[number].isListed && c.settles(number) {
+			left = append(left, number)
+		}
+	}
+	c.reopen(left)
 	for _, number := range c.piece[len(c.piece)/2:] {
 		c.drop(number)
 	}
-	c.repair(nil)
-	c.takeTrail()
+	c.start(nil)
 }

@@ -38,9 +38,10 @@ type nettingRun struct {
 	input  input
 	// following is zero until the first decision.
 	following following
-	// paid is the steps that blocks have given the decision. decision only saves taking those again.
-	paid     int
-	decision *netting.Decision
+	// plans counts those that the decision has given, and paid is the steps that blocks have given it for the next. decision only
+	// saves taking those again.
+	plans, paid int
+	decision    *netting.Decision
 	// slices is what has been decided, and has yet to be booked.
 	slices [][]decided
 	// isRepeated says that an earlier run of this moment was discarded, and suspects who may have caused that.
@@ -62,7 +63,7 @@ func (n *nettingRun) fork() *nettingRun {
 // inherit takes over the decision of a ledger that skips ahead to this run's checkpoint, if that has the same input. Otherwise a
 // node that lags would begin it again at each checkpoint. Either run may be nil.
 func (n *nettingRun) inherit(earlier *nettingRun) {
-	if n != nil && earlier != nil && n.stage == deciding && earlier.stage == deciding && n.input.equals(&earlier.input) {
+	if n != nil && earlier != nil && n.stage == deciding && earlier.stage == deciding && n.plans == earlier.plans && n.input.equals(&earlier.input) {
 		n.decision = earlier.decision
 	}
 }
@@ -103,10 +104,11 @@ func (x *Run) stepRun() bool {
 func (x *Run) endRun() { x.register.phase, x.register.run = admitting, nil }
 
 func (x *Run) beginDecision(n *nettingRun) {
-	if n.input.seal(); len(n.input.units) == 0 {
+	if n.input.seal(); len(n.input.Units) == 0 {
 		x.endRun()
 		return
 	}
+	n.input.Thorough, n.input.Slice = x.register.cycle == RegularCycle, min(x.Limits.Window, usualSlice)
 	if n.stage = deciding; !n.roster.isPartial {
 		n.roster = roster{}
 	}
@@ -118,33 +120,47 @@ const usualSlice = 1 << 13
 // leastGrant has a decision get on, however small the budget is.
 const leastGrant = 1 << 12
 
-// decide spends the rest of the block's budget on the decision, or what that still takes.
-func (x *Run) decide(n *nettingRun) {
+// planWithin returns the decision's next plan, if that takes at most so many steps.
+func (n *nettingRun) planWithin(steps int) *netting.Plan {
 	if n.decision == nil {
-		n.decision = netting.Decide(netting.Problem{Positions: n.input.positions, Units: n.input.units, Names: n.input.numbers,
-			Decided: n.input.decided, Thorough: x.register.cycle == RegularCycle, Slice: min(x.Limits.Window, usualSlice)})
+		n.decision = netting.Decide(n.input.Problem, n.plans)
 	}
-	grant := max(x.Budget.Left()/state.NettingWork, leastGrant)
-	plan := n.decision.Within(n.paid + grant)
+	return n.decision.Within(n.plans, steps)
+}
+
+// decide spends the rest of the block's budget on the decision's next plan, or what that still takes. A plan is booked at once,
+// unless followers or seniors outside the run may yet change it.
+func (x *Run) decide(n *nettingRun) {
+	in, grant := &n.input, max(x.Budget.Left()/state.NettingWork, leastGrant)
+	plan := n.planWithin(n.paid + grant)
 	if plan == nil {
 		n.paid += grant
 		x.Charge(max(grant*state.NettingWork, x.Budget.Left()))
 		return
 	}
-	x.Charge((plan.Steps - n.paid + len(n.input.units)) * state.NettingWork)
-	n.paid, n.decision, n.slices = 0, nil, n.input.slicesOf(plan.Slices...)
-	if n.input.decided == nil {
-		n.input.decided = plan.Slices
-		x.beginFollowing(n, plan.Slices)
-		return
+	x.Charge((plan.Steps - n.paid) * state.NettingWork)
+	if n.plans, n.paid = n.plans+1, 0; plan.IsLast {
+		n.plans, n.decision = 0, nil
 	}
-	n.following.drained = slices.Concat(n.input.slicesOf(plan.Drained)...)
-	x.beginFollowing(n, [][]netting.Booking{plan.Drained})
+	switch {
+	case in.Decided != nil:
+		n.slices, n.following.drained = x.slicesOf(in, plan.Slices...), slices.Concat(x.slicesOf(in, plan.Drained)...)
+		x.beginFollowing(n, [][]netting.Booking{plan.Drained})
+	case in.hasLeaders || n.roster.mayLackSeniors():
+		if in.gathered = append(in.gathered, plan.Slices...); plan.IsLast {
+			in.Decided, in.gathered, n.slices = in.gathered, nil, x.slicesOf(in, in.gathered...)
+			x.beginFollowing(n, in.Decided)
+		}
+	default:
+		if n.stage, n.slices = booking, x.slicesOf(in, plan.Slices...); plan.IsLast {
+			*in = input{}
+		}
+	}
 }
 
 // endFollowing has the run decide again if it has found a follower.
 func (x *Run) endFollowing(n *nettingRun) {
-	if len(n.input.units) > n.following.known {
+	if len(n.input.Units) > n.following.known {
 		n.stage = deciding
 		return
 	}

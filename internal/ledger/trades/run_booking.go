@@ -23,6 +23,8 @@ func (s decided) partOf(t *trade) instruction.Movement {
 // bookNext books the next slice. It reports false if that must wait for another block.
 func (x *Run) bookNext(n *nettingRun) bool {
 	switch {
+	case len(n.slices) == 0 && n.plans > 0:
+		n.stage = deciding
 	case len(n.slices) == 0:
 		x.endRun()
 	case !x.Budget.Fits(len(n.slices[0]) * (state.TryWork + state.ChangeWork + 2*state.LeafWork)):

@@ -12,7 +12,7 @@ import (
 // A checkpoint has all of a run, but of its decision only the steps that have been paid for.
 
 func (n *nettingRun) encode(e codec.Encoder) {
-	e.Numbers(uint64(n.stage), uint64(n.paid), codec.PackFlags(n.isRepeated), uint64(n.suspects.Len()))
+	e.Numbers(uint64(n.stage), uint64(n.plans), uint64(n.paid), codec.PackFlags(n.isRepeated), uint64(n.suspects.Len()))
 	for member, s := range n.suspects.All() {
 		e.Numbers(member[0], uint64(s.strikes), codec.PackFlags(s.isActive))
 	}
@@ -50,7 +50,7 @@ func (f *following) encode(e codec.Encoder) {
 }
 
 func (d *registerDecoder) following(f *following, in *input) {
-	units := uint64(len(in.units)) + 1
+	units := uint64(len(in.Units)) + 1
 	f.known, f.guessed, f.guesses = int(d.below(units)), int(d.below(units)), int(d.below(math.MaxInt))
 	for range d.list {
 		f.leaders = append(f.leaders, d.Number())
@@ -59,15 +59,15 @@ func (d *registerDecoder) following(f *following, in *input) {
 		f.links.Add(linkKey{d.Number(), d.Number(), d.Number()})
 	}
 	f.drained = d.slice()
-	for i := range in.units {
-		if in.units[i].After != nil {
-			f.listed.Add([1]uint64{in.numbers[i]})
+	for i := range in.Units {
+		if in.Units[i].After != nil {
+			f.listed.Add([1]uint64{in.Names[i]})
 		}
 	}
 }
 
 func (d *registerDecoder) run() *nettingRun {
-	n := &nettingRun{stage: stage(d.below(uint64(stages))), paid: int(d.below(math.MaxInt / 2))}
+	n := &nettingRun{stage: stage(d.below(uint64(stages))), plans: int(d.below(math.MaxInt32)), paid: int(d.below(math.MaxInt / 2))}
 	d.Flags(&n.isRepeated)
 	for range d.list {
 		member, s := d.Number(), suspicion{strikes: int(d.Number())}
@@ -80,7 +80,7 @@ func (d *registerDecoder) run() *nettingRun {
 	for range d.list {
 		n.slices = append(n.slices, d.slice())
 	}
-	if figures := len(n.input.figures.figures); (n.stage == copying || figures > 0) && figures != len(n.input.positions) {
+	if figures := len(n.input.figures.figures); (n.stage == copying || figures > 0) && figures != len(n.input.Positions) {
 		d.Fail("bad netting run")
 	}
 	return n
@@ -130,22 +130,25 @@ func (d *registerDecoder) roster(r *roster) {
 }
 
 func (in *input) encode(e codec.Encoder) {
-	e.Number(len(in.positions))
-	for _, p := range in.positions {
+	e.Number(len(in.Positions))
+	for _, p := range in.Positions {
 		e.Numbers(uint64(p.Held), uint64(state.MaxPosition-p.Most), uint64(p.Asset))
 	}
-	e.Number(len(in.units))
-	for i := range in.units {
-		encodeUnit(e, &in.units[i], in.numbers[i])
-		if in.units[i].Group != nil {
-			e.Numbers(in.grouped.Get([1]uint64{in.numbers[i]})...)
+	e.Number(len(in.Units))
+	for i := range in.Units {
+		encodeUnit(e, &in.Units[i], in.Names[i])
+		if in.Units[i].Group != nil {
+			e.Numbers(in.grouped.Get([1]uint64{in.Names[i]})...)
 		}
 	}
-	e.Number(len(in.decided))
-	for _, slice := range in.decided {
-		e.Number(len(slice))
-		for _, b := range slice {
-			e.Numbers(uint64(b.Unit), uint64(b.Size.Securities), uint64(b.Size.Cash))
+	e.Numbers(uint64(in.Slice), codec.PackFlags(in.Thorough))
+	for _, plan := range [...][][]netting.Booking{in.Decided, in.gathered} {
+		e.Number(len(plan))
+		for _, slice := range plan {
+			e.Number(len(slice))
+			for _, b := range slice {
+				e.Numbers(uint64(b.Unit), uint64(b.Size.Securities), uint64(b.Size.Cash))
+			}
 		}
 	}
 	e.Numbers(in.next[:]...)
@@ -160,22 +163,26 @@ func (in *input) encode(e codec.Encoder) {
 func (d *registerDecoder) input(in *input) {
 	*in = newInput(0)
 	for range d.list {
-		in.positions = append(in.positions, netting.Position{Held: d.quantity(), Most: state.MaxPosition - d.quantity(), Asset: uint32(d.Number())})
+		in.Positions = append(in.Positions, netting.Position{Held: d.quantity(), Most: state.MaxPosition - d.quantity(), Asset: uint32(d.Number())})
 	}
 	for range d.list {
-		unit, number := d.unit(len(in.positions))
-		if in.units, in.numbers = append(in.units, unit), append(in.numbers, number); unit.Group != nil {
+		unit, number := d.unit(len(in.Positions))
+		if in.add(unit, number); unit.Group != nil {
 			numbers := make([]uint64, len(unit.Group))
 			d.Words(numbers)
 			in.grouped.Put([1]uint64{number}, numbers)
 		}
 	}
-	for range d.list {
-		var slice []netting.Booking
+	in.Slice = int(d.below(usualSlice + 1))
+	d.Flags(&in.Thorough)
+	for _, plan := range [...]*[][]netting.Booking{&in.Decided, &in.gathered} {
 		for range d.list {
-			slice = append(slice, netting.Booking{Unit: int32(d.below(uint64(len(in.units)))), Size: netting.Size{Securities: d.quantity(), Cash: d.quantity()}})
+			var slice []netting.Booking
+			for range d.list {
+				slice = append(slice, netting.Booking{Unit: int32(d.below(uint64(len(in.Units)))), Size: netting.Size{Securities: d.quantity(), Cash: d.quantity()}})
+			}
+			*plan = append(*plan, slice)
 		}
-		in.decided = append(in.decided, slice)
 	}
 	d.Words(in.next[:])
 	for range d.list {

@@ -39,12 +39,12 @@ func (f following) fork() following {
 // and at more the more have settled.
 func (x *Run) beginFollowing(n *nettingRun, settling [][]netting.Booking) {
 	f, in := &n.following, &n.input
-	n.stage, f.leaders, f.known, f.guessed = listingFollowers, nil, len(in.units), len(in.units)
-	f.guesses = x.Limits.Window/8 + len(in.units) - f.listed.Len() + 8*len(f.drained)
+	n.stage, f.leaders, f.known, f.guessed = listingFollowers, nil, len(in.Units), len(in.Units)
+	f.guesses = x.Limits.Window/8 + len(in.Units) - f.listed.Len() + 8*len(f.drained)
 	for _, bookings := range settling {
 		for _, b := range bookings {
-			if unit := &in.units[b.Unit]; unit.IsFollowed && b.Size.Securities == unit.Securities.Quantity {
-				f.leaders = append(f.leaders, in.numbers[b.Unit])
+			if unit := &in.Units[b.Unit]; unit.IsFollowed && b.Size.Securities == unit.Securities.Quantity {
+				f.leaders = append(f.leaders, in.Names[b.Unit])
 			}
 		}
 	}
@@ -71,8 +71,8 @@ func (x *Run) listNextFollower(n *nettingRun) bool {
 	case len(f.leaders) > 0:
 		x.openLinksTo(f, f.leaders[0])
 		f.leaders = f.leaders[1:]
-	case f.guessed < len(n.input.units):
-		x.openLinksTo(f, n.input.numbers[f.guessed])
+	case f.guessed < len(n.input.Units):
+		x.openLinksTo(f, n.input.Names[f.guessed])
 		f.guessed++
 	default:
 		return false
@@ -103,6 +103,15 @@ func (x *Run) copyFollower(n *nettingRun, t *trade) {
 	if x.copyGroup(n, group, uint32(unitKey(group).class()), x.leadersOf(group)) {
 		n.following.listed.Add(key)
 	}
+}
+
+// isFollowed reports whether an open trade comes after any of some.
+func (x *Run) isFollowed(group ...*trade) bool {
+	return slices.ContainsFunc(refsOf(group), func(ref instruction.RefKey) bool {
+		x.Charge(state.SeekWork)
+		_, found := x.queues.links.first(link{key: ref, after: true})
+		return found
+	})
 }
 
 func refsOf(group []*trade) (refs []instruction.RefKey) {

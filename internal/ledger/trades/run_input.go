@@ -12,13 +12,12 @@ import (
 // An input is a run's copy of its units, and of their positions as of the clock's time. Transfers go on while it is made, but
 // only those that leave enough for all due trades. So it is the same at any budget, and its set can be booked.
 type input struct {
-	units     []netting.Unit
-	positions []netting.Position
-	// numbers has the number of each unit's trade, or of its group's first, and grouped those of each group's trades.
-	numbers []uint64
+	// Its names are the numbers of the units' trades, or of their groups' first. grouped has those of each group's trades.
+	netting.Problem
 	grouped btree.Tree[[1]uint64, []uint64]
-	// decided is the set that followers are to be seen to in, or nil.
-	decided [][]netting.Booking
+	// hasLeaders says that some unit is followed, and gathered has the slices that are held back until the decision is complete.
+	hasLeaders bool
+	gathered   [][]netting.Booking
 
 	// The rest is needed only while units may be added. next is where it goes on in the roster.
 	next precedence
@@ -38,20 +37,25 @@ func (in input) fork() input {
 
 // newInput has room for so many units.
 func newInput(units int) input {
-	return input{units: make([]netting.Unit, 0, units), numbers: make([]uint64, 0, units), positions: make([]netting.Position, 0, 2*units),
+	return input{Problem: netting.Problem{Units: make([]netting.Unit, 0, units), Names: make([]uint64, 0, units), Positions: make([]netting.Position, 0, 2*units)},
 		figures: newFigureList(2 * units), started: newFigureList(units)}
 }
 
 // seal forgets how to add units, unless followers may come.
 func (in *input) seal() {
-	if !slices.ContainsFunc(in.units, func(u netting.Unit) bool { return u.IsFollowed }) {
-		*in = input{units: in.units, positions: in.positions, numbers: in.numbers, grouped: in.grouped}
+	if !in.hasLeaders {
+		*in = input{Problem: in.Problem, grouped: in.grouped}
 	}
+}
+
+func (in *input) add(unit netting.Unit, number uint64) {
+	in.Units, in.Names, in.hasLeaders = append(in.Units, unit), append(in.Names, number), in.hasLeaders || unit.IsFollowed
 }
 
 // equals reports whether package netting would find no difference between two inputs.
 func (in *input) equals(other *input) bool {
-	return slices.Equal(in.positions, other.positions) && slices.Equal(in.numbers, other.numbers) && slices.EqualFunc(in.decided, other.decided, slices.Equal) && slices.EqualFunc(in.units, other.units, func(a, b netting.Unit) bool {
+	return in.Thorough == other.Thorough && in.Slice == other.Slice &&
+		slices.Equal(in.Positions, other.Positions) && slices.Equal(in.Names, other.Names) && slices.EqualFunc(in.Decided, other.Decided, slices.Equal) && slices.EqualFunc(in.Units, other.Units, func(a, b netting.Unit) bool {
 		return a.Trade == b.Trade && a.Rank == b.Rank && a.Member == b.Member && a.IsFollowed == b.IsFollowed && slices.Equal(a.Group, b.Group) && slices.Equal(a.After, b.After) &&
 			(a.Parts == b.Parts || a.Parts != nil && b.Parts != nil && *a.Parts == *b.Parts)
 	})
@@ -96,7 +100,7 @@ func (x *Run) copyTrade(n *nettingRun, t *trade, rank uint32) {
 		x.noteLeftOut(t, met)
 		return
 	}
-	x.addTrade(n, t, netting.Unit{Rank: rank, Member: t.lacks().Member, IsFollowed: t.followed})
+	x.addTrade(n, t, netting.Unit{Rank: rank, Member: t.lacks().Member, IsFollowed: t.followed && x.isFollowed(t)})
 }
 
 // addTrade completes the unit of a trade that is in no group, and adds it.
@@ -109,7 +113,7 @@ func (x *Run) addTrade(n *nettingRun, t *trade, unit netting.Unit) {
 			unit.Parts.Done.Cash = int64(t.total.Amount)
 		}
 	}
-	in.units, in.numbers = append(in.units, unit), append(in.numbers, t.number)
+	in.add(unit, t.number)
 }
 
 // copyGroup adds the unit of a trade with links, and reports false if it is left out.
@@ -118,7 +122,7 @@ func (x *Run) copyGroup(n *nettingRun, group []*trade, rank uint32, leaders []ui
 		return false
 	}
 	in, first, numbers := &n.input, group[0], make([]uint64, 0, len(group))
-	unit := netting.Unit{Rank: rank, Member: first.sides[0].Sender, After: leaders, IsFollowed: true}
+	unit := netting.Unit{Rank: rank, Member: first.sides[0].Sender, After: leaders, IsFollowed: x.isFollowed(group...)}
 	if !first.isGrouped() {
 		x.addTrade(n, first, unit)
 		return true
@@ -128,7 +132,7 @@ func (x *Run) copyGroup(n *nettingRun, group []*trade, rank uint32, leaders []ui
 		unit.Group, numbers = append(unit.Group, netting.Trade{Securities: x.copyLeg(n, legs[0]), Cash: x.copyLeg(n, legs[1])}), append(numbers, t.number)
 	}
 	in.grouped.Put([1]uint64{first.number}, numbers)
-	in.units, in.numbers = append(in.units, unit), append(in.numbers, first.number)
+	in.add(unit, first.number)
 	return true
 }
 
@@ -209,7 +213,7 @@ func (x *Run) copyOwnLeg(n *nettingRun, leg movement) netting.Leg {
 	from := x.indexOf(n, at)
 	kept, isNew := n.input.figures.add(keptFigure | at.Figure())
 	if isNew {
-		n.input.positions = append(withRoom(n.input.positions), netting.Position{Most: state.MaxPosition, Asset: at.Asset})
+		n.input.Positions = append(withRoom(n.input.Positions), netting.Position{Most: state.MaxPosition, Asset: at.Asset})
 	}
 	return netting.Leg{From: from, To: int32(kept), Quantity: int64(leg.quantity)}
 }
@@ -225,7 +229,7 @@ func (x *Run) copyLeg(n *nettingRun, leg movement) netting.Leg {
 func (x *Run) indexOf(n *nettingRun, at state.Place) int32 {
 	index, isNew := n.input.figures.add(at.Figure())
 	if isNew {
-		n.input.positions = append(withRoom(n.input.positions), x.positionAt(n, at))
+		n.input.Positions = append(withRoom(n.input.Positions), x.positionAt(n, at))
 	}
 	return int32(index)
 }
@@ -241,11 +245,12 @@ func (x *Run) positionAt(n *nettingRun, at state.Place) netting.Position {
 }
 
 // slicesOf returns slices by the numbers of their trades.
-func (in *input) slicesOf(plan ...[]netting.Booking) (all [][]decided) {
+func (x *Run) slicesOf(in *input, plan ...[]netting.Booking) (all [][]decided) {
 	for _, bookings := range plan {
+		x.Charge(len(bookings) * state.NettingWork)
 		slice := make([]decided, 0, len(bookings))
 		for _, b := range bookings {
-			switch unit, number := &in.units[b.Unit], in.numbers[b.Unit]; {
+			switch unit, number := &in.Units[b.Unit], in.Names[b.Unit]; {
 			case unit.Group != nil:
 				for _, number := range in.grouped.Get([1]uint64{number}) {
 					slice = append(slice, decided{number: number})
@@ -264,9 +269,9 @@ func (in *input) slicesOf(plan ...[]netting.Booking) (all [][]decided) {
 }
 
 func (in *input) worstDecidedRank() (worst uint64) {
-	for _, bookings := range in.decided {
+	for _, bookings := range in.Decided {
 		for _, b := range bookings {
-			worst = max(worst, uint64(in.units[b.Unit].Rank))
+			worst = max(worst, uint64(in.Units[b.Unit].Rank))
 		}
 	}
 	return worst

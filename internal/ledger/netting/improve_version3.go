@@ -6,26 +6,25 @@ import (
 )
 
 // improve tries the dropped trades again, the most valuable first, until a whole round gains nothing.
-func (s *search) improve(budget int) {
+func (s *valueSearch) improve(budget int) {
 	if !slices.Contains(s.taken, false) {
 		return
 	}
 	s.spent += budget
 	defer func() { s.spent -= budget }()
 	order := slices.Clone(s.admitted)
-	sortMetered(s.meter, order, func(a, b int32) int {
+	slices.SortFunc(order, func(a, b int32) int {
 		return cmp.Or(cmp.Compare(s.trades[b].value(), s.trades[a].value()), cmp.Compare(a, b))
 	})
 	for before := int64(-1); s.value > before && budget > 0; {
 		before = s.value
 		budget -= len(order)
 		for _, number := range order {
-			if s.spend(1); !s.taken[number] && budget > 0 {
+			if !s.taken[number] && budget > 0 {
 				allowance := min(budget, stepsPerRetry)
 				s.steps = allowance
 				s.retry(number)
 				budget -= allowance - s.steps
-				s.spend(allowance - s.steps)
 			}
 		}
 	}
@@ -37,7 +36,7 @@ const stepsPerRetry = 250_000
 
 // retry takes one dropped trade back, drops others to repair what that overdraws, and undoes it all
 // unless the set is now worth more.
-func (s *search) retry(number int32) {
+func (s *valueSearch) retry(number int32) {
 	before := s.value
 	s.kept = number
 	if !s.takeWithSupplies(number) || !s.repairAbove(before) {
@@ -47,7 +46,7 @@ func (s *search) retry(number int32) {
 }
 
 // repairAbove drops trades until nothing is overdrawn, and gives up as soon as the set is worth no more than floor.
-func (s *search) repairAbove(floor int64) bool {
+func (s *valueSearch) repairAbove(floor int64) bool {
 	s.takeOnwardDeliveries(s.kept)
 	var overdrawn overdrafts
 	for _, number := range s.trail {
@@ -70,7 +69,7 @@ func (s *search) repairAbove(floor int64) bool {
 
 // takeWithSupplies takes a trade into the set, and with it the dropped deliveries that bring its seller the securities.
 // It reports whether it found enough of them.
-func (s *search) takeWithSupplies(number int32) bool {
+func (s *valueSearch) takeWithSupplies(number int32) bool {
 	s.toggle(number)
 	leg := s.trades[number].Securities
 	for leg.moves() && s.net[leg.From] < 0 {
@@ -83,7 +82,7 @@ func (s *search) takeWithSupplies(number int32) bool {
 }
 
 // takeOnwardDeliveries takes the dropped trades that a trade's buyer can now deliver, and so on down the chain.
-func (s *search) takeOnwardDeliveries(number int32) {
+func (s *valueSearch) takeOnwardDeliveries(number int32) {
 	leg := s.trades[number].Securities
 	if !leg.moves() || s.exhausted() {
 		return

@@ -2,15 +2,12 @@ package netting
 
 import "slices"
 
-// A search is a set of trades, and the balances that settling it would leave.
-type search struct {
-	*meter
+// A valueSearch is a set of trades, and the balances that settling it would leave.
+type valueSearch struct {
 	trades []Trade
 	// admitted are the trades that may be taken, by priority.
 	admitted []int32
 	taken    []bool
-	// ranks, unless it is nil, has a short position drop only the most junior of its trades.
-	ranks []uint32
 	// net is negative where the set overdraws a position.
 	net       []int64
 	positions []position
@@ -33,21 +30,17 @@ type position struct {
 	isCash bool
 }
 
-const none = -1
-
 // newSearch starts with every trade taken.
-func newSearch(trades []Trade, balances []int64, m *meter) *search {
-	s := &search{
-		meter: m, trades: trades, admitted: admissible(trades, balances, m), taken: make([]bool, len(trades)),
+func newSearch(trades []Trade, balances []int64) *valueSearch {
+	s := &valueSearch{
+		trades: trades, admitted: admissible(trades, balances, nil), taken: make([]bool, len(trades)),
 		net: slices.Clone(balances), positions: make([]position, len(balances)), kept: none,
 	}
-	debits, credits := listsOf(trades, s.admitted, len(balances), m)
+	debits, credits := listsOf(trades, s.admitted, len(balances), nil)
 	for i := range s.positions {
-		m.spend(1)
 		s.positions[i].debits, s.positions[i].credits = debits[i], credits[i]
 	}
 	for _, number := range s.admitted {
-		m.spend(3)
 		trade := &trades[number]
 		if trade.Cash.moves() {
 			s.positions[trade.Cash.From].isCash, s.positions[trade.Cash.To].isCash = true, true
@@ -57,40 +50,15 @@ func newSearch(trades []Trade, balances []int64, m *meter) *search {
 	return s
 }
 
-// listsOf lists each position's debits and credits among some trades, in order. All lists share one allocation.
-func listsOf(trades []Trade, numbers []int32, positions int, m *meter) (debits, credits [][]int32) {
-	counts, room := make([]struct{ debits, credits int32 }, positions), make([]int32, 4*len(numbers))
-	for _, number := range numbers {
-		m.spend(2)
-		for leg := range trades[number].moving {
-			counts[leg.From].debits++
-			counts[leg.To].credits++
-		}
-	}
-	debits, credits = make([][]int32, positions), make([][]int32, positions)
-	for i, count := range counts {
-		m.spend(1)
-		debits[i], room = room[:0:count.debits], room[count.debits:]
-		credits[i], room = room[:0:count.credits], room[count.credits:]
-	}
-	for _, number := range numbers {
-		m.spend(4)
-		for leg := range trades[number].moving {
-			debits[leg.From], credits[leg.To] = append(debits[leg.From], number), append(credits[leg.To], number)
-		}
-	}
-	return debits, credits
-}
-
-func (s *search) exhausted() bool { return s.steps <= 0 }
+func (s *valueSearch) exhausted() bool { return s.steps <= 0 }
 
 // toggle takes a dropped trade or drops a taken one, in a way that can be undone.
-func (s *search) toggle(number int32) {
+func (s *valueSearch) toggle(number int32) {
 	s.trail = append(s.trail, number)
 	s.flip(number)
 }
 
-func (s *search) undo(mark int) {
+func (s *valueSearch) undo(mark int) {
 	for len(s.trail) > mark {
 		last := len(s.trail) - 1
 		s.flip(s.trail[last])
@@ -98,10 +66,40 @@ func (s *search) undo(mark int) {
 	}
 }
 
-func (s *search) flip(number int32) {
+func (s *valueSearch) flip(number int32) {
 	s.steps--
 	trade, taken := &s.trades[number], !s.taken[number]
 	s.taken[number] = taken
 	s.value += signed(trade.value(), taken)
 	trade.book(s.net, taken)
+}
+
+// searchByValue finds a valuable set that overdraws nothing, in about so many steps. The trades' order decides between those that do
+// equally well.
+//
+//  1. Take every trade.
+//  2. While a position is overdrawn, drop the trade that removes most overdraft for the value that is lost.
+//  3. Try each dropped trade again, repair what that overdraws, and keep the result if it is worth more.
+//
+// A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses includes the rest
+// of the chain, and taking a trade again brings the rest of its chain back.
+func searchByValue(trades []Trade, balances []int64, budget int) *valueSearch {
+	s := newSearch(trades, balances)
+	s.repairAll(budget / 2)
+	s.improve(budget / 2)
+	return s
+}
+
+func (s *solver) takeByValue(balances []int64) {
+	trades := make([]Trade, len(s.admitted))
+	for i, number := range s.admitted {
+		trades[i] = s.candidates[number].Trade
+	}
+	byValue := searchByValue(trades, balances, s.effort.Value)
+	s.spent += byValue.spent
+	for i, taken := range byValue.taken {
+		if taken {
+			s.flip(s.admitted[i])
+		}
+	}
 }
