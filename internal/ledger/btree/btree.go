@@ -3,6 +3,8 @@ package btree
 
 import (
 	"iter"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
 
 // Words are the keys of trees: a few words, the most significant first.
@@ -26,6 +28,8 @@ func precedes[Key Words](a, b *Key) bool {
 type Tree[Key Words, Value any] struct {
 	root *node[Key, Value]
 	size int
+	// height counts the levels above the leaves.
+	height int
 	// generation counts the forks that led to this tree. The nodes of the same generation are this tree's own, and it
 	// may change them in place.
 	generation uint64
@@ -34,7 +38,8 @@ type Tree[Key Words, Value any] struct {
 // A Set is a tree of keys alone.
 type Set[Key Words] = Tree[Key, struct{}]
 
-const fanOut = 32
+// With 30 entries, the nodes of sets just fill sizes that the allocator has.
+const fanOut = 30
 
 // A node has either values or children. A child's keys are at least its own key in the node, and below the next child's.
 type node[Key Words, Value any] struct {
@@ -88,6 +93,16 @@ func (t *Tree[Key, Value]) Find(key Key) (value Value, found bool) {
 		return n.values[at], true
 	}
 	return value, false
+}
+
+// Prefetch asks for the leaf in which a key belongs, if the tree is too large to stay in the cache.
+func (t *Tree[Key, Value]) Prefetch(key Key) {
+	if n := t.root; t.height > 1 {
+		for range t.height {
+			n = n.children[n.childFor(&key)]
+		}
+		prefetch.Whole(n)
+	}
 }
 
 // Seek returns the first key that doesn't precede the pivot.
@@ -184,7 +199,7 @@ func (t *Tree[Key, Value]) Put(key Key, value Value) {
 	if split := t.putUnder(t.own(&t.root), &key, value, true); split != nil {
 		root := t.newNode(true)
 		root.count, root.keys[1], root.children[0], root.children[1] = 2, split.keys[0], t.root, split
-		t.root = root
+		t.root, t.height = root, t.height+1
 	}
 }
 
@@ -271,7 +286,7 @@ func (t *Tree[Key, Value]) Remove(key Key) {
 	}
 	t.removeUnder(t.own(&t.root), &key)
 	for t.root.children != nil && t.root.count == 1 {
-		t.root = t.root.children[0]
+		t.root, t.height = t.root.children[0], t.height-1
 	}
 }
 

@@ -1,15 +1,45 @@
 package btree
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
-// SetOf returns the set of some keys, which it sorts. That is several times faster than adding them in any order, and
+// SetOf returns the set of some keys, which it overwrites. That is several times faster than adding them in any order, and
 // leaves the nodes full.
 func SetOf[Key Words](keys []Key) (set Set[Key]) {
-	sortFrom(keys, 0)
-	for _, key := range keys {
-		set.Add(key)
+	Sort(keys)
+	keys = slices.Compact(keys)
+	var level []*node[Key, struct{}]
+	for some := range slices.Chunk(keys, fanOut) {
+		leaf := set.newNode(false)
+		leaf.count, level = copy(leaf.keys[:], some), append(level, leaf)
+	}
+	for set.size = len(keys); len(level) > 1; set.height++ {
+		var above []*node[Key, struct{}]
+		for children := range slices.Chunk(level, fanOut) {
+			parent := set.newNode(true)
+			for i, child := range children {
+				parent.keys[i], parent.children[i] = child.keys[0], child
+			}
+			parent.count, above = len(children), append(above, parent)
+		}
+		level, above[0].keys[0] = above, *new(Key) // The first child also takes all lower keys.
+	}
+	if len(level) > 0 {
+		set.root = level[0]
 	}
 	return set
+}
+
+// Sort sorts keys.
+func Sort[Key Words](keys []Key) {
+	for i := 1; i < len(keys); i++ {
+		if precedes(&keys[i], &keys[i-1]) {
+			sortFrom(keys, 0)
+			return
+		}
+	}
 }
 
 // sortFrom sorts keys that are equal before one of their words. It first spreads many over 256 parts by that word.

@@ -6,6 +6,13 @@ import (
 	"testing"
 )
 
+func keysOf(set *Set[[3]uint64]) (keys [][3]uint64) {
+	for key := range set.All() {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
 func TestSetOfHasEachKeyOnceAndInOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 100 {
@@ -14,7 +21,19 @@ func TestSetOfHasEachKeyOnceAndInOrder(t *testing.T) {
 			keys[i] = [3]uint64{random.Uint64() >> shifts[0], ^(random.Uint64() >> shifts[1]), random.Uint64() >> shifts[2]}
 		}
 		want := slices.Compact(slices.SortedFunc(slices.Values(keys), func(a, b [3]uint64) int { return slices.Compare(a[:], b[:]) }))
-		if set := SetOf(keys); set.Len() != len(want) || !slices.Equal(slices.Compact(keys), want) {
+		set := SetOf(keys)
+		for range 3 { // It goes on as any other tree does.
+			more := [3]uint64{random.Uint64() >> random.IntN(70)}
+			if at, found := slices.BinarySearchFunc(want, more, func(a, b [3]uint64) int { return slices.Compare(a[:], b[:]) }); found {
+				want = slices.Delete(want, at, at+1)
+				set.Remove(more)
+			} else {
+				want = slices.Insert(want, at, more)
+				set.Add(more)
+			}
+			set.Prefetch(more)
+		}
+		if set.Len() != len(want) || !slices.Equal(keysOf(&set), want) {
 			t.Fatalf("of %d keys it has %d, or they were not sorted", len(want), set.Len())
 		}
 	}

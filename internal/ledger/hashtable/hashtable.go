@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
@@ -30,12 +31,30 @@ func (s *slot[Value]) isEmpty() bool { return s.value == *new(Value) }
 // collide. The order of slots never reaches an outcome or a snapshot.
 var tableSecret = maphash.String(maphash.MakeSeed(), "")
 
-func New(entries int) Table { return Table{slots: make([]slot[uint64], slotsFor(entries))} }
+func New(entries int) Table { return Table{slots: Zeros[slot[uint64]](slotsFor(entries))} }
 
 // Reserve makes room for so many more keys.
 func (t *Map[Value]) Reserve(keys int) { t.resize(slotsFor(t.used + keys)) }
 
+// Trim gives back room that was reserved in vain, if that is much.
+func (t *Map[Value]) Trim() {
+	if enough := slotsFor(t.used); len(t.slots) > enough+enough/3 {
+		t.resize(enough)
+	}
+}
+
 func slotsFor(keys int) int { return max(min(2*keys+8, large), keys+keys*2/5) }
+
+// Zeros makes the slots of a table, and writes to each page of them. A fresh page that a search reads first would fault twice.
+func Zeros[Slot any](count int) []Slot {
+	const page = 4096
+	var zero Slot
+	slots := make([]Slot, count)
+	for i := 0; i < count; i += max(page/int(unsafe.Sizeof(zero)), 1) {
+		slots[i] = zero
+	}
+	return slots
+}
 
 func Scramble(key uint64) uint64 {
 	high, low := bits.Mul64(key^tableSecret, 0x9e3779b97f4a7c15)
@@ -78,14 +97,30 @@ const large = 1 << 18
 
 // Set stores a value. Zero removes the key.
 func (t *Map[Value]) Set(key uint64, value Value) {
+	t.makeRoom()
+	t.setAt(t.find(key), slot[Value]{key, value})
+}
+
+// Add adds to a key's number, and returns what that was.
+func Add(t *Table, key, more uint64) (before uint64) {
+	t.makeRoom()
+	at := t.find(key)
+	before = t.slots[at].value
+	t.setAt(at, slot[uint64]{key, before + more})
+	return before
+}
+
+func (t *Map[Value]) makeRoom() {
 	switch size := len(t.slots); {
 	case 2*t.used < size:
 	case size < large:
 		t.resize(2*size + 8)
 	case 4*t.used >= 3*size:
-		t.resize(size + size/2)
+		t.resize(size + size/3)
 	}
-	at, next := t.find(key), slot[Value]{key, value}
+}
+
+func (t *Map[Value]) setAt(at int, next slot[Value]) {
 	switch was := &t.slots[at]; {
 	case !next.isEmpty():
 		if was.isEmpty() {
@@ -115,7 +150,7 @@ func Passes(home, hole, other int) bool { return uint(hole-home) < uint(other-ho
 
 func (t *Map[Value]) resize(slots int) {
 	old := t.slots
-	t.slots = make([]slot[Value], slots)
+	t.slots = Zeros[slot[Value]](slots)
 	for i := range old {
 		if !old[i].isEmpty() {
 			t.slots[t.find(old[i].key)] = old[i]

@@ -149,7 +149,7 @@ func (l *leads) push(e Event) {
 		return
 	}
 	ahead := l.byFigure[Figure(e.Subject)]
-	if ahead.net = ahead.net.changedBy(e.Value); e.IsCredit() {
+	if ahead.net = ahead.net.ChangedBy(e.Value); e.IsCredit() {
 		l.credits[len(l.credits)-1] = credit{uint64(e.Value), ahead.latest}
 		ahead.unspent, ahead.latest = ahead.unspent+uint64(e.Value), l.reached+len(l.credits)
 	} else {
@@ -172,7 +172,7 @@ func (l *leads) spend(ahead *lead, debit uint64) {
 func (l *leads) pop(e Event) {
 	if e.Kind == Changed {
 		ahead := l.byFigure[Figure(e.Subject)]
-		ahead.net, ahead.unspent = ahead.net.changedBy(-e.Value), ahead.unspent-l.credits[0].left
+		ahead.net, ahead.unspent = ahead.net.ChangedBy(-e.Value), ahead.unspent-l.credits[0].left
 		l.store(Figure(e.Subject), ahead)
 	}
 	if l.credits, l.reached = l.credits[1:], l.reached+1; len(l.credits) == 0 {

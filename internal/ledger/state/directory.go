@@ -129,7 +129,7 @@ func (d *Directory) SetUnsolicited(account uint64, takes bool) {
 	}
 }
 
-func slotsFor(accounts int) []slot { return make([]slot, accounts+accounts/2+8) }
+func slotsFor(accounts int) []slot { return hashtable.Zeros[slot](accounts + accounts/2 + 8) }
 
 func (d *Directory) home(hash uint64) int {
 	home, _ := bits.Mul64(hash, uint64(len(d.slots)))

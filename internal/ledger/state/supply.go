@@ -21,7 +21,8 @@ func (s Supply) Minus(quantity uint64) Supply {
 	return Supply{s.High - borrow, low}
 }
 
-func (s Supply) changedBy(change int64) Supply {
+// ChangedBy adds a quantity, or takes it off if it is negative.
+func (s Supply) ChangedBy(change int64) Supply {
 	if change < 0 {
 		return s.Minus(uint64(-change))
 	}

@@ -3,11 +3,13 @@ package trades
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -79,48 +81,81 @@ func (d *registerDecoder) prefetchAccounts(row []byte) {
 	}
 }
 
-// Index makes the totals and indexes of a register that has been loaded whole, and returns its queues.
+// Index makes the totals and indexes of a register that has been loaded whole, and returns its queues. The three parts of that
+// change nothing that another reads.
 func (r *Register) Index(beside func(func())) *Queues {
-	queues := make(chan *Queues, 1)
-	if frozen := *r; beside == nil {
-		queues <- QueuesOf(&frozen)
-	} else {
-		beside(func() { queues <- QueuesOf(&frozen) })
+	q := &Queues{register: r}
+	var others sync.WaitGroup
+	for _, fill := range [...]func(){q.fillRest, q.fillTrees} {
+		if beside == nil {
+			fill()
+		} else {
+			others.Add(1)
+			beside(func() { defer others.Done(); fill() })
+		}
 	}
-	var sizes []int
 	for t := range r.from(0) {
 		r.count(t, 1)
-		for _, member := range t.members {
-			sizes = append(sizes, make([]int, max(int(member)+1-len(sizes), 0))...)
-			sizes[member]++
-		}
 	}
-	for _, size := range sizes {
-		r.byMember = append(r.byMember, make([]uint64, 0, size+size/8))
-	}
-	r.fillIndexes()
-	return <-queues
+	r.indexAfresh()
+	others.Wait()
+	return q
 }
 
-// QueuesOf makes a register's queues. The keys of those by position are scattered, so it gathers them first.
+// QueuesOf makes a register's queues.
 func QueuesOf(r *Register) *Queues {
-	q := &Queues{register: r, alarms: alarms{newest: r.numbered}}
-	short, otherLegs := make([]shortKey, 0, r.Len()), make([]otherLegKey, 0, r.Len())
-	q.debts.owed.low.Reserve(r.Len() * 3 / 2) // About half of all trades have two legs.
+	q := &Queues{register: r}
+	q.fillRest()
+	q.fillTrees()
+	return q
+}
+
+// fillTrees makes those that most trades are in. Their keys are scattered, so it gathers them first.
+func (q *Queues) fillTrees() {
+	r := q.register
+	short, otherLegs, fresh, owing := gathering[shortKey](r), gathering[otherLegKey](r), gathering[freshKey](r), gathering[owingKey](r)
+	alarms, lastMoments, dated := gathering[alarmKey](r), gathering[alarmKey](r), gathering[[4]uint64](r)
 	for t := range r.from(0) {
-		f := r.filingOf(t)
-		keys := f.keys()
-		if q.replaceInRest(filing{}, f, &queueKeys{}, &keys); keys.short != (shortKey{}) {
-			short = append(short, keys.short)
-		}
-		if keys.otherLeg != (otherLegKey{}) {
-			otherLegs = append(otherLegs, keys.otherLeg)
+		keys := r.filingOf(t).keys()
+		short, otherLegs, fresh, owing = gather(short, keys.short), gather(otherLegs, keys.otherLeg), gather(fresh, keys.fresh), gather(owing, t.owingKey())
+		if alarms, lastMoments = gather(alarms, keys.alarm), gather(lastMoments, t.lastMomentKey()); keys.dated != (datedKey{}) {
+			dated = append(dated, [4]uint64{keys.dated[0], keys.dated[1], keys.dated[2], uint64(t.dated())})
 		}
 	}
+	q.fresh, q.owing, q.lastMoments = btree.SetOf(fresh), btree.SetOf(owing), btree.SetOf(lastMoments)
+	q.alarms.filed, q.alarms.newest = btree.SetOf(alarms), r.numbered
 	if q.short, q.otherLegs = btree.SetOf(short), btree.SetOf(otherLegs); len(short) > 0 {
 		q.noteLacked(short[0])
 	}
-	return q
+	btree.Sort(dated)
+	for _, entry := range dated {
+		q.dated.Put(datedKey(entry[:]), datedTrade(entry[3]))
+	}
+}
+
+// gathering returns room for a key of each trade. What stays empty is never touched, and so takes no memory.
+func gathering[Key btree.Words](r *Register) []Key { return make([]Key, 0, r.Len()) }
+
+func gather[Key btree.Words](keys []Key, next Key) []Key {
+	if next == *new(Key) {
+		return keys
+	}
+	return append(keys, next)
+}
+
+func (q *Queues) fillRest() {
+	r, d, due := q.register, &q.debts, &q.pressure.due
+	large := [...]*hashtable.Table{&d.owed.low, &due.out.low, &due.in.low}
+	for _, table := range large {
+		table.Reserve(r.Len() * 7 / 4) // Most trades have two legs, and some positions have several trades.
+	}
+	for t := range r.from(0) {
+		f := r.filingOf(t)
+		q.replaceInRest(filing{}, f, &queueKeys{}, new(f.keys()))
+	}
+	for _, table := range large {
+		table.Trim()
+	}
 }
 
 // Follow gives a register that was loaded on top of base the totals and indexes of tip, which also comes from base. It then

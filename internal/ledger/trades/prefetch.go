@@ -113,6 +113,12 @@ func (x *Run) resolveTrade(t *trade) { x.ResolveExchange(t.seller, t.buyer, t.bo
 
 func (x *Run) reachTrade(t *trade) { x.ReachExchange(t.seller, t.buyer, t.bond, t.cash) }
 
+// reachKeys asks for the keys that a dated trade leaves as it ends.
+func (x *Run) reachKeys(t *trade) {
+	x.queues.dated.Prefetch(t.datedKey())
+	x.queues.owing.Prefetch(t.owingKey())
+}
+
 // resolveDebits and reachDebits are the same for only those that it debits.
 func (x *Run) resolveDebits(t *trade) {
 	for leg := range t.moving {

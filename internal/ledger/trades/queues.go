@@ -190,20 +190,20 @@ func (q *Queues) replace(old, next filing) {
 	if rekey(&q.short, was.short, is.short) {
 		q.noteLacked(is.short)
 	}
-	q.replaceInRest(old, next, &was, &is)
-}
-
-// replaceInRest is replace for all but the queues by position.
-func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	q.alarms.rekey(was.alarm, is.alarm)
 	rekey(&q.fresh, was.fresh, is.fresh)
 	if vacate(&q.dated, was.dated, is.dated) {
 		q.dated.Put(is.dated, next.dated())
 	}
-	q.debts.replace(old.trade, next.trade)
-	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)
 	rekey(&q.owing, old.owingKey(), next.owingKey())
 	rekey(&q.lastMoments, old.lastMomentKey(), next.lastMomentKey())
+	q.replaceInRest(old, next, &was, &is)
+}
+
+// replaceInRest is replace for all but the trees that fillTrees makes.
+func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
+	q.debts.replace(old.trade, next.trade)
+	q.replaceInPressure(old.trade, next.trade, was.dated, is.dated)
 	rekey(&q.rests, old.restKey(), next.restKey())
 	rekey(&q.heirs, old.heirKey(), next.heirKey())
 	for key := range old.obstructedKeys {

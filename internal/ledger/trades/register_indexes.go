@@ -40,7 +40,7 @@ const spareRefs = 64
 // newRefIndex returns an index with room for a little over twice the given number of refs.
 func newRefIndex(refs int) *refIndex {
 	room := 2*refs + spareRefs
-	return &refIndex{make([]uint64, room+room/2), room}
+	return &refIndex{hashtable.Zeros[uint64](room + room/2), room}
 }
 
 func (x *refIndex) home(key instruction.RefKey) (at int, tag uint64) {
@@ -108,13 +108,7 @@ func (r *Register) index(old, next *trade) {
 }
 
 func (r *Register) indexAfresh() {
-	r.byMember = make([][]uint64, len(r.byMember))
-	r.fillIndexes()
-}
-
-// fillIndexes needs byMember's lists to be empty.
-func (r *Register) fillIndexes() {
-	r.byRef = newRefIndex(r.refs)
+	r.byRef, r.byMember = newRefIndex(r.refs), make([][]uint64, len(r.byMember))
 	type named struct {
 		key    instruction.RefKey
 		number uint64

@@ -61,7 +61,7 @@ func (x *Run) bookSlice(slice []decided) bool {
 	}
 	x.Leaves = slices.Grow(x.Leaves, len(slice))
 	x.bookTogether(func(yield func(*trade, instruction.Movement) bool) {
-		for i, t := range x.warmed(&trades) {
+		for i, t := range x.warmed(&trades, x.reachKeys) {
 			if !yield(t, slice[i].partOf(t)) {
 				return
 			}

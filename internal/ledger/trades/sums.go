@@ -1,23 +1,26 @@
 package trades
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // laggingSums has a quantity for each position. Every trade that enters or ends changes several, and each change would wait for
-// a miss of the cache. So a change only asks for its memory, and is made some changes later.
+// a miss of the cache, and in a large table for a walk of the page tables too. So changes are gathered, put in the order of
+// their slots, and made while the next are gathered.
 type laggingSums struct {
 	// Nobody need hold what it instructs, so a sum takes two words. The high one is nearly always zero, and then takes no room.
 	low, high hashtable.Table
-	// lagging has the changes that have yet to be made, from made up to asked.
-	lagging     [16]addition
-	made, asked uint
+	// ready has been made up to next.
+	gathered, ready []addition
+	next            int
 }
 
 type addition struct {
-	position, quantity uint64
-	change             int
+	position uint64
+	quantity int64
 }
 
 // A crossing says that a position's sum has left zero, if change is 1, or has returned to that, if it is -1.
@@ -26,34 +29,84 @@ type crossing struct {
 	change   int
 }
 
-// add adds a quantity if change is 1, and takes it off if change is -1. It may make an earlier change.
+const (
+	// changesAhead is how long before its turn a change asks for its slot.
+	changesAhead = 12
+	// A table gathers one change for keysPerChange of its keys, which is several for each page.
+	keysPerChange = 32
+	// leastSorted is how many it takes for sorting to pay.
+	leastSorted = 1024
+)
+
+// add adds a quantity, which a position could hold, if change is 1, and takes it off if change is -1. It may make an earlier change.
 func (s *laggingSums) add(position, quantity uint64, change int) (earlier crossing) {
-	if s.asked-s.made == uint(len(s.lagging)) {
+	if s.next < len(s.ready) || len(s.gathered) >= s.gatheredAtOnce() {
 		earlier = s.makeNext()
 	}
-	s.lagging[s.asked%uint(len(s.lagging))], s.asked = addition{position, quantity, change}, s.asked+1
-	s.low.Prefetch(position)
+	if s.gathered = append(s.gathered, addition{position, int64(quantity) * int64(change)}); len(s.gathered) <= changesAhead {
+		s.low.Prefetch(position)
+	}
 	return earlier
 }
 
-func (s *laggingSums) lags() bool { return s.made != s.asked }
+func (s *laggingSums) gatheredAtOnce() int {
+	if count := s.low.Len() / keysPerChange; count >= leastSorted {
+		return count
+	}
+	return changesAhead
+}
+
+func (s *laggingSums) lags() bool { return s.next < len(s.ready) || len(s.gathered) > 0 }
 
 // makeNext returns zero unless the change crosses.
 func (s *laggingSums) makeNext() crossing {
-	next := s.lagging[s.made%uint(len(s.lagging))]
-	s.made++
-	before := s.lagged(next.position)
-	after := before.Plus(next.quantity)
-	if next.change < 0 {
-		after = before.Minus(next.quantity)
+	if s.next == len(s.ready) {
+		s.makeReady()
 	}
-	if s.low.Set(next.position, after.Low); after.High != before.High {
+	if ahead := s.next + changesAhead; ahead < len(s.ready) {
+		s.low.Prefetch(s.ready[ahead].position)
+	}
+	next := s.ready[s.next]
+	s.next++
+	before := state.Supply{High: s.high.Get(next.position), Low: hashtable.Add(&s.low, next.position, uint64(next.quantity))}
+	after := before.ChangedBy(next.quantity)
+	if after.High != before.High {
 		s.high.Set(next.position, after.High)
 	}
-	if (before == state.Supply{}) == (after == state.Supply{}) {
-		return crossing{}
+	switch zero := (state.Supply{}); {
+	case before == zero && after != zero:
+		return crossing{next.position, 1}
+	case before != zero && after == zero:
+		return crossing{next.position, -1}
 	}
-	return crossing{next.position, next.change}
+	return crossing{}
+}
+
+func (s *laggingSums) makeReady() {
+	spare := s.ready[:0]
+	if cap(spare) > 4*s.gatheredAtOnce() {
+		spare = nil
+	}
+	if s.next = 0; len(s.gathered) < leastSorted {
+		s.ready, s.gathered = s.gathered, spare
+		return
+	}
+	const parts = 1 << 10
+	var next [parts]uint32
+	for _, each := range s.gathered {
+		next[hashtable.Scramble(each.position)/(1<<64/parts)]++
+	}
+	var sum uint32
+	for part, count := range &next {
+		next[part], sum = sum, sum+count
+	}
+	s.ready = slices.Grow(spare, len(s.gathered))[:len(s.gathered)]
+	for _, each := range s.gathered {
+		place := &next[hashtable.Scramble(each.position)/(1<<64/parts)]
+		s.ready[*place] = each
+		*place++
+	}
+	s.gathered = s.gathered[:0]
 }
 
 // lagged returns a sum without the changes that have yet to be made.
