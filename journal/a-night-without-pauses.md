@@ -28,7 +28,7 @@ A funded trade used to wait if its member had anything waiting. It now counts wh
 
 ## How large a block is
 
-A closing block's cost shows two pairs later, so a backlog begins at the least pace, and grows by at most half for each quick pair. The least stays a quarter: the work that no instruction pays for must fit in it, or a hostile member's backlog would never end.
+A closing block's cost shows two pairs later, so a backlog begins at the least pace, and at most doubles for each quick pair. The least stays a quarter: the work that no instruction pays for must fit in it, or a hostile member's backlog would never end.
 A node overlaps a closing block with its parent's seal only if its last took under a second. On a slow machine that would keep receipts waiting, and its threads have other uses for the time.
 
 ## Adding up the night beforehand

@@ -211,9 +211,13 @@ func (h *hostile) play(b testing.TB, m *market, start int64, blocks int) (funded
 	}
 	m.enter(h.draw(quota, start))
 	m.now = start - 2*interval
-	var worst, settled [3]int
+	_, m.isTimed = b.(*testing.B)
+	var worst [3]int64
+	var settled [3]int
+	var dues []int64
 	for block, room := 0, 0; min(settled[0], settled[1]) < blocks; block++ {
 		due := m.now + 2*interval
+		dues = append(dues, due)
 		fed := h.feed(block, due, room)
 		room = max(room-len(fed), 0)
 		for _, leaf := range m.pair(append(fed, probes(block, due)...)...) {
@@ -224,12 +228,12 @@ func (h *hostile) play(b testing.TB, m *market, start int64, blocks int) (funded
 			case leaf.Outcome != instruction.Settled:
 				b.Fatalf("a payment of the stranger's is %v", leaf.Outcome)
 			default:
-				settled[sent%3], worst[sent%3] = settled[sent%3]+1, max(worst[sent%3], block-sent/3-1)
+				settled[sent%3], worst[sent%3] = settled[sent%3]+1, max(worst[sent%3], m.now-dues[sent/3])
 			}
 		}
 		if m.now > start+hour {
 			b.Fatalf("only %d payments have settled in an hour", settled)
 		}
 	}
-	return float64(worst[0]*interval) / 1000, float64(worst[1]*interval) / 1000
+	return float64(worst[0]) / 1000, float64(worst[1]) / 1000
 }

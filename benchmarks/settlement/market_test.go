@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -35,7 +36,13 @@ type market struct {
 	// took is the time that all blocks have taken. longest is that of the longest with instructions, and without.
 	took    time.Duration
 	longest [2]time.Duration
+	// With isTimed, a pair of blocks follows the last at once while the clock is behind, as on a network. gap is then how long that took.
+	isTimed bool
+	gap     int64
 }
+
+// votes is about what a pair of blocks takes on a network, beside being executed.
+const votes = 450 * time.Millisecond
 
 var defaultQuotas genesis.Settlement
 
@@ -51,12 +58,16 @@ func openMarket(holdings []ledger.Holding, accounts []ledger.Account, quotas gen
 
 // pair executes the next block of instructions and its closing block, and returns their leaves.
 func (m *market) pair(instructions ...instruction.Instruction) (leaves []ledger.Leaf) {
+	before := m.took
 	for i, block := range m.draft(instructions) {
 		start := time.Now()
 		effects := m.Apply(block)
 		m.Commit()
 		took := time.Since(start)
 		m.took, m.longest[i], leaves = m.took+took, max(m.longest[i], took), append(leaves, effects.Leaves...)
+		if m.gap = 0; m.isTimed && effects.Behind {
+			m.gap = (votes + m.took - before).Milliseconds()
+		}
 	}
 	return leaves
 }
@@ -64,7 +75,7 @@ func (m *market) pair(instructions ...instruction.Instruction) (leaves []ledger.
 // draft returns the next block of instructions and its closing block. The bodies lie together, as in a node.
 func (m *market) draft(instructions []instruction.Instruction) []ledger.Block {
 	const usualSize = 128
-	m.now += interval
+	m.now += cmp.Or(m.gap, interval)
 	bodies, all := make([][]byte, len(instructions)), make([]byte, 0, usualSize*len(instructions))
 	for i, in := range instructions {
 		in.Checked, in.Expiry = m.height, m.now
@@ -105,8 +116,11 @@ func (m *market) enterForMidnight(b *testing.B, instructions []instruction.Instr
 	b.ReportMetric(m.enter(instructions).Seconds()*1e6/float64(trades), "µs/entry")
 	b.ReportMetric((liveBytes()-before)/float64(trades), "B/open")
 	runtime.KeepAlive(instructions)
+	for m.now = midnight - 2*time.Minute.Milliseconds(); m.now < midnight-interval; {
+		m.pair()
+	}
+	m.took, m.longest, m.isTimed = 0, [2]time.Duration{}, true
 	runtime.GC()
-	m.now = midnight - interval
 }
 
 // playQuietly plays a pair of blocks with one transfer, and shows follow their leaves. It returns what that last said.

@@ -47,11 +47,13 @@ func (r *registry) interval() int64 {
 	return r.amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds()
 }
 
-// An Outlook is the work that lies before the settlement clock. It decides only when a node does things.
+// An Outlook is the work that lies before the settlement clock.
 type Outlook struct {
 	// IsBehind says that the newest block has left the clock work to do. IsCycleLong says that its closing block may take a
 	// while: the clock is behind, or a cycle is due that has many trades to see to.
 	IsBehind, IsCycleLong bool
+	// DefersBooks is IsBehind, from protocol version 4. A night's first blocks have its time, so the clock's doesn't show that.
+	DefersBooks bool
 	// Night is the next time at which many trades fall due, if that is near, and otherwise 0.
 	Night int64
 }
@@ -62,7 +64,7 @@ func (l *Ledger) Outlook() Outlook {
 	defer l.mutex.Unlock()
 	tip := l.tip()
 	isLong := tip.isBehind() || tip.register.CycleAt(tip.Time) == trades.RegularCycle && l.queues.HasWork(tip.Time, l.Limits.Work)
-	return Outlook{tip.isBehind(), isLong, l.queues.NextNight(tip.Time, &l.Limits)}
+	return Outlook{tip.isBehind(), isLong, tip.isBehind() && tip.amendments.Epoch.Version >= 4, l.queues.NextNight(tip.Time, &l.Limits)}
 }
 
 // A Clock is where the settlement clock stands after a block.

@@ -101,7 +101,7 @@ func (n *Node) startNextJob(now time.Time) {
 }
 
 // quickCycle is the most that a receipt waits for the settlement clock, so that this needn't wait for a seal.
-const quickCycle = time.Second
+const quickCycle = 1500 * time.Millisecond
 
 // holdsBack reports whether to put off executing a closing block, so that a long cycle of open trades in it doesn't
 // delay receipts.

@@ -1,5 +1,11 @@
 package state
 
+import (
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+)
+
 // A block's budget decides where the settlement clock pauses, and nothing else: no rule reads it. Work is counted and
 // never timed, so that all nodes pause at the same point.
 
@@ -21,40 +27,59 @@ const (
 	TryWork       = 1000
 )
 
-// SpareRoomWork is added for a dated trade in spare room, as it is admitted, and twice for each outcome. On a night all
-// desks fetch receipts at once, and leave execution only part of a core. Its trades may take longer, and transfers not.
-const SpareRoomWork = 9000
+// ServingWork is added for each leaf from protocol version 4. On a machine that is short of cores, to hash it, store it and send
+// it to its members takes the clock's time too.
+const ServingWork = 3000
 
 // standardBudget is about a second. A block that desks are waiting for has only a share.
 const standardBudget, hurriedShare = 1_000_000_000, 16
 
-// A Pace cuts the budget to what the network's machines can do without holding transfers back. Blocks' times show that,
+// A Pace fits the budget to what the network's machines can do without holding transfers back. Blocks' times show that,
 // and are the same for all nodes. The zero value cuts nothing.
 type Pace struct {
-	// cut is in parts of wholePace.
+	// cut is in parts of wholePace. It is negative if the budget is raised.
 	cut int
 }
 
-// A faulty proposer can make pairs of blocks slow, but can't take more than mostCut.
-const wholePace, mostCut = 16, 12
+// A faulty proposer can make pairs of blocks slow, but can't take more than mostCut. unmeasured takes as much.
+const wholePace, leastCut, mostCut, unmeasured = 16, -16, 12, 13
 
 // FirstPace begins each backlog. A closing block's cost shows only two pairs later, so it must suit the slowest network.
-var FirstPace = Pace{mostCut}
+var FirstPace = Pace{unmeasured}
 
 // While the clock is behind, one pair of blocks follows another at once. Each should take from quickPair to slowPair
-// milliseconds: transfers wait for about two pairs, and the votes of each leave the clock idle for a while.
-const quickPair, slowPair = 1400, 2000
+// milliseconds: transfers wait for about two pairs, and the votes of each leave the clock idle for half a second.
+const quickPair, slowPair = 1700, 2200
 
-// After returns the pace once such a pair has taken so long. It grows by at most a half, since the pair may have been
-// timed by a quick proposer.
+// After returns the pace once such a pair has taken so long. It at most doubles, since a quick proposer may have timed the pair.
+// A backlog's first gap shows nothing: it is from a block that was not dated back to one that is.
 func (p Pace) After(took int64) Pace {
+	if p == FirstPace {
+		return Pace{mostCut}
+	}
 	left := int64(wholePace - p.cut)
-	wanted := left * min(max(took, quickPair), slowPair) / took
-	return Pace{wholePace - int(min(max(wanted, wholePace-mostCut), left*3/2, wholePace))}
+	wanted := min(left*min(max(took, quickPair), slowPair)/max(took, 1), 2*left)
+	return Pace{min(max(wholePace-int(wanted), leastCut), mostCut)}
 }
 
-// Of returns what is left of a budget.
-func (p Pace) Of(limit int) int { return limit - limit/wholePace*p.cut }
+// Of returns what becomes of a budget.
+func (p Pace) Of(limit int) int {
+	return limit + min(-limit/wholePace*min(p.cut, mostCut), math.MaxInt-limit)
+}
+
+// A saved pace is its cut, modulo paces.
+const paces = 64
+
+func (p Pace) encode(e codec.Encoder) { e.Number((p.cut + paces) % paces) }
+
+func decodePace(d *codec.Decoder) Pace {
+	saved := d.Number()
+	cut := (int(saved%paces)-leastCut)%paces + leastCut
+	if saved >= paces || cut > unmeasured {
+		d.Fail("bad pace")
+	}
+	return Pace{cut}
+}
 
 // A Budget is how much work one block may do for the settlement clock.
 type Budget struct {

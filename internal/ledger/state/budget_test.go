@@ -10,10 +10,13 @@ func TestTheBudgetFollowsHowLongPairsOfBlocksTake(t *testing.T) {
 	for i, pair := range []struct {
 		took int64
 		left int
-	}{{60_000, 400}, {1500, 400}, {1, 600}, {1000, 800}, {600, 1200}, {600, 1600}, {2000, 1600}, {2500, 1200}, {9000, 400}} {
+	}{{30, 400}, {60_000, 400}, {1800, 400}, {1, 800}, {1000, 1300}, {600, 2600}, {600, 3200}, {2000, 3200}, {4400, 1600}, {20_000, 400}} {
 		if pace = pace.After(pair.took); pace.Of(1600) != pair.left {
 			t.Fatalf("pair %d took %d ms, and left %d of the budget and not %d", i, pair.took, pace.Of(1600), pair.left)
 		}
+	}
+	if (Pace{leastCut}).Of(math.MaxInt) != math.MaxInt || FirstPace.Of(1600) != 400 {
+		t.Error("the largest or the first budget is wrong")
 	}
 }
 

@@ -271,7 +271,7 @@ func (x *Run) admitNext() bool {
 	case t.hasLinks():
 		x.consider(t, false)
 	default:
-		x.Charge(state.AdmitWork + t.surcharge())
+		x.Charge(state.AdmitWork + x.surchargeOf(t))
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})
 		x.register.stir(t.lacks(), t.urgency())

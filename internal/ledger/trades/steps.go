@@ -156,7 +156,7 @@ func (x *Run) end(old *trade, outcome instruction.Outcome) {
 // report writes an outcome for each of a changed trade's instructions. If the trade is still open, it takes the place
 // of old, which is nil for a new trade.
 func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
-	x.Charge(2 * t.surcharge())
+	x.Charge(2 * x.surchargeOf(t))
 	shared := x.Said(progress)
 	for i := range t.instructions() {
 		open := &t.sides[i]
@@ -186,8 +186,8 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 	}
 }
 
-func (t *trade) surcharge() int {
-	if t.borrowed && t.due != 0 {
+func (x *Run) surchargeOf(t *trade) int {
+	if x.Protocol < 4 && t.borrowed && t.due != 0 {
 		return state.SpareRoomWork
 	}
 	return 0

@@ -37,7 +37,8 @@ func (c *commitment) takeBooks(of *ledger.Ledger, at *chain.Header) {
 // while the settlement clock is behind: a day's backlog is when the books are longest, and nodes have least time.
 func (r *Replica) takeBooksIfDue(c *commitment, of *ledger.Ledger, at *chain.Header) {
 	c.past.nextBooks = nil
-	if last := c.past.days[len(c.past.days)-1]; c.roots.clock >= at.Time && r.calendar.DateAt(int64(at.Time)) > r.calendar.DateAt(int64(last.Time)) {
+	isBehind := c.roots.clock < at.Time || of.Outlook().DefersBooks
+	if last := c.past.days[len(c.past.days)-1]; !isBehind && r.calendar.DateAt(int64(at.Time)) > r.calendar.DateAt(int64(last.Time)) {
 		c.takeBooks(of, at)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -131,6 +132,19 @@ func (l *ledgerNode) change(hash chain.Hash) *epoch.Change {
 
 // Executed returns the highest height that the ledger node has executed.
 func (c *Core) Executed() uint64 { return c.ledger.executed }
+
+// awaitTip keeps the first iteration's timeout from running while the ledger node is at work on the closing block that is the tip.
+// No proposer can have its results much sooner, and in a backlog every height would go to emergency mode. This ends when the height
+// could have opened anyway, so it lengthens no bound.
+func (l *ledgerNode) awaitTip(h *height) {
+	ready := l.executions[l.forest.TipHash()].heardAt
+	if l.linked && l.executed+2 == h.number {
+		ready = l.clock.Now
+	}
+	if p := &h.pacemaker; p.open == 1 {
+		p.openedAt = timer.Later(p.openedAt, timer.Earlier(ready, h.enteredAt.Add(l.waits.Interval())))
+	}
+}
 
 // isCurrent reports whether the ledger node has executed the chain to within a pair of heights of the tip.
 func (l *ledgerNode) isCurrent() bool {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -37,5 +38,24 @@ func TestAProposerTakesOnlyTheSelectionThatItAskedFor(t *testing.T) {
 	}
 	if s.hear(link.Selection{Parent: chain.Hash{1}}); s.selection == nil {
 		t.Error("it drops its own")
+	}
+}
+
+func TestTheFirstTimeoutRunsFromWhenTheTipHasBeenExecuted(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	l := &ledgerNode{view: c.view, out: new(output), linked: true, executed: 1, executions: map[chain.Hash]execution{}}
+	h, began := c.newHeight(3), c.clock.Now
+	h.pacemaker.openNext()
+	runsFromAfter := func(wait time.Duration) time.Duration {
+		c.wait(wait)
+		l.awaitTip(&h)
+		return h.pacemaker.openedAt.Sub(began)
+	}
+	executing := runsFromAfter(900 * ms)
+	l.noteExecuted(link.Executed{Block: l.forest.TipHash(), Height: 2})
+	executed := runsFromAfter(200 * ms)
+	l.executed = 1
+	if stuck := runsFromAfter(time.Minute); executing != 900*ms || executed != 900*ms || stuck != c.waits.Interval() {
+		t.Errorf("it runs from %v while the tip is being executed, from %v afterwards, and from %v if that never ends", executing, executed, stuck)
 	}
 }
