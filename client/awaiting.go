@@ -25,6 +25,9 @@ const (
 	resendsPerReview = 1024
 	// renewalCost slows down renewals, which never end: each item counts as 64 against resendsPerReview.
 	renewalCost = 64
+	// A relay gets a copy only while it has fewer instructions than this in hand, since each may have it read old blocks while
+	// new ones wait. The first is for a copy that is only a precaution.
+	idleWindow, recallWindow = 256, 512
 )
 
 // A settlementWatch holds the submissions that are awaiting settlement. They stay in submissionTracker.submissions too.
@@ -87,14 +90,7 @@ func (c *Client) noteOpen(answers []answer, s *submission, it *item) []answer {
 }
 
 func (c *Client) awaitSettlement(s *submission, now time.Time) {
-	for i := range s.copies {
-		if held := &s.copies[i]; !held.replicated() {
-			// LeaveQueue has called release on the copy. Marking it replicated makes a second call do nothing.
-			held.replicatedAt = now
-		}
-	}
-	s.openedAt = now
-	s.passes, c.awaitingSettlement = 0, append(c.awaitingSettlement, s)
+	s.openedAt, s.extraCopies, c.awaitingSettlement = now, 0, append(c.awaitingSettlement, s)
 }
 
 // reviewAwaiting looks at the next few submissions that are awaiting settlement. It drops the items that callers have
@@ -116,7 +112,7 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 		s.withdrawDeferred(now)
 		switch {
 		case s.isTailed():
-			s.withdrawAll()
+			s.copies = nil
 		case c.backlogged:
 		case s.isUrgent(now):
 			c.sendCopy(s, now)
@@ -154,10 +150,10 @@ func (c *Client) followers(s *submission, now time.Time) (relays stake.Set) {
 	return relays
 }
 
-// renew sends a submission to one more relay if it has fewer copies than Options.Copies. Otherwise it moves the oldest
+// renew sends a submission to one more relay if it has only one copy. Otherwise it moves the oldest
 // copy to another relay, once that copy is older than renewTime. It reports whether it sent anything.
 func (c *Client) renew(s *submission, now time.Time) bool {
-	if len(s.copies) >= min(c.options.Copies, len(c.links)) {
+	if len(s.copies) >= min(2, len(c.links)) {
 		if now.Sub(s.copies[0].sent) < renewTime {
 			return false
 		}
@@ -186,6 +182,17 @@ func (c *Client) submitAfresh(s *submission, indexes []uint32) {
 		c.forgetIfDone(s)
 		c.enter(fresh)
 	}
+}
+
+// roomForOpen is how many instructions a relay may have in hand and still get a copy, or 0 for any number.
+func (s *submission) roomForOpen(now time.Time) int {
+	switch {
+	case s.isFollowed():
+		return idleWindow
+	case s.outstanding == 0 && !s.isUrgent(now):
+		return recallWindow
+	}
+	return 0
 }
 
 // isUrgent reports whether a submission has only just opened, and no working relay owes its endings. It then waits behind

@@ -235,7 +235,7 @@ func (c *Client) holdOpen(ctx context.Context, submissions int) {
 		}
 		c.watchContexts(s)
 		for _, l := range c.links {
-			s.copies = append(s.copies, relayCopy{link: l, sent: time.Now(), replicatedAt: time.Now()})
+			s.copies = append(s.copies, relayCopy{link: l, sent: time.Now(), replicated: true})
 		}
 		for _, it := range s.items {
 			c.noteOpen(nil, s, it)
@@ -282,8 +282,8 @@ func TestCopiesOfOpenTradesLeaveRoomForNewInstructions(t *testing.T) {
 		c.reviewAwaiting(nil, began.Add(2*widenTime))
 	}
 	for _, l := range c.links {
-		if l.unreplicated > window/4 {
-			t.Errorf("relay %d has %d copies to check before anything new", l.validator, l.unreplicated)
+		if l.inHand() > window/4 {
+			t.Errorf("relay %d has %d copies to check before anything new", l.validator, l.inHand())
 		}
 	}
 }
@@ -368,16 +368,5 @@ func TestRelaysThatAreBusyWithADaysTradesKeepThemAndOthersGetThemOneAtATime(t *t
 	}
 	if fresh.copyAt(c.links[2]) == nil {
 		t.Error("trades that have just opened wait behind the old ones")
-	}
-}
-
-func TestARelayOwesNothingForACopyThatATailHasTakenOver(t *testing.T) {
-	c, now := offlineClient(), time.Now()
-	c.holdOpen(t.Context(), 1)
-	s, l := c.awaitingSettlement[0], c.links[0]
-	s.copies[0].replicatedAt, l.owed, l.unreplicated = time.Time{}, len(s.items), len(s.items) // It is on its way again.
-	s.tail = &tail{works: true}
-	if c.reviewAwaiting(nil, now); l.stuck(time.Second, now.Add(time.Hour)) || l.unreplicated != 0 {
-		t.Errorf("the relay owes %d for good", l.owed)
 	}
 }

@@ -189,7 +189,7 @@ func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
 		must.Do(c.Submit(t.Context(), chain.Transfer("old", 1), func(*receipt.Ending, error) {}))
 		chain.Run(testInterval)
 		final, slow, began := <-withheld, &link{serving: true, connection: &Connection{client: c}}, time.Now()
-		if answers, err := c.onFinal(t.Context(), slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minReplicationTime, began) {
+		if answers, err := c.onFinal(t.Context(), slow, final); err != nil || len(answers) != 1 || slow.behind(slow.height+1, began) {
 			t.Errorf("%d answers and %v, or the relay counts as behind", len(answers), err)
 		}
 	})
@@ -282,7 +282,7 @@ func TestAStallCostsBoundedCopiesAndEndsByItself(t *testing.T) {
 		}
 		wait := submitMany(t, c, chain, "", transfers)
 		eventually(t, "every relay has been tried", func() bool { return len(c.workingRelays()) == 0 })
-		time.Sleep(2 * maxReplicationTime)
+		time.Sleep(2 * slowReplication)
 		if sent := submitted(chain); sent > transfers*nodes {
 			t.Errorf("%d copies of %d transfers went to %d nodes", sent, transfers, nodes)
 		}

@@ -73,13 +73,7 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 		return linger
 	}
 	// A machine that is short of cores saves most by signing less often.
-	return max(c.cadence.untilDeparture(now), min(c.slack/2, longestGathering/2), c.queueing.spacing(now))
-}
-
-// isLastCall reports whether the next block is so close that the way to a far relay may decide whether an envelope makes it.
-func (c *Client) isLastCall(now time.Time) bool {
-	interval, age := c.table.network.Parameters.BlockInterval.Duration(), now.Sub(time.UnixMilli(int64(c.frontier.blockTime)))
-	return c.frontier.blocks > 0 && age > 0 && interval-age%interval < interval/6
+	return max(c.cadence.untilDeparture(now), min(c.slack/2, longestGathering/2))
 }
 
 func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, func() { c.depart(g) }) }
@@ -90,7 +84,7 @@ func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, f
 func (c *Client) depart(g *gathering) {
 	c.mutex.Lock()
 	isBehindBacklog := c.backlogged && c.now().Sub(g.beganAt) < longestGathering && (!c.senders.isQuiet(g.sender) || c.unsentBy[g.sender])
-	isStalled := c.now().Sub(g.beganAt) < c.backOff && c.senders[g.sender] > 0
+	isStalled := c.now().Sub(g.beganAt) < c.cadence.stall(c.now()) && c.senders[g.sender] > 0
 	if c.gatherings[g.platform] == g && (isBehindBacklog || isStalled || c.awaitsItsTurn(g, c.now())) {
 		c.departAfter(reviewInterval, g)
 		c.mutex.Unlock()
@@ -117,7 +111,7 @@ func (c *Client) depart(g *gathering) {
 // instructions in the last second. Such a relay is pinged more often meanwhile, because an envelope that is sent to a dead
 // relay may have no time left for a second try.
 func (c *Client) expectsEnvelope(l *link, now time.Time) bool {
-	return len(c.gatherings) > 0 && now.Sub(l.taken.setAt) < pingInterval
+	return len(c.gatherings) > 0 && now.Sub(l.taken.setAt) < time.Second
 }
 
 // senders counts the instructions in each member's outstanding submissions.

@@ -29,7 +29,7 @@ func (c *Client) reviewIsolation(now time.Time) error {
 // reviewDrought returns a warning once in each droughtTime in which instructions have waited, blocks have come, and no
 // receipt has.
 func (c *Client) reviewDrought(now time.Time) error {
-	if len(c.queue) == 0 || c.frontier.answeredAt.After(c.droughtSince) || now.Sub(c.frontier.learnedAt) > answerTimeout {
+	if len(c.queue) == 0 || c.answeredAt.After(c.droughtSince) || now.Sub(c.cadence.learnedAt) > answerTimeout {
 		c.droughtSince = now
 	}
 	if now.Sub(c.droughtSince) < droughtTime {
@@ -46,5 +46,5 @@ func (c *Client) describePool(now time.Time) string {
 	return fmt.Sprintf("at height %d, %d relays are being called and %d are connected, of which %d are silent, %d behind, %d replicate nothing and %d are overloaded; the last failure: %v",
 		c.final, count(c.links, func(l *link) bool { return !l.serving }), serving(func(*link) bool { return true }),
 		serving(func(l *link) bool { return l.silence(now) > silenceTime }), serving(func(l *link) bool { return l.behind(c.final, now) }),
-		serving(func(l *link) bool { return l.stuck(c.replicationTime(), now) }), serving(func(l *link) bool { return l.overloaded || l.pressure.full }), c.lastFailure)
+		serving(func(l *link) bool { return l.stuck(c.patience.at(now), now) }), serving(func(l *link) bool { return l.pressure.hasJustRefused(now) }), c.lastFailure)
 }

@@ -42,6 +42,10 @@ type candidate struct {
 	// first.
 	weight, turn    float64
 	linked, wasLeaf bool
+	// isBatcher is false for a relay that desks should spare new envelopes. lot decides between equally good homes, and faults counts against it.
+	isBatcher bool
+	lot       uint32
+	faults    fading
 	// failing says that the last link to the node failed, and that no new link has served yet.
 	failing bool
 	// awayAt is when the node came back from failing, or has last been behind since.
@@ -52,7 +56,6 @@ type candidate struct {
 	// but still in line for it.
 	witness        *link
 	redialAt       time.Time
-	suspectedUntil time.Time
 	askedLastUntil time.Time
 	// awaitedUntil is how long a node whose handshake is slow may still turn out to be in reach. The fault may be this
 	// machine's, if that is starved.
@@ -67,8 +70,6 @@ func (n *candidate) drawTurn(random *rand.Rand, after float64) {
 }
 
 func byTurn(a, b *candidate) int { return cmp.Compare(a.turn, b.turn) }
-
-func (n *candidate) suspect(now time.Time) { n.suspectedUntil = now.Add(suspicionTime) }
 
 func (n *candidate) isReturning(now time.Time) bool {
 	return !n.awayAt.IsZero() && now.Sub(n.awayAt) < returnTime

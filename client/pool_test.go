@@ -92,11 +92,12 @@ func TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver(t *testing.T) {
 	s := c.enqueue(t)
 	for _, l := range c.links[1:] {
 		l.hangUp = func() {}
-		s.copies = append(s.copies, relayCopy{link: l, sent: sent, replicatedAt: sent})
+		s.copies = append(s.copies, relayCopy{link: l, sent: sent, replicated: true})
 	}
+	s.isReplicated = true
 	now := sent.Add(modelInterval + modelDecision)
 	c.advance(&receipt.Block{Height: 1, Time: uint64(sent.Add(modelInterval).UnixMilli())}, now)
-	c.findPassedOver(now)
+	c.findMissed(now)
 	c.replaceOne(now)
 	if len(c.links) < poolSize {
 		t.Fatal("a relay is replaced while its receipts may be on their way")
@@ -104,7 +105,7 @@ func TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver(t *testing.T) {
 	for _, l := range c.links {
 		l.height = c.final
 	}
-	c.findPassedOver(now)
+	c.findMissed(now)
 	c.replaceOne(now)
 	if len(c.links) == poolSize {
 		t.Error("the block had nothing for the desk, and no relay is replaced")
@@ -116,7 +117,7 @@ func TestAClientWarnsIfBlocksComeAndNoReceiptDoes(t *testing.T) {
 	c.enqueue(t)
 	warnings := 0
 	for after := time.Duration(0); after <= 2*droughtTime; after += time.Second {
-		if c.frontier.learnedAt = began.Add(after); after == 0 {
+		if c.cadence.learnedAt = began.Add(after); after == 0 {
 			c.droughtSince = began
 		}
 		if c.reviewDrought(began.Add(after)) != nil {

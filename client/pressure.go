@@ -12,10 +12,25 @@ import (
 // refused a busy member's submission, the client asks first, in a few bytes. While the relay stays nearly full it gets one
 // submission at a time, each with the same question for the next.
 
-// pressure is what a relay has said of its room for busy members.
+// pressure is what a relay has said of its room.
 type pressure struct {
+	// full is about busy members' submissions.
 	full   bool
 	fullAt time.Time
+	// A relay that refuses any other is left alone for as long as it asks, and then gets one at a time until it takes one.
+	// Copies of what is replicated add nothing to what waits for a block, so it usually takes those all the same.
+	pausedUntil, copiesPausedUntil time.Time
+}
+
+func (p *pressure) pauseFor(isReplicated bool) *time.Time {
+	if isReplicated {
+		return &p.copiesPausedUntil
+	}
+	return &p.pausedUntil
+}
+
+func (p *pressure) hasJustRefused(now time.Time) bool {
+	return p.full && now.Sub(p.fullAt) < maxPause || now.Before(p.pausedUntil)
 }
 
 func (p *pressure) note(full bool, now time.Time) {
@@ -29,8 +44,11 @@ func (p *pressure) isRecent(now time.Time) bool { return now.Sub(p.fullAt) < pre
 // isBulk reports whether a submission is a busy member's, and would take room at a relay.
 func (s *submission) isBulk() bool { return !s.express && !s.isReplicated }
 
-func (l *link) takesBulk(now time.Time) bool {
-	return !l.pressure.isRecent(now) || !l.pressure.full && !l.owesRoom()
+func (l *link) admits(isReplicated, isBulk bool, now time.Time) bool {
+	if until := *l.pressure.pauseFor(isReplicated); now.Before(until) || now.Sub(until) < pressureMemory && len(l.unacknowledged) > 0 {
+		return false
+	}
+	return !isBulk || !l.pressure.isRecent(now) || !l.pressure.full && !l.owesRoom()
 }
 
 func (l *link) owesRoom() bool {
@@ -43,10 +61,10 @@ func (s *submission) roomRequest() *v1.RoomRequest {
 
 // askForRoom asks the relays that were full about the oldest submission that has no copy.
 func (c *Client) askForRoom(now time.Time) {
-	at := slices.IndexFunc(c.queue, func(s *submission) bool { return s.isBulk() && hasNoGoodCopy(s, now) })
+	at := slices.IndexFunc(c.queue, func(s *submission) bool { return s.isBulk() && s.isOverdue() })
 	for i := 0; i < len(c.links) && at >= 0; i++ {
 		l := c.links[i]
-		if l.pressure.full && now.Sub(l.pressure.fullAt) > roomInterval+c.backOff/2+min(max(c.lateness, 0)/4, roomInterval*2) && !l.owesRoom() && len(l.unacknowledged) < maxUnacknowledged {
+		if l.pressure.full && now.Sub(l.pressure.fullAt) > roomInterval+c.cadence.stall(now)/2 && !l.owesRoom() && len(l.unacknowledged) < maxUnacknowledged {
 			l.enqueue(nil, outgoing{SettleRequest: &v1.SettleRequest{Room: c.queue[at].roomRequest()}}, now)
 		}
 	}

@@ -26,7 +26,7 @@ func (c *Client) working(ctx context.Context) ([]*link, error) {
 		c.mutex.Lock()
 		links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !l.working })
 		slices.SortFunc(links, func(a, b *link) int {
-			return cmp.Or(a.node.suspectedUntil.Compare(b.node.suspectedUntil), cmp.Compare(a.shortestTrip, b.shortestTrip))
+			return cmp.Or(a.node.faults.setAt.Compare(b.node.faults.setAt), cmp.Compare(a.shortestTrip, b.shortestTrip))
 		})
 		c.mutex.Unlock()
 		if len(links) > 0 {

@@ -95,7 +95,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 
 func (c *Client) noteAnswers(from *link, answers []answer, now time.Time) {
 	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesSlot }) {
-		from.behindSince, c.frontier.answeredAt = now, now
+		from.behindSince, c.answeredAt = now, now
 	}
 }
 
@@ -160,9 +160,7 @@ func verify(claims []claim, block *receipt.Block, proof *v1.SharedProof) error {
 	return err
 }
 
-// accept turns a verified receipt into an answer. It also learns from the receipt: a relay that rejected the
-// instruction becomes suspect, and a relay that held the only good copy has shown that it gets instructions into
-// blocks.
+// accept turns a verified receipt into an answer. A relay that rejected the instruction becomes suspect.
 func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	if claim.receipt == nil || claim.item.answered.Load() {
 		return answers
@@ -175,10 +173,10 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 			l.node.suspect(now)
 		}
 	}
-	if l := claim.submission.soleHolder(); l != nil && !claim.item.awaitingSettlement {
-		l.delivered = max(l.delivered, claim.receipt.Height)
-	}
-	if !claim.item.awaitingSettlement {
+	if s := claim.submission; !claim.item.awaitingSettlement {
+		if !s.express && claim.receipt.Height > claim.item.floor {
+			c.newestAnswered = max(c.newestAnswered, s.number)
+		}
 		c.singleFiles.noteUse(claim.item.sender, claim.receipt.Height)
 	}
 	return c.pass(answers, claim.submission, claim.item, claim.receipt)

@@ -25,7 +25,7 @@ const holderPatience, lastChance = 4, 8 * time.Second
 // A dispute is what has been said against one item, and how far the client has come with that.
 type dispute struct {
 	// rejections has each reason that nodes have given for not answering the instruction. rejecters has all of those
-	// nodes, and rejectedAt is what frontier.blocks was at the last.
+	// nodes, and rejectedAt is what cadence.blocks was at the last.
 	rejections []unprovenRejection
 	rejecters  stake.Set
 	rejectedAt int
@@ -125,7 +125,7 @@ func (c *Client) reject(l *link, s *submission, it *item, fault *v1.FieldError) 
 }
 
 func (c *Client) noteRejection(l *link, s *submission, it *item, fault *v1.FieldError) {
-	if s.noteRejection(l, it, fault, c.frontier.blocks); it.dispute.beganAt.IsZero() {
+	if s.noteRejection(l, it, fault, c.cadence.blocks); it.dispute.beganAt.IsZero() {
 		it.dispute.beganAt = c.now()
 	}
 }
@@ -248,15 +248,10 @@ func (c *Client) isRejectedByPool(s *submission, it *item, reason instruction.Re
 	}
 	hadChance := now.Sub(it.dispute.beganAt) > lastChance
 	mayTakeIt := func(l *link) bool {
-		isDoingWell := l.working && !s.deferred.Has(l.validator) && !s.failedBy.Has(l.validator)
+		isDoingWell := l.working && !s.deferred.Has(l.validator)
 		return !l.isWitness() && (l.isFirstTry() || l.serving && !it.dispute.rejecters.Has(l.validator) && (isDoingWell || !hadChance))
 	}
-	return 2*agreeing >= relays && (hadChance && c.frontier.blocks-it.dispute.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
-}
-
-// hasUntried reports whether some working relay of the pool has never been sent a submission.
-func (p *nodePool) hasUntried(s *submission) bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool { return l.working && !l.isWitness() && !s.tried.Has(l.validator) })
+	return 2*agreeing >= relays && (hadChance && c.cadence.blocks-it.dispute.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
 }
 
 // endDispute is called when a rejected item has been answered. If no other item of the submission stands rejected, the

@@ -31,9 +31,9 @@ func TestASilentHolderKeepsARejectionBackForOnlyAFewBlocks(t *testing.T) {
 	s := c.enqueue(t)
 	s.copies = []relayCopy{{link: c.links[0]}}
 	s.noteRejection(c.links[1], s.items[0], unknownKey, 0)
-	for c.frontier.blocks = range 6 {
-		if err := c.verdict(s, s.items[0], time.Now()); (err != nil) != (c.frontier.blocks == 5) {
-			t.Errorf("after %d blocks: %v", c.frontier.blocks, err)
+	for c.cadence.blocks = range 6 {
+		if err := c.verdict(s, s.items[0], time.Now()); (err != nil) != (c.cadence.blocks == 5) {
+			t.Errorf("after %d blocks: %v", c.cadence.blocks, err)
 		}
 	}
 }

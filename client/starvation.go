@@ -15,13 +15,16 @@ type starvation struct {
 	slack time.Duration
 }
 
-func (s *starvation) noteReview(now time.Time) {
+// noteReview returns for how long the process has stood still since the last. However long that is, it costs no link.
+func (s *starvation) noteReview(now time.Time) (stood time.Duration) {
 	if !s.reviewedAt.IsZero() {
 		gap := now.Sub(s.reviewedAt)
 		s.slack -= time.Duration(float64(s.slack) * min(gap.Seconds()/(2*slackMemory).Seconds(), 1))
 		s.allowFor(gap)
+		stood = max(gap-3*reviewInterval, 0)
 	}
 	s.reviewedAt = now
+	return stood
 }
 
 // judging returns the time as of which to judge how late a relay is.

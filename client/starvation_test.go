@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -24,5 +25,32 @@ func TestAClientThatWasItselfHeldUpBlamesNoRelayForAWhile(t *testing.T) {
 	}
 	if holder.working {
 		t.Error("the relay is still excused")
+	}
+}
+
+// The relay's answer may have been waiting all that time. This is bug 752.
+func TestAClientThatHasStoodStillKeepsItsLinks(t *testing.T) {
+	for _, still := range []time.Duration{9 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c := offlineClient()
+			holder := c.links[0]
+			holder.hangUp, c.links, c.candidates = func() {}, c.links[:1], c.candidates[:1]
+			c.review()
+			time.Sleep(still)
+			for range answerTimeout * 4 / 5 / reviewInterval {
+				c.review()
+				time.Sleep(reviewInterval)
+			}
+			if holder.dropped {
+				t.Fatalf("after standing still for %v, it gives the relay less than %v", still, answerTimeout)
+			}
+			for i := answerTimeout / reviewInterval; i > 0 && !holder.dropped; i-- {
+				c.review()
+				time.Sleep(reviewInterval)
+			}
+			if !holder.dropped {
+				t.Error("it never gives the relay up")
+			}
+		})
 	}
 }

@@ -17,14 +17,14 @@ import (
 // offlineClient has two working links that lead nowhere, and no goroutines.
 func offlineClient() *Client {
 	c := &Client{
-		options: Options{Copies: 2}, refs: new(refChecker), slots: semaphore.NewWeighted(maxOutstanding),
+		refs: new(refChecker), slots: semaphore.NewWeighted(maxOutstanding),
 		receipts:          must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
 		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, submissions: map[uint64]*submission{}, tails: tails{byKey: map[keyName]*tail{}}},
 	}
 	c.table, c.cadence.interval = latestTable(c.receipts), modelInterval
 	for validator := range stake.Index(2) {
 		c.links = append(c.links, &link{
-			node: &candidate{linked: true}, validator: validator, serving: true, working: true, outgoing: make(chan outgoing, maxUnacknowledged),
+			node: &candidate{linked: true, isBatcher: true}, validator: validator, serving: true, responding: true, working: true, outgoing: make(chan outgoing, maxUnacknowledged),
 		})
 		c.candidates = append(c.candidates, c.links[validator].node)
 	}
@@ -49,7 +49,7 @@ func (c *Client) slotsTaken() (taken int64) {
 
 func (c *Client) enqueue(t *testing.T) *submission {
 	c.lastNumber++
-	s := &submission{number: c.lastNumber, items: itemsOf(t.Context(), 0, 1), outstanding: 1}
+	s := &submission{number: c.lastNumber, items: itemsOf(t.Context(), 0, 1), outstanding: 1, express: true, sentAt: time.Now(), judgedAt: c.cadence.blocks}
 	c.submissions[s.number], c.queue = s, append(c.queue, s)
 	return s
 }
@@ -75,22 +75,19 @@ func TestWhenRoomIsShortTheOldestGoFirstAndGoOnce(t *testing.T) {
 	}
 	review(0, 0, 0, 0, 0, 0)
 	review(1, 0, 1, 1, 0, 0)
-	c.queue[0].copies[0].replicatedAt = now
+	c.queue[0].extraCopies = 1
 	review(1, time.Second, 1, 1, 1, 1)
-	// The second copy follows once the first is replicated, and has had its head start.
-	c.queue[3].copies[0].replicatedAt = now
 	review(window, time.Second, 2, 1, 1, 1)
-	review(window, 2*time.Second, 2, 1, 1, 2)
 }
 
 func TestNewSubmissionsDoNotJumpTheQueue(t *testing.T) {
 	c := offlineClient()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.links[0].working, c.links[1].working = false, false
+	c.links[0].unreplicated, c.links[1].unreplicated = window, window
 	c.enqueue(t)
 	c.reviewSubmissions(time.Now())
-	c.links[0].working = true
+	c.links[0].unreplicated = 0
 	c.add(itemsOf(t.Context(), 0, 1), route{})
 	if len(c.queue[1].copies) > 0 {
 		t.Error("the newer submission took the room")
@@ -105,13 +102,13 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 		works bool
 	}{
 		"owing nothing":                  {link{height: 5, replicatedAt: long, behindSince: long}, true},
-		"replicating a backlog":          {link{height: 5, owed: window, replicatedAt: now}, true},
-		"replicating nothing":            {link{height: 5, owed: 1, replicatedAt: long}, false},
+		"replicating a backlog":          {link{height: 5, owedSince: long, replicatedAt: now}, true},
+		"replicating nothing":            {link{height: 5, owedSince: long, replicatedAt: long}, false},
 		"sending an old block's answers": {link{height: 2, behindSince: now}, true},
 		"behind":                         {link{height: 4, behindSince: long}, false},
 	} {
 		test.serving = true
-		if test.link.works(5, minReplicationTime, now) != test.works {
+		if test.judge(5, minReplicationTime, now); test.working != test.works {
 			t.Errorf("a relay that is %s works: %t", name, !test.works)
 		}
 	}
@@ -131,7 +128,7 @@ func TestAConnectionThatOnlyBringsNewsIsGivenUpIfNoRelayHeedsTheClient(t *testin
 func (c *Client) crowdOfLinks(count int) {
 	for validator := len(c.links); validator < count; validator++ {
 		l := *c.links[0]
-		l.node, l.validator, l.outgoing = &candidate{linked: true}, stake.Index(validator), make(chan outgoing, maxUnacknowledged)
+		l.node, l.validator, l.outgoing = &candidate{linked: true, isBatcher: true, lot: uint32(validator)}, stake.Index(validator), make(chan outgoing, maxUnacknowledged)
 		c.links, c.candidates = append(c.links, &l), append(c.candidates, l.node)
 	}
 }
@@ -140,13 +137,12 @@ func (c *Client) crowdOfLinks(count int) {
 func (c *Client) reviewAndReplicate(s *submission, now time.Time) {
 	c.reviewSubmissions(now)
 	for i := range s.copies {
-		s.copies[i].release(s)
-		s.copies[i].replicatedAt = now
+		s.copies[i].replicated, s.isReplicated = true, true
 	}
 }
 
 func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
-	for passedOver, want := range map[int]int{0: 2, 1: 6, 2: 10, 50: poolSize} {
+	for passedOver, want := range map[int]int{0: 1, 1: 5, 2: 9, 5: poolSize} {
 		c, now := offlineClient(), time.Now()
 		c.crowdOfLinks(poolSize)
 		s := c.enqueue(t)
@@ -157,6 +153,7 @@ func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
 			c.reviewAndReplicate(s, now.Add(lagMargin))
 		}
 		for minute := range time.Duration(30) {
+			c.cadence.blocks, s.judgedAt = max(c.cadence.blocks, 2), max(c.cadence.blocks, 2) // It has stalled.
 			c.reviewAndReplicate(s, now.Add((minute+1)*time.Minute))
 		}
 		if len(s.copies) != want {
@@ -165,16 +162,15 @@ func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
 	}
 }
 
-// It doesn't wait for a block to pass this one over too, nor for the relay to say that it has replicated it.
+// It doesn't wait for a block to pass this one over too.
 func TestACopyAtARelayThatBlocksPassOverDoesNotCount(t *testing.T) {
 	for passedOver, want := range map[bool]int{false: 1, true: 2} {
 		c, now := offlineClient(), time.Now()
 		c.crowdOfLinks(poolSize)
 		s := c.enqueue(t)
-		c.reviewSubmissions(now)
-		holder := s.copies[0].link
-		c.final = holder.height + 1 // The verdict on a relay stands until it shows the newest block.
-		holder.passedOver = passedOver
+		if c.reviewAndReplicate(s, now); passedOver {
+			s.copies[0].link.missedAt = now.Add(1)
+		}
 		c.reviewSubmissions(now)
 		if len(s.copies) != want {
 			t.Errorf("passed over: %t; it has %d copies, want %d", passedOver, len(s.copies), want)
@@ -199,7 +195,7 @@ func TestASubmissionGetsPastRelaysThatVanishTogetherInOneShortWait(t *testing.T)
 	c, start := offlineClient(), time.Now()
 	c.crowdOfLinks(poolSize)
 	for _, l := range c.links {
-		l.lastSent = start.Add(-pingInterval / 4)
+		l.lastSent = start.Add(-250 * time.Millisecond)
 	}
 	gone := func(l *link) bool { return l != c.links[poolSize-1] }
 	s := c.enqueue(t)
@@ -258,8 +254,7 @@ func TestFirstCopiesGoToAsFewRelaysAsTheRateNeeds(t *testing.T) {
 			s := &submission{items: slices.Repeat([]*item{new(item)}, rate/10)}
 			c.sendCopy(s, now)
 			used.Add(s.copies[0].link.validator)
-			s.copies[0].release(s)
-			s.copies[0].link.unacknowledged = nil
+			s.copies[0].link.unreplicated, s.copies[0].link.unacknowledged = 0, nil
 			now = now.Add(time.Second / 10)
 		}
 		if used.Len() != want {
@@ -295,19 +290,5 @@ func TestAQuietMemberDoesNotWaitBehindOthersFiles(t *testing.T) {
 			t.Fatalf("its submission has %d instructions, and lost the room at relay %d", len(quiet.items), turn)
 		}
 		l.working = false
-	}
-}
-
-func TestAfterItsOwnBacklogABusyMemberSendsNoSparesForAWhile(t *testing.T) {
-	c := offlineClient()
-	s := c.addFor(t, 1, 1)
-	busy, now := c.addFor(t, 1, quietLimit), time.Now()
-	c.abandon(nil, busy, func(*item) error { return ErrClosed })
-	c.links[0].unreplicated, c.links[1].unreplicated = 0, 0
-	c.reviewAndReplicate(s, now)
-	for spares, after := range []time.Duration{congestionMemory / 2, congestionMemory} {
-		if c.reviewAndReplicate(s, now.Add(after)); len(s.copies) != 1+spares {
-			t.Errorf("after %v it has %d copies", after, len(s.copies))
-		}
 	}
 }

@@ -57,7 +57,7 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 	for place, node := range options.Nodes {
 		validator, found := known[node.Name]
 		if !found || node.Name == "" {
-			candidates = append(candidates, &candidate{Node: node, listed: node, place: place, weight: 1})
+			candidates = append(candidates, &candidate{Node: node, listed: node, place: place, weight: 1, isBatcher: true})
 			continue
 		}
 		named[node.Name], node.Own = true, node.Own && !shared[node.Name]
@@ -72,6 +72,7 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 		}
 	}
 	for _, next := range candidates {
+		next.lot = random.Uint32()
 		next.drawTurn(random, 0)
 	}
 	slices.SortFunc(candidates, byTurn)
@@ -98,7 +99,11 @@ func (t table) names() (known map[string]stake.Index, shared map[string]bool) {
 // be newer than the address in the options. That listed address is kept to fall back on, since it may be the only way
 // through a desk's firewall.
 func (t table) relay(validator stake.Index, listed Node) *candidate {
-	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Duties().Of(validator))}
+	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Duties().Of(validator)), isBatcher: t.network.IsBatcher(validator)}
+	if batchers := len(t.network.Batchers()); relay.isBatcher && batchers < len(t.network.Relays()) {
+		// Batchers are a draw by stake themselves. This gives them most of the pool, in the same proportions.
+		relay.weight += 2 * max(relay.weight, float64(t.network.Duties().Total())/float64(batchers))
+	}
 	if address, usable := t.published(validator); usable && address != listed.Address {
 		relay.Address, relay.published, relay.otherAddress = address, address, listed.Address
 	}
@@ -165,6 +170,7 @@ func (c *Client) followTable(now time.Time) {
 	c.candidates = c.table.rank(&c.options, c.random())
 	for i, fresh := range c.candidates {
 		if at := slices.IndexFunc(kept, fresh.isSameNode); at >= 0 {
+			kept[at].isBatcher = fresh.isBatcher
 			c.candidates[i], kept = kept[at].reweigh(fresh.weight), slices.Delete(kept, at, at+1)
 		}
 	}

@@ -155,11 +155,7 @@ func (it *item) noteGap() {
 
 // withdrawTailed gives up the copies whose relays were told to send no receipts.
 func (s *submission) withdrawTailed() {
-	for _, held := range slices.Clone(s.copies) {
-		if held.tailed {
-			s.withdraw(held.link)
-		}
-	}
+	s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool { return held.tailed })
 }
 
 // leaveTail is called once for an item, when it has been answered or has given way to a successor.
@@ -204,11 +200,6 @@ func (c *Client) reviewTails(now time.Time) {
 	}
 }
 
-// tailsAreCurrent reports whether no receipt of a block that has been shown is still to be read.
-func (c *Client) tailsAreCurrent() bool {
-	return !slices.ContainsFunc(c.tails.all, func(t *tail) bool { return t.works && !t.behindSince.IsZero() })
-}
-
 // readOn asks a relay for what a tail lacks, unless one is about to send that.
 func (c *Client) readOn(t *tail, now time.Time) {
 	hasMore := func(l *link) bool { return l.serving && l.height > 0 && (l.newsAt > t.complete || !t.works) }
@@ -243,12 +234,7 @@ func (c *Client) readOn(t *tail, now time.Time) {
 // nextSource returns the nearest relay that has more. One that is far, or has lately been slow, first leaves the others a
 // moment in which to show the block.
 func (c *Client) nextSource(t *tail, hasMore func(*link) bool, now time.Time) (best *link) {
-	nearest := answerTimeout
-	for _, l := range c.links {
-		if l.serving {
-			nearest = min(nearest, l.shortestTrip)
-		}
-	}
+	nearest := c.nearestTrip()
 	handicap := func(l *link) time.Duration {
 		// TCP takes one more round trip for each doubling of the answer.
 		distance := max(l.shortestTrip-nearest-nearMargin, 0) * time.Duration(1+2*bits.Len(uint(c.senders[t.signer.Member]/largeEnvelope))) / 2

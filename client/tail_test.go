@@ -256,7 +256,7 @@ func TestARelayThatFreezesWithAnEnvelopeInHandIsLeftAtOnce(t *testing.T) {
 		chain := startChain(t, 2)
 		d := startBusyDesk(t, chain, nodesOf(chain))
 		d.mutex.Lock()
-		d.backloggedAt = time.Now() // Not even a client that has been patient waits longer.
+		d.patience.congestedAt = time.Now() // Not even a client that has been patient waits longer.
 		favourite := d.choose(&submission{}, time.Now()).validator
 		d.mutex.Unlock()
 		chain.Nodes[favourite].Fail(apitest.Paused)

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+)
 
 // Every timer of the package. journal/failover.md has the measurements.
 const (
@@ -27,29 +31,20 @@ const (
 	// sweepInterval is how often the client looks for inquiries that nobody needs any more, and for handovers to save.
 	sweepInterval = 250 * time.Millisecond
 
-	// A relay is given two and a half times the usual time to replicate a submission, within these bounds. The lower
-	// bound covers the wait for its next batch and a round trip, and is what a desk loses to a relay that is cut off
-	// from the others. The upper bound
-	// keeps one slow relay from raising the usual time without end: see pace.
-	minReplicationTime, maxReplicationTime = 700 * time.Millisecond, 2 * time.Second
+	// minReplicationTime is the least that a relay is given to replicate a submission, and so what a desk loses to one that is
+	// cut off from the others. Beyond slowReplication the network counts as slow, and relays may be later with blocks too.
+	minReplicationTime, slowReplication = 700 * time.Millisecond, 2 * time.Second
 	// longestCut is the longest that a relay in good health takes to replicate, if all of some hundreds are busy.
 	longestCut = 1100 * time.Millisecond
 	// congestionMemory is as long as a full block can take on relays that are short of cores.
 	congestionMemory = 10 * time.Second
-	// lateBlockTime is how late a block must be for the network to count as slow.
-	lateBlockTime = time.Second
-	// stallTime is how late it must be for the chain to count as stalled. longestBackOff bounds the waits in a stall.
+	// stallTime is how late a block must be for the chain to count as stalled. longestBackOff bounds the waits in a stall.
 	stallTime, longestBackOff = 2 * time.Second, 5 * time.Second
 	// lagMargin is how late a relay may be with a block's receipts, beyond its round trip, once another relay has shown
 	// that the block is final. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
-	// lagMemory is for how long other relays are preferred to a relay that was later than lagMargin. It is a few
-	// blocks.
-	lagMemory = 5 * time.Second
 	// delayMemory is for about how long a late acknowledgement or a late page counts against a relay.
 	delayMemory = 8 * time.Second
-	// queueingMemory is for about how long slow acknowledgements space out messages, unless quick ones follow.
-	queueingMemory = 30 * time.Second
 	// returnTime is how long a relay that has been away may still be short of time and of links, once it has caught up.
 	returnTime = 15 * time.Second
 	// silenceTime is the longest that a relay may owe an acknowledgement and send nothing, beyond a round trip. One that
@@ -71,8 +66,10 @@ const (
 	// nearMargin says which relays count as near: those whose round trip is at most this much longer than the shortest.
 	// It is well below the difference between regions.
 	nearMargin = 25 * time.Millisecond
-	// suspicionTime is how long a relay is a last resort after failing to get a submission through.
-	suspicionTime = time.Minute
+	// probeMargin is how much longer than two blocks the oldest submission waits for a probe.
+	probeMargin = 3 * time.Second
+	// faultMemory is for about how long a fault counts against a relay. suspicionTime is how long other failures are remembered.
+	faultMemory, suspicionTime = 30 * time.Second, time.Minute
 	// A relay that is full is asked each roomInterval whether it has room, and counts as nearly full for pressureMemory.
 	roomInterval, pressureMemory = 250 * time.Millisecond, 5 * time.Second
 	// An overloaded relay is left alone for as long as it asks, within these bounds.
@@ -81,14 +78,14 @@ const (
 	// pingInterval is the longest that a link goes untested. Pings are needed because a machine that has lost power
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
 	// acknowledgement, and inUsePingInterval for a link that has an envelope to replicate, or will probably get the next.
-	pingInterval, minPingInterval, inUsePingInterval = time.Second, 200 * time.Millisecond, 100 * time.Millisecond
+	pingInterval, minPingInterval, inUsePingInterval = 3 * time.Second, 200 * time.Millisecond, 100 * time.Millisecond
 	// promptUpload is about how long requests may queue for a narrow line: see uplink.go.
 	promptUpload = time.Second
 	// answerTimeout is how long a node has to connect, or to acknowledge a message while it sends nothing else.
 	answerTimeout = 5 * time.Second
 	// greetingTimeout is how long the client goes on with a handshake, although another relay stands in after answerTimeout.
 	// It also bounds the wait for a busy relay's acknowledgement. If it began again instead, machines that are too busy to finish in time would only get busier.
-	greetingTimeout = 30 * time.Second
+	greetingTimeout = access.HandshakeTime
 	// redialTime is the longest wait before a relay that failed is tried again, and so
 	// the longest that it takes to find one that has come back.
 	redialTime = time.Second
@@ -112,8 +109,6 @@ const (
 	searchDelay = 2 * time.Second
 	// droughtTime is how long blocks may bring no receipt at all before the desk is warned.
 	droughtTime = 15 * time.Second
-	// afreshTime is how long they may do so before the client starts afresh. It doubles twice if that doesn't help.
-	afreshTime = 2 * droughtTime
 	// banTime keeps a node away that sent something provably false, or is no relay.
 	banTime = 10 * time.Minute
 

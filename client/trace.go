@@ -42,13 +42,13 @@ func (c *Client) traceState(l *link, now time.Time) {
 		state = "dropped"
 	case l.silence(judged) > silenceTime:
 		state = "silent"
-	case l.stuck(c.replicationTime(), judged):
+	case l.stuck(c.patience.at(now), judged):
 		state = "stuck"
 	case !l.isLevel(c.final):
 		state = "behind"
-	case l.passedOver:
+	case l.missedAt.After(c.cadence.learnedAt):
 		state = "passed over"
-	case l.overloaded || l.pressure.full:
+	case l.pressure.hasJustRefused(now):
 		state = "full"
 	}
 	if state != l.tracedState {

@@ -30,7 +30,7 @@ func makeLastResort(c *Client, node Node) {
 	defer c.mutex.Unlock()
 	for _, l := range c.links {
 		if l.node.Address == node.Address {
-			l.node.suspectedUntil, l.node.askedLastUntil = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
+			l.node.faults, l.node.askedLastUntil = fading{1000, time.Now().Add(time.Hour)}, time.Now().Add(time.Hour)
 		}
 	}
 }

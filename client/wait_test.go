@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -17,18 +16,16 @@ import (
 // never falters, so anything above the healthy wait was lost by the client.
 // Each run takes about 20 s: go test ./client -run - -bench Wait -benchtime 1x
 func BenchmarkWait(b *testing.B) {
-	for _, copies := range []int{1, 2, 3} {
-		for _, fault := range append([]apitest.Fault{apitest.None}, faults...) {
-			b.Run(fmt.Sprintf("%d copies/%s", copies, fault), func(b *testing.B) { measureWait(b, copies, fault) })
-		}
+	for _, fault := range append([]apitest.Fault{apitest.None}, faults...) {
+		b.Run(string(fault), func(b *testing.B) { measureWait(b, fault) })
 	}
 }
 
-func measureWait(b *testing.B, copies int, fault apitest.Fault) {
+func measureWait(b *testing.B, fault apitest.Fault) {
 	const rate, seconds, interval = 1000, 12, 2 * time.Second
 	chain := startChain(b, poolSize+1, allRelays)
 	chain.ReplicationDelay = 200 * time.Millisecond
-	c := startClient(b, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)[1:], Copies: copies})
+	c := startClient(b, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)[1:]})
 	eventually(b, "the client is warm", func() bool { return len(c.workingRelays()) >= poolSize })
 	chain.Run(interval)
 	// The worst moment: what is sent next only just makes it into a block.

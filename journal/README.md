@@ -286,7 +286,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [95](bugs/bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [96](bugs/bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
 | [97](bugs/bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
-| [98](bugs/bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | **open** |
+| [98](bugs/bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | mended |
 | [99](bugs/bug-99-retired-relay-left-unread.md) | a relay that had just retired was left unread | mended |
 | [100](bugs/bug-100-a-lone-validators-nonce.md) | a validator with a quorum of its own reported no final block for up to a minute | mended |
 | [101](bugs/bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | mended |
@@ -806,7 +806,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | **open** |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | **open** |
 | [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
-| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | **open** |
+| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
 | [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
 | [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
 | [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |

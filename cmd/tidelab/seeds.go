@@ -53,6 +53,33 @@ func newSeedsCommand() *cobra.Command {
 	return command
 }
 
+func newDeskSeedsCommand() *cobra.Command {
+	var seeds seedRange
+	command := &cobra.Command{
+		Use:   "desks",
+		Short: "Check that the production client answers every row in time, through faults that each seed draws",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			trace, err := seeds.trace(command)
+			if err != nil {
+				return err
+			}
+			results, err := sim.Each(seeds.first, seeds.count, sim.DeskSeeds{Trace: trace}.Run)
+			if err != nil {
+				return err
+			}
+			var worst []time.Duration
+			for _, result := range results {
+				worst = append(worst, result.Worst)
+			}
+			reportSpread(command.OutOrStdout(), "No row was late. With its stalls, a run's longest wait was", seeds.first, worst)
+			return nil
+		},
+	}
+	seeds.addFlags(command, 100)
+	return command
+}
+
 func reportSeeds(out io.Writer, first uint64, results []sim.Result) {
 	var heights, receipts, unsealed int
 	var resumptions, recoveries, outageWaits []time.Duration

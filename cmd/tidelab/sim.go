@@ -52,6 +52,7 @@ func newSimCommand() *cobra.Command {
 		debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
 	}
 	command.AddCommand(
+		newDeskSeedsCommand(),
 		newWaitsCommand("outages", "Measure the wait for transfers when stake drops out at once", sim.Study.Outage),
 		newAttacksCommand(),
 		newWaitsCommand("handovers", "Measure the wait for transfers while half of all stake changes hands, and some drops out", sim.Study.Handover),

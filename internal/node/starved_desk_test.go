@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // A starvedSocket is on a machine that takes 11 s to get round to a relay's first answer.
@@ -24,12 +23,9 @@ func (s *starvedSocket) Read(into []byte) (int, error) {
 	return s.Conn.Read(into)
 }
 
-// This is one way to the symptom of bug 98. The client would wait for 30 s, but the relay hangs up, and so it all begins again.
+// This was one way to the symptom of bug 98: the relay hung up after 10 s, and so it all began again.
 func TestADeskWhoseHandshakesAreSlowStillGetsItsReceipt(t *testing.T) {
 	testkit.Slow(t)
-	if openbug.MayFail(t, 98, "no receipt") {
-		return
-	}
 	n := startNetwork(t, 1)
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)

@@ -6,6 +6,8 @@
 
 **Cause.** `allowFor` in `client/starvation.go` excuses at most 5 s of the client's own delay.
 
-**Tried.** Excusing 30 s cut the dropped links from 18 to 1, and left the waits unchanged. It is not merged.
+**Tried.** Excusing 30 s cut the dropped links from 18 to 1. But any bound is too short for some machine, and the allowance fades within seconds.
 
-**Test.** None yet.
+**The fix.** Each link that owes an answer is excused all the time for which the process has stood still since.
+
+**Test.** `TestAClientThatHasStoodStillKeepsItsLinks`.

@@ -1,6 +1,6 @@
 # Bug 98: on one run the chain went on, and no desk was answered
 
-**Known issue.** On two runs, desks got no more receipts from about the time of a third outage, though blocks went on. We have not found the cause. If you see it, keep the clients' warnings, the nodes' logs and `/health`.
+**Closed without a known cause.** On two runs, desks got no more receipts from about the time of a third outage, though blocks went on. Every way that we know to that symptom is now gone: see the last section.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -78,3 +78,14 @@ We ran 180 real clients and 20 validators through repeated outages of 30%, at 20
 A client waits 30 s for a handshake, but gives a dial only 5 s, and a relay gives a caller only 10 s. On a machine that is slower than that, every call fails and is made again within a second. `TestADeskWhoseHandshakesAreSlowStillGetsItsReceipt` shows this, and is expected to fail. It may explain why clients never recovered, but not why they all lost their links at once while their senders ran on time. So the cause is still unknown.
 
 Bug 519 was in the links between nodes, and stalled the chain, so it doesn't fit.
+
+## What closed it
+
+The client was [rebuilt so that no judgement of relays can stop it](../simpler-client.md), and starting afresh was deleted.
+
+- A score only orders relays. If none seems to work, the best still gets what has no copy.
+- What a relay owes is worked out from the copies at each review, and so can't drift.
+- Every two blocks and 3 s the oldest envelope goes to another relay, whatever its score, and asks for its receipts there.
+- A relay that has answered the start of a handshake waits 30 s for the rest, as the client does.
+
+`TestHoweverAClientHasJudgedItsRelaysItGetsItsReceipt` spoils a client in seven ways, `TestADeskWhoseHandshakesAreSlowStillGetsItsReceipt` has lost its mark, and `tidelab sim desks` runs the real client through faults that seeds draw.

@@ -33,6 +33,14 @@ func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {
 	}
 }
 
+func TestTheProductionClientAnswersEveryRowInTimeThroughFaultsThatSeedsDraw(t *testing.T) {
+	results, err := Each(0, 12, DeskSeeds{}.Run)
+	must.Succeed(t, err)
+	if !slices.ContainsFunc(results, func(r *Prediction) bool { return r.Worst > promisedWait }) {
+		t.Error("no run had a stall")
+	}
+}
+
 func TestChangesOfTheTableAmongTheFaultsBreakNoPromise(t *testing.T) {
 	const seeds = 50
 	results, err := Each(0, seeds, Options{Changes: true}.Run)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
 
 // A connection is one caller's socket, as net/http sees it: TLS, if there is any, is underneath.
@@ -27,6 +28,9 @@ type connection struct {
 	reserveTaken atomic.Bool
 	// secure finishes the handshake, the first time that it is called.
 	secure func() error
+	// awaitsHello is true until the node has answered the start of a handshake. A caller that has got so far may be on a
+	// starved machine, and would only begin again. So it is cut short only if the node lacks room.
+	awaitsHello atomic.Bool
 	closed chan struct{}
 	// hangUp closes the socket, and never waits. It doesn't release counted or the backlog, which is left to Close.
 	hangUp func() error
@@ -86,6 +90,7 @@ func (l limitedListener) wrap(socket net.Conn) *connection {
 func (c *connection) shakeHands(secured *gate.Conn) error {
 	c.account.budget.pay(c.party(), handshakePrice)
 	c.SetDeadline(time.Now().Add(slowCaller)) // The wait for that turn was not the caller's doing.
+	c.awaitsHello.Store(true)
 	c.backlog.change(func() { c.backlog.shaking = true })
 	defer c.backlog.change(func() { c.backlog.shaking, c.backlog.head = false, 0 })
 	done := make(chan error)
@@ -108,6 +113,9 @@ func (s meteredSocket) Read(into []byte) (int, error) {
 
 func (s meteredSocket) Write(data []byte) (int, error) {
 	s.of.account.charge(socketPrice)
+	if s.of.awaitsHello.CompareAndSwap(true, false) {
+		s.SetDeadline(time.Now().Add(access.HandshakeTime))
+	}
 	return s.Conn.Write(data)
 }
 

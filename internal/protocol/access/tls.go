@@ -21,6 +21,9 @@ import (
 // get another certificate, because the network key is Ed25519, which browsers refuse.
 const GenesisName = "validator.tidewater.invalid"
 
+// HandshakeTime is how long a desk and a node each wait for the other in a handshake.
+const HandshakeTime = 30 * time.Second
+
 // NodeTLS returns a node's TLS configuration. It shows the present network key to callers who ask for that, and the
 // operator's certificate to all others. If that is nil, it makes a self-signed certificate for them.
 func NodeTLS(networkKey func() ed25519.PrivateKey, operators *Certificate) (*tls.Config, error) {

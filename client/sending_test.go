@@ -72,7 +72,8 @@ func newModel(t *testing.T, relays int) *model {
 func (m *model) run(each int, duration time.Duration) {
 	for end := time.Now().Add(duration); time.Now().Before(end) || len(m.submissions) > 0; m.step() {
 		for i := 0; i < each && time.Now().Before(end); i++ {
-			m.submitted[m.enqueue(m.t)] = time.Now()
+			s := m.enqueue(m.t)
+			m.submitted[s], s.express = time.Now(), len(m.queue) < m.capacity/2
 		}
 		if time.Since(end) > time.Minute {
 			m.t.Fatal("some submissions are never answered")
@@ -89,8 +90,9 @@ func (m *model) step() {
 	case modelDecision:
 		m.finalize(now)
 	}
+	m.countCopies()
 	for _, l := range m.links {
-		l.working = l.works(m.final, m.replicationTime(), now)
+		m.judge(l, now)
 	}
 	m.reviewSubmissions(now)
 	for index, l := range m.links {
@@ -107,6 +109,7 @@ func (m *model) isReplicated(s *submission) bool {
 func (m *model) finalize(now time.Time) {
 	block := &receipt.Block{Height: m.final + 1, Time: uint64(now.Add(m.skew - modelDecision).UnixMilli())}
 	for _, s := range m.block {
+		m.answeredAt = now
 		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Outcome: instruction.Settled, Block: block}}, now)
 		m.worst = max(m.worst, now.Sub(m.submitted[s]))
 	}
@@ -136,7 +139,7 @@ func (m *model) serve(index int, l *link) {
 	}
 	l.unacknowledged, l.heardAt = nil, now.Add(time.Millisecond)
 	for _, s := range m.queue {
-		if held := s.copyAt(l); held != nil && !held.replicated() && (m.isReplicated(s) || now.Sub(held.sent) >= behaviour.says) {
+		if held := s.copyAt(l); held != nil && !held.replicated && (m.isReplicated(s) || now.Sub(held.sent) >= behaviour.says) {
 			m.onReplicated(l, s.number)
 		}
 	}
@@ -170,16 +173,6 @@ func TestARelayThatGetsNothingIntoBlocksCostsOneBlock(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-func TestCopiesThatCameTooLateForABlockAreNoBacklog(t *testing.T) {
-	c, made := offlineClient(), time.Now()
-	c.sendCopy(c.enqueue(t), made.Add(-600*time.Millisecond))
-	c.enqueue(t).copies = []relayCopy{{link: c.links[1], sent: made.Add(-150 * time.Millisecond)}}
-	c.showBlock(made, made.Add(modelDecision))
-	if !c.links[0].passedOver || c.links[1].passedOver {
-		t.Errorf("passed over: the relay that had 600 ms, %t; the one that had 150 ms, %t", c.links[0].passedOver, c.links[1].passedOver)
 	}
 }
 
@@ -217,7 +210,7 @@ func TestFirstCopiesEndUpAtTheOnlyRelayThatIsHeard(t *testing.T) {
 					t.Errorf("%s, %v after a block: first copies still go to the relay that failed them", failing, phase)
 				}
 				m.run(1, 3*modelInterval)
-				if !m.links[3].trusted(time.Now()) || m.choose(new(submission), time.Now()) != m.links[3] {
+				if m.choose(new(submission), time.Now()) != m.links[3] {
 					t.Errorf("%s, %v after a block: first copies don't go to it", failing, phase)
 				}
 			})
@@ -225,13 +218,13 @@ func TestFirstCopiesEndUpAtTheOnlyRelayThatIsHeard(t *testing.T) {
 	}
 }
 
-func TestSoundRelaysGetTwoCopiesWhateverTheClocksSay(t *testing.T) {
+func TestSoundRelaysGetOneCopyWhateverTheClocksSay(t *testing.T) {
 	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			m := newModel(t, poolSize)
 			m.skew = skew
 			m.run(2, 10*modelInterval)
-			if m.worst > healthyWait || m.copiesEach() > 2 || !m.links[0].trusted(time.Now()) {
+			if m.worst > healthyWait || m.copiesEach() > 1 || m.links[0].node.faults.value > 0 {
 				t.Errorf("with the chain's clock %v ahead: %.2f copies each, and a wait of %v", skew, m.copiesEach(), m.worst)
 			}
 		})
@@ -263,7 +256,7 @@ func (c *Client) showBlock(made, now time.Time) {
 	for _, l := range c.links {
 		l.height = c.final
 	}
-	c.findPassedOver(now)
+	c.findMissed(now)
 }
 
 // A stall may end with a closing block, or with a block of transfers that was made before it.
@@ -275,23 +268,22 @@ func TestAStallPassesNoRelayOver(t *testing.T) {
 		c.sendCopy(s, start.Add(modelInterval))
 		holder := s.copies[0].link
 		c.onReplicated(holder, s.number)
-		c.findPassedOver(end)
-		if holder.passedOver {
+		if c.findMissed(end); s.isOverdue() {
 			t.Error("the relay is blamed during the stall")
 		}
 		c.showBlock(start.Add(sinceLast), end)
-		if len(s.copies) != 1 || !holder.trusted(end) {
+		if len(s.copies) != 1 || s.isOverdue() || holder.node.faults.value > 0 {
 			t.Errorf("the relay is blamed by a block made %v after the last", sinceLast)
 		}
 	}
 }
 
-// No relay does better than another here, so none is passed over, and only the count of blocks is left.
+// No relay is left to try, so only the count of blocks is left.
 func TestASubmissionThatEveryRelayHasLostIsSentAfresh(t *testing.T) {
 	c, now := offlineClient(), time.Now()
 	s := c.enqueue(t)
-	for range c.links {
-		c.sendCopy(s, now)
+	for _, l := range c.links {
+		c.sendTo(l, s, false, now)
 	}
 	for blocks := range maxBlocks + 1 {
 		if len(s.copies) != len(c.links) {
@@ -301,7 +293,7 @@ func TestASubmissionThatEveryRelayHasLostIsSentAfresh(t *testing.T) {
 		c.showBlock(now, now.Add(modelDecision))
 		c.showBlock(now, now.Add(modelInterval)) // its closing block
 	}
-	if len(s.copies) != 0 || c.links[0].unreplicated != 0 || c.links[0].owed != 0 || !c.sendCopy(s, now) {
+	if len(s.copies) != 0 || !c.sendCopy(s, now) {
 		t.Errorf("it did not start afresh: %+v", s)
 	}
 }
@@ -311,15 +303,14 @@ func TestARelayThatReplicatesOnlySparesBecomesALastResort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := offlineClient()
 		mute, shared := c.links[0], c.enqueue(t)
-		c.sendCopy(c.enqueue(t), time.Now())
-		c.sendCopy(shared, time.Now())
-		c.sendCopy(shared, time.Now())
-		shared.withdraw(mute)
-		c.sendCopy(shared, time.Now())
-		time.Sleep(c.replicationTime() + reviewInterval)
+		c.sendTo(mute, c.enqueue(t), false, time.Now())
+		c.sendTo(c.links[1], shared, false, time.Now())
+		c.onReplicated(c.links[1], shared.number)
+		c.sendTo(mute, shared, false, time.Now())
+		time.Sleep(c.patience.at(time.Now()) + reviewInterval)
 		c.onReplicated(mute, shared.number)
-		c.findPassedOver(time.Now())
-		if mute.trusted(time.Now()) {
+		c.countCopies()
+		if c.judge(mute, time.Now()); mute.working || mute.burden(time.Now()) < majorBurden {
 			t.Error("it would get more first copies")
 		}
 	})
@@ -329,36 +320,23 @@ func TestARelayThatReplicatesOnlySparesBecomesALastResort(t *testing.T) {
 func TestAnOldBlockChangesNoJudgement(t *testing.T) {
 	c, now := offlineClient(), time.Now()
 	c.advance(&receipt.Block{Height: 5, Time: uint64(now.UnixMilli())}, now)
-	before := c.frontier
+	before := c.cadence
 	c.advance(&receipt.Block{Height: 3, Time: 1}, now.Add(time.Second))
-	if c.final != 5 || c.frontier != before {
-		t.Errorf("the client is at height %d, with %+v", c.final, c.frontier)
+	if c.final != 5 || c.cadence != before {
+		t.Errorf("the client is at height %d, with %+v", c.final, c.cadence)
 	}
 }
 
 func TestARelayIsJudgedOnlyOnceItHasSentItsReceipts(t *testing.T) {
 	c, now := offlineClient(), time.Now()
-	c.sendCopy(c.enqueue(t), now.Add(-time.Second))
+	s := c.enqueue(t)
+	c.sendTo(c.links[0], s, false, now.Add(-time.Second))
+	c.onReplicated(c.links[0], s.number)
 	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now.Add(modelDecision))
 	for height, want := range []bool{false, true} {
 		c.links[0].height = uint64(height)
-		c.findPassedOver(now)
-		if c.links[0].passedOver != want {
+		if c.findMissed(now); s.isOverdue() != want {
 			t.Errorf("at height %d it is passed over: %t", height, !want)
-		}
-	}
-}
-
-func TestFirstCopiesGoToTheRelayThatLastDeliveredAlone(t *testing.T) {
-	for index := range 4 {
-		m, now := newModel(t, 4), time.Now()
-		s := m.enqueue(t)
-		s.route.fixed, s.route.slot = true, uint(index)
-		m.sendCopy(s, now)
-		m.onReplicated(m.links[index], s.number)
-		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Outcome: instruction.Settled, Block: &receipt.Block{Height: 1}}}, now)
-		if m.choose(new(submission), now) != m.links[index] {
-			t.Errorf("they don't go to relay %d", index)
 		}
 	}
 }
@@ -369,15 +347,16 @@ func TestASubmissionThatIsPassedOverReachesRelaysThatAreToo(t *testing.T) {
 	c.crowdOfLinks(8)
 	other, s := c.enqueue(t), c.enqueue(t)
 	for _, l := range c.links[1:] {
-		other.copies = append(other.copies, relayCopy{link: l, sent: now, replicatedAt: now})
+		other.copies = append(other.copies, relayCopy{link: l, sent: now, replicated: true})
 	}
-	s.copies = []relayCopy{{link: c.links[1], sent: now, replicatedAt: now}}
+	s.copies = []relayCopy{{link: c.links[1], sent: now, replicated: true}}
+	s.isReplicated, other.isReplicated, s.sentAt, other.sentAt = true, true, now, now
 	now = now.Add(modelInterval)
 	c.showBlock(now.Add(-decisionTime), now)
 	for range poolSize {
 		c.reviewAndReplicate(s, now.Add(lagMargin))
 	}
-	if len(s.copies) < 6 {
+	if len(s.copies) < 1+copiesPerMiss {
 		t.Errorf("it has %d copies", len(s.copies))
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-func TestAClientThatGetsNothingWhileBlocksGoOnStartsAfresh(t *testing.T) {
+func TestHoweverAClientHasJudgedItsRelaysItGetsItsReceipt(t *testing.T) {
 	eachLink := func(spoil func(*link)) func(*Client, *atomic.Bool) {
 		return func(c *Client, _ *atomic.Bool) {
 			for _, l := range c.links {
@@ -24,7 +24,12 @@ func TestAClientThatGetsNothingWhileBlocksGoOnStartsAfresh(t *testing.T) {
 		}
 	}
 	for name, spoil := range map[string]func(c *Client, streamsAreDeaf *atomic.Bool){
-		"every relay seems stuck":    eachLink(func(l *link) { l.owed, l.replicatedAt, l.working, l.taking = 1, time.Time{}, false, false }),
+		"every relay seems stuck": eachLink(func(l *link) {
+			l.owedSince, l.replicatedAt, l.working, l.taking = time.Unix(1, 0), time.Time{}, false, false
+		}),
+		"every relay seems behind":   func(c *Client, _ *atomic.Bool) { c.final += 1000 },
+		"every relay seems a liar":   eachLink(func(l *link) { l.missedAt, l.node.faults = time.Now().Add(time.Hour), fading{1e9, time.Now()} }),
+		"every relay has said full":  eachLink(func(l *link) { l.pressure = pressure{full: true, fullAt: time.Now()} }),
 		"every relay seems full":     eachLink(func(l *link) { l.unreplicated = window }),
 		"its streams show no blocks": func(_ *Client, streamsAreDeaf *atomic.Bool) { streamsAreDeaf.Store(true) },
 		"its tail has run ahead": func(c *Client, _ *atomic.Bool) {
@@ -49,7 +54,7 @@ func TestAClientThatGetsNothingWhileBlocksGoOnStartsAfresh(t *testing.T) {
 					}}))
 				}
 				c := warmClient(t, chain, nodes)
-				ctx, cancel := context.WithTimeout(t.Context(), 5*afreshTime)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				transfer := func(ref string) {
 					done := make(chan struct{})

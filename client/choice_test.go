@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // sendPeak has relays take 2 s of 15,000 instructions a second, and returns how many envelopes each got.
@@ -15,8 +13,7 @@ func (c *Client) sendPeak(now time.Time) map[*link]int {
 		s := &submission{items: slices.Repeat([]*item{new(item)}, largeEnvelope), outstanding: largeEnvelope, tail: &tail{works: true}}
 		c.sendCopy(s, now)
 		held := &s.copies[0]
-		held.release(s)
-		held.replicatedAt, held.link.unacknowledged, s.isReplicated = now, nil, true
+		held.replicated, held.link.unacknowledged, held.link.unreplicated, s.isReplicated = true, nil, 0, true
 		shares[held.link]++
 		c.queue, now = append(c.queue, s), now.Add(time.Second/15)
 	}
@@ -55,36 +52,37 @@ func TestAPeakAvoidsRelaysThatAreSlowOrHaveJustComeBack(t *testing.T) {
 	}
 }
 
-func TestOnlyIfABlockCutsMostRelaysShortAreTheyExcused(t *testing.T) {
-	for late, passedOver := range map[int]int{poolSize: 0, 4: 4} {
-		c, began := clientInAPeak(), time.Now()
-		c.sendPeak(began)
-		made := began.Add(2600 * time.Millisecond)
-		c.queue = slices.DeleteFunc(c.queue, func(s *submission) bool {
-			held := s.copies[0]
-			isIn := held.link.delivered == 0 || slices.Index(c.links, held.link) >= late
-			held.link.delivered, held.link.height = 1, 1
-			return isIn
-		})
-		now := made.Add(modelDecision)
-		c.advance(&receipt.Block{Height: 1, Time: uint64(made.UnixMilli())}, now)
-		c.findPassedOver(now)
-		if got := count(c.links, func(l *link) bool { return l.passedOver }); got != passedOver {
-			t.Errorf("the block lacks the last envelopes of %d relays, and %d are passed over", late, got)
+func TestTheHomeIsANearBatcherAndTheSpareABatcherElsewhere(t *testing.T) {
+	c, now := clientInAPeak(), time.Now()
+	for i, l := range c.links {
+		l.shortestTrip, l.node.isBatcher = time.Duration(i%2)*80*time.Millisecond, i >= poolSize/2
+	}
+	for range 20 {
+		s := c.enqueue(t)
+		c.sendCopy(s, now)
+		c.sendCopy(s, now)
+		if home, spare := s.copies[0].link, s.copies[1].link; home != c.links[poolSize/2] || !spare.node.isBatcher || spare.shortestTrip == 0 {
+			t.Fatalf("it went to relay %d, and then to %d", home.validator, spare.validator)
 		}
+	}
+	for _, l := range c.links[poolSize/2:] {
+		l.working, l.taking = false, false
+	}
+	if l := c.choose(c.enqueue(t), now); l != c.links[0] {
+		t.Errorf("with no batcher at work, it goes to %v", l)
 	}
 }
 
-func TestWhileMostRelaysAreFullOneBlockPassesNoneOver(t *testing.T) {
+func TestNoScoreForbidsSending(t *testing.T) {
 	c, now := clientInAPeak(), time.Now()
-	c.sendPeak(now.Add(-modelInterval - modelDecision))
-	c.advance(&receipt.Block{Height: 1, Time: uint64(now.Add(-modelDecision).UnixMilli())}, now)
-	for full, l := range c.links {
-		c.findPassedOver(now)
-		if full > 0 && c.links[0].passedOver != (full <= poolSize/2) {
-			t.Errorf("with %d full, it is passed over: %t", full, c.links[0].passedOver)
-		}
-		l.height = 1
-		l.pressure.note(true, now)
+	for _, l := range c.links {
+		l.responding, l.working, l.taking, l.node.faults = false, false, false, fading{1000, now}
+	}
+	s := c.enqueue(t)
+	for range 10 {
+		c.reviewSubmissions(now)
+	}
+	if len(s.copies) != 1 {
+		t.Errorf("while no relay seems to work, it has %d copies", len(s.copies))
 	}
 }
