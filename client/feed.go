@@ -42,6 +42,8 @@ type FeedRequest struct {
 	AllowGivenUp bool
 	// seeksProofs is for a reader that concludes nothing from what is withheld, and so needs no credible nodes.
 	seeksProofs bool
+	// lastHeight, unless it is 0, is for a reader that stops at the first page which is complete to that height.
+	lastHeight uint64
 }
 
 // ErrSomeAccounts means that the answer takes a member's whole history, and the key may read only some accounts.
@@ -171,7 +173,7 @@ func (f *feedReader) waitFor(atHead bool) time.Duration {
 // open returns a function that receives a node's next page. The stream ends with ctx.
 func (f *feedReader) open(ctx context.Context, n *Connection) func() (*v1.FeedResponse, error) {
 	request := &v1.FeedRequest{FromNumber: f.From.Number, FromHeight: f.From.Height, FromTimeMs: f.From.Time, Restarts: uint32(f.client.countRestarts()),
-		Detail: v1.Detail(f.Detail), Follow: f.Follow}
+		Detail: v1.Detail(f.Detail), Follow: f.Follow, LastHeight: f.lastHeight}
 	opened := sync.OnceValues(func() (*connect.ServerStreamForClient[v1.FeedResponse], error) {
 		call, err := n.as(ctx, f.signer)
 		if err != nil {

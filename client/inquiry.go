@@ -216,6 +216,9 @@ func bindsCosigner(r *receipt.Receipt, signed *instruction.Instruction) bool {
 	return !r.Outcome.Refused() || r.Instruction.Checked == signed.Checked
 }
 
+// nearHeights is how far apart two heights may be for all between to be read too.
+const nearHeights = 4
+
 // readHeights reads the member's outcomes at the heights of those inquiries that still need them.
 func (s search) readHeights(ctx context.Context, all []*inquiry) error {
 	var heights []uint64
@@ -227,8 +230,11 @@ func (s search) readHeights(ctx context.Context, all []*inquiry) error {
 	}
 	slices.Sort(heights)
 	for wanted := byKey(all); len(heights) > 0; {
-		first := heights[0]
-		err := s.read(ctx, wanted, FeedRequest{From: receipt.Cursor{Height: first}, OfThisChain: true, AllowWithheld: true}, func(complete receipt.Completeness) bool {
+		first, last := heights[0], heights[0]
+		for i := 1; i < len(heights) && heights[i] <= last+nearHeights; i++ {
+			last = heights[i]
+		}
+		err := s.read(ctx, wanted, FeedRequest{From: receipt.Cursor{Height: first}, OfThisChain: true, AllowWithheld: true, lastHeight: last}, func(complete receipt.Completeness) bool {
 			heights = slices.DeleteFunc(heights, func(height uint64) bool { return height <= complete.Height })
 			return complete.Height >= first
 		})

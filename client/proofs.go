@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -13,7 +14,7 @@ import (
 // enough, so knownProofs has the first that came for each recent block stand in for the rest.
 type knownProofs struct {
 	mutex    sync.Mutex
-	byHeight [64]knownProof
+	byHeight [512]knownProof
 }
 
 type knownProof struct {
@@ -52,4 +53,23 @@ func (k *knownProofs) swapUnless(next knownProof, willDo func(knownProof) bool) 
 		*kept = next
 	}
 	return kept.finality
+}
+
+// witnessedBlocks are those that the client verified when they were new. Their table was in force then, since none signs
+// a block that is dated after its retirement. So they stay true, whoever has that table's keys later.
+type witnessedBlocks struct {
+	mutex    sync.Mutex
+	byHeight [4096]genesis.Hash
+}
+
+func (w *witnessedBlocks) add(block *receipt.Block) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.byHeight[block.Height%uint64(len(w.byHeight))] = block.Digest()
+}
+
+func (w *witnessedBlocks) has(block *receipt.Block) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.byHeight[block.Height%uint64(len(w.byHeight))] == block.Digest()
 }

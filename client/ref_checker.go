@@ -54,6 +54,7 @@ type refChecker struct {
 	// givenUpBefore is the first height whose history that migration kept, or 0 if it kept all.
 	givenUpBefore uint64
 	searches      *semaphore.Weighted
+	witnessed     witnessedBlocks
 	// simulatedKeys, if not nil, stands in for keys.
 	simulatedKeys func(*instruction.Instruction) uint64
 
@@ -147,7 +148,7 @@ func (r *refChecker) awaitStop() {
 // needsEntry reports whether a receipt counts only once the member's history bears it out. The keys of a retired table may
 // have been stolen since. And the chain before a migration could use a ref twice, so one use there hides no other.
 func (r *refChecker) needsEntry(of *receipt.Receipt) bool {
-	return r.network.checkHead(of.Block) != nil || of.Height <= r.migratedAt
+	return r.network.checkHead(of.Block) != nil && !r.witnessed.has(of.Block) || of.Height <= r.migratedAt
 }
 
 // inquire starts an inquiry, and returns at once. Inquiries that come within a moment share their calls.

@@ -21,9 +21,14 @@ var (
 
 // doubts reports whether a verified receipt with an item's terms is no answer until the history bears it out.
 func (c *Client) doubts(r *receipt.Receipt, it *item) bool {
-	// A table signs no block that is dated after its retirement. So this one was in force when the item was submitted.
-	isNew := int64(r.Time)+int64(c.network.Parameters.ClockTolerance) >= it.submittedAt && r.Height > it.floor
+	isNew := c.isOfThePresent(r.Block, it.submittedAt) && r.Height > it.floor
 	return !isNew && c.refs.needsEntry(r) || it.mayBeAnotherCopys(r)
+}
+
+// isOfThePresent reports whether a block's table was in force at a time, since none signs a block that is dated after its
+// retirement. This machine's clock may be slow, so the block must also be above all that the client had verified by then.
+func (c *Client) isOfThePresent(block *receipt.Block, unixMilli int64) bool {
+	return int64(block.Time)+int64(c.network.Parameters.ClockTolerance) >= unixMilli
 }
 
 // mayBeAnotherCopys reports whether a receipt is a refusal that doesn't bind the caller, who may be only a cosigner.

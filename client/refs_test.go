@@ -407,6 +407,31 @@ func TestARetiredTablesReceiptCountsOnlyWithItsEntry(t *testing.T) {
 	})
 }
 
+// This is bug 770. Each repeat read a whole page of the history, of up to a megabyte.
+func TestARepeatAfterAChangeOfTheTableReadsAtMostItsOwnBlocks(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const blocks = 30
+		chain := startChain(t, 1)
+		chain.Run(testInterval)
+		var read atomic.Int64
+		nodes := []Node{startLiar(t, chain, 0, lie{page: func(page *v1.FeedResponse) error { read.Add(int64(len(page.Outcomes))); return nil }})}
+		c := warmClient(t, chain, nodes)
+		var heights []uint64
+		for ref := range blocks {
+			heights = append(heights, must.Get(c.Transfer(testContext(t), chain.Transfer(ref, 1), payer)).Height)
+		}
+		chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}))
+		settleUntil(t, c, chain, 1)
+		for most, desk := range map[int64]*Client{0: c, 2: warmClient(t, chain, nodes)} {
+			read.Store(0)
+			must.Get(desk.Final(testContext(t)))
+			if r, err := desk.Transfer(testContext(t), chain.Transfer(3, 1), payer); err != nil || r.Height != heights[3] || read.Load() > most {
+				t.Errorf("a repeat has read %d outcomes, not %d, and gives %+v, %v", read.Load(), most, r, err)
+			}
+		}
+	})
+}
+
 func TestWithoutAKeyARetiredTablesReceiptTakesCredibleNodes(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		chain := startChain(t, 4)

@@ -22,6 +22,7 @@ func offlineClient() *Client {
 		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, submissions: map[uint64]*submission{}, tails: tails{byKey: map[keyName]*tail{}}},
 	}
 	c.table, c.cadence.interval = latestTable(c.receipts), modelInterval
+	c.network = c.table.network
 	for validator := range stake.Index(2) {
 		c.links = append(c.links, &link{
 			node: &candidate{linked: true, isBatcher: true}, validator: validator, serving: true, responding: true, working: true, outgoing: make(chan outgoing, maxUnacknowledged),

@@ -810,7 +810,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
 | [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
 | [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |
-| [770](bugs/bug-770-rows-sent-again-late.md) | desks sent rows again minutes late | **open** |
+| [770](bugs/bug-770-rows-sent-again-late.md) | desks sent rows again minutes late | mended |
 | [757](bugs/bug-757-an-answer-too-large-for-grpc.md) | a `Submit` settled, and gRPC refused its answer | mended |
 | [768](bugs/bug-768-containers.md) | a node refused a mounted key, and overlooked a container's limits | mended |
 | [725](bugs/bug-725-an-archive-waits-beside-its-bucket.md) | a restored archive waits for a block that its own bucket has | mended |

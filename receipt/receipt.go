@@ -12,8 +12,10 @@ package receipt
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -45,6 +47,11 @@ type Block struct {
 	restsOn         uint32 // see chain.Finality.RestsOn
 	isFormat1       bool
 	calendar        *genesis.Calendar
+}
+
+// Digest is the same for any two proofs of this block and its outcomes. BlockHash doesn't cover those.
+func (b *Block) Digest() genesis.Hash {
+	return sha256.Sum256(slices.Concat(b.BlockHash[:], b.outcomes[:]))
 }
 
 // precedes reports whether a height or a time is later than the block's, so that the block can't prove it. What a block

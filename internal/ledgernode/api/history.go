@@ -41,6 +41,7 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 	if err != nil {
 		return err
 	}
+	last := cmp.Or(request.LastHeight, store.EndOfTime)
 	for wanted, queue := s.backend.Network.Origin.Height+1, s.recalling; ; {
 		if err := s.awaitHeight(ctx, wanted); err != nil {
 			return err
@@ -49,12 +50,12 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 			queue = s.recalling
 		}
 		isFresh := s.covers(asked)
-		page, atHead, err := s.feedPage(ctx, queue, token, from, cmp.Or(history.Detail(request.Detail), history.Outcomes))
+		page, atHead, err := s.feedPage(ctx, queue, token, from, cmp.Or(history.Detail(request.Detail), history.Outcomes), last)
 		if err != nil {
 			return err
 		}
 		page.Restarts = restarts
-		if err := holdAndSend(ctx, stream.Send, page); err != nil || atHead && !request.Follow && isFresh {
+		if err := holdAndSend(ctx, stream.Send, page); err != nil || atHead && !request.Follow && isFresh || page.CompleteHeight >= last {
 			return err
 		}
 		switch from.Number = page.NextNumber; {
@@ -68,13 +69,13 @@ func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *conn
 	}
 }
 
-func (s *Server) feedPage(ctx context.Context, queue *memberQueue, token access.Token, from history.Cursor, detail history.Detail) (_ *v1.FeedResponse, atHead bool, _ error) {
+func (s *Server) feedPage(ctx context.Context, queue *memberQueue, token access.Token, from history.Cursor, detail history.Detail, last uint64) (_ *v1.FeedResponse, atHead bool, _ error) {
 	release, err := queue.orOlder(s.backend.Ledger.IsFeedInBucket(token.Member, from)).take(ctx, token.Member)
 	if err != nil {
 		return nil, false, err
 	}
 	defer release()
-	page, final, err := s.backend.Ledger.Feed(token.Member, from, detail)
+	page, final, err := s.backend.Ledger.FeedTo(token.Member, from, detail, last)
 	if err := cmp.Or(s.authorise(token), s.checkNotHalted(), historyError(err)); err != nil { // The key may have been replaced by now.
 		return nil, false, err
 	}

@@ -29,8 +29,13 @@ func (v *view) headOf(member uint64) int {
 // be above the chain's origin. Feed fails with store.ErrPruned if the node's history does not reach back so far, and with
 // a gap's error if it lacks something for now.
 func (r *Replica) Feed(member uint64, from history.Cursor, detail history.Detail) (*history.Page, chain.FinalBlock, error) {
+	return r.FeedTo(member, from, detail, store.EndOfTime)
+}
+
+// FeedTo is like Feed, but the page ends with the first entry that is above a height, if not before.
+func (r *Replica) FeedTo(member uint64, from history.Cursor, detail history.Detail, height uint64) (*history.Page, chain.FinalBlock, error) {
 	view := r.view.Load()
-	page, _, err := r.page(view, member, from, detail, store.EndOfTime)
+	page, _, err := r.page(view, member, from, detail, height)
 	return page, view.final, err
 }
 

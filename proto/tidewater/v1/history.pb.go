@@ -94,6 +94,8 @@ type FeedRequest struct {
 	// How many restarts the network had had when the cursor was made. If that is not the node's count, the call fails with
 	// failed_precondition, unless it starts at the beginning, or only at a height that those restarts have left alone.
 	Restarts uint32 `protobuf:"varint,6,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	// If not 0, the stream ends once it is complete to this height, and its last page has at most one entry beyond.
+	LastHeight uint64 `protobuf:"varint,7,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
 	// As in GetStatusRequest.
 	AllowStale    bool `protobuf:"varint,14,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -168,6 +170,13 @@ func (x *FeedRequest) GetFollow() bool {
 func (x *FeedRequest) GetRestarts() uint32 {
 	if x != nil {
 		return x.Restarts
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
 	}
 	return 0
 }
@@ -486,7 +495,7 @@ var File_tidewater_v1_history_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\xf4\x01\n" +
+	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\x95\x02\n" +
 	"\vFeedRequest\x12\x1f\n" +
 	"\vfrom_number\x18\x01 \x01(\x04R\n" +
 	"fromNumber\x12\x1f\n" +
@@ -497,6 +506,8 @@ const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\x0e2\x14.tidewater.v1.DetailR\x06detail\x12\x16\n" +
 	"\x06follow\x18\x05 \x01(\bR\x06follow\x12\x1a\n" +
 	"\brestarts\x18\x06 \x01(\rR\brestarts\x12\x1f\n" +
+	"\vlast_height\x18\a \x01(\x04R\n" +
+	"lastHeight\x12\x1f\n" +
 	"\vallow_stale\x18\x0e \x01(\bR\n" +
 	"allowStale\"\xdb\x01\n" +
 	"\fFeedResponse\x12\x1a\n" +
