@@ -25,8 +25,8 @@ const (
 	majorBurden = 4
 	// batchBurden is for making batches, if the relay is no batcher.
 	batchBurden = 5
-	// unfitBurden is for not working at present.
-	unfitBurden = 1000
+	// triedBurden is for having had the submission before, and outweighs all of those. unfitBurden is for not working at present.
+	triedBurden, unfitBurden = 100, 1000
 )
 
 // choose picks the relay for one more copy of a submission, or returns nil if it had better wait.
@@ -43,14 +43,14 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 	}
 	nearest := c.nearestTrip()
 	burden := func(l *link) int {
-		sum := l.burden(now)
+		sum := min(l.burden(now), triedBurden/2)
 		add := func(steps int, applies bool) {
 			if applies {
 				sum += steps
 			}
 		}
 		add(minorBurden, l.shortestTrip <= nearest+nearMargin != isFirst)
-		add(majorBurden, s.tried.Has(l.validator))
+		add(triedBurden, s.tried.Has(l.validator))
 		add(batchBurden, !s.isReplicated && !l.node.isBatcher)
 		add(unfitBurden, !l.isFit(s.isTailed()))
 		return sum

@@ -110,6 +110,10 @@ func (l *liar) GetNetwork(ctx context.Context, request *v1.GetNetworkRequest) (*
 	return l.honest.GetNetwork(ctx, request)
 }
 
+func (l *liar) ListHandovers(ctx context.Context, request *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
+	return l.honest.ListHandovers(ctx, request)
+}
+
 func (l *liar) ListBlocks(_ context.Context, request *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
 	if l.blocks != nil {
 		if err := l.blocks(); err != nil {

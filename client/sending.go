@@ -14,7 +14,7 @@ import (
 //     if some relay is doing better.
 //   - A block has missed it, though it was replicated in good time. Its relay may have lied, and so may the next. So it
 //     goes to several, however they are doing. A copy of what is replicated makes no second batch.
-//   - It is the oldest, blocks come, and nothing else has sent it for two of them: see probe.
+//   - It is the oldest, blocks come, and it has waited for two of them: see probe.
 //
 // So a client that reaches one honest relay of a moving chain gets its receipts, however wrongly it has judged them all.
 
@@ -167,7 +167,7 @@ func (c *Client) probe(now time.Time) {
 		return
 	}
 	s, due := c.queue[0], c.judging(now).Add(-2*c.cadence.gap()-probeMargin)
-	if s.outstanding == 0 || s.sentAt.After(due) || c.probedAt.After(due) {
+	if s.outstanding == 0 || s.enteredAt.After(due) || c.probedAt.After(due) {
 		return
 	}
 	var next *link

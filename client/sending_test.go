@@ -380,3 +380,15 @@ func TestOnANetworkThatIsSlowEverywhereLittleIsBatchedTwice(t *testing.T) {
 		})
 	}
 }
+
+// Each copy is new, so no block misses it, and the relay that is judged best would get them all.
+func TestARelayThatKeepsAskingForASubmissionAgainDoesNotKeepIt(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.links[1].node.faults = fading{1000, now}
+	s := c.enqueue(t)
+	c.reviewSubmissions(now)
+	s.askAgain(c.links[0], now)
+	if c.reviewSubmissions(now.Add(askAgainTime)); s.copyAt(c.links[1]) == nil {
+		t.Errorf("its copies are %+v", s.copies)
+	}
+}

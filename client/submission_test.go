@@ -50,7 +50,7 @@ func (c *Client) slotsTaken() (taken int64) {
 
 func (c *Client) enqueue(t *testing.T) *submission {
 	c.lastNumber++
-	s := &submission{number: c.lastNumber, items: itemsOf(t.Context(), 0, 1), outstanding: 1, express: true, sentAt: time.Now(), judgedAt: c.cadence.blocks}
+	s := &submission{number: c.lastNumber, items: itemsOf(t.Context(), 0, 1), outstanding: 1, express: true, enteredAt: time.Now(), judgedAt: c.cadence.blocks}
 	c.submissions[s.number], c.queue = s, append(c.queue, s)
 	return s
 }

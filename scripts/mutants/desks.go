@@ -65,7 +65,7 @@ var deskMutants = []mutant{
 	{"desk: a cosigner takes the refusal of another copy", "client/inquiry.go",
 		`r.Instruction.Checked == signed.Checked`, `true`, []string{client}},
 	{"desk: a retired table's receipt needs no entry", "client/ref_checker.go",
-		`r.network.checkHead(of.Block) != nil || `, ``, []string{client}},
+		`r.network.checkHead(of.Block) != nil && !r.witnessed.has(of.Block) || `, ``, []string{client}},
 	{"desk: without a key, one node's word bears out a retired table's receipt", "client/referrals.go",
 		`; c.credible(nodes) {`, `; true {`, []string{client}},
 	{"desk: a use before a migration hides the one with our terms", "client/inquiry.go",
