@@ -50,7 +50,7 @@ func (c *cadence) stall(now time.Time) time.Duration {
 
 // untilDeparture is the time until a busy member's next envelope leaves. They leave just before a relay cuts a batch, and
 // the last lastCall before the block. A wrong clock can't make the wait longer than the longest gap between two.
-func (c *cadence) untilDeparture(now time.Time) time.Duration {
+func (c *cadence) untilDeparture(lastCall time.Duration, now time.Time) time.Duration {
 	gap := c.gap()
 	if c.blocks == 0 {
 		return blindGathering

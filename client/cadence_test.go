@@ -12,13 +12,13 @@ import (
 // milliseconds. The client learns of each block only after the next has been made.
 func departuresBefore(interval, gap time.Duration) (leads []int64) {
 	c, start := offlineClient(), time.UnixMilli(1_800_000_000_000)
-	c.cadence.interval = interval
+	c.cadence.interval, c.links[1].shortestTrip = interval, 160*time.Millisecond
 	c.senders.count(0, 1)
 	for pair := range time.Duration(3) {
 		made := start.Add((pair - 3) * gap)
 		c.advance(&receipt.Block{Height: uint64(1 + 2*pair), Time: uint64(made.UnixMilli())}, made.Add(gap))
 	}
-	for now := start.Add(-lastCall); now.Before(start.Add(gap - lastCall)); {
+	for now := start.Add(-c.lastCall()); now.Before(start.Add(gap - c.lastCall())); {
 		now = now.Add(c.gatherTime(platform{}, now))
 		leads = append(leads, start.Add(gap).Sub(now).Milliseconds())
 	}

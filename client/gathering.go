@@ -73,7 +73,16 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 		return linger
 	}
 	// A machine that is short of cores saves most by signing less often.
-	return max(c.cadence.untilDeparture(now), min(c.slack/2, longestGathering/2))
+	return max(c.cadence.untilDeparture(c.lastCall(), now), min(c.slack/2, longestGathering/2))
+}
+
+// lastCall is how long before a block an envelope must leave, to reach a proposer in the farthest region.
+func (p *nodePool) lastCall() time.Duration {
+	var farthest time.Duration
+	for _, l := range p.links {
+		farthest = max(farthest, l.shortestTrip)
+	}
+	return cutTime + min(farthest, farthestTrip)/2
 }
 
 func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, func() { c.depart(g) }) }

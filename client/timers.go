@@ -12,8 +12,8 @@ const (
 	linger = 4 * time.Millisecond
 	// blindGathering is how long instructions are gathered before the client has seen a block.
 	blindGathering = 40 * time.Millisecond
-	// lastCall is how long before a block an envelope must leave, to reach a proposer in the farthest region.
-	lastCall = 160 * time.Millisecond
+	// cutTime is how long before its batch must leave a relay needs an envelope. farthestTrip is the longest round trip allowed for.
+	cutTime, farthestTrip = 80 * time.Millisecond, 200 * time.Millisecond
 	// longestGap is the most that the client expects between two blocks, unless the configured interval is longer.
 	longestGap = 4 * time.Second
 	// longestGathering bounds how long a gathering keeps growing behind a backlog. It needs a bound because callers'
