@@ -111,19 +111,28 @@ func (c *Client) noteBacklog(unsent *submission, now time.Time) {
 
 // findMissed judges each submission by the newest block, once its receipts of that block have come.
 func (c *Client) findMissed(now time.Time) {
-	sentInTime := c.cadence.madeAt.Add(-passMargin - c.slack)
 	for _, s := range c.queue {
 		if s.judgedAt == c.cadence.blocks || !c.hasReadNewest(s) {
 			continue
 		}
 		s.judgedAt = c.cadence.blocks
-		if s.isReplicated && len(s.copies) > 0 && s.sentAt.Before(sentInTime) && (s.misses == 0 || !c.mayBeCrowdedOut(s)) {
+		if s.isReplicated && len(s.copies) > 0 && c.wasSentInTime(s) && (s.misses == 0 || !c.mayBeCrowdedOut(s)) {
 			c.noteMiss(s, now)
 		}
 		s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool {
 			return c.cadence.blocks-held.blocks > maxBlocks && now.Sub(held.sent) > 2*c.patience.at(now)
 		})
 	}
+}
+
+// wasSentInTime reports whether the newest block should have held a submission. If that block was slow to decide, relays
+// are short of cores, and take as much longer over a busy member's.
+func (c *Client) wasSentInTime(s *submission) bool {
+	margin := passMargin + c.slack
+	if !s.express {
+		margin += max(c.cadence.learnedAt.Sub(c.cadence.madeAt)-slowDecision, 0)
+	}
+	return s.sentAt.Before(c.cadence.madeAt.Add(-margin))
 }
 
 func (c *Client) hasReadNewest(s *submission) bool {

@@ -61,8 +61,8 @@ const (
 	// expected to hold it. The way through a far relay to a far proposer takes half of it.
 	passMargin = 500 * time.Millisecond
 	// decisionTime is about the shortest time from when a block is made until its receipts arrive, in a network that
-	// spans regions.
-	decisionTime = 300 * time.Millisecond
+	// spans regions. Beyond slowDecision it counts as slow.
+	decisionTime, slowDecision = 300 * time.Millisecond, time.Second
 	// nearMargin says which relays count as near: those whose round trip is at most this much longer than the shortest.
 	// It is well below the difference between regions.
 	nearMargin = 25 * time.Millisecond
