@@ -35,7 +35,7 @@ func TestRandomRefsAreOnTimeOnBusyCoresThoughTheLedgerKeepsFew(t *testing.T) {
 	}
 	play := forgetfulPlay()
 	play.Deployment = Deployment{Computers: 1, Cores: 2, Slowness: 1.5, Spread: 1}
-	play.Costs.Weigh(20)
+	play.Costs.Weigh(30)
 	if got := must.Get(play.Run(1)); got.Late > 0 {
 		t.Errorf("%d rows are late, and one waits %v", got.Late, got.Worst)
 	}
