@@ -48,14 +48,27 @@ func (c *cadence) stall(now time.Time) time.Duration {
 	return min(max(now.Sub(c.learnedAt)-c.interval-stallTime, 0)/2, longestBackOff)
 }
 
+// slowness is how much longer than slowDecision the newest block took to decide, or the next is taking.
+func (c *cadence) slowness(now time.Time) time.Duration {
+	if c.blocks < 2 {
+		return 0
+	}
+	return max(c.learnedAt.Sub(c.madeAt), now.Sub(c.madeAt)-c.gap(), slowDecision) - slowDecision
+}
+
+// untilBlock expects blocks at whole gaps after the newest.
+func (c *cadence) untilBlock(now time.Time) time.Duration {
+	gap := c.gap()
+	return gap - (now.Sub(time.UnixMilli(int64(c.blockTime)))%gap+gap)%gap
+}
+
 // untilDeparture is the time until a busy member's next envelope leaves. They leave just before a relay cuts a batch, and
 // the last lastCall before the block. A wrong clock can't make the wait longer than the longest gap between two.
 func (c *cadence) untilDeparture(lastCall time.Duration, now time.Time) time.Duration {
-	gap := c.gap()
 	if c.blocks == 0 {
 		return blindGathering
 	}
-	left := gap - (now.Add(lastCall).Sub(time.UnixMilli(int64(c.blockTime)))%gap+gap)%gap
+	gap, left := c.gap(), c.untilBlock(now.Add(lastCall))
 	for _, hundredths := range earlyDepartures(gap) {
 		if wait := left - gap*hundredths/100; wait > 0 {
 			return wait

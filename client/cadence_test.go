@@ -49,3 +49,27 @@ func TestALoneTransferLeavesAtOnceAndNoClockKeepsAnEnvelopeLong(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhileBlocksAndRelaysAreBothSlowDoesAllWaitForTheLastCall(t *testing.T) {
+	for _, test := range []struct {
+		decision, answer time.Duration
+		want             int
+	}{{600, 0, 4}, {600, 500, 4}, {1900, 0, 4}, {1900, 500, 1}} {
+		c, start := offlineClient(), time.UnixMilli(1_800_000_000_000)
+		c.senders.count(0, 1)
+		for pair := range time.Duration(3) {
+			made := start.Add((pair - 2) * modelInterval)
+			c.advance(&receipt.Block{Height: uint64(1 + 2*pair), Time: uint64(made.UnixMilli())}, made.Add(test.decision*time.Millisecond))
+		}
+		c.links[0].noteDelay(test.answer*time.Millisecond, start)
+		departures, last := 0, start.Add(modelInterval-c.lastCall())
+		for g, now := (&gathering{beganAt: start}), start; now.Before(last); {
+			if now = now.Add(c.gatherTime(platform{}, now)); !c.waitsForLastCall(g, now) {
+				departures, g.beganAt = departures+1, now
+			}
+		}
+		if departures != test.want {
+			t.Errorf("%+v: %d envelopes leave", test, departures)
+		}
+	}
+}

@@ -98,6 +98,10 @@ func (c *Client) depart(g *gathering) {
 		c.departAfter(reviewInterval, g)
 		c.mutex.Unlock()
 		return
+	} else if c.gatherings[g.platform] == g && c.waitsForLastCall(g, c.now()) {
+		c.departAfter(c.gatherTime(g.platform, c.now()), g)
+		c.mutex.Unlock()
+		return
 	}
 	items := c.gatherings.end(g)
 	c.senders.count(g.sender, len(items)) // A key may be slow, and what comes meanwhile should be gathered.
@@ -114,6 +118,14 @@ func (c *Client) depart(g *gathering) {
 	}
 	c.mutex.Unlock()
 	c.deliver(answers)
+}
+
+// waitsForLastCall reports whether to skip a departure, since blocks are slow and so are the relays' answers. They are
+// then short of cores, and one envelope for each block has the fewest signatures.
+func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
+	gap := c.cadence.gap()
+	return c.cadence.slowness(now) > 0 && !g.signed && c.senders[g.sender] > 0 && now.Sub(g.beganAt) < gap &&
+		c.cadence.untilBlock(now.Add(c.lastCall())) < gap*3/4 && 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
 }
 
 // expectsEnvelope reports whether something that is being gathered will probably go to this relay, which has had new

@@ -116,7 +116,7 @@ func (c *Client) findMissed(now time.Time) {
 			continue
 		}
 		s.judgedAt = c.cadence.blocks
-		if s.isReplicated && len(s.copies) > 0 && c.wasSentInTime(s) && (s.misses == 0 || !c.mayBeCrowdedOut(s)) {
+		if s.isReplicated && len(s.copies) > 0 && c.wasSentInTime(s, now) && (s.misses == 0 || !c.mayBeCrowdedOut(s)) {
 			c.noteMiss(s, now)
 		}
 		s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool {
@@ -127,10 +127,10 @@ func (c *Client) findMissed(now time.Time) {
 
 // wasSentInTime reports whether the newest block should have held a submission. If that block was slow to decide, relays
 // are short of cores, and take as much longer over a busy member's.
-func (c *Client) wasSentInTime(s *submission) bool {
+func (c *Client) wasSentInTime(s *submission, now time.Time) bool {
 	margin := passMargin + c.slack
 	if !s.express {
-		margin += max(c.cadence.learnedAt.Sub(c.cadence.madeAt)-slowDecision, 0)
+		margin += c.cadence.slowness(now)
 	}
 	return s.sentAt.Before(c.cadence.madeAt.Add(-margin))
 }

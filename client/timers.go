@@ -62,7 +62,7 @@ const (
 	passMargin = 500 * time.Millisecond
 	// decisionTime is about the shortest time from when a block is made until its receipts arrive, in a network that
 	// spans regions. Beyond slowDecision it counts as slow.
-	decisionTime, slowDecision = 300 * time.Millisecond, time.Second
+	decisionTime, slowDecision = 300 * time.Millisecond, 1500 * time.Millisecond
 	// nearMargin says which relays count as near: those whose round trip is at most this much longer than the shortest.
 	// It is well below the difference between regions.
 	nearMargin = 25 * time.Millisecond
