@@ -1,5 +1,7 @@
 # The client's failover
 
+*Partly superseded by [a simpler client](simpler-client.md).*
+
 **The problem.** A healthy wait is up to one block interval, plus the time to decide a block. Whatever a desk loses to a bad relay comes on
 top, and in an outage several of its relays fail at once. A killed relay closes its socket, but one that is paused, cut off or censoring
 gives no sign, and one that lies gives a false one.

@@ -18,3 +18,35 @@ The timetable counted in configured intervals, and gave way to a tenth of one wh
 We expected three to do. But now and then the last envelope just misses its block, and the p99 is then the age of its oldest row. An earlier last call mends that too, and costs every row 60 ms.
 
 Fewer departures have a price in the worst wait. An envelope that is lost too near its block to be sent again holds older rows.
+
+The last call is 80 ms and half the longest round trip in the pool. With a fixed 160 ms, the median wait in one region with 500 ms blocks rose from 0.40 to 0.50 s.
+
+## One rule
+
+A submission goes to one relay, and to the next in order whenever it is overdue: `client/sending.go` has the rule, and `choice.go` the order. These went: the spare copy of everything without a tail, passing relays over against the best in the pool, the excuse for a block that was cut short, the spacing by queueing, counters kept by hand, and starting afresh.
+
+| With the new departures | Killed | Paused | Cut off, but in desks' reach | Censoring | 100 relays, the largest paused | The API's share of a relay |
+|---|---|---|---|---|---|---|
+| The old rules | 2.89 / 3.15 | 2.88 / 3.88 | 3.47 / 4.93 | 4.23 / 5.13 | 2.94 / 3.99 | 18% |
+| One rule | 2.89 / 3.12 | 2.86 / 3.18 | 3.45 / 4.25 | 4.35 / 5.12 | 3.01 / 4.06 | 15% |
+
+The API costs less since an idle link is pinged every 3 s, not every second. Its blocks show that it lives, and all are pinged as soon as one is in doubt.
+
+**Tails stay.** The plan was to delete them too. But without one, a relay's death has all its open trades sent again, and each goes to more relays until those are credible. That was bug 277.
+
+**The study's rule alone is too slow.** It sends only the oldest envelope again, every two blocks. A liar would then cost a desk three blocks, where it costs one. So that rule is the backstop, and a block that misses a submission still earns it four more copies.
+
+**What we had wrong.**
+
+- Having had a submission first counted as one more burden. A liar that was judged best could then keep it for ever, by asking for it again twice a second: each copy was new, so no block missed it and no probe fell due. A sweep of altered answers found that. Now a relay that hasn't had it always comes first, and a probe goes by the submission's age.
+- When a block missed one of a busy member's envelopes, we distrusted all that its relay held. Full blocks then cost 3.1 copies of each, and now 1.9.
+- We deleted the spacing by queueing as needless, and overload got worse. We blamed the extra copies, and allowed them longer, which gained little. Counting showed that the cost was in first copies: each envelope needs a signature of every counterparty in it. So while blocks are slow and a quarter of the pool answers late, everything waits for the last call.
+
+| Overload, three seeds | Late rows | p99 |
+|---|---|---|
+| The old rules, with the new departures | 101; 67,049; 6,761 | 9.5, 18.7 and 11.1 s |
+| One rule | 1,163; 67,747; 31,840 | 10.1, 19.5 and 12.9 s |
+| With only the last call while slow | 0; 66,001; 0 | 9.0, 18.2 and 9.0 s |
+| **And more patience with replication then** | 0; 65,682; 0 | 8.7, 17.9 and 8.3 s |
+
+The second seed draws computers that are too slow for the load, whatever the client does.
