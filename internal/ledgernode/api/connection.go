@@ -31,7 +31,7 @@ type connection struct {
 	// awaitsHello is true until the node has answered the start of a handshake. A caller that has got so far may be on a
 	// starved machine, and would only begin again. So it is cut short only if the node lacks room.
 	awaitsHello atomic.Bool
-	closed chan struct{}
+	closed      chan struct{}
 	// hangUp closes the socket, and never waits. It doesn't release counted or the backlog, which is left to Close.
 	hangUp func() error
 }
