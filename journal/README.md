@@ -177,6 +177,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | Superseded | |
 |---|---|
 | [wait](wait.md) | Where a transfer's wait went before that, and what shrank it |
+| [leads](leads.md) | A leaf uses one uplink, and what else a block costs a validator |
 | [leaves](leaves.md) | What a leaf was sent while it still had a ledger |
 | [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
 | [groups](groups.md) | One signature for many instructions, when a desk sends them, and the end of that equation |

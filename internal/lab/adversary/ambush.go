@@ -134,7 +134,7 @@ func (e *equivocator) repeat(message overlay.Message) {
 	if !found || s.stage != holding || about.Height != s.height || about.Iteration != 0 {
 		return
 	}
-	if certificateIn(message) != nil && about.Kind.ShowsRatified() {
+	if overlay.CertificateIn(message) != nil && about.Kind.ShowsRatified() {
 		s.ratified = keep(s.ratified, about.Block)
 		if about.Kind == chain.Seal {
 			s.sealed = keep(s.sealed, about.Block)

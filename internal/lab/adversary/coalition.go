@@ -90,7 +90,7 @@ func (c *Coalition) learn(agent *Agent, from stake.Index, message overlay.Messag
 		c.uplinkOf[from] = agent
 	}
 	c.learnBlock(message)
-	certificate := certificateIn(message)
+	certificate := overlay.CertificateIn(message)
 	if certificate == nil || !certificate.Kind.ShowsRatified() || c.tip != nil && certificate.Height <= c.tip.Height {
 		return
 	}

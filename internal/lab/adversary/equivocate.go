@@ -109,7 +109,7 @@ func (e *equivocator) mayShow(to stake.Index, message overlay.Message) bool {
 		// Its own engine sees both twins sealed first, and would halt a side before that side has reported its twin.
 		return !e.attack.allowsAmbush()
 	}
-	if certificateIn(message) != nil || validatedIn(message) != nil {
+	if overlay.CertificateIn(message) != nil || validatedIn(message) != nil {
 		e.repeat(message)
 	}
 	if e.holdsBack(to, message) {

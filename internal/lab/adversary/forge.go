@@ -85,7 +85,7 @@ func (f *forgery) intercept(agent *Agent, from stake.Index, arrived packet) (kee
 		f.joinIn(agent, from, statement, ballots)
 		return false
 	}
-	switch certificate := certificateIn(arrived.message); {
+	switch certificate := overlay.CertificateIn(arrived.message); {
 	case certificate == nil:
 	case f.decides(certificate.Statement):
 		agent.tell(arrived.message, LargestLeaves(f.network())...)

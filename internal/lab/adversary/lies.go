@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/catchup"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
 // The sorts of wrong signature. The first wrong signature that a peer notices gets the liar banned, so each peer is
@@ -22,7 +23,7 @@ const (
 func forgeSignatures(a *Attack) {
 	a.filters = append(a.filters, func(agent *Agent, to stake.Index, sent packet) []byte {
 		statement, ballots := votesIn(sent.message)
-		switch sort, certificate := (to+agent.self)%sortsOfPeer, certificateIn(sent.message); {
+		switch sort, certificate := (to+agent.self)%sortsOfPeer, overlay.CertificateIn(sent.message); {
 		case sort == inVotes && len(ballots) > 0:
 			agent.played("forged a vote")
 			ballots = slices.Clone(ballots)

@@ -44,7 +44,7 @@ func Subject(message overlay.Message) (about chain.Statement, found bool) {
 	case *overlay.Validated:
 		return message.Block.Statement(chain.Validate), true
 	}
-	if certificate := certificateIn(message); certificate != nil {
+	if certificate := overlay.CertificateIn(message); certificate != nil {
 		return certificate.Statement, true
 	}
 	about, ballots := votesIn(message)
@@ -96,22 +96,17 @@ func (a *Agent) vote(statement chain.Statement) overlay.Message {
 	return a.votes(statement, a.ballot(statement))
 }
 
-// certificateIn returns nil unless the message is there to carry a certificate.
-func certificateIn(message overlay.Message) *chain.Certificate {
-	if certified, is := message.(*overlay.Certified); is {
-		return certified.Certificate
-	}
-	return nil
-}
-
 func certified(certificate *chain.Certificate) overlay.Message {
 	return &overlay.Certified{Certificate: certificate}
 }
 
 // validatedIn returns nil unless the message is a validated block.
 func validatedIn(message overlay.Message) *chain.Block {
-	if validated, is := message.(*overlay.Validated); is {
-		return validated.Block
+	switch message := message.(type) {
+	case *overlay.Validated:
+		return message.Block
+	case *overlay.Combined:
+		return message.Block
 	}
 	return nil
 }

@@ -157,7 +157,7 @@ func SkipTheFirstWave(a *Attack) {
 	})
 	// The attackers' own engines must not see the Request certificate, or they would give it to whoever asked.
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool {
-		certificate := certificateIn(arrived.message)
+		certificate := overlay.CertificateIn(arrived.message)
 		return certificate == nil || certificate.Kind != chain.Request
 	})
 }

@@ -65,7 +65,7 @@ func (a *Attack) wouldGiveAway(message overlay.Message) bool {
 		proposer, known := a.proposerOf(block)
 		return known && a.Accomplices.Has(proposer)
 	}
-	if certificate := certificateIn(message); certificate != nil {
+	if certificate := overlay.CertificateIn(message); certificate != nil {
 		return certificate.Kind == chain.Request
 	}
 	return carriesVotes(message)

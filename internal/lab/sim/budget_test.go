@@ -127,6 +127,10 @@ func (b *budget) allowProof(m *machine, statement []byte) {
 }
 
 func (b *budget) countSent(from, to *process, message overlay.Message, at time.Duration) {
+	if both, is := message.(*overlay.Combined); is {
+		b.countSent(from, to, &overlay.Certified{Certificate: both.Certificate}, at)
+		message = &overlay.Validated{Block: both.Block}
+	}
 	about, _ := adversary.Subject(message)
 	spend := func(what any, most limit) int {
 		return b.spend(item{from, to, reflect.TypeOf(message), what}, most, at)
@@ -139,7 +143,7 @@ func (b *budget) countSent(from, to *process, message overlay.Message, at time.D
 		if b.judge.bans == 0 { // The search for a false vote sends the others on in smaller bundles.
 			spend(about, bundlesOfVotes)
 		}
-	case *overlay.Sync:
+	case *overlay.Sync, *overlay.Choice:
 		b.questions[[2]*machine{from.machine, to.machine}]++
 		spend("any kind", syncs)
 	case *overlay.BlockRequest:
@@ -223,6 +227,9 @@ func (b *budget) countChecks(from, to *process, message overlay.Message) {
 		allowOnce(about, 1)
 	case *overlay.Candidate, *overlay.Validated:
 		allowOnce(about, 3) // A ticket, and two certificates or the proposer's signature and one.
+	case *overlay.Combined:
+		b.countChecks(from, to, &overlay.Certified{Certificate: message.Certificate})
+		b.countChecks(from, to, &overlay.Validated{Block: message.Block})
 	case *overlay.Ancestry:
 		for _, block := range message.Blocks {
 			b.countChecks(from, to, &overlay.Validated{Block: block})

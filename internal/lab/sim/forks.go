@@ -88,7 +88,8 @@ func (j *judge) checkVote(p *process, statement chain.Statement) {
 	if statement.Height <= p.forgotThrough {
 		j.fail("%v signed %v, and has forgotten what it signed up to height %d", p, statement, p.forgotThrough)
 	}
-	if statement.Kind.Attests() && !j.hasQuorum(statement.As(chain.Ratify)) {
+	wasRatified := j.givenUp[statement.As(chain.Ratify)] && !p.history.First().IsBeforeRestart(statement.Electorate)
+	if statement.Kind.Attests() && !j.hasQuorum(statement.As(chain.Ratify)) && !wasRatified {
 		j.fail("%v signed %v of a block that isn't ratified", p, statement)
 	}
 	if block := j.blocks[statement.Block]; statement.Kind == chain.Ratify && block != nil {

@@ -100,6 +100,10 @@ func (j *judge) takeRestart(t *testing.T, handovers []*epoch.Handover) {
 	}
 	must.Succeed(t, j.history.TakeRestart(handovers))
 	j.handedOver(j.history.Latest())
+	j.givenUp = map[chain.Statement]bool{}
+	for _, poll := range slices.Concat(slices.Collect(maps.Values(j.polls))...) {
+		j.givenUp[poll.statement] = poll.quorum && poll.statement.Height > base.Height
+	}
 	maps.DeleteFunc(j.polls, func(height uint64, _ []*poll) bool { return height > base.Height })
 	maps.DeleteFunc(j.attested, func(height uint64, _ []chain.Header) bool { return height >= base.Height })
 	maps.DeleteFunc(j.irrevocable, func(height uint64, _ *chain.Block) bool { return height > base.Height })

@@ -117,6 +117,14 @@ var strategies = []strategy{
 	{"forge", coming(adversary.FirstProposer), adversary.Behaviours[workload.Forge], nil},
 
 	{outlastWithForks, first(smallestRelays), tactics{adversary.WithholdVotes, adversary.ProposeNothing, adversary.OutlastWithForks, adversary.SeizeExcusedHeights}, nil},
+
+	// Attacks on leaves' leads.
+	{"starve-leaves", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.StarveLeaves}, nil},
+	{"capture-leads", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.KeepWaking, adversary.TellLeavesFirst}, nil},
+	{"desert-at-the-seal", coming(adversary.AllCollectors), tactics{adversary.DesertAtTheSeal, adversary.KeepWaking}, nil},
+	{"starve-and-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{
+		adversary.WithholdVotes, adversary.StarveLeaves, adversary.OmitNewest, adversary.WasteTickets, adversary.ByTurns(adversary.ProposeAtLastMoment, adversary.SpoilSeal),
+	}, nil},
 }
 
 // first takes validators in the order of a ranking.

@@ -49,7 +49,7 @@ func (p PublicKey) VerifyProof(proof Sum) error {
 
 // verify includes the signature's subgroup check.
 func verify(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
-	return isSoundSignature(signature) && pairingsMatch(key, signature, message, domain)
+	return isSoundSignature(signature) && pairingsMatch([]keyPoint{*key}, []signaturePoint{*hashToCurve(message, domain)}, signature)
 }
 
 // Keys are the validators' public keys, ready for use.
@@ -163,7 +163,37 @@ func (k *Keys) VerifySum(signers []uint32, message []byte, sum Sum) bool {
 	return ok && decodeSum(&signature, sum) && verify(&key, &signature, message, signatureDomain)
 }
 
-// weightBits is the size of each random weight in VerifyEach. Wrong signatures cancel out and pass with odds of about
+// A Claim is what VerifySum checks.
+type Claim struct {
+	Signers []uint32
+	Message []byte
+	Sum     Sum
+}
+
+// VerifySums reports whether every claim is true. They share one pairing check, so each after the first costs under half
+// as much. Random weights keep the errors of two false claims from cancelling.
+func (k *Keys) VerifySums(claims []Claim) bool {
+	keys, hashes, sums := make([]keyPoint, len(claims)), make([]signaturePoint, len(claims)), make([]signaturePoint, len(claims))
+	for i, claim := range claims {
+		var known bool
+		if keys[i], known = k.sums.of(claim.Signers); !known || !decodeSum(&sums[i], claim.Sum) || !isSoundSignature(&sums[i]) {
+			return false
+		}
+		if hashes[i] = *hashToCurve(claim.Message, signatureDomain); i > 0 {
+			weight := drawWeights(1)
+			hashes[i], sums[i] = *weigh(&hashes[i], weight), *weigh(&sums[i], weight)
+		}
+	}
+	return len(claims) > 0 && pairingsMatch(keys, hashes, addSignatures(sums))
+}
+
+func drawWeights(count int) []byte {
+	weights := make([]byte, count*weightBits/8)
+	rand.Read(weights)
+	return weights
+}
+
+// weightBits is the size of each random weight. Wrong signatures cancel out and pass with odds of about
 // one in 2^64.
 const weightBits = 64
 
@@ -184,10 +214,8 @@ func (k *Keys) VerifyEach(signers []uint32, message []byte, signatures []Signatu
 			return false
 		}
 	}
-	weights := make([]byte, len(points)*weightBits/8)
-	rand.Read(weights)
-	key, signature := addWeighted(keys, points, weights) // The sum needs no subgroup check, since its parts have had one.
-	return pairingsMatch(key, signature, message, signatureDomain)
+	key, signature := addWeighted(keys, points, drawWeights(len(points))) // The sum needs no subgroup check, since its parts have had one.
+	return pairingsMatch([]keyPoint{*key}, []signaturePoint{*hashToCurve(message, signatureDomain)}, signature)
 }
 
 func (k *Keys) of(signers []uint32) ([]*keyPoint, bool) {

@@ -317,3 +317,52 @@ func TestKeysThatAddUpToNothingSignNothingAlone(t *testing.T) {
 		t.Error("the others' sum does not verify")
 	}
 }
+
+func claimsByThree(t testing.TB) (*Keys, []Claim) {
+	secrets, keys, _ := signedByThree(t)
+	var claims []Claim
+	for count := 3; count > 0; count-- {
+		claim, signatures := Claim{Signers: everyone[:count], Message: fmt.Append(nil, count)}, []Signature{}
+		for _, secret := range secrets[:count] {
+			signatures = append(signatures, secret.Sign(claim.Message))
+		}
+		claim.Sum, _ = keys.Add(signatures)
+		claims = append(claims, claim)
+	}
+	return keys, claims
+}
+
+func TestSumsThatAreCheckedTogetherMustEachBeRight(t *testing.T) {
+	keys, claims := claimsByThree(t)
+	if !keys.VerifySums(claims) || !keys.VerifySums(claims[:1]) || keys.VerifySums(nil) {
+		t.Fatal("true claims fail, or none pass")
+	}
+	for i := range claims {
+		next := (i + 1) % len(claims)
+		for name, spoil := range map[string]func(all []Claim){
+			"another message":  func(all []Claim) { all[i].Message = message },
+			"other signers":    func(all []Claim) { all[i].Signers = all[next].Signers },
+			"no signers":       func(all []Claim) { all[i].Signers = nil },
+			"the identity":     func(all []Claim) { all[i].Sum = Sum{0xc0} },
+			"errors that undo": func(all []Claim) { all[i].Sum, all[next].Sum = all[next].Sum, all[i].Sum },
+		} {
+			spoilt := slices.Clone(claims)
+			if spoil(spoilt); keys.VerifySums(spoilt) {
+				t.Errorf("claim %d passes with %s", i, name)
+			}
+		}
+	}
+}
+
+func BenchmarkVerifySums(b *testing.B) {
+	keys, claims := claimsByThree(b)
+	for count := 1; count <= len(claims); count++ {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				if !keys.VerifySums(claims[:count]) {
+					b.Fatal("a wrong sum")
+				}
+			}
+		})
+	}
+}

@@ -2,7 +2,11 @@
 
 package bls
 
-import blst "github.com/supranational/blst/bindings/go"
+import (
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
 
 // The arithmetic, by blst. gnark.go has the same functions, and says what each does.
 
@@ -61,15 +65,24 @@ func addWeighted(keys []*keyPoint, signatures []signaturePoint, weights []byte) 
 	return blst.P2AffinesMult(keys, weights, weightBits).ToAffine(), blst.P1Affines(signatures).Mult(weights, weightBits).ToAffine()
 }
 
-// pairingsMatch puts both pairings through one Miller loop, to see if their product is the identity. The library's own
+func weigh(point *signaturePoint, weight []byte) *signaturePoint {
+	var weighed blst.P1
+	weighed.FromAffine(point)
+	return weighed.MultAssign(weight, weightBits).ToAffine()
+}
+
+func hashToCurve(message, domain []byte) *signaturePoint {
+	return blst.HashToG1(message, domain).ToAffine()
+}
+
+// pairingsMatch puts all the pairings through one Miller loop, to see if their product is the identity. The library's own
 // check is slower: it runs a loop for each pairing, and checks the signature's subgroup, which our callers have done
 // already.
-func pairingsMatch(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
-	if !isSoundKey(key) {
+func pairingsMatch(keys []keyPoint, hashes []signaturePoint, signature *signaturePoint) bool {
+	if slices.Contains(keys, keyPoint{}) || *signature == (signaturePoint{}) {
 		return false
 	}
-	hash := blst.HashToG1(message, domain).ToAffine()
-	product := blst.Fp12MillerLoopN([]keyPoint{negativeGenerator, *key}, []signaturePoint{*signature, *hash})
+	product := blst.Fp12MillerLoopN(append(keys, negativeGenerator), append(hashes, *signature))
 	product.FinalExp()
 	return product.Equals(new(blst.Fp12One()))
 }

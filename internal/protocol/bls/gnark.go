@@ -5,6 +5,7 @@ package bls
 import (
 	"bytes"
 	"math/big"
+	"slices"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
@@ -85,13 +86,23 @@ func addWeighted(keys []*keyPoint, signatures []signaturePoint, weights []byte) 
 	return &key, addSignatures(weightedSignatures)
 }
 
-// pairingsMatch checks that the key is sound, and that e(signature, g2) = e(hash of the message, key).
-func pairingsMatch(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
-	hash, err := curve.HashToG1(message, domain)
-	if err != nil || !isSoundKey(key) {
+// weigh multiplies a point by one weight.
+func weigh(point *signaturePoint, weight []byte) *signaturePoint {
+	return new(signaturePoint).ScalarMultiplication(point, new(big.Int).SetBytes(weight))
+}
+
+func hashToCurve(message, domain []byte) *signaturePoint {
+	hash, _ := curve.HashToG1(message, domain) // It fails only for a domain of over 255 bytes.
+	return &hash
+}
+
+// pairingsMatch checks that e(signature, g2) is the product of each e(hash, key), and that neither a key nor the
+// signature is the identity. A sum of keys is in the subgroup, since each has passed VerifyProof.
+func pairingsMatch(keys []keyPoint, hashes []signaturePoint, signature *signaturePoint) bool {
+	if slices.Contains(keys, keyPoint{}) || signature.IsInfinity() {
 		return false
 	}
 	_, _, _, generator := curve.Generators()
-	match, err := curve.PairingCheck([]signaturePoint{*signature, *hash.Neg(&hash)}, []keyPoint{generator, *key})
+	match, err := curve.PairingCheck(append(hashes, *new(signaturePoint).Neg(signature)), append(keys, generator))
 	return err == nil && match
 }

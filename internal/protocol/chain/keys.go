@@ -17,6 +17,7 @@ type Signer interface {
 type Keys interface {
 	Add(signatures []bls.Signature) (bls.Sum, bool)
 	VerifySum(signers []uint32, message []byte, sum bls.Sum) bool
+	VerifySums(claims []bls.Claim) bool
 	VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool
 }
 

@@ -35,6 +35,8 @@ type Network struct {
 	*schedule
 	// signed, if not nil, says by their encodings which certificates have sound signatures: see Remembering.
 	signed map[string]bool
+	// putOff, if not nil, gathers the certificates whose signatures VerifyTogether has yet to check.
+	putOff *[]*Certificate
 }
 
 // NewNetwork returns the network of a genesis file. That network knows no later table: for those, use epoch.NewHistory.
@@ -201,7 +203,33 @@ func (n *Network) verifyCertificate(certificate *Certificate, threshold func(*Ne
 	return nil
 }
 
+// VerifyTogether runs verify on a copy of the network that puts off the signatures of certificates, and then checks
+// them together, which is cheaper. So verify must act on nothing, and must not keep the copy.
+func (n *Network) VerifyTogether(verify func(*Network) error) error {
+	var certificates []*Certificate
+	copied := *n
+	copied.putOff = &certificates
+	if err := verify(&copied); err != nil {
+		return err
+	}
+	for len(certificates) > 0 {
+		electorate := certificates[0].Electorate
+		var claims []bls.Claim
+		for ; len(certificates) > 0 && certificates[0].Electorate == electorate; certificates = certificates[1:] {
+			claims = append(claims, n.claimOf(certificates[0]))
+		}
+		if own, err := n.For(electorate); err != nil || !own.Keys.VerifySums(claims) {
+			return errors.New("a certificate has a wrong signature, or is from another chain")
+		}
+	}
+	return nil
+}
+
 func (n *Network) verifySignersOnce(certificate *Certificate) bool {
+	if n.putOff != nil {
+		*n.putOff = append(*n.putOff, certificate)
+		return true
+	}
 	if n.signed == nil {
 		return n.VerifySigners(certificate)
 	}
@@ -216,11 +244,16 @@ func (n *Network) VerifySigners(certificate *Certificate) bool {
 	if err != nil {
 		return false
 	}
+	claim := n.claimOf(certificate)
+	return n.Keys.VerifySum(claim.Signers, claim.Message, claim.Sum)
+}
+
+func (n *Network) claimOf(certificate *Certificate) bls.Claim {
 	signers := make([]uint32, 0, certificate.Signers.Len())
 	for signer := range certificate.Signers.All() {
 		signers = append(signers, uint32(signer))
 	}
-	return n.Keys.VerifySum(signers, n.Message(certificate.Statement), certificate.Sum)
+	return bls.Claim{Signers: signers, Message: n.Message(certificate.Statement), Sum: certificate.Sum}
 }
 
 // ValidationFor returns the statement that the block's validation must certify: see Block.

@@ -57,9 +57,9 @@ func (e *Engine) lookForFork(from stake.Index, message overlay.Message) {
 		if e.isFollowed() && !e.alarm.tried[from] {
 			e.ledger.Send(link.Landmark{Seal: message.Seal, From: from})
 		}
-	case *overlay.Certified:
-		if own := e.final.Lineage(); own.Seal != nil && message.Certificate.Electorate < own.Seal.Electorate {
-			e.checkFork(from, chain.FindFork(own, chain.Lineage{Seal: message.Certificate}))
+	case *overlay.Certified, *overlay.Combined:
+		if own, shown := e.final.Lineage(), overlay.CertificateIn(message); own.Seal != nil && shown.Electorate < own.Seal.Electorate {
+			e.checkFork(from, chain.FindFork(own, chain.Lineage{Seal: shown}))
 		}
 	}
 }

@@ -56,8 +56,8 @@ func (t *thaw) end(now time.Time) (messages []heldMessage) {
 	for _, held := range t.held {
 		message, _ := overlay.Decode(held.payload) // One that is malformed is dealt with in its turn.
 		entry := ranked{heldMessage: held}
-		if certified, is := message.(*overlay.Certified); is && certified.Certificate.Kind.ShowsRatified() {
-			entry.height = certified.Certificate.Height
+		if certificate := overlay.CertificateIn(message); certificate != nil && certificate.Kind.ShowsRatified() {
+			entry.height = certificate.Height
 		}
 		all = append(all, entry)
 	}

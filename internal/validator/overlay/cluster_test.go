@@ -37,7 +37,9 @@ type cluster struct {
 	delay      time.Duration
 	inFlight   []packet // by time of arrival
 	filters    []filter
-	held       []packet
+	// onPost, if not nil, sees every packet that is sent.
+	onPost func(packet)
+	held   []packet
 
 	// lag is how long after its proposal a block's contents are held.
 	lag        time.Duration
@@ -141,6 +143,9 @@ func (c *cluster) runUntil(limit time.Time, done func() bool) bool {
 }
 
 func (c *cluster) post(p packet) {
+	if c.onPost != nil {
+		c.onPost(p)
+	}
 	for _, filter := range c.filters {
 		if filter.catches(p) {
 			if filter.holds {

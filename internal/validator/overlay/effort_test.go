@@ -27,6 +27,11 @@ func (k countingKeys) VerifySum(signers []uint32, message []byte, sum bls.Sum) b
 	return k.Keys.VerifySum(signers, message, sum)
 }
 
+func (k countingKeys) VerifySums(claims []bls.Claim) bool {
+	*k.checks++
+	return k.Keys.VerifySums(claims)
+}
+
 func (k countingKeys) VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool {
 	*k.checks++
 	return k.Keys.VerifyEach(signers, message, signatures)

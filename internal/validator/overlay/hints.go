@@ -5,10 +5,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// hints implements consensus.Hints. A leaf's core calls only Preselected and HasLinkTo.
+// hints implements consensus.Hints. A leaf's core calls only Preselected, HasLead and HasLinkTo.
 type hints struct{ *Router }
 
 func (h hints) Preselected() bool { return h.relay == nil }
+
+func (h hints) HasLead() bool { return h.leaf != nil && h.uplinks.HasLead() }
 
 func (h hints) SkipProposer(height uint64, iteration uint32) bool {
 	return h.relay.checkIns.skipsProposer(height, iteration)

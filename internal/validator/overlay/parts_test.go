@@ -87,23 +87,6 @@ func TestAPeerThatOpensTooManyTalliesLosesOnlyItsOwnOldestVotes(t *testing.T) {
 	}
 }
 
-func TestAttestationsAreHeldBackOnlyOnSharedCoresAndOnlyForAWhile(t *testing.T) {
-	h := &heldBack{station: lonelyStation(t)}
-	h.subscribers.add(99, true)
-	seal := &Certified{&chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}}
-	sent := func() int { h.sendHeldBack(); return len(h.takeEffects().Send) }
-	if h.tellLeaves(seal); sent() != 1 {
-		t.Error("a relay with cores to spare holds one back")
-	}
-	h.waits.SlowDown(2)
-	if h.tellLeaves(seal); sent() != 0 {
-		t.Error("one that shares its cores doesn't")
-	}
-	if h.wait(h.waits.Quiet()); sent() != 1 {
-		t.Error("it is never sent")
-	}
-}
-
 func TestARoomForgetsASilentLeafAndItsNonce(t *testing.T) {
 	s := lonelyStation(t)
 	r := &room{station: s, tallies: newTallies(s), nonces: nonces.NewBook(s.self)}

@@ -92,7 +92,11 @@ func (r *room) unsubscribe(leaf stake.Index) {
 
 func (r *room) expireSubscribers() {
 	for _, leaf := range r.subscribers.list {
-		if r.clock.Now.Sub(r.health.HeardAt(leaf)) > r.waits.Subscription() {
+		lasts := r.waits.Subscription()
+		if r.subscribers.shares[leaf] == shareRest {
+			lasts += 2 * r.waits.Resting()
+		}
+		if r.clock.Now.Sub(r.health.HeardAt(leaf)) > lasts {
 			r.unsubscribe(leaf)
 		}
 	}

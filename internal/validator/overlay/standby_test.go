@@ -32,15 +32,9 @@ func (c *cluster) shareCores() {
 	}
 }
 
-func TestLeavesOnSharedCoresAttestAProposedBlockOnlyIfItsClosingBlockIsLate(t *testing.T) {
+func TestValidatorsOnSharedCoresAttestAProposedBlockOnlyIfItsClosingBlockIsLate(t *testing.T) {
 	c := newCluster(t)
 	c.shareCores()
-	c.mustPlay("a quick pair", "await all final 5.0 within=20s\nrefute ef signs seal 5.0")
-	c.mustPlay("a slow one", "drop execute 8.0\nawait abcd signs seal 7.0\nrun 1100ms\nrefute ef signs seal 7.0\nawait ef signs seal 7.0 within=150ms")
-}
-
-func TestLeavesOnSharedCoresHearOfAPairsSealsTogetherAndAfterTheReceipts(t *testing.T) {
-	c := newCluster(t)
-	c.shareCores()
-	c.mustPlay("a pair", "await all attested 4.* within=20s\nawait abcd final 5.0\nrun 300ms\nrefute ef attested 5.0\nawait ef final 5.0 within=50ms")
+	c.mustPlay("a quick pair", "await all final 5.0 within=20s\nrefute all signs seal 5.0")
+	c.mustPlay("a slow one", "drop execute 8.0\nawait all signs ratify 7.0\nrun 1100ms\nrefute all signs seal 7.0\nawait all attested 7.0 within=250ms")
 }

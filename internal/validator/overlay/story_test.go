@@ -223,6 +223,8 @@ func statementsIn(message Message) []chain.Statement {
 		return []chain.Statement{message.Block.Validation.Statement}
 	case *Certified:
 		return []chain.Statement{message.Certificate.Statement}
+	case *Combined:
+		return []chain.Statement{message.Certificate.Statement, message.Block.Validation.Statement}
 	case *Votes:
 		return []chain.Statement{message.Statement}
 	}

@@ -19,7 +19,26 @@ type subscribers struct {
 	set  stake.Set
 	// guests are those that are not entitled to the relay.
 	guests []stake.Index
+	// shares has what each has asked for. While the relay is alert, all get everything: see downlinks.go.
+	shares map[stake.Index]share
+	alert  bool
 }
+
+// A share is what a leaf wants of an uplink.
+type share uint8
+
+const (
+	shareAll share = iota
+	shareLead
+	shareRest
+)
+
+func (s *subscribers) whose(wanted share) []stake.Index {
+	return slices.DeleteFunc(slices.Clone(s.list), func(leaf stake.Index) bool { return s.shares[leaf] != wanted })
+}
+
+// rests reports whether a leaf is neither shown blocks nor expected to vote here.
+func (s *subscribers) rests(leaf stake.Index) bool { return !s.alert && s.shares[leaf] == shareRest }
 
 func (s *subscribers) has(leaf stake.Index) bool { return s.set.Has(leaf) }
 
@@ -39,4 +58,5 @@ func (s *subscribers) remove(leaf stake.Index) {
 	isLeaf := func(other stake.Index) bool { return other == leaf }
 	s.list, s.guests = slices.DeleteFunc(slices.Clone(s.list), isLeaf), slices.DeleteFunc(s.guests, isLeaf)
 	s.set = stake.SetOf(s.list...)
+	delete(s.shares, leaf)
 }

@@ -9,6 +9,9 @@ const ForgeryRest = 4 * time.Millisecond
 // Bundle (10 ms) is how long a relay gathers its leaves' votes, so that one packet and one pairing check serve many.
 func (t *Table) Bundle() time.Duration { return t.patience / 60 }
 
+// NearLeaves (60 ms) is the longest that a relay waits for the last votes of the leaves that it leads in its own region.
+func (t *Table) NearLeaves() time.Duration { return t.timeout / 10 }
+
 // BundleGap (80 ms, and 160 after the third bundle) is the least time between two bundles for one statement. Each costs a
 // collector a packet from every relay, and the later ones hold few votes that another uplink hasn't sent already.
 func (t *Table) BundleGap(sent int) time.Duration {
@@ -33,8 +36,19 @@ func (t *Table) Standby() time.Duration { return t.Answer() }
 // Answer (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
 func (t *Table) Answer() time.Duration { return t.patience * 2 / 3 }
 
-// Quiet (333 ms) is how long a relay may keep attestations from its leaves, after the last: a round of votes, or the giving of receipts.
-func (t *Table) Quiet() time.Duration { return min(t.Answer(), t.Interval()/6) }
+// SealsAnswer (733 ms) is how long after one uplink has delivered a seal the others must. Relays of release 0.2 keep it
+// back for half of that.
+func (t *Table) SealsAnswer() time.Duration { return t.Answer() * 11 / 6 }
+
+// Waking (400 ms) is how long a round may take before a relay wakes the leaves for which it rests.
+func (t *Table) Waking() time.Duration { return t.collectors }
+
+// Committee (250 ms) is how long after backing a candidate a relay shows it to the leaves for which it rests. Their votes
+// then validate it within its Timeout.
+func (t *Table) Committee() time.Duration { return max(t.timeout, t.crowded) * 5 / 12 }
+
+// Resting (8 s) is how often a leaf asks an uplink that rests for a sign of life.
+func (t *Table) Resting() time.Duration { return 8 * time.Second }
 
 // SharesCores reports whether this validator waits for a core about as long as it works.
 func (t *Table) SharesCores() bool { return t.slowdown >= 2 }

@@ -26,8 +26,9 @@ type Table struct {
 	// Dial is an attempt to connect, and Handshake each side's part of TLS.
 	Dial, Handshake time.Duration
 
-	// Sign makes a vote, and Pairing is the least that any check of votes takes.
-	Sign, Pairing time.Duration
+	// Sign makes a vote, and Pairing is the least that any check of votes takes. FurtherSum is for each certificate
+	// that shares that check with the first.
+	Sign, Pairing, FurtherSum time.Duration
 	// Key is for each key that a certificate's check adds or takes away, and Add for each signature that goes into a sum.
 	Key, Add time.Duration
 	// Votes that are checked together take Weighing once, and Vote for each vote.
@@ -61,7 +62,7 @@ func Measured() Table {
 		Send: 35 * microsecond, Receive: 45 * microsecond, Kilobyte: 1000 * nanosecond,
 		Tunnel: 75 * microsecond, TunnelKilobyte: 3 * microsecond,
 		Dial: 100 * microsecond, Handshake: 500 * microsecond,
-		Sign: 370 * microsecond, Pairing: 1500 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
+		Sign: 370 * microsecond, Pairing: 1500 * microsecond, FurtherSum: 700 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
 		Weighing: 500 * microsecond, Vote: 110 * microsecond,
 		Equation: 100 * microsecond, Signer: 8 * microsecond, Signature: 4 * microsecond, Root: 4300 * nanosecond,
 		Instruction: 3500 * nanosecond, Unpacking: 1200 * nanosecond, BatchKilobyte: 20 * microsecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,

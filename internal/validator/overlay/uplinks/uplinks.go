@@ -4,9 +4,8 @@
 // the leaves for which that happens by chance hold very little stake. A leaf can't tell which uplink drops its votes,
 // so when a height or a seal is long overdue it keeps all its uplinks and adds spares.
 //
-// There are no heartbeats: they would outnumber the votes. Instead every uplink must deliver the seal of each closing
-// block, and an uplink that stays silent then is replaced. That puts the handshakes in the quiet time between blocks,
-// rather than in the height that an outage has just slowed.
+// While rounds are quick, a leaf uses only one uplink: see lead.go. The others must answer it every few seconds. If a leaf
+// has no lead, every uplink must deliver the seal of each closing block. An uplink that stays silent is replaced.
 package uplinks
 
 import (
@@ -22,9 +21,9 @@ import (
 )
 
 const (
-	// rotateEvery is the number of blocks of transfers after which a leaf gives up its oldest uplink.
-	// That sheds the spares, and spreads leaves over relays that have come back.
-	rotateEvery = 16
+	// rotateEvery is the number of blocks of transfers after which a leaf gives up its oldest uplink, unless they
+	// take less than rotationTime. That sheds the spares, and spreads leaves over relays that have come back.
+	rotateEvery, rotationTime = 16, 32 * time.Second
 	// roveEvery is the number of repeats after which a leaf takes a spare uplink. It is not sooner, because each
 	// spare adds a quarter to what the leaf costs the relays, and a vote is far more often late because relays are
 	// busy than because all four uplinks have dropped it.
@@ -48,6 +47,8 @@ type Config struct {
 	DrawWith func(relay stake.Index) entitlement.Draw
 	// Greet sends a relay something that it must answer, and the leaf's votes. insists asks it to serve the leaf even if it is full.
 	Greet func(relay stake.Index, insists bool)
+	// Tell tells an uplink to lead or to rest, which it must answer too. lacksVotes is set for a lead that has been resting.
+	Tell func(relay stake.Index, leads, lacksVotes bool)
 }
 
 // A Set is a leaf's uplinks.
@@ -75,6 +76,7 @@ type Set struct {
 	// pair is half the sealed height, and height the open one, as Tend last saw them.
 	pair, height uint64
 	isNearTurn   bool
+	leading
 }
 
 // List returns the uplinks. Don't modify it.
@@ -102,9 +104,10 @@ func (s *Set) Follow(latest *chain.Network, relays []stake.Index) {
 }
 
 // Tend takes the open height and the sealed one, and replaces the uplinks that have failed to answer. In a stall it
-// replaces lost spares too, or a stuck leaf would wait three more repeats for its next.
-func (s *Set) Tend(height, sealed uint64, stalled bool) {
-	if sealed/2 > s.pair {
+// replaces lost spares too, or a stuck leaf would wait three more repeats for its next. mayRest allows it a lead.
+func (s *Set) Tend(height, sealed uint64, stalled, mayRest bool) {
+	isSealed := sealed/2 > s.pair
+	if isSealed {
 		s.pair = sealed / 2
 		s.followSeal()
 	}
@@ -118,15 +121,22 @@ func (s *Set) Tend(height, sealed uint64, stalled bool) {
 		s.reviewAt = time.Time{}
 		s.replaceLost(stalled)
 	}
+	s.tendLead(mayRest, isSealed)
 }
 
 // followSeal runs when one uplink has delivered a closing block's seal. It gives the other uplinks a while to be
 // heard from, and every rotateEvery times it gives up the oldest uplink.
 func (s *Set) followSeal() {
-	s.Expect(s.Waits.Quiet()+s.Waits.Answer(), without(s.list, func(uplink stake.Index) bool { return s.Clock.Now.Sub(s.Health.HeardAt(uplink)) < s.Waits.Bundle() })...)
 	s.shed = nil
-	if (s.pair+uint64(s.Self))%rotateEvery == 0 && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
+	every := max(rotateEvery, uint64(rotationTime/s.Waits.Interval()))
+	if (s.pair+uint64(s.Self))%every == 0 && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
 		s.shed, s.list, s.full = s.list[:1], s.list[1:], nil
+	}
+	owing := without(s.list, func(uplink stake.Index) bool {
+		return s.hasLead || s.Clock.Now.Sub(s.Health.HeardAt(uplink)) < s.Waits.Bundle()
+	})
+	if len(owing) > 0 || s.lacksSome() || slices.ContainsFunc(s.list, s.isLost) {
+		s.Expect(s.Waits.SealsAnswer(), owing...)
 	}
 }
 
@@ -136,8 +146,13 @@ func (s *Set) followSeal() {
 // The leaf also takes back an uplink that it has just given up. That may have been the only one that carried its votes,
 // and finding it again by chance would take many seconds.
 func (s *Set) Repeat(count int) {
+	s.doubt()
 	if len(s.list) > 0 {
-		s.greet(s.list[(count+int(s.Self))%len(s.list)], false)
+		turn := int(s.Self)
+		if s.hasLead { // The lead comes last, since it may be what has failed.
+			turn = slices.Index(s.list, s.lead) + len(s.list)
+		}
+		s.greet(s.list[(count+turn)%len(s.list)], false)
 	}
 	for _, relay := range s.shed {
 		if slices.Contains(s.relays, relay) && !s.Has(relay) {
@@ -221,6 +236,7 @@ func (s *Set) take(relay stake.Index, insists bool) {
 
 func (s *Set) greet(relay stake.Index, insists bool) {
 	s.Greet(relay, insists)
+	s.Rouse(relay)
 	s.Expect(s.Waits.FirstAnswer(), relay)
 }
 

@@ -47,7 +47,7 @@ func (l *testLeaf) pass() {
 		l.Health.Heard(relay, l.Clock.Now)
 	}
 	l.greeted, l.Clock.Now = nil, l.Clock.Now.Add(time.Second)
-	l.Tend(1, 0, true)
+	l.Tend(1, 0, true, false)
 }
 
 func TestALargeLeafHasMoreUplinks(t *testing.T) {
@@ -123,7 +123,7 @@ func TestALeafWaitsOnceForAnUplinkThatItHasJustCalledBeforeItInsists(t *testing.
 		if !l.hasOneThatIs(health.Unknown) {
 			t.Fatal("it has drawn no new relay")
 		}
-		if l.Tend(1, 0, true); len(l.insisted) != review {
+		if l.Tend(1, 0, true, false); len(l.insisted) != review {
 			t.Fatalf("after review %d it has insisted at %v", review, l.insisted)
 		}
 	}
