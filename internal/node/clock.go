@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/clocks/kernel"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -27,7 +28,7 @@ func (v *validator) machineTime() (now time.Time, slewed time.Duration) {
 // can only succeed before an outage, and between blocks nothing else might wake it for a second. It also notes how
 // far the clock has been slewed, which takes too long to read for every message.
 func (v *validator) watchClock(ctx context.Context) error {
-	for last, before := v.Now(), kernel.Slewed(); sleep(ctx, clockWatchInterval); {
+	for last, before := v.Now(), kernel.Slewed(); sleep(ctx, timer.UntilNext(clockWatchInterval, time.Now())); {
 		v.slewed.Store(int64(kernel.Slewed() - before))
 		now := v.Now()
 		if step := now.Round(0).Sub(last) - now.Sub(last); step.Abs() > chain.PollSlack {

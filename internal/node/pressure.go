@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
@@ -13,7 +14,7 @@ import (
 // watchPressure keeps the gauge up to date, and passes each reading on. It does nothing for a node that shares its
 // process, since such a node can't measure its own usage.
 func (p *peerNode) watchPressure(ctx context.Context, each func(pressure.Reading)) error {
-	for wasShort := false; p.OwnsProcess && sleep(ctx, pressure.Interval); {
+	for wasShort := false; p.OwnsProcess && sleep(ctx, timer.UntilNext(pressure.Interval, time.Now())); {
 		p.pressure.Update(pressure.OwnUsage(), p.transport.Congestion())
 		reading := p.pressure.Reading()
 		each(reading)

@@ -17,7 +17,7 @@ const (
 	// firstLinksLead lets the ledger node at ledger.link, whose addresses are the published ones, be the active one at first.
 	firstLinksLead = time.Second
 	// clockWatchInterval is how often a validator looks whether the machine's clock has been set.
-	clockWatchInterval = 200 * time.Millisecond
+	clockWatchInterval = 500 * time.Millisecond
 	// predecessorPatience is how long a killed ledger node may take to let go of its directory.
 	predecessorPatience = 10 * time.Second
 	// stopPatience is how long a ledger node has to stop, once it has been asked to, before it is killed.

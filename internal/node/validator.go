@@ -50,6 +50,9 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 		return err
 	}
 	v.assemble()
+	if v.OwnsProcess {
+		calmMonitor()
+	}
 	status := v.engine.Status()
 	v.log.Info("started", "version", release.Version(), "validator", v.self, "relay", status.Relay, "chain", v.network.ID, "epoch", v.history.Latest().Number,
 		"final", status.Final, "staggered", status.Staggered, "api", v.Home.Listen.API)

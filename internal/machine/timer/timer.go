@@ -59,3 +59,9 @@ func FirstDeadline(deadlines ...time.Time) (first time.Time) {
 
 // HasPassed reports whether a deadline has come. The zero time stands for no deadline, and never comes.
 func HasPassed(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
+
+// UntilNext returns the time to the next whole period of the clock. Chores that go by it wake a thread together, which costs
+// more than they do.
+func UntilNext(period time.Duration, now time.Time) time.Duration {
+	return period - time.Duration(now.UnixNano())%period
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 )
 
 // A connection can stop carrying data without breaking, as when a firewall forgets it or a proxy hangs. So whoever has
@@ -68,7 +70,8 @@ func (s *stream) peerNods() bool {
 }
 
 func (t *Transport) watchForSilence() {
-	for t.sleep(pulseGap); t.lifetime.Err() == nil; t.sleep(pulseGap) {
+	rest := func() { t.sleep(timer.UntilNext(pulseGap, time.Now())) }
+	for rest(); t.lifetime.Err() == nil; rest() {
 		for _, l := range t.allLinks() {
 			if c := l.connection(); c != nil {
 				c.takePulse()
