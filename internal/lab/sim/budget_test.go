@@ -200,8 +200,18 @@ func (b *budget) countRead(from, to *process, size int) {
 	height := b.judge.ratified
 	in.level = max(0, in.level-most.perSecond*(b.now-in.at).Seconds()-most.perHeight*float64(height-min(height, in.height)))
 	in.at, in.height, in.level = b.now, height, in.level+1+float64(size)/4096
-	if in.level > most.atOnce && !to.faulty {
-		b.fail("%v is over its budget: it has read %.0f messages too many from %v", to, in.level-most.atOnce, from)
+	excess := in.level - most.atOnce
+	fail := func() { b.fail("%v is over its budget: it has read %.0f messages too many from %v", to, excess, from) }
+	switch {
+	case excess <= 0 || to.faulty:
+	case most == fromStranger && in.level <= fromLeaf.atOnce: // A new guest is known as one only once it has been sent some news.
+		b.after(b.network.Parameters.BlockInterval.Duration(), func() {
+			if b.inboxes[l.opposite] == nil {
+				fail()
+			}
+		})
+	default:
+		fail()
 	}
 }
 

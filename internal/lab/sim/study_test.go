@@ -66,6 +66,7 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 		"split-vote": "showed a secret block", "emergency-loop": "closed a rival", "late-seal": "sealed late",
 		"favour-ratify-late": "held a certificate back", "keep-asking": "repeated a question", "pester-relays": "repeated a question",
 		"shadow-chain": "went on in the shadow", "equivocate": "proposed two blocks", "lie-and-flood": "flooded", "forge": "forged a transfer",
+		"starve-leaves": "starved a leaf", "starve-and-spoil": "starved a leaf", "capture-leads": "woke leaves", "desert-at-the-seal": "dropped votes",
 	})
 }
 
@@ -89,6 +90,9 @@ func tryEveryAttack(t *testing.T, study Study, seeds int, tricks map[string]stri
 			}
 			if strategy == falseReady && tricks[strategy] != "" {
 				seeds = 12 // Its trick needs an attacker to propose at the right moment, which about one seed in three gives.
+			}
+			if strategy == "late-seal" && tricks[strategy] != "" {
+				seeds = 4 // Its trick needs a seal that only the attackers can complete, which three seeds in five give.
 			}
 			results, err := Each(0, seeds, study.Attack)
 			if err != nil {

@@ -158,9 +158,9 @@ func (s *Set) tell(uplink stake.Index) {
 	if s.told == nil {
 		s.told = map[stake.Index]choice{}
 	}
-	leads, rested := uplink == s.lead, s.Rests(uplink)
+	leads := uplink == s.lead
 	s.told[uplink] = choice{leads: leads, at: s.Clock.Now}
-	s.Tell(uplink, leads, leads && rested)
+	s.Tell(uplink, leads)
 	s.Expect(s.Waits.FirstAnswer(), uplink)
 }
 

@@ -47,8 +47,8 @@ type Config struct {
 	DrawWith func(relay stake.Index) entitlement.Draw
 	// Greet sends a relay something that it must answer, and the leaf's votes. insists asks it to serve the leaf even if it is full.
 	Greet func(relay stake.Index, insists bool)
-	// Tell tells an uplink to lead or to rest, which it must answer too. lacksVotes is set for a lead that has been resting.
-	Tell func(relay stake.Index, leads, lacksVotes bool)
+	// Tell tells an uplink to lead or to rest, which it must answer too.
+	Tell func(relay stake.Index, leads bool)
 }
 
 // A Set is a leaf's uplinks.
