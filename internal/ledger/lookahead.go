@@ -24,7 +24,6 @@ func (x *execution) executeAll() {
 	for i := -state.Stride; i < len(bodies); i++ {
 		if next := i + state.Stride; next%state.Stride == 0 && has(next) {
 			state.Prepare(ahead[next%len(ahead):][:min(state.Stride, len(bodies)-next)], bodies[next:], x.block.Valid)
-			x.HashWritten()
 			x.showLeaves()
 		}
 		if has(i + 2*state.Stride) {

@@ -26,6 +26,9 @@ const (
 	// leastSlackPercent is the least garbage that is allowed, as a percentage of the live memory. It keeps collections
 	// rare however large the positions grow.
 	leastSlackPercent = 10
+	// Open trades have no pointers, and yet each must be marked. So a collection also counts as what it could have scanned in
+	// its time, up to mostMarking.
+	scannedPerSecond, mostMarking = 600 << 20, 128 << 20
 )
 
 func slackWithLedger(scanned uint64) uint64 {
@@ -53,12 +56,14 @@ func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	if !f.tunesCollector() {
 		return nil
 	}
-	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}}
 	// Half of a container's memory is left for the other process, and for what is not on the heap.
 	roomy := min(roomyHeap, pressure.OwnLimits().Memory/2)
-	for percent := 0; ; {
+	for percent, spent := 0, 0.0; ; {
 		runtimemetrics.Read(heap)
-		live, slack := heap[0].Value.Uint64(), f.slack(heap[1].Value.Uint64())
+		marking := min(uint64((heap[2].Value.Float64()-spent)*scannedPerSecond), mostMarking)
+		spent = heap[2].Value.Float64()
+		live, slack := heap[0].Value.Uint64(), f.slack(max(heap[1].Value.Uint64(), marking))
 		slack = min(slack, max(roomy-min(live, roomy), live/tightParts))
 		if wanted := int(max(100*slack/max(live, slack), leastSlackPercent)); wanted != percent {
 			percent = wanted

@@ -84,12 +84,12 @@ func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, pro
 		source = u.Source
 	}
 	if source != Earlier || outcome.Ended() { // This is IsFirstOrLast, without a look at the body: it can't be proceeds.
-		u.Places = append(u.Places, Ref{})
+		u.Places = append(doubled(u.Places), Ref{})
 		place := &u.Places[len(u.Places)-1]
 		place.Key, place.Height, place.Leaf = open.Newest.Key, u.Height, uint32(len(u.Leaves))
 	}
 	open.Newest.Height, open.Newest.Leaf = u.Height, uint32(len(u.Leaves))
-	u.Leaves = append(u.Leaves, Leaf{})
+	u.Leaves = append(doubled(u.Leaves), Leaf{})
 	leaf := &u.Leaves[len(u.Leaves)-1]
 	leaf.Body, leaf.Source, leaf.Outcome, leaf.Progress = open.Body, source, outcome, progress
 }

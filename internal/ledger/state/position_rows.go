@@ -173,9 +173,6 @@ func (s *positionSetter) flush() {
 		at := each.at.Place()
 		s.books[at.Member].table(at.Account).prefetch(at.Asset, at.Asset)
 	}
-	if u := s.undo; u != nil && len(u.changes)+len(s.waiting) > cap(u.changes) {
-		u.changes = slices.Grow(u.changes, 2*len(u.changes)) // By itself a long list grows by only a quarter.
-	}
 	for _, each := range s.waiting {
 		at := each.at.Place()
 		if before := s.books[at.Member].set(at.Position, each.quantity); s.undo != nil && before != each.quantity {

@@ -48,10 +48,13 @@ func (u *Update) Write(at Place, quantity uint64) {
 	if !u.noteChange(at.Figure(), int64(quantity-before)) && quantity > before {
 		u.CreditWatcher.Credited(at)
 	}
-	u.scratch.written = binary.BigEndian.AppendUint64(u.scratch.written, quantity)
+	const enough = 4 << 10
+	if u.scratch.written = binary.BigEndian.AppendUint64(u.scratch.written, quantity); len(u.scratch.written) >= enough {
+		u.hashWritten()
+	}
 }
 
-func (u *Update) HashWritten() {
+func (u *Update) hashWritten() {
 	u.positions.Write(u.scratch.written)
 	u.scratch.written = u.scratch.written[:0]
 }

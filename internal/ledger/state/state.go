@@ -175,7 +175,7 @@ func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, coun
 
 // End ends a block of so many instructions.
 func (u *Update) End(count int) {
-	if u.HashWritten(); count > 0 {
+	if u.hashWritten(); count > 0 {
 		u.scratch.moreLeaves = max(len(u.Leaves)-count, 0)
 		u.scratch.writesEach = float64(len(u.undo.changes)) / float64(count)
 	}

@@ -30,8 +30,17 @@ func (u *UndoLog) record(at Place, before, after uint64) {
 	for int(member) >= len(u.newest) {
 		u.newest = append(u.newest, 0)
 	}
-	u.changes = append(u.changes, change{at.Figure(), before, after, u.newest[member]})
+	u.changes = append(doubled(u.changes), change{at.Figure(), before, after, u.newest[member]})
 	u.newest[member] = uint32(len(u.changes))
+}
+
+// doubled gives a full list twice the room. The clock's lists start empty, and by itself a long one grows by a quarter, and so
+// leaves four times its size in garbage.
+func doubled[T any](list []T) []T {
+	if len(list) < cap(list) {
+		return list
+	}
+	return slices.Grow(list, len(list))
 }
 
 func (u *UndoLog) recordAccount(member uint32, change accountChange) {

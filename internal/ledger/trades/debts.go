@@ -8,9 +8,10 @@ import (
 
 // debts sums up what the open trades may take from each position.
 type debts struct {
-	// owed is what their legs would take. Without a further instruction they may come to want more: feared for the closing
-	// legs of repos that have yet to open, and parts for the claims of protocol versions 2 and 3.
-	owed, feared, parts sums
+	// unpressed is what their legs would take, less all that the pressure counts as going out: see owedBy. So a trade is in
+	// one table of the two. Without a further instruction they may come to want more: feared for the closing legs of repos
+	// that have yet to open, and parts for the claims of protocol versions 2 and 3.
+	unpressed, feared, parts sums
 	// pending is what the instructions that await their turn may come to owe, with both legs of a repo.
 	pending sums
 	// undelivered is what a payout may raise claims on, by member and bond, and lent counts the repos among that. sweeps
@@ -109,7 +110,7 @@ func (d *debts) replace(old, next *trade) {
 func (d *debts) count(t *trade, change int) {
 	add := func(to *sums, key state.PositionKey, quantity uint64) { to.add(d.wordOf(key), quantity, change) }
 	for leg := range t.owing {
-		if add(&d.owed, leg.from, leg.quantity); t.mayClaimBoth() {
+		if d.unpressed.offset(d.wordOf(leg.from), leg.quantity, change); t.mayClaimBoth() {
 			add(&d.parts, leg.from, leg.quantity)
 		}
 	}
@@ -155,10 +156,25 @@ func (d *debts) risksOf(member uint32) *risks {
 	return &d.risks[member]
 }
 
-// prefetch asks for what a trade's positions owe. It gives no number to a new asset.
-func (d *debts) prefetch(t *trade) {
+// owedBy returns what the open trades' legs would take from a position.
+func (q *Queues) owedBy(position uint64) (owed state.Supply) {
+	for _, part := range q.owedParts() {
+		owed = owed.Following(state.Supply{}, part.Get(position))
+	}
+	return owed
+}
+
+func (q *Queues) owedParts() [4]*sums {
+	return [...]*sums{&q.debts.unpressed, &q.pressure.due.out, &q.pressure.held.out, &q.pressure.night.out}
+}
+
+// prefetchOwed asks for what a trade's positions owe.
+func (q *Queues) prefetchOwed(t *trade) {
 	for leg := range t.moving {
-		d.owed.low.Prefetch(leg.from.Word()<<shortAssetBits | d.assets.Get(leg.from.Asset))
+		word := q.debts.wordOf(leg.from)
+		for _, part := range q.owedParts() {
+			part.low.Prefetch(word)
+		}
 	}
 }
 

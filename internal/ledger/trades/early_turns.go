@@ -78,7 +78,7 @@ func (x *Run) isUncontested(t *trade, interval state.Interval) bool {
 		for _, key := range [...]state.PositionKey{leg.from, leg.to} {
 			at, word := x.PlaceOf(key), d.wordOf(key)
 			others := x.withTolerance(x.reachOn(key, key.Asset == t.cash).byOthers, d.risksOf(key.Member).purchases, key.Asset)
-			debits := state.Supply{Low: others}.Plus(interval.Ended(at)).Plus(capped(d.owed.Get(word))).Plus(capped(d.feared.Get(word))).Plus(capped(d.pending.Get(word)))
+			debits := state.Supply{Low: others}.Plus(interval.Ended(at)).Plus(capped(x.queues.owedBy(word))).Plus(capped(d.feared.Get(word))).Plus(capped(d.pending.Get(word)))
 			if debits.Exceeds(min(x.Least(at), mostOwed-1)) || interval.HasChanged(key.Party) {
 				return false
 			}

@@ -69,7 +69,7 @@ func (x *Run) isFunded(t *trade) bool {
 
 func (x *Run) holdsAllItOwes(key state.PositionKey) bool {
 	at := x.PlaceOf(key)
-	owed := x.inOneWord(x.OwedAsOfNow(at, x.queues.debts.owed.Get(x.queues.debts.wordOf(key))))
+	owed := x.inOneWord(x.OwedAsOfNow(at, x.queues.owedBy(x.queues.debts.wordOf(key))))
 	return owed < uint64(x.Limits.Owed) && int(owed) <= x.AsOfNow(at.Figure(), int(x.Read(&at)))
 }
 

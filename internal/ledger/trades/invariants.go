@@ -11,7 +11,7 @@ import (
 func (q *Queues) Keys() int {
 	q.pressure.catchUp()
 	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len() + q.links.keys.Len() +
-		q.awaited.counts.Len() + q.untried.Len() + q.debts.owed.Len() + q.debts.feared.Len() + q.debts.pending.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
+		q.awaited.counts.Len() + q.untried.Len() + q.debts.unpressed.Len() + q.debts.feared.Len() + q.debts.pending.Len() + q.debts.parts.Len() + q.owing.Len() + q.heirs.Len() + q.lastMoments.Len() +
 		q.pressure.night.out.Len() + q.pressure.night.shared.Len() + q.pressure.due.out.Len() + q.pressure.due.in.words() + q.pressure.held.out.Len() + q.pressure.held.in.words() +
 		q.debts.undelivered.Len() + q.debts.lent.Len() + q.debts.sweeps.Len() + q.debts.swept.Len() + q.debts.unmade.Len() + q.obstructed.Len()
 }
@@ -38,7 +38,7 @@ func (x *Run) CheckInvariants() {
 			isSame := q.countCredited(leg.to.Member, q.pressure.horizon) == rebuilt.countCredited(leg.to.Member, q.pressure.horizon)
 			invariant.Check(taken == wanted && brought == expected && isSame, "the pressure beside trade %d is miscounted", t.number)
 			kept, made := &q.debts, &rebuilt.debts
-			invariant.Check(kept.owed.Get(kept.wordOf(leg.from)) == made.owed.Get(made.wordOf(leg.from)) && *kept.risksOf(leg.from.Member) == *made.risksOf(leg.from.Member) &&
+			invariant.Check(q.owedBy(kept.wordOf(leg.from)) == rebuilt.owedBy(made.wordOf(leg.from)) && *kept.risksOf(leg.from.Member) == *made.risksOf(leg.from.Member) &&
 				kept.feared.Get(kept.wordOf(leg.from)) == made.feared.Get(made.wordOf(leg.from)), "the debts beside trade %d are miscounted", t.number)
 		}
 	}

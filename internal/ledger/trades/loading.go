@@ -145,7 +145,7 @@ func gather[Key btree.Words](keys []Key, next Key) []Key {
 
 func (q *Queues) fillRest() {
 	r, d, due := q.register, &q.debts, &q.pressure.due
-	large := [...]*hashtable.Table{&d.owed.low, &due.out.low, &due.in.low}
+	large := [...]*hashtable.Table{&d.unpressed.low, &due.out.low, &due.in.low}
 	for _, table := range large {
 		table.Reserve(r.Len() * 7 / 4) // Most trades have two legs, and some positions have several trades.
 	}

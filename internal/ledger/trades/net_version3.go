@@ -109,7 +109,6 @@ func (x *Run) settleTogether(set *netSet, taken []bool) {
 			x.Write(set.positions[number].Place, uint64(balance)+set.positions[number].ahead)
 		}
 	}
-	x.Leaves = slices.Grow(x.Leaves, len(taken))
 	x.bookTogether(func(yield func(*trade, instruction.Movement) bool) {
 		for i, t := range x.warmed(&set.trades) {
 			if taken[i] && !yield(t, t.remaining()) {

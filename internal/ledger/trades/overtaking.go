@@ -93,7 +93,7 @@ func (x *Run) staysFunded(t *trade, h Hazards) bool {
 		if pending := capped(d.pending.Get(word)); pending > 0 && x.Protocol >= 4 {
 			feared += x.withTolerance(pending, d.risksOf(leg.from.Member).purchases, leg.from.Asset)
 		}
-		if feared >= mostOwed || x.inOneWord(d.owed.Get(word))+feared > x.Balance(leg.from) {
+		if feared >= mostOwed || x.inOneWord(x.queues.owedBy(word))+feared > x.Balance(leg.from) {
 			return false
 		}
 	}

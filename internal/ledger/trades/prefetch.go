@@ -130,5 +130,5 @@ func (x *Run) reachDebits(t *trade) {
 	for leg := range t.moving {
 		x.ReachPosition(leg.from)
 	}
-	x.queues.debts.prefetch(t)
+	x.queues.prefetchOwed(t)
 }

@@ -79,7 +79,9 @@ func (q *Queues) countFlows(f *flows, t *trade, change int) {
 		return
 	}
 	for leg := range t.moving {
-		f.out.add(q.debts.wordOf(leg.from), leg.quantity, change)
+		from := q.debts.wordOf(leg.from)
+		f.out.add(from, leg.quantity, change)
+		q.debts.unpressed.offset(from, leg.quantity, -change)
 		q.pressure.note(f, f.in.add(q.debts.wordOf(leg.to), leg.quantity, change))
 	}
 	if t.isRepo() && !t.closing { // It may open and close within the backlog.

@@ -59,7 +59,6 @@ func (x *Run) bookSlice(slice []decided) bool {
 	if !sums.write() {
 		return false
 	}
-	x.Leaves = slices.Grow(x.Leaves, len(slice))
 	x.bookTogether(func(yield func(*trade, instruction.Movement) bool) {
 		for i, t := range x.warmed(&trades, x.reachKeys) {
 			if !yield(t, slice[i].partOf(t)) {

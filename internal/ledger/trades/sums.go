@@ -3,6 +3,7 @@ package trades
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -40,6 +41,9 @@ const (
 
 // add adds a quantity, which a position could hold, if change is 1, and takes it off if change is -1. It may make an earlier change.
 func (s *laggingSums) add(position, quantity uint64, change int) (earlier crossing) {
+	if invariant.Enabled {
+		invariant.Check(quantity <= state.MaxPosition, "%d is added to a sum", quantity)
+	}
 	if s.next < len(s.ready) || len(s.gathered) >= s.gatheredAtOnce() {
 		earlier = s.makeNext()
 	}
@@ -118,6 +122,19 @@ func (s *laggingSums) words() int { return s.low.Len() + s.high.Len() }
 
 // sums make all their changes before they answer.
 type sums struct{ laggingSums }
+
+// offset is add for a change that is likely to take back one of the last few. Neither is made then.
+func (s *sums) offset(position, quantity uint64, change int) {
+	const mostLegs = 4 // Those of a trade's two versions.
+	opposite, last := addition{position, -int64(quantity) * int64(change)}, len(s.gathered)-1
+	for at := last; at > max(last-mostLegs, -1); at-- {
+		if s.gathered[at] == opposite {
+			s.gathered[at], s.gathered = s.gathered[last], s.gathered[:last]
+			return
+		}
+	}
+	s.add(position, quantity, change)
+}
 
 func (s *sums) catchUp() {
 	for s.lags() {
