@@ -23,6 +23,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
 | [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
 | [simpler-client](simpler-client.md) | A home relay, one rule for sending again, and departures that follow the blocks |
+| [fewer-batches](fewer-batches.md) | 32 batchers, three cuts, first proposers that name what they have yet to check, and a ceiling on floods |
 | [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |
 
 | The main job | |
@@ -808,6 +809,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | **open** |
 | [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
 | [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
+| [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | mended |
+| [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | **open** |
+| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | **open** |
 | [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
 | [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
 | [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |

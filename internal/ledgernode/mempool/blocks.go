@@ -122,7 +122,7 @@ func (p *Pool) follow(branch []*chain.Block) {
 			if !chain.IsClosing(block.Height) {
 				c.wasFull = p.Full(block)
 			}
-			p.timetable.noteRatified(block.Height, c.wasFull, c.tipAt)
+			p.timetable.noteRatified(block.Height, c.tipAt)
 			c.tip, c.tipAt = block.Height, p.now
 		}
 	}
@@ -207,7 +207,7 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 		}
 	}
 	if !chain.IsClosing(block.Height) {
-		p.throughput.add(p.shelf.knownLoad(block), block.Time, p.limits.interval)
+		p.throughput.add(p.shelf.knownLoad(block), block.Time, p.limits.leastInterval)
 	}
 	if !isKnown {
 		c.forgetUpTo(block.Height, block.Time, p.limits)
@@ -217,6 +217,7 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 	}
 	p.dispatches.advance(block.Time)
 	p.faults.advance(block.Height)
+	p.reviewRivals(block)
 	p.fetcher.advance()
 	p.restage()
 	maps.DeleteFunc(p.pulls, func(slot Slot, _ pull) bool { return !p.lanes.isOpen(slot) })

@@ -31,7 +31,7 @@ func (p *Pool) Canvass(now time.Time) {
 	p.now = now
 	c, roundTrip := &p.canvass, longestRoundTrip+p.lag()
 	c.askAgainAt, c.endsAt, c.offers, c.isAwaited = now.Add(2*roundTrip), now.Add(3*roundTrip), map[Slot]stake.Set{}, false
-	p.tell(p.others, message{kind: kindCanvass, slots: slotsOf(p.waitingSince(now))}) // One that is unchecked may yet be dropped.
+	p.tell(p.others, message{kind: kindCanvass, slots: slotsOf(p.proposable())})
 }
 
 // receiveCanvass leaves out young batches, which are mostly still on their way. A proposer canvasses five-sixths of a
@@ -58,7 +58,7 @@ func (p *Pool) receiveOffer(from stake.Index, m message) {
 	var wanted []Slot
 	for _, slot := range m.slots {
 		h, offerers := p.lanes.waiting[slot], c.offers[slot]
-		if h == nil && !p.lacks(slot) || h != nil && h.isChecked() || offerers.Has(from) {
+		if h == nil && !p.lacks(slot) || h != nil && p.isProposable(h) || offerers.Has(from) {
 			continue
 		}
 		if h != nil {
@@ -95,7 +95,7 @@ func (p *Pool) reviewCanvass() {
 		return
 	}
 	for slot := range c.offers {
-		if h := p.lanes.waiting[slot]; p.now.Before(c.endsAt) && (h == nil && p.lacks(slot) || h != nil && !h.isChecked()) {
+		if h := p.lanes.waiting[slot]; p.now.Before(c.endsAt) && (h == nil && p.lacks(slot) || h != nil && !p.isProposable(h)) {
 			return
 		}
 	}

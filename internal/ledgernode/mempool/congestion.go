@@ -102,7 +102,7 @@ func (p *Pool) outrunsLinks(payer uint64, load int) bool {
 		return false
 	}
 	queued, inFlight, weight := &p.submissions.queued, p.inFlight(), p.shares.weight(payer)
-	own, cut := queued.byPayer[payer]+min(p.batched.byPayer[payer], inFlight), min(queued.total, p.submissions.queuedForBulk+p.limits.express)
+	own, cut := queued.byPayer[payer]+min(p.batched.byPayer[payer], inFlight), min(queued.total, p.submissions.queuedForBulk+p.expressCredit())
 	isSlow := func(h *heldBatch) bool { return !h.own.isReplicated && p.now.Sub(h.checkedAt) > slowReplication }
 	if slices.ContainsFunc(p.ownWaiting(), isSlow) && p.isCongested() {
 		p.pace.slowedTo, p.pace.slowedAt = max(backOff*p.pace.usual, leastRoom), p.now

@@ -14,6 +14,9 @@ import (
 // NextOpening says when the next block of transfers will be proposed, and by whom.
 func (p *Pool) NextOpening(now, at time.Time, proposer stake.Index) {
 	p.now, p.timetable.opening, p.timetable.proposer = now, at, proposer
+	if p.advance.turnEndsAt = (time.Time{}); proposer == p.Self && p.Network.IsSequential(0) {
+		p.advance.turnEndsAt = at.Add(p.limits.timeout)
+	}
 	p.replanCut()
 }
 
@@ -37,8 +40,9 @@ func (p *Pool) planCut() {
 		proposer = nobody // The next one may be anywhere.
 	}
 	busy := max(p.wereBusy, p.lanes.busyRelays())
-	cuts := min(cutsFor(busy, p.limits.interval), p.limits.blockBatches*2/3/max(busy, 1), p.limits.slots-p.ownLane(true).due.count)
-	p.cutAt, p.aimedAt = p.timetable.next(p.routes.timeTo(proposer), max(cuts, 1))
+	leads := leadsFor(p.timetable.gap(), busy <= max(fewBusy, len(p.routes.groups)))
+	cuts := min(len(leads), p.limits.blockBatches*2/3/max(busy, 1), p.limits.slots-p.ownLane(true).due.count)
+	p.cutAt, p.aimedAt = p.timetable.next(p.routes.timeTo(proposer), leads[:max(cuts, 1)])
 }
 
 // cut packs the queue into batches, and sends them. The shortest lines go in the express lane, and the rest in the bulk one.
@@ -109,7 +113,7 @@ func (p *Pool) pickExpress(queue []*submission) (express, rest []*submission) {
 	room, picked := p.expressRoom(), map[*submission]bool{}
 	if s := p.firstOverdue(payers, byPayer); s != nil && room > 0 {
 		load := ExpressForm(s.Envelope).Load() + framingLoad
-		picked[s], room = true, min((p.limits.express-p.ownLane(false).due.load-load)/2, MaxSize-load)-headerRoom
+		picked[s], room = true, min((p.expressCredit()-p.ownLane(false).due.load-load)/2, MaxSize-load)-headerRoom
 	}
 	for _, payer := range payers {
 		isWhole := queued.byPayer[payer] <= room
@@ -134,8 +138,8 @@ func (p *Pool) pickExpress(queue []*submission) (express, rest []*submission) {
 func (p *Pool) firstOverdue(payers []uint64, byPayer map[uint64][]*submission) *submission {
 	for _, payer := range payers {
 		for _, s := range byPayer[payer] {
-			if p.now.Sub(s.arrivedAt) > p.limits.interval && s.batch == nil && !p.dispatches.isUnspent(s.Sealed) {
-				if load := ExpressForm(s.Envelope).Load(); load <= MaxExpressLoad(p.Network) && p.ownLane(false).due.load+load <= p.limits.express*3/4 {
+			if p.now.Sub(s.arrivedAt) > p.timetable.gap() && s.batch == nil && !p.dispatches.isUnspent(s.Sealed) {
+				if load := ExpressForm(s.Envelope).Load(); load <= MaxExpressLoad(p.Network) && p.ownLane(false).due.load+load <= p.expressCredit()*3/4 {
 					return s
 				}
 			}

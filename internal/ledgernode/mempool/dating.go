@@ -16,21 +16,37 @@ import (
 //     take every waiting batch, and so not censor, and yet have all of them skipped.
 //   - If a block skips an instruction all the same, the relay that took it from the desk batches its envelope again.
 
-// NeededTime returns the earliest time at which a block that is held would skip none of its instructions.
+// NeededTime returns the earliest time at which a block whose batches are here would skip none of its instructions.
 func (p *Pool) NeededTime(block *chain.Block) uint64 {
 	var latest int64
 	for _, digest := range block.Batches {
-		if h := p.shelf.checked(digest); h != nil {
-			latest = max(latest, slices.Max(h.signedAt))
+		if h := p.shelf.byDigest[digest]; h != nil {
+			latest = max(latest, h.lastSignedAt())
 		}
 	}
 	return uint64(max(0, latest-p.limitsIn(block.Electorate).clockTolerance.Milliseconds()))
 }
 
+func (h *heldBatch) lastSignedAt() (latest int64) {
+	if h.isChecked() {
+		return slices.Max(h.signedAt)
+	}
+	var in instruction.Instruction
+	for _, e := range h.Envelopes {
+		latest = max(latest, e.Sending().SentAt)
+		for _, body := range e.Bodies {
+			if in.ParseBody(body) == nil {
+				latest = max(latest, in.SignedAt())
+			}
+		}
+	}
+	return latest
+}
+
 // IsDatedTooEarly reports whether a candidate that is held would skip instructions for no good reason. One interval
 // after the parent is always late enough, since validators with slow clocks accept no more.
 func (p *Pool) IsDatedTooEarly(candidate *chain.Block, parentsTime uint64) bool {
-	onTimetable := parentsTime + uint64(p.limitsIn(candidate.Electorate).interval.Milliseconds())
+	onTimetable := parentsTime + uint64(p.limitsIn(candidate.Electorate).leastInterval.Milliseconds())
 	return candidate.Time < min(p.NeededTime(candidate), onTimetable)
 }
 
@@ -52,7 +68,7 @@ func (p *Pool) carriedOut(h *heldBatch, block *chain.Block) {
 		delete(p.shelf.byEnvelope, k)
 		p.dispatches.refundOne(h.labels[i].dispatch, h.slot)
 		if s != nil {
-			s.batch, s.heldUntil = nil, s.SignedAt-(limits.clockTolerance+limits.interval).Milliseconds()
+			s.batch, s.heldUntil = nil, s.SignedAt-(limits.clockTolerance+limits.leastInterval).Milliseconds()
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (p *Pool) mayWait(h *heldBatch) bool {
 	case h.slot.isBulk():
 		return p.dispatches.admit(h)
 	}
-	return h.Load <= p.limits.express
+	return h.Load <= p.limits.credit(h.slot.lane())
 }
 
 // keep puts another relay's batch in memory, and queues its check.
@@ -308,6 +308,7 @@ func (p *Pool) condemn(digest chain.Hash, fault error) {
 		clear(p.faults.bad)
 	}
 	p.faults.bad[digest] = fault
+	p.advance.beWary(p.now)
 	p.alarmIfForged()
 	p.Changed(p.now)
 }

@@ -26,8 +26,8 @@ type share struct{ count, load int }
 func (s *share) add(b *Batch, sign int) { s.count, s.load = s.count+sign, s.load+sign*b.Load }
 
 // fills reports whether the batches use up a lane's credit.
-func (s share) fills(l limits, isBulk bool) bool {
-	return s.count >= l.slots || s.load >= l.credit(isBulk)
+func (s share) fills(l limits, id laneID) bool {
+	return s.count >= l.slots || s.load >= l.credit(id)
 }
 
 type lane struct {
@@ -86,7 +86,7 @@ func (ls *lanes) hasRoom(slot Slot, l limits, isCatchingUp bool) bool {
 		}
 	}
 	isCrowded := slot.isBulk() && used.count > 0 && ls.load >= crowdedBlocks*l.block
-	return !used.fills(l, slot.isBulk()) && !isCrowded
+	return !used.fills(l, slot.lane()) && !isCrowded
 }
 
 func (ls *lanes) add(h *heldBatch) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	mostUnpaid = 24 << 20
 	// leastExpress has room for a petition, which can have no dispatch. An express lane has so much if blocks are large enough.
 	leastExpress = 8 << 10
+	// usualInterval is what a shorter block interval falls back to while the network can't keep up.
+	usualInterval = 2 * time.Second
 	// longestRoundTrip is between the regions that are furthest apart.
 	longestRoundTrip = 160 * time.Millisecond
 	// catchUpPoll is how soon checks and fetches go on once catching up has ended, or is stuck.
@@ -34,8 +37,13 @@ type limits struct {
 	// express and bulk are the lanes' credit: a lane takes another batch while less than this waits in it. All express
 	// lanes together have a quarter of unpaid, or of a block if relays are very many. The bulk lanes have far more than a block, since few are busy at once.
 	express, bulk int
+	// batchers have an express credit of ofBatchers, since most desks use them. That adds an eighth of unpaid at most.
+	batchers   stake.Set
+	ofBatchers int
 
-	interval, timeout, clockTolerance time.Duration
+	// Blocks of transfers come between leastInterval and interval apart, unless they are full or late.
+	leastInterval, interval time.Duration
+	timeout, clockTolerance time.Duration
 }
 
 func newLimits(network *chain.Network) limits {
@@ -44,7 +52,10 @@ func newLimits(network *chain.Network) limits {
 	l.unpaid = min(l.block, mostUnpaid)
 	l.slots, l.express, l.bulk = min(max(l.blockBatches/(2*relays), minSlots), maxSlots), l.unpaid/4/relays, max(l.block/4, 4*l.block/relays)
 	l.express = max(l.express, min(leastExpress, l.block/4/relays))
-	l.interval, l.timeout, l.clockTolerance = p.BlockInterval.Duration(), p.IterationTimeout.Duration(), p.ClockTolerance.Duration()
+	l.leastInterval, l.timeout, l.clockTolerance = p.BlockInterval.Duration(), p.IterationTimeout.Duration(), p.ClockTolerance.Duration()
+	if l.interval = max(l.leastInterval, usualInterval); network.Version >= genesis.Version4 {
+		l.batchers, l.ofBatchers = stake.SetOf(network.Batchers()...), l.unpaid/8/chain.BatcherCount
+	}
 	return l
 }
 
@@ -60,9 +71,12 @@ func (s *surroundings) limitsIn(electorate chain.Electorate) limits {
 	return widest
 }
 
-func (l limits) credit(isBulk bool) int {
-	if isBulk {
+func (l limits) credit(id laneID) int {
+	switch {
+	case id.isBulk:
 		return l.bulk
+	case l.batchers.Has(id.relay):
+		return max(l.express, l.ofBatchers)
 	}
 	return l.express
 }

@@ -145,7 +145,7 @@ func (p *Pool) ownWaiting() []*heldBatch {
 // there are few pushes to mend gaps, and announcements cost little, so the first comes sooner.
 func (p *Pool) announceAt(h *heldBatch) time.Time {
 	if h.toldAt.IsZero() && max(p.wereBusy, p.lanes.busyRelays()) <= len(p.routes.groups) {
-		return timer.Earlier(h.own.missedAt, h.checkedAt.Add(p.limits.interval/3))
+		return timer.Earlier(h.own.missedAt, h.checkedAt.Add(p.timetable.gap()/3))
 	}
 	return h.own.missedAt
 }
@@ -168,10 +168,10 @@ func (p *Pool) announce() {
 		isMissed = isMissed || h.namedAt <= p.chain.tip && !(h.slot.isBulk() && p.chain.wasFull)
 	}
 	if isMissed {
-		own = slices.DeleteFunc(own, func(h *heldBatch) bool { return p.now.Sub(h.checkedAt) < min(settleTime/2, p.limits.interval/4) }) // Those are on their way.
+		own = slices.DeleteFunc(own, func(h *heldBatch) bool { return p.now.Sub(h.checkedAt) < min(settleTime/2, p.timetable.gap()/4) }) // Those are on their way.
 		m := message{kind: kindListing, stamp: stamp, slots: slotsOf(own)}
 		for _, h := range own {
-			h.own.missedAt, h.toldAt = timer.Later(h.own.missedAt, p.now.Add(p.limits.interval)), timer.FirstDeadline(h.toldAt, p.now)
+			h.own.missedAt, h.toldAt = timer.Later(h.own.missedAt, p.now.Add(p.timetable.gap())), timer.FirstDeadline(h.toldAt, p.now)
 			if h.own.announceAt = h.own.missedAt; !h.own.isReplicated {
 				h.own.announceAt, m.digests = p.now.Add(settleTime), append(m.digests, h.Digest)
 			}

@@ -20,6 +20,7 @@
 //	waste                 limiting what a link may bring in vain
 //	listings, canvass     mending gaps, and making sure that the proposer has none
 //	selection             choosing a block's batches, and refusing a candidate that leaves desks waiting
+//	advance               naming batches that the proposer has yet to check
 //	blocks, dating        answering consensus about a block's contents
 //	fetch, repeats        asking for the batches that a block names
 //	requests, serve       asking, and answering within a rate: see outflow
@@ -168,6 +169,7 @@ type Pool struct {
 	cutAt, aimedAt, nextAnnouncement time.Time
 	// acknowledgedAt is when the last acknowledgement came, and replicatedCutAt when the newest replicated batch was cut.
 	acknowledgedAt, replicatedCutAt time.Time
+	advance                         advance
 	// checksAwaitedUntil is zero unless AwaitsChecks last said true.
 	checksAwaitedUntil time.Time
 	// wereBusy is how many relays had batches waiting when the last round ended.
@@ -194,7 +196,7 @@ func New(config Config, now time.Time) *Pool {
 		submissions: submissions{byKey: map[key]*submission{}},
 		shares:      newShares(s),
 		pace:        pace{proven: firstFlight},
-		timetable:   timetable{surroundings: s, opening: now, proposer: config.Self, closingTook: 2 * longestRoundTrip},
+		timetable:   timetable{surroundings: s, opening: now, proposer: config.Self, closingTook: 2 * longestRoundTrip, ratifiedAt: now},
 		routes:      routes{surroundings: s, excusedUntil: map[stake.Index]time.Time{}},
 		pulls:       map[Slot]pull{},
 		canvass:     canvass{answeredAt: map[stake.Index]time.Time{}},
@@ -275,6 +277,7 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 	case kindStop:
 		p.waste.stop(from)
 	}
+	p.reviewCanvass()
 }
 
 // Link tells the pool that a connection is up or down. A relay that has reconnected may have missed batches, so it is

@@ -15,7 +15,7 @@ import (
 func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Hash) {
 	p.now = now
 	p.follow(branch)
-	waiting, limits := p.waitingSince(now), p.limits
+	waiting, limits := p.proposable(), p.limits
 	if len(branch) > 0 {
 		limits = p.limitsIn(branch[len(branch)-1].Next)
 	}
@@ -36,16 +36,6 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 	return digests
 }
 
-// AwaitsChecks reports whether the caller should put off Select, because over a twentieth of what waits has yet to be
-// checked, and would miss the block. A proposal may be a quarter of a timeout late for that.
-func (p *Pool) AwaitsChecks(now time.Time) bool {
-	p.checksAwaitedUntil = p.timetable.opening.Add(p.limits.timeout / 4)
-	if !now.Before(p.checksAwaitedUntil) || now.Before(p.timetable.opening.Add(-aimMargin)) || 20*p.checker.uncheckedLoad() <= p.lanes.load {
-		p.checksAwaitedUntil = time.Time{}
-	}
-	return !p.checksAwaitedUntil.IsZero()
-}
-
 // A Shortfall is the load that a selection leaves waiting, and what may explain that.
 type Shortfall struct{ Taken, LeftOut, Unchecked, Window int }
 
@@ -62,7 +52,7 @@ func (p *Pool) inTurn(waiting []*heldBatch, places int) []*heldBatch {
 	for id, lane := range p.lanes.byID {
 		var depth share
 		for _, h := range lane.batches {
-			if h.isChecked() {
+			if p.isProposable(h) {
 				depth.add(h.Batch, +1)
 			}
 			if !id.isBulk {
@@ -94,6 +84,14 @@ func (p *Pool) Full(block *chain.Block) bool {
 // told this relay of it, as it will have told the proposer.
 func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	p.follow(branch)
+	censors := p.leavesOut(candidate, heldBefore)
+	if censors && candidate.Ticket == nil { // Its proposer may have listed a batch in advance, and then found it bad.
+		p.advance.beWary(p.now)
+	}
+	return censors
+}
+
+func (p *Pool) leavesOut(candidate *chain.Block, heldBefore time.Time) bool {
 	owed := slices.DeleteFunc(p.waitingSince(heldBefore), func(h *heldBatch) bool {
 		return h.slot.round() < p.chain.knownRound || !h.isReplicated() || candidate.Ticket != nil && !timer.HasPassed(h.toldAt, heldBefore)
 	})
@@ -108,7 +106,7 @@ func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore
 	if owed = slices.DeleteFunc(owed, func(h *heldBatch) bool {
 		lane := given.lanes[h.slot.lane()]
 		hasItsPlaces := len(given.slots) >= limits.blockBatches && lane.count+1 >= given.most
-		return given.slots[h.slot] != nil || !relays.Has(h.Batcher) || lane.fills(limits, h.slot.isBulk()) || hasItsPlaces
+		return given.slots[h.slot] != nil || !relays.Has(h.Batcher) || lane.fills(limits, h.slot.lane()) || hasItsPlaces
 	}); len(owed) == 0 {
 		return false
 	}
@@ -130,14 +128,14 @@ func (p *Pool) tally(candidate *chain.Block) tally {
 	t := tally{slots: make(map[Slot]*heldBatch, len(candidate.Batches)), lanes: map[laneID]share{}}
 	for _, digest := range candidate.Batches {
 		h := p.shelf.byDigest[digest]
-		if h == nil || !p.lanes.isDue(h.slot) || t.slots[h.slot] != nil || t.lanes[h.slot.lane()].fills(p.limits, h.slot.isBulk()) {
+		if h == nil || !p.lanes.isDue(h.slot) || t.slots[h.slot] != nil || t.lanes[h.slot.lane()].fills(p.limits, h.slot.lane()) {
 			continue
 		}
 		given := t.lanes[h.slot.lane()]
 		given.add(h.Batch, +1)
 		t.most = max(t.most, given.count)
 		if t.slots[h.slot], t.lanes[h.slot.lane()] = h, given; !h.slot.isBulk() {
-			t.express += min(h.Load, p.limits.express)
+			t.express += min(h.Load, p.limits.credit(h.slot.lane()))
 		}
 	}
 	return t

@@ -242,7 +242,7 @@ func TestASmallCheckWaitsForMoreUnlessABlockNeedsIt(t *testing.T) {
 	}
 }
 
-func TestASlowProposerWaitsForItsChecksButNotForLong(t *testing.T) {
+func TestASlowTicketWaitsForItsChecksButNotForLong(t *testing.T) {
 	for _, busyFor := range []time.Duration{50 * ms, second} {
 		w := newStalledWorld(t, 4)
 		n := w.relays[0]
@@ -250,7 +250,7 @@ func TestASlowProposerWaitsForItsChecksButNotForLong(t *testing.T) {
 		n.busyUntil = w.now.Add(busyFor)
 		var began, ended time.Time
 		n.do(func() {
-			n.pool.NextOpening(w.now, w.now, n.index)
+			n.pool.NextOpening(w.now, w.now, 2)
 			n.pool.Receive(w.now, 1, payload)
 			if began, n.pool.Changed = w.now, func(now time.Time) { ended = now }; !n.pool.AwaitsChecks(w.now) {
 				t.Fatal("it would leave the batch out")

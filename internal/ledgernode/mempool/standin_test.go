@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -93,12 +94,12 @@ func (w *world) propose() {
 		return
 	}
 	block := w.blockOf(w.height+1, proposer.pool.Select(w.now, w.branch)...)
-	if proposer.pool.Holds(block) != chain.Held {
+	if holding := proposer.pool.Holds(block); holding == chain.Invalid || holding == chain.Missing && !proposer.pool.advance.isAllowed(w.now) {
 		w.Fatalf("relay %d proposed what it can't vote for", proposer.index)
 	}
 	var transfers []*transfer
 	for _, digest := range block.Batches {
-		for _, body := range BodiesOf(proposer.pool.Get(digest)) {
+		for _, body := range BodiesOf(proposer.pool.Arrived(digest)) {
 			transfers = append(transfers, w.transferOf(body[2:]))
 		}
 	}
@@ -142,7 +143,11 @@ func (w *world) ratify(block *chain.Block, transfers []*transfer, next time.Time
 	successor := w.blockOf(block.Height + 1)
 	successor.Time = block.Time
 	branch := append(slices.Clone(w.branch), block)
-	w.everywhere(func(n *node) { n.pool.Ratified(w.now, branch) })
+	proposer := w.proposerAfter(successor.Height).index
+	w.everywhere(func(n *node) {
+		n.pool.Ratified(w.now, branch)
+		n.pool.NextOpening(w.now, timer.Later(next, w.now), proposer)
+	})
 	w.canvass(successor.Height, next)
 	w.after(2*step, func() {
 		w.height, w.branch, w.blocks = successor.Height, []*chain.Block{successor}, append(w.blocks, block)

@@ -118,12 +118,14 @@ func (p *Pool) isStuck() bool {
 
 func (p *Pool) ownLane(isBulk bool) *lane { return p.lanes.lane(laneID{p.Self, isBulk}) }
 
+func (p *Pool) expressCredit() int { return p.limits.credit(laneID{p.Self, false}) }
+
 // expressRoom is what the next cut may put in the express lane: half of what is free, so that some is left for the cut after.
 func (p *Pool) expressRoom() int {
 	if p.lanes.freeSlot(laneID{p.Self, false}, p.limits) == noSlot {
 		return 0
 	}
-	return min((p.limits.express-p.ownLane(false).due.load)/2, MaxSize) - headerRoom
+	return min((p.expressCredit()-p.ownLane(false).due.load)/2, MaxSize) - headerRoom
 }
 
 // fitsExpress reports whether the express lane would have room for a payer's line, behind all shorter ones.
@@ -204,7 +206,7 @@ func (p *Pool) reviewSubmissions() {
 // behind a flood on purpose.
 func (p *Pool) rescue() {
 	for _, s := range p.submissions.outstanding() {
-		if h := s.batch; h != nil && h.own == nil && p.lanes.holds(h) && (!h.isChecked() || p.now.Sub(h.checkedAt) > p.limits.interval/2 || !p.lanes.isDue(h.slot)) {
+		if h := s.batch; h != nil && h.own == nil && p.lanes.holds(h) && (!h.isChecked() || p.now.Sub(h.checkedAt) > max(p.timetable.gap()/2, settleTime) || !p.lanes.isDue(h.slot)) {
 			p.enqueue(s)
 		}
 	}

@@ -11,20 +11,26 @@ import (
 // reach the next proposer just in time. The others come before that, ever closer together, so that the last batches are
 // small and quickly checked. Neighbours keep the same timetable, so their forwarders can merge their batches.
 const (
-	// aimMargin is how early the last batch should reach the proposer, which has yet to check it.
+	// aimMargin is how early the last batch should reach the proposer, which has yet to read it.
 	aimMargin = 40 * time.Millisecond
-	// A relay cuts at most every minCutGap on average, and at least every maxCutGap, so that its desks soon hear that it
-	// works. Between the two, all relays together keep to cutRate cuts a second.
-	minCutGap, maxCutGap, cutRate = 250 * time.Millisecond, 500 * time.Millisecond, 64
+	// While few relays are busy, cuts cost little, and come every denseCutGap on average, so that desks soon hear from them.
+	// Few is fewBusy, or as many as there are groups.
+	denseCutGap, fewBusy = 250 * time.Millisecond, 8
 )
 
-// leads say how much of an interval each cut comes before the aimed one. A relay that makes fewer uses the first of them.
-var leads = [...]float64{0, 0.35, 0.125, 0.66, 0.5, 0.235, 0.83, 0.055}
-
-// cutsFor returns how many cuts to make in an interval while so many relays are busy.
-func cutsFor(busy int, interval time.Duration) int {
-	gap := min(max(time.Duration(busy)*time.Second/cutRate, minCutGap), maxCutGap)
-	return min(max(int(interval/gap), 2), len(leads))
+// leadsFor says how much of the gap between blocks each cut comes before the aimed one. A relay that must make fewer uses the first.
+//
+// A round of cuts costs every relay a packet from each group, so when many are busy there is one for each of the Go client's departures.
+func leadsFor(gap time.Duration, areFewBusy bool) []float64 {
+	switch dense := []float64{0, 0.35, 0.125, 0.66, 0.5, 0.235, 0.83, 0.055}; {
+	case areFewBusy:
+		return dense[:min(max(int(gap/denseCutGap), 2), len(dense))]
+	case gap > time.Second:
+		return []float64{0, 0.25, 0.6}
+	case gap >= 400*time.Millisecond:
+		return dense[:2]
+	}
+	return []float64{0}
 }
 
 // A timetable knows when the next block of transfers opens.
@@ -32,19 +38,28 @@ type timetable struct {
 	*surroundings
 	opening  time.Time
 	proposer stake.Index
-	// closingTook is how long the last closing block took. The block after a full one doesn't wait for the interval, so
-	// consensus can't say when it opens. earliest is when it will if its closing block takes as long.
+	// closingTook is how long the last closing block took. Consensus can't say when the block after a full or a late one
+	// opens. earliest is when it will if its closing block takes as long.
 	closingTook time.Duration
 	earliest    time.Time
+	// lately is a moving average of the time between blocks of transfers, of which the last was ratified at ratifiedAt.
+	lately     time.Duration
+	ratifiedAt time.Time
 }
 
 // noteRatified takes each new height, and when the one before it was ratified.
-func (t *timetable) noteRatified(height uint64, isFull bool, parentAt time.Time) {
+func (t *timetable) noteRatified(height uint64, parentAt time.Time) {
 	if chain.IsClosing(height) {
-		t.closingTook, t.earliest = t.now.Sub(parentAt), time.Time{}
-	} else if isFull {
-		t.earliest = t.now.Add(t.closingTook)
+		t.closingTook, t.earliest = min(t.now.Sub(parentAt), t.limits.interval), time.Time{}
+		return
 	}
+	t.lately += (min(t.now.Sub(t.ratifiedAt), t.limits.interval) - t.lately) / 2
+	t.earliest, t.ratifiedAt = t.now.Add(t.closingTook), t.now
+}
+
+// gap is the time between blocks of transfers, as the chain is going.
+func (t *timetable) gap() time.Duration {
+	return min(max(t.lately, t.limits.leastInterval), t.limits.interval)
 }
 
 // timeToSpare returns how long it is until the first relays make their aimed cuts. It is not positive if the next block may
@@ -54,25 +69,25 @@ func (t *timetable) timeToSpare() time.Duration {
 	if t.earliest.After(opening) {
 		opening = t.earliest
 	} else if t.now.Sub(opening) > 2*longestRoundTrip { // That block has been proposed, even if its first proposer is away.
-		opening = opening.Add(t.limits.interval)
+		opening = opening.Add(t.gap())
 	}
 	return opening.Sub(t.now) - longestRoundTrip
 }
 
 // next returns the time of the first cut after now, and the opening that it is meant for. If the expected opening has
-// passed, the same pattern repeats every interval.
-func (t *timetable) next(toProposer time.Duration, cuts int) (cutAt, opening time.Time) {
-	interval := t.limits.interval
+// passed, the same pattern repeats.
+func (t *timetable) next(toProposer time.Duration, leads []float64) (cutAt, opening time.Time) {
+	gap := t.gap()
 	if opening = t.opening; t.earliest.After(opening) {
 		opening = t.earliest
 	}
-	left := opening.Add(-toProposer-aimMargin).Sub(t.now) % interval
+	left := opening.Add(-toProposer-aimMargin).Sub(t.now) % gap
 	if left <= 0 {
-		left += interval
+		left += gap
 	}
 	wait := left
-	for _, lead := range leads[:cuts] {
-		if sooner := left - time.Duration(lead*float64(interval)); sooner > 0 {
+	for _, lead := range leads {
+		if sooner := left - time.Duration(lead*float64(gap)); sooner > 0 {
 			wait = min(wait, sooner)
 		}
 	}

@@ -1,0 +1,63 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// A batch that misses a block loses a whole pair, and a proposer may be the slowest relay of all. So a height's first proposer
+// names batches in advance of its own checks. Every relay still checks them before it vouches, so that risks only a turn: if
+// one is bad, the height goes on to the tickets, as under a faulty first proposer. Tickets name only what they have checked.
+//
+// A faulty batcher could spoil every first turn like that. But all the relays see a candidate fail for its contents, and
+// none then names anything in advance for wariness. So an attacker gains one turn in that time.
+const wariness = 10 * time.Minute
+
+type advance struct {
+	// turnEndsAt is when this relay's turn as a first proposer ends.
+	turnEndsAt, waryUntil time.Time
+}
+
+func (a *advance) isAllowed(now time.Time) bool {
+	return now.Before(a.turnEndsAt) && !now.Before(a.waryUntil)
+}
+
+func (a *advance) beWary(now time.Time) { a.waryUntil = now.Add(wariness) }
+
+// isProposable reports whether this relay may name a batch that is in a lane.
+func (p *Pool) isProposable(h *heldBatch) bool {
+	return h.isChecked() || !h.isUnproven && p.advance.isAllowed(p.now)
+}
+
+// proposable returns the batches that this relay may name in the next block, as they came.
+func (p *Pool) proposable() []*heldBatch {
+	return slices.DeleteFunc(slices.Clone(p.shelf.inOrder), func(h *heldBatch) bool {
+		return !p.lanes.holds(h) || !p.lanes.isDue(h.slot) || !p.isProposable(h)
+	})
+}
+
+// reviewRivals takes a final block. A first proposer's candidate for its height may have named a batch that never came, since
+// its proposer dropped it on finding it bad.
+func (p *Pool) reviewRivals(final *chain.Block) {
+	isAbsent := func(digest chain.Hash) bool {
+		return p.shelf.byDigest[digest] == nil && !slices.Contains(final.Batches, digest)
+	}
+	for _, rival := range p.fetcher.blocksAbove(final.Height - 1) {
+		if rival.Height == final.Height && rival.Ticket == nil && slices.ContainsFunc(rival.Batches, isAbsent) {
+			p.advance.beWary(p.now)
+		}
+	}
+}
+
+// AwaitsChecks reports whether the caller should put off Select, because over a twentieth of what waits would miss the block
+// for lack of a check. A proposal may be a quarter of a timeout late for that.
+func (p *Pool) AwaitsChecks(now time.Time) bool {
+	p.checksAwaitedUntil = p.timetable.opening.Add(p.limits.timeout / 4)
+	isDue := now.Before(p.checksAwaitedUntil) && !now.Before(p.timetable.opening.Add(-aimMargin))
+	if !isDue || p.advance.isAllowed(now) || 20*p.checker.uncheckedLoad() <= p.lanes.load {
+		p.checksAwaitedUntil = time.Time{}
+	}
+	return !p.checksAwaitedUntil.IsZero()
+}
