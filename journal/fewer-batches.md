@@ -30,3 +30,24 @@ Every relay must receive each byte, and should send about as much. With N relays
 | **Only the first proposer does, and nobody for ten minutes after a failure** (chosen) | The sum already gives the attacker every first turn |
 
 We first made only the proposer wary. But a liar can show a bad batch to each next proposer alone, which drops it, and the others would never learn. They do see the candidate name a batch that never comes, or lack a slot, so those count too. A faulty proposer can therefore switch this off, which is only as it was before.
+
+## A ceiling on floods
+
+The grey day's flood goes to every relay with no dispatch, and so into the express lanes, which went first and knew no window. Members with real transfers were then refused. These are single runs of the study's stand-in for the grey day, at half its rate: four ledger nodes of 0.3 core, 12 clients, and a flood from 15 s on. The machine was shared.
+
+| p99 of the rows sent in each 10 s, in seconds | 0 | 10 | 20 | 30 | 40 | 50 | The flood had |
+|---|---|---|---|---|---|---|---|
+| `37f3865a` | 3.7 | 7.1 | 9.5 | 11.6 | 11.9 | 13.4 | 116,000 |
+| A ceiling by the chain's pairs, no lower than a third of the others' load | 3.0 | 7.4 | 11.2 | 10.7 | 7.6 | 6.9 | 125,000 |
+| And a quarter of the window for a member's express load | 3.5 | 6.3 | 8.0 | 8.0 | 8.5 | 6.1 | 138,000 |
+| **And by the relay's own time too, down to the busiest other member** | 3.3 | 7.5 | 6.6 | 5.0 | 5.7 | 4.8 | 58,000 |
+
+**We had wrong** that a flood shows in slow pairs. With full cores the pairs took only 1.2 to 2 s, while rows waited at every step before the block. A relay's own time for a block rose from 0.6 to 3.2 s, which is the sharper sign. The chain's time still counts, since a flood with dispatches would find the quickest relay.
+
+| Not built | Why |
+|---|---|
+| A smaller window, or a smaller part of it for any one member | It would hold back the peak day's busiest member at slower relays, while the chain has time |
+| A ceiling from the first slow pair | A drop makes one slow pair just as a peak begins. The price is the column at 10 s |
+| Counting express lanes when a relay admits to its bulk lane | Faulty relays could shut a member out by replaying its envelopes |
+
+The price is that a large file beside other traffic gets 1.2 s of work in each block, once it has made three pairs late.

@@ -895,6 +895,8 @@ var mutants = []mutant{
 		`return m.now.Before(m.stoppedUntil[peer])`, `return false`, []string{mempool}},
 	{"a flood takes all the room", mempool + "/submit.go",
 		`!isOverPar && p.fitsExpress(member, load)`, `false`, []string{mempool}},
+	{"a flood may make every block slow", mempool + "/ceiling.go",
+		`c.heavy[payer] = true`, `_ = payer`, []string{mempool}},
 	{"weights count for nothing", mempool + "/shares.go",
 		`return int(max(s.weights[payer], 1))`, `return 1`, []string{mempool}},
 	{"a copy is batched again", mempool + "/cut.go",

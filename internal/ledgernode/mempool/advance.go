@@ -58,6 +58,9 @@ func (p *Pool) AwaitsChecks(now time.Time) bool {
 	isDue := now.Before(p.checksAwaitedUntil) && !now.Before(p.timetable.opening.Add(-aimMargin))
 	if !isDue || p.advance.isAllowed(now) || 20*p.checker.uncheckedLoad() <= p.lanes.load {
 		p.checksAwaitedUntil = time.Time{}
+	} else {
+		p.now = now
+		p.checker.hurry()
 	}
 	return !p.checksAwaitedUntil.IsZero()
 }

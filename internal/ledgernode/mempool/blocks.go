@@ -89,7 +89,10 @@ func (p *Pool) inspect(block *chain.Block) (chain.Availability, error) {
 
 // Fetch gets those of a block's batches that are missing, until its height is final. from has shown the block.
 func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
-	if p.now = now; block.Height > p.Config.Final && p.Holds(block) == chain.Missing {
+	if p.now = now; block.Height == (p.chain.tip+1)|1 {
+		p.ceiling.noteShown(block.Iteration, now)
+	}
+	if block.Height > p.Config.Final && p.Holds(block) == chain.Missing {
 		p.fetcher.add(block, from)
 		p.checker.start()
 	}
@@ -122,6 +125,7 @@ func (p *Pool) follow(branch []*chain.Block) {
 			if !chain.IsClosing(block.Height) {
 				c.wasFull = p.Full(block)
 			}
+			p.timePair(block)
 			p.timetable.noteRatified(block.Height, c.tipAt)
 			c.tip, c.tipAt = block.Height, p.now
 		}
@@ -205,9 +209,6 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 			p.noteOrdered(h, block.Height, true)
 			p.carriedOut(h, block)
 		}
-	}
-	if !chain.IsClosing(block.Height) {
-		p.throughput.add(p.shelf.knownLoad(block), block.Time, p.limits.leastInterval)
 	}
 	if !isKnown {
 		c.forgetUpTo(block.Height, block.Time, p.limits)

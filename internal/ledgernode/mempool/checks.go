@@ -12,16 +12,20 @@ import (
 )
 
 const (
-	// verificationSize is the load of waiting batches that is checked together. Signatures are cheaper in bulk, so a
-	// relay that has fallen behind checks faster than one that keeps up.
-	verificationSize = MaxSize
+	// verificationSize is the load of waiting batches that is checked together. Each check pays for each key in it, which
+	// for 180 members is as much as for 400 signatures.
+	verificationSize = 4 * MaxSize
+	// mostSignatures ends one sooner. More would gain little, and a forger could waste more.
+	mostSignatures = 2000
 	// verificationTime makes that less on a very slow machine, whose validator must not take one long check for a hang.
 	verificationTime = 500 * time.Millisecond
 	// maxVerifications bounds the checks under way, and so how long a batch that a vote needs waits behind others.
 	maxVerifications = 4
-	// longestGathering is how long a small check may wait for more batches. That is long enough for a round of cuts to come
-	// from all regions. A signature takes 7 µs among 60, and 4 among 500.
-	longestGathering = 100 * time.Millisecond
+	// gathering is how long a small check waits for more batches, unless a block needs it. A round of cuts comes from all
+	// regions in that time.
+	gathering = longestRoundTrip
+	// fewToGather is how many relays must be busy for that to be worth the wait.
+	fewToGather = 4
 	// checkCost is about what one signature takes, for the simulator.
 	checkCost = 15 * time.Microsecond
 )
@@ -37,8 +41,6 @@ type checker struct {
 	// check.
 	turns func() map[chain.Hash]int
 	done  func(results []*check, finalBefore uint64)
-	// timeToSpare is for how long no block is expected to need any batch.
-	timeToSpare func() time.Duration
 
 	waiting     []*check
 	waitingLoad int
@@ -66,7 +68,7 @@ type check struct {
 
 func (c *checker) add(h *heldBatch, depth int) {
 	if len(c.waiting) == 0 {
-		c.gatherUntil = c.now.Add(min(c.timeToSpare()/4, longestGathering))
+		c.gatherUntil = c.now.Add(gathering)
 	}
 	c.waiting, c.waitingLoad = append(c.waiting, &check{heldBatch: h, depth: depth}), c.waitingLoad+h.Load
 }
@@ -84,6 +86,12 @@ func (c *checker) drop(doomed func(*heldBatch) bool) {
 	})
 }
 
+// hurry is start, without waiting for more batches.
+func (c *checker) hurry() {
+	c.gatherUntil = c.now
+	c.start()
+}
+
 // start begins as many checks as it may.
 func (c *checker) start() {
 	if c.resumeAt = (time.Time{}); len(c.waiting) > 0 && c.CatchingUp(c.now) {
@@ -95,7 +103,7 @@ func (c *checker) start() {
 		c.resumeAt = c.gatherUntil
 		return
 	}
-	if c.waitingLoad > verificationSize && c.verifications < maxVerifications {
+	if c.waitingLoad > MaxSize && c.verifications < maxVerifications {
 		turns := c.turns()
 		for _, waiting := range c.waiting {
 			waiting.turn = cmp.Or(turns[waiting.Digest], math.MaxInt)
@@ -104,21 +112,18 @@ func (c *checker) start() {
 	}
 	// A small check can grow while another is under way.
 	for len(c.waiting) > 0 && (c.verifications == 0 || c.verifications < maxVerifications && c.waitingLoad >= verificationSize) {
-		count, load, enough := 0, 0, min(verificationSize, max(verificationTime.Seconds()/c.speed.secondsPerByte(), 1))
-		for ; count < len(c.waiting) && float64(load) < enough; count++ {
-			load += c.waiting[count].Load
+		count, load, signatures, enough := 0, 0, 0, min(verificationSize, max(verificationTime.Seconds()/c.speed.secondsPerByte(), 1))
+		for ; count < len(c.waiting) && float64(load) < enough && signatures < mostSignatures; count++ {
+			load, signatures = load+c.waiting[count].Load, signatures+c.waiting[count].Signatures()
 		}
 		checks := slices.Clone(c.waiting[:count])
 		c.waiting, c.waitingLoad = slices.Delete(c.waiting, 0, count), c.waitingLoad-load
-		c.verify(checks, load)
+		c.verify(checks, load, signatures)
 	}
 }
 
-func (c *checker) verify(checks []*check, load int) {
-	signatures, finalBefore, verifier := 0, c.Final, c.Verifier
-	for _, each := range checks {
-		signatures += each.Signatures()
-	}
+func (c *checker) verify(checks []*check, load, signatures int) {
+	finalBefore, verifier := c.Final, c.Verifier
 	c.verifyingLoad += load
 	if c.verifications++; c.verifications == 1 {
 		c.timedUpTo = c.now

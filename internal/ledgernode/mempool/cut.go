@@ -116,10 +116,11 @@ func (p *Pool) pickExpress(queue []*submission) (express, rest []*submission) {
 		picked[s], room = true, min((p.expressCredit()-p.ownLane(false).due.load-load)/2, MaxSize-load)-headerRoom
 	}
 	for _, payer := range payers {
-		isWhole := queued.byPayer[payer] <= room
+		allowed := p.expressAllowance(payer)
+		isWhole := queued.byPayer[payer] <= min(room, allowed)
 		for _, s := range byPayer[payer] {
-			if load := ExpressForm(s.Envelope).Load() + framingLoad; load <= room && !picked[s] && (isWhole || s.batch == nil && !p.dispatches.isUnspent(s.Sealed)) {
-				picked[s], room = true, room-load
+			if load := ExpressForm(s.Envelope).Load() + framingLoad; load <= room && allowed > 0 && !picked[s] && (isWhole || s.batch == nil && !p.dispatches.isUnspent(s.Sealed)) {
+				picked[s], room, allowed = true, room-load, allowed-load
 			}
 		}
 	}
@@ -138,7 +139,7 @@ func (p *Pool) pickExpress(queue []*submission) (express, rest []*submission) {
 func (p *Pool) firstOverdue(payers []uint64, byPayer map[uint64][]*submission) *submission {
 	for _, payer := range payers {
 		for _, s := range byPayer[payer] {
-			if p.now.Sub(s.arrivedAt) > p.timetable.gap() && s.batch == nil && !p.dispatches.isUnspent(s.Sealed) {
+			if p.expressAllowance(payer) > 0 && p.now.Sub(s.arrivedAt) > p.timetable.gap() && s.batch == nil && !p.dispatches.isUnspent(s.Sealed) {
 				if load := ExpressForm(s.Envelope).Load(); load <= MaxExpressLoad(p.Network) && p.ownLane(false).due.load+load <= p.expressCredit()*3/4 {
 					return s
 				}

@@ -65,7 +65,11 @@ func (p *Pool) receivePush(from stake.Index, m message) {
 	if vain > 0 && !p.CatchingUp(p.now) {
 		p.waste.chargePush(from, vain)
 	}
-	p.checker.start()
+	if p.wereBusy < fewToGather || p.timetable.proposer == p.Self && !p.advance.isAllowed(p.now) {
+		p.checker.hurry()
+	} else {
+		p.checker.start()
+	}
 	p.pull(from, m.slots, false)
 }
 
@@ -75,7 +79,7 @@ func (p *Pool) receiveAnswer(from stake.Index, m message) {
 			p.waste.charge(from, wasted)
 		}
 	}
-	p.checker.start()
+	p.checker.hurry()
 }
 
 // receiveBatches yields what receiveBatch returns for each of a message's.

@@ -9,6 +9,7 @@
 //
 //	submit, submissions   whether there is room for it, and seeing it into a final block
 //	shares                which members have had more than their weights' worth
+//	ceiling               holding back a member that makes every block slow
 //	speed                 how much all relays together let wait
 //	congestion            taking and asking for less while the links are full
 //	timetable, cut        when to make a batch, and which lane it goes in
@@ -160,6 +161,7 @@ type Pool struct {
 
 	submissions submissions
 	shares      shares
+	ceiling     ceiling
 	// batched is what waits in this relay's own batches, and lastBulk what its last cut put in the bulk lane.
 	batched   lines
 	lastBulk  int
@@ -195,8 +197,9 @@ func New(config Config, now time.Time) *Pool {
 		faults:      faults{map[chain.Hash]error{}, map[chain.Hash]bool{}, map[stake.Index]uint64{}},
 		submissions: submissions{byKey: map[key]*submission{}},
 		shares:      newShares(s),
+		ceiling:     ceiling{heavy: map[uint64]bool{}, spread: map[uint64]int{}, shownAt: map[uint32]time.Time{}},
 		pace:        pace{proven: firstFlight},
-		timetable:   timetable{surroundings: s, opening: now, proposer: config.Self, closingTook: 2 * longestRoundTrip, ratifiedAt: now},
+		timetable:   timetable{surroundings: s, opening: now, proposer: nobody, closingTook: 2 * longestRoundTrip, ratifiedAt: now},
 		routes:      routes{surroundings: s, excusedUntil: map[stake.Index]time.Time{}},
 		pulls:       map[Slot]pull{},
 		canvass:     canvass{answeredAt: map[stake.Index]time.Time{}},
@@ -207,7 +210,7 @@ func New(config Config, now time.Time) *Pool {
 	p.fetcher = fetcher{surroundings: s, blocks: p, shelf: &p.shelf, requests: &p.requests, repeats: newRepeats()}
 	p.server = newServer(s, &p.shelf, &p.lanes)
 	p.Follow(now, config.Network, config.Network.Relays())
-	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, timeToSpare: p.timeToGather, speed: newSpeedometer(p.limits.unpaid / 2)}
+	p.checker = checker{surroundings: s, turns: p.turns, done: p.checked, speed: newSpeedometer(p.limits.unpaid / 2)}
 	p.executing = newSpeedometer(4 * p.limits.unpaid)
 	if config.Final > config.Network.Origin.Height {
 		p.chain.forgetUpTo(config.Final, config.FinalTime, p.limits)
@@ -224,14 +227,6 @@ func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Inde
 	p.routes.redraw()
 	p.spreader.flights = nil // Their groups are no more.
 	p.list(slices.DeleteFunc(slices.Clone(p.others), before.Has)...)
-}
-
-// timeToGather is zero for the next proposer, and where relays are so few that checks gain little by waiting.
-func (p *Pool) timeToGather() time.Duration {
-	if p.routes.groups == nil || p.timetable.proposer == p.Self {
-		return 0
-	}
-	return p.timetable.timeToSpare()
 }
 
 // list tells some relays all that waits here.

@@ -47,22 +47,12 @@ func (p *Pool) Executed(batches []*Batch, took time.Duration) {
 	}
 }
 
-// A throughput is how much load the chain has lately got through in a second, by the times of its final blocks.
-type throughput struct {
-	// load and seconds halve with each block of transfers.
-	load, seconds float64
-	// lastLoad and lastTime are the newest one's. It counts only once the next shows how long it took.
-	lastLoad int
-	lastTime uint64
-}
+// A throughput is how much load the chain has lately got through in a second, from a block's proposal until its closing block
+// was ratified. Its fields halve with each pair.
+type throughput struct{ load, seconds float64 }
 
-// add takes no block to have been quicker than half an interval, since a faulty proposer may date the next one early.
-func (t *throughput) add(load int, blockTime uint64, interval time.Duration) {
-	if t.lastTime != 0 {
-		took := max(time.Duration(blockTime-t.lastTime)*time.Millisecond, interval/2)
-		t.load, t.seconds = t.load/2+float64(t.lastLoad), t.seconds/2+took.Seconds()
-	}
-	t.lastLoad, t.lastTime = load, blockTime
+func (t *throughput) add(load int, took time.Duration) {
+	t.load, t.seconds = t.load/2+float64(load), t.seconds/2+took.Seconds()
 }
 
 func (t *throughput) perSecond() float64 {
@@ -72,12 +62,21 @@ func (t *throughput) perSecond() float64 {
 	return t.load / t.seconds
 }
 
+func (p *Pool) secondsPerByte() float64 {
+	return p.checker.speed.secondsPerByte() + p.executing.secondsPerByte()
+}
+
+// timeFor is how long this relay takes to check and execute some load.
+func (p *Pool) timeFor(load int) time.Duration {
+	return time.Duration(float64(load) * p.secondsPerByte() * float64(time.Second))
+}
+
 // window is the load that honest relays together let wait in their bulk lanes: what this one can check and execute in
 // windowTime, up to three blocks. The rest of a backlog waits at the desks, where it costs nothing.
 //
 // The chain needs only the quicker relays. So a slow one goes by the chain's speed, or it would turn desks away and propose
 // small blocks while there is room.
 func (p *Pool) window() int {
-	speed := max(1/(p.checker.speed.secondsPerByte()+p.executing.secondsPerByte()), p.throughput.perSecond())
+	speed := max(1/p.secondsPerByte(), p.throughput.perSecond())
 	return max(int(min(windowTime.Seconds()*speed, float64(3*p.limits.block))), p.limits.unpaid/16, MaxSize)
 }

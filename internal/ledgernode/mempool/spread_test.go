@@ -225,19 +225,19 @@ func TestASmallCheckWaitsForMoreUnlessABlockNeedsIt(t *testing.T) {
 		n.do(func() { n.pool.Receive(w.now, batcher, PushOf(nil, batch)) })
 		return batch
 	}
-	n.pool.NextOpening(w.now, w.now.Add(2*second), 5)
+	n.pool.wereBusy = fewToGather
 	push(1)
-	w.run(longestGathering / 2)
+	w.run(gathering / 2)
 	push(2)
 	if n.checked > 0 {
 		t.Error("it has not waited")
 	}
-	if w.run(longestGathering * 3 / 4); n.checked != 2 {
+	if w.run(gathering * 3 / 4); n.checked != 2 {
 		t.Errorf("it has checked %d of 2", n.checked)
 	}
 	named := &chain.Block{Header: chain.Header{Height: 1, Electorate: w.network.Electorate}, Batches: []chain.Hash{digestOf(push(3))}}
 	n.do(func() { n.pool.Fetch(w.now, named, 3) })
-	if w.run(longestGathering / 4); n.pool.Holds(named) != chain.Held {
+	if w.run(gathering / 4); n.pool.Holds(named) != chain.Held {
 		t.Error("a block waits for it")
 	}
 }

@@ -89,7 +89,7 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 
 // Room reports whether the relay would take so much load from a member, with dispatches that are addressed to it.
 func (p *Pool) Room(member uint64, load int) bool {
-	if p.isStuck() {
+	if p.isStuck() || load+p.submissions.queued.byPayer[member] > trickle && p.isAtCeiling(member) {
 		return false
 	}
 	isOverPar := load > trickle && p.shares.isOverPar(member) // A member's single transfers don't wait for its files.
@@ -137,7 +137,7 @@ func (p *Pool) fitsExpress(payer uint64, more int) bool {
 			needed += load
 		}
 	}
-	return needed <= p.expressRoom()
+	return needed <= p.expressRoom() && line <= max(p.expressAllowance(payer), trickle)
 }
 
 // fitsBulk reports whether a payer may add to the bulk lane. It may have its weight times what is free: in the window, in the
@@ -151,10 +151,12 @@ func (p *Pool) fitsBulk(payer uint64, isOverPar bool) bool {
 		}
 		return waiting+queues*queued.byPayer[payer] < p.shares.weight(payer)*(size-used-queues*p.submissions.queuedForBulk)
 	}
-	return fits(p.lanes.byPayer[payer], window, p.lanes.load, min(len(p.others)+1, deskRelays)) &&
+	return fits(p.lanes.byPayer[payer], window, p.lanes.load, p.queues()) &&
 		fits(p.batched.byPayer[payer], p.limits.bulk, lane.load, 1) &&
 		fits(0, min(max(firstBulk, 3*p.lastBulk, 2*window/(len(p.others)+1)), (p.limits.slots-lane.count)*MaxSize), 0, 1)
 }
+
+func (p *Pool) queues() int { return min(len(p.others)+1, deskRelays) }
 
 // carries reports whether a batch, which may be nil, is on its way into a final block.
 func (p *Pool) carries(h *heldBatch) bool {

@@ -3,23 +3,27 @@ package mempool
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 func TestASlowRelaysWindowFollowsTheChain(t *testing.T) {
-	const load = 20 << 20
-	pool, at := newStalledWorld(t, 4).relays[0].pool, uint64(1)
-	pool.executing.add(1<<20, 2*second)
-	own := pool.window()
+	w := newStalledWorld(t, 4)
+	pool, digests := w.relays[0].pool, w.plantMany(10, 1000, w.relays[1], w.relays[0])
+	pool.executing.add(1<<10, 2*second)
+	var branch []*chain.Block
 	windowAfter := func(pair time.Duration, blocks int) int {
 		for range blocks {
-			at += uint64(pair.Milliseconds())
-			pool.throughput.add(load, at, 2*second)
+			branch = append(branch, w.blockOf(uint64(len(branch)+1), digests...))
+			pool.Ratified(w.now, branch)
+			w.run(pair)
+			branch = append(branch, w.blockOf(uint64(len(branch)+1)))
+			pool.Ratified(w.now, branch)
+			w.run(second)
 		}
 		return pool.window()
 	}
-	if got := windowAfter(2*second, 1); got != own {
-		t.Errorf("a block whose time is not known has made it %d", got)
-	}
+	load := pool.shelf.knownLoad(w.blockOf(1, digests...))
 	if got := windowAfter(2*second, 4); got != load*5/2 {
 		t.Errorf("with %d in 2 s it is %d", load, got)
 	}
@@ -27,6 +31,6 @@ func TestASlowRelaysWindowFollowsTheChain(t *testing.T) {
 		t.Errorf("a block that took too long has not made the next smaller: %d", got/2)
 	}
 	if got := windowAfter(ms, 20); got > 5*load {
-		t.Errorf("false times have made it %d", got)
+		t.Errorf("blocks that came together have made it %d", got)
 	}
 }
