@@ -13,11 +13,23 @@ The 32 are drawn by duties, and not the largest, which are the busiest machines 
 
 ## The least number of packets
 
-Every relay must receive each byte, and should send about as much. With N relays in G groups, that takes N/G forwarders for each group, so a round of cuts is N²/G packets, and 2BG more for B batchers' pushes and acknowledgements. The least is 2N√(2B): 16 for each relay. The grid has 18. So only B and the number of rounds can give much.
+Every relay must receive each byte, and should send about as much. With N relays in G groups, that takes N/G forwarders for each group, so a round of cuts is N²/G packets, and 2BG more for B batchers' pushes and acknowledgements. The least is 2N√(2B): 16 for each relay. The grid has 18. So under a heavy load only B and the number of rounds can give much.
+
+A light load needs no even spread of bytes. So a region's batchers share one forwarder in each group, and take more only as each would send over 3 MB a second. That also leaves fewer ways for a slow forwarder to hold up a group. Forwarders now pass on the lists of slots that mend gaps, which only they would otherwise get.
+
+| 200 relays in the package's model, 3,000 rows a second | Messages that a relay sends for a block | The busiest sends, KB/s |
+|---|---|---|
+| `37f3865a`, with desks at 180 relays | 105 | 279 |
+| Desks at 32 | 67 | 338 |
+| Three cuts in place of four, and shared forwarders | 35 | 768 |
+| No cut on hearing that a block is ratified (below) | **25** | 876 |
+| Shared forwarders, but old clients at 180 relays | 76 | 472 |
+
+Of the 25, 16 are pushes to forwarders and their acknowledgements, and one is the canvass. **Three cuts at first gained nothing.** We had also begun to aim at the end of a late block's closing block, and a relay that heard of a ratified block before the next opening took it for late, and made a fourth.
 
 | Not built | Why |
 |---|---|
-| Three forwarders for a group, one for each region | It saves 12 packets a round, but each of them sends six times the load: 20 MB/s in a peak |
+| Always sharing | Each forwarder would send six times the load: 20 MB/s in a peak |
 | Larger groups of batchers, and twice the groups | It saves 14% among 300 relays, and nothing among 200 |
 
 ## Naming batches in advance

@@ -124,9 +124,10 @@ func (p *Pool) follow(branch []*chain.Block) {
 		if block.Height > c.tip {
 			if !chain.IsClosing(block.Height) {
 				c.wasFull = p.Full(block)
+				p.routes.noteBlock(p.shelf.known(block), p.timetable.gap())
 			}
 			p.timePair(block)
-			p.timetable.noteRatified(block.Height, c.tipAt)
+			p.timetable.noteRatified(block.Height, c.wasFull, c.tipAt)
 			c.tip, c.tipAt = block.Height, p.now
 		}
 	}

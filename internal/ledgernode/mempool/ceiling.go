@@ -103,10 +103,9 @@ func (p *Pool) loadsIn(block *chain.Block) (loads, express, lanes map[uint64]int
 	}
 	loads, express, lanes = map[uint64]int{}, map[uint64]int{}, map[uint64]int{}
 	used := map[use]bool{}
-	for _, digest := range block.Batches {
-		h := p.shelf.byDigest[digest]
-		for i := 0; h != nil && i < len(h.labels); i++ {
-			payer, load := payerOf(h.labels[i].payer), h.labels[i].load
+	for _, h := range p.shelf.known(block) {
+		for _, l := range h.labels {
+			payer, load := payerOf(l.payer), l.load
 			if loads[payer] += load / p.shares.weight(payer); h.slot.isBulk() {
 				continue
 			}

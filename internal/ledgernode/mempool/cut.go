@@ -13,7 +13,7 @@ import (
 
 // NextOpening says when the next block of transfers will be proposed, and by whom.
 func (p *Pool) NextOpening(now, at time.Time, proposer stake.Index) {
-	p.now, p.timetable.opening, p.timetable.proposer = now, at, proposer
+	p.now, p.timetable.toldAt, p.timetable.opening, p.timetable.proposer = now, now, at, proposer
 	if p.advance.turnEndsAt = (time.Time{}); proposer == p.Self && p.Network.IsSequential(0) {
 		p.advance.turnEndsAt = at.Add(p.limits.timeout)
 	}

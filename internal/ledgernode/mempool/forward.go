@@ -30,8 +30,10 @@ type forwarder struct {
 	waste     *wasteMeter
 	shelf     *shelf
 	timetable *timetable
-	limiter   *rate.Limiter
-	outbox    []*delivery
+	// settled returns the slots that every relay should have by now.
+	settled func() []Slot
+	limiter *rate.Limiter
+	outbox  []*delivery
 	// flushAt is zero while the outbox is empty.
 	flushAt time.Time
 }
@@ -77,9 +79,10 @@ func (f *forwarder) isUnwanted(group stake.Set) bool {
 
 // flush sends all that waits, but for batches that have failed their checks meanwhile.
 func (f *forwarder) flush() {
+	settled := f.settled()
 	for _, d := range f.outbox {
 		for _, some := range inMessages(slices.DeleteFunc(d.batches, func(h *heldBatch) bool { return !f.shelf.has(h) })) {
-			payload := message{kind: kindPush, batches: signedOf(some)}.encode()
+			payload := message{kind: kindPush, batches: signedOf(some), slots: settled}.encode()
 			for relay := range d.group.Shared(f.mesh) {
 				if relay != f.Self && slices.ContainsFunc(some, func(h *heldBatch) bool { return h.Batcher != relay }) {
 					f.waste.push(relay, payload)

@@ -133,12 +133,20 @@ func (s *shelf) forget(doomed func(*heldBatch) bool) (gone []*heldBatch) {
 	return gone
 }
 
-// knownLoad adds up the load of those of a block's batches that have arrived.
-func (s *shelf) knownLoad(block *chain.Block) (load int) {
+// known returns those of a block's batches that have arrived.
+func (s *shelf) known(block *chain.Block) (batches []*heldBatch) {
 	for _, digest := range block.Batches {
 		if h := s.byDigest[digest]; h != nil {
-			load += h.Load
+			batches = append(batches, h)
 		}
+	}
+	return batches
+}
+
+// knownLoad adds up the load of those of a block's batches that have arrived.
+func (s *shelf) knownLoad(block *chain.Block) (load int) {
+	for _, h := range s.known(block) {
+		load += h.Load
 	}
 	return load
 }

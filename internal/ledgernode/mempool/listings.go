@@ -11,7 +11,7 @@ import (
 
 // A push can be lost, and a forwarder can lie. So relays list the slots that they hold, and whoever lacks one pulls it.
 //
-//   - Each push from a batcher lists what should lately have spread. That costs no packet, and mends nearly every gap,
+//   - Each push lists what should lately have spread. That costs no packet, and mends nearly every gap,
 //     but a liar can list what it won't send.
 //   - A batcher whose batch has missed its block announces its own slots to every relay. Nobody can come between the two,
 //     so every honest relay has the batch in time to insist on it for the next block.

@@ -205,7 +205,7 @@ func New(config Config, now time.Time) *Pool {
 		canvass:     canvass{answeredAt: map[stake.Index]time.Time{}},
 		requests:    requests{surroundings: s},
 	}
-	p.forwarder = forwarder{surroundings: s, waste: &p.waste, shelf: &p.shelf, timetable: &p.timetable, limiter: rate.NewLimiter(forwardingRate, forwardingBurst)}
+	p.forwarder = forwarder{surroundings: s, waste: &p.waste, shelf: &p.shelf, timetable: &p.timetable, settled: p.settled, limiter: rate.NewLimiter(forwardingRate, forwardingBurst)}
 	p.spreader = spreader{surroundings: s, routes: &p.routes, forwarder: &p.forwarder, waste: &p.waste}
 	p.fetcher = fetcher{surroundings: s, blocks: p, shelf: &p.shelf, requests: &p.requests, repeats: newRepeats()}
 	p.server = newServer(s, &p.shelf, &p.lanes)

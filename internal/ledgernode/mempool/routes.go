@@ -13,11 +13,15 @@ import (
 // and a busy one would send each byte 200 times. So the relays stand in a grid: about as many groups as each group has
 // members, and each group within one region. A batcher sends its cut to one forwarder in each group.
 //
-// All the members of one group choose the same forwarders, and cut at the same moments. So a forwarder passes on a whole
-// group's batches in one message, and a round of cuts costs each relay about 30 packets. Each sends what it receives.
+// Neighbours choose the same forwarders, and cut at the same moments, so a forwarder passes on all their batches in one
+// message. Under a light load a whole region does, and a round of cuts costs each relay one packet for each region. Under a
+// heavy one each group has its own, so that a relay sends only about as much as it receives.
 const (
 	// maxDirect is the most relays that send each other batches directly.
 	maxDirect = 25
+	// easyForwarding, in bytes a second, is what a forwarder is given to send before its region takes more. A batch counts for
+	// pushCost more than its size, for the packets that bring it and acknowledge it.
+	easyForwarding, pushCost = 3 << 20, 4 << 10
 	// returnExcuse is how long a relay that has been away is a forwarder only if no other can be. It is short of time
 	// and of links. lateExcuse is the same for one that has been late with an acknowledgement.
 	returnExcuse, lateExcuse = 30 * time.Second, 6 * time.Second
@@ -32,8 +36,11 @@ type group struct {
 type routes struct {
 	*surroundings
 	// groups is nil if batches are sent directly. own is the number of this relay's.
-	groups       []group
-	own          int
+	groups []group
+	own    int
+	// regionsRate is the bytes a second that this relay's region has lately batched. team is the group whose forwarders it uses.
+	regionsRate  float64
+	team         int
 	groupOf      map[stake.Index]int
 	excusedUntil map[stake.Index]time.Time
 }
@@ -65,13 +72,31 @@ func (r *routes) redraw() {
 		}
 	}
 	r.own = r.groupOf[r.Self]
+	r.team = r.own
+}
+
+// noteBlock chooses a team by a block's batches, which all of a region see alike. The rate falls slowly, since a new team's
+// forwarders may turn out to be away.
+func (r *routes) noteBlock(batches []*heldBatch, gap time.Duration) {
+	if r.groups == nil {
+		return
+	}
+	own, size := r.groups[r.own], 0
+	for _, h := range batches {
+		if number, known := r.groupOf[h.Batcher]; known && r.groups[number].region == own.region {
+			size += h.Size + pushCost
+		}
+	}
+	r.regionsRate = max(float64(size)/gap.Seconds(), 0.95*r.regionsRate)
+	first := slices.IndexFunc(r.groups, func(g group) bool { return g.region == own.region })
+	r.team = first + (r.own-first)%(int(r.regionsRate)*r.longestGroup()/easyForwarding+1)
 }
 
 // inTurn returns a group's member that is so many steps from this relay's first choice. That differs from group to group,
 // so that an outage of the largest relays takes only some of each batcher's forwarders.
 func (r *routes) inTurn(number, steps int) stake.Index {
 	members := r.groups[number].members
-	return members[(r.own+number+steps)%len(members)]
+	return members[(r.team+number+steps)%len(members)]
 }
 
 // forwarder returns the first member of a group that seems fit. It stays the same until it fails, since to take turns would

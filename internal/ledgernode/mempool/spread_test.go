@@ -262,3 +262,42 @@ func TestASlowTicketWaitsForItsChecksButNotForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestWithFewBatchersABlockCostsARelayFewMessages(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	const relays, blocks = 150, 2
+	w, requests, turn, messages := newWorld(t, relays), 0, 0, 0
+	w.every(5*ms, 8*second, func() {
+		turn++
+		w.relays[w.network.Batchers()[turn%chain.BatcherCount]].submit(w.enclose(w.makeUpMany(uint64(turn%members), 2)...))
+	})
+	w.run(4 * second)
+	w.countRequests(&requests)
+	for _, n := range w.relays {
+		n.sentMessages = 0
+	}
+	w.run(blocks * w.interval())
+	for _, n := range w.relays {
+		messages += n.sentMessages
+	}
+	w.run(3 * second)
+	if w.expectWithin(w.interval()+slack+40*ms, w.transfers, inBlock); requests > 0 || messages/relays/blocks > 30 {
+		t.Errorf("each sent %d for a block, and there were %d requests", messages/relays/blocks, requests)
+	}
+}
+
+func TestARegionSharesItsForwardersOnlyWhileTheyHaveLittleToSend(t *testing.T) {
+	w := newStalledWorld(t, 150)
+	for size, want := range map[int]int{100 << 10: 1, 700 << 10: 2, 8 << 20: 4} {
+		teams := map[int]bool{}
+		for relay := 0; relay < len(w.relays); relay += 3 {
+			routes := w.relays[relay].pool.routes
+			routes.noteBlock([]*heldBatch{{Batch: &Batch{Batcher: 0, Size: size}}, {Batch: &Batch{Batcher: 1, Size: 8 << 20}}}, 2*second)
+			teams[routes.team] = true
+		}
+		if len(teams) != want {
+			t.Errorf("a region that batches %d KB has %d teams", size>>10, len(teams))
+		}
+	}
+}

@@ -36,8 +36,9 @@ func leadsFor(gap time.Duration, areFewBusy bool) []float64 {
 // A timetable knows when the next block of transfers opens.
 type timetable struct {
 	*surroundings
-	opening  time.Time
-	proposer stake.Index
+	// opening and proposer are as consensus said at toldAt.
+	opening, toldAt time.Time
+	proposer        stake.Index
 	// closingTook is how long the last closing block took. Consensus can't say when the block after a full or a late one
 	// opens. earliest is when it will if its closing block takes as long.
 	closingTook time.Duration
@@ -48,13 +49,16 @@ type timetable struct {
 }
 
 // noteRatified takes each new height, and when the one before it was ratified.
-func (t *timetable) noteRatified(height uint64, parentAt time.Time) {
+func (t *timetable) noteRatified(height uint64, isFull bool, parentAt time.Time) {
 	if chain.IsClosing(height) {
 		t.closingTook, t.earliest = min(t.now.Sub(parentAt), t.limits.interval), time.Time{}
 		return
 	}
 	t.lately += (min(t.now.Sub(t.ratifiedAt), t.limits.interval) - t.lately) / 2
 	t.earliest, t.ratifiedAt = t.now.Add(t.closingTook), t.now
+	if !isFull && t.now.Sub(t.toldAt) > aimMargin { // That was this block's opening, and consensus is about to tell the next.
+		t.opening = t.opening.Add(t.gap())
+	}
 }
 
 // gap is the time between blocks of transfers, as the chain is going.
