@@ -806,12 +806,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [961](bugs/bug-961-a-key-that-cannot-be-marked.md) | a key on a read-only mount can get a second signing record | mended |
 | [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | mended |
 | [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | **open** |
-| [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | **open** |
 | [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
 | [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | mended |
-| [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | **open** |
-| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | **open** |
 | [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
 | [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
 | [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |
