@@ -85,6 +85,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [envelopes](envelopes.md) | A member's instructions travel whole from the desk to the disk, and what a transfer costs a ledger node |
 | [signature-hints](signature-hints.md) | Desks' signatures without AVX-512: the batcher's hints, and weights of 64 bits |
 | [hot-path](hot-path.md) | Hashing and signatures in lanes, huge pages, prefetching and priorities, from a proposal to its receipts |
+| [serial-lane](serial-lane.md) | Hashing in pairs, and checkpoints that are cut while blocks execute |
 | [capacity](capacity.md) | Larger blocks, fewer packets, and a window that follows the chain: from 32,000 rows a second to 49,000 |
 | [right-of-way](right-of-way.md) | Holding other work back while a block executes, which gained nothing |
 | [relay-cpu](relay-cpu.md) | A relay's CPU, down to 56%, and why the large savings that are left would make desks wait |

@@ -49,10 +49,11 @@ type Ledger struct {
 	queues *trades.Queues
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot or a listing needs them.
-	layers []*layer
-	final  int
-	listed listedRegistries
-	ahead  lookahead
+	layers  []*layer
+	final   int
+	listed  listedRegistries
+	ahead   lookahead
+	errands errands
 }
 
 // layer is the state after one block, apart from the positions, with what it takes to undo that block.
@@ -136,6 +137,8 @@ func (l *Ledger) tip() *layer { return l.layers[len(l.layers)-1] }
 func (l *Ledger) Apply(block Block) Effects {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.errands.open(l.tip().Height + 1)
+	defer l.errands.close()
 	x := l.begin(block)
 	x.run()
 	return Effects{Emission: Emission{x.Leaves, x.Places}, UsedRefs: x.refs.Used(), Positions: x.Digest(), Succession: x.amendments.Succession,

@@ -135,7 +135,7 @@ func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 			wanted.From = state.Position{Account: only}
 		}
 	}
-	entries, read := l.entriesAt(&entryRoom{}, at, listing.Member, wanted, listing.Limit)
+	entries, read := l.entriesAt(l.locked, &entryRoom{}, at, listing.Member, wanted, listing.Limit)
 	var next *bookmark
 	if read != wanted {
 		next = &bookmark{from: read.End}
@@ -164,15 +164,18 @@ type entryRoom struct{ present, undone []state.Entry }
 // entriesAt returns the first entries of a span as they were after a layer's block, and the part of the span that they
 // cover. It copies the current entries, and then takes back the later blocks' changes. Taking them back can be slow, so
 // it is done outside the lock, where it doesn't hold up execution.
-func (l *Ledger) entriesAt(room *entryRoom, at *layer, member uint64, within state.Span, limit int) ([]state.Entry, state.Span) {
+func (l *Ledger) entriesAt(locked func(func()), room *entryRoom, at *layer, member uint64, within state.Span, limit int) ([]state.Entry, state.Span) {
 	index, known := at.Members.Index(member)
 	if !known {
 		return nil, within
 	}
-	l.mutex.Lock()
-	room.present = l.store.Books[index].Read(room.present[:0], within, limit)
-	later := l.undoBetween(at, l.tip())
-	l.mutex.Unlock()
+	var later []state.UndoLog
+	locked(func() {
+		room.present, later = l.store.Books[index].Read(room.present[:0], within, limit), l.undoBetween(at, l.tip())
+		if len(later) > 0 {
+			later[len(later)-1].Freeze() // Its block may go on.
+		}
+	})
 	entries := within.Cut(room.present, limit)
 	if earlier := state.Overwritten(index, within, later); len(earlier) > 0 {
 		room.undone = state.Overlay(room.undone[:0], entries, earlier)

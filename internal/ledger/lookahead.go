@@ -25,6 +25,7 @@ func (x *execution) executeAll() {
 		if next := i + state.Stride; next%state.Stride == 0 && has(next) {
 			state.Prepare(ahead[next%len(ahead):][:min(state.Stride, len(bodies)-next)], bodies[next:], x.block.Valid)
 			x.showLeaves()
+			x.ledger.errands.run()
 		}
 		if has(i + 2*state.Stride) {
 			prefetch.Slice(bodies[i+2*state.Stride])

@@ -29,7 +29,7 @@ func (l *Ledger) ListPledged(listing Listing) (Page[Holding], error) {
 		}
 		owner := at.Members.List[account.Member].ID
 		names, _, _ := l.accountsAt(at, owner, "")
-		entries, read := l.entriesAt(new(entryRoom), at, owner, wanted, listing.Limit-len(items))
+		entries, read := l.entriesAt(l.locked, new(entryRoom), at, owner, wanted, listing.Limit-len(items))
 		if items, start = append(items, holdings(owner, entries, &names, at.Assets)...), (bookmark{}); read != wanted {
 			next = &bookmark{from: read.End, number: key[0]}
 			break

@@ -94,21 +94,20 @@ func (l *Ledger) undoBetween(after, last *layer) (logs []state.UndoLog) {
 }
 
 // undoSince returns the logs of the blocks that lead from an earlier snapshot to this one.
-func (s *Snapshot) undoSince(earlier *Snapshot) []state.UndoLog {
-	s.ledger.mutex.Lock()
-	defer s.ledger.mutex.Unlock()
-	return s.ledger.undoBetween(earlier.at, s.at)
+func (s *Snapshot) undoSince(earlier *Snapshot) (logs []state.UndoLog) {
+	s.locked(func() { logs = s.ledger.undoBetween(earlier.at, s.at) })
+	return logs
 }
 
 // accounts returns a directory that can't look an account up.
-func (s *Snapshot) accounts(member uint32) state.Directory {
-	l := s.ledger
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	accounts := l.store.Books[member].Accounts.Copy()
-	for _, undo := range slices.Backward(l.undoBetween(s.at, l.tip())) {
-		undo.RevertAccounts(member, &accounts)
-	}
+func (s *Snapshot) accounts(member uint32) (accounts state.Directory) {
+	s.locked(func() {
+		l := s.ledger
+		accounts = l.store.Books[member].Accounts.Copy()
+		for _, undo := range slices.Backward(l.undoBetween(s.at, l.tip())) {
+			undo.RevertAccounts(member, &accounts)
+		}
+	})
 	return accounts
 }
 
@@ -119,7 +118,7 @@ func (s *Snapshot) positions(member uint32, first state.Position) iter.Seq[[]sta
 	return func(yield func([]state.Entry) bool) {
 		for read := (state.Span{End: first}); read.End != end; {
 			var entries []state.Entry
-			entries, read = s.ledger.entriesAt(&s.room, s.at, s.at.Members.List[member].ID, state.Span{From: read.End, End: end}, atOnce)
+			entries, read = s.ledger.entriesAt(s.locked, &s.room, s.at, s.at.Members.List[member].ID, state.Span{From: read.End, End: end}, atOnce)
 			if !yield(entries) {
 				return
 			}

@@ -50,6 +50,9 @@ func (u *UndoLog) recordAccount(member uint32, change accountChange) {
 	u.accounts[member] = append(u.accounts[member], change)
 }
 
+// Freeze makes a copy of a log fit for Overwritten, however many more changes the original gets.
+func (u *UndoLog) Freeze() { u.newest = slices.Clone(u.newest) }
+
 // Overwritten yields a member's changes, newest first: each position and what it held before.
 func (u *UndoLog) Overwritten(member uint32) iter.Seq2[Position, uint64] {
 	return func(yield func(Position, uint64) bool) {
