@@ -186,11 +186,14 @@ func (f filing) keys() (keys queueKeys) {
 
 func (q *Queues) replace(old, next filing) {
 	was, is := old.keys(), next.keys()
+	if q.alarms.rekey(was.alarm, is.alarm); old.isAtMostSide() && next.isAtMostSide() {
+		q.replaceSide(old, next, &was, &is)
+		return
+	}
 	rekey(&q.otherLegs, was.otherLeg, is.otherLeg)
 	if rekey(&q.short, was.short, is.short) {
 		q.noteLacked(is.short)
 	}
-	q.alarms.rekey(was.alarm, is.alarm)
 	rekey(&q.fresh, was.fresh, is.fresh)
 	if vacate(&q.dated, was.dated, is.dated) {
 		q.dated.Put(is.dated, next.dated())
@@ -214,6 +217,16 @@ func (q *Queues) replaceInRest(old, next filing, was, is *queueKeys) {
 	}
 	q.links.replace(old.trade, next.trade)
 	q.claims.replace(old.trade, next.trade)
+	q.replaceSide(old, next, was, is)
+}
+
+// isAtMostSide reports whether a trade is nil, or an unmatched side with nothing more to it. Most that enter are, and only
+// the alarms and replaceSide know of them.
+func (t *trade) isAtMostSide() bool {
+	return t == nil || t.step == instruction.Unmatched && t.extras == nil && t.standing == standing{}
+}
+
+func (q *Queues) replaceSide(old, next filing, was, is *queueKeys) {
 	q.count(old.trade, was.short, -1)
 	q.count(next.trade, is.short, 1)
 	if old.trade != nil && old.step == instruction.Unmatched {

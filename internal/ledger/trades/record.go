@@ -2,6 +2,7 @@ package trades
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"unsafe"
 
@@ -54,10 +55,24 @@ func wordsOfSide(side *state.OpenInstruction) *[sideWords - 1]uint64 {
 	return (*[sideWords - 1]uint64)(unsafe.Pointer(&side.Newest))
 }
 
+// fold takes from some fields what they usually are, so that they pack shorter. A second call undoes the first.
+func (t *trade) fold() {
+	t.due ^= t.askedDue
+	t.lapse ^= t.since
+	t.need ^= t.whole.Quantity
+	t.members[0] ^= t.seller.Member
+	t.members[1] ^= t.buyer.Member
+	if t.giveUp == 0 || t.giveUp == math.MaxInt64 {
+		t.giveUp ^= math.MaxInt64
+	}
+}
+
 // pack gives a trade its record, which copies the bodies.
 func (t *trade) pack() {
 	var words [mostWords]uint64
+	t.fold()
 	*(*[tradeWords]uint64)(words[:]) = *t.words()
+	t.fold()
 	sides, count, bodies := t.instructions(), tradeWords, 0
 	for i := range sides {
 		*(*[sideWords - 1]uint64)(words[count:]) = *wordsOfSide(&sides[i])
@@ -102,6 +117,7 @@ func (r *record) unpack(t *trade) *trade {
 	var words [2 * sideWords]uint64
 	at = readWords(words[:len(sides)*sideWords], sizes[tradeWords/2:], at)
 	t.sides[1] = state.OpenInstruction{}
+	t.fold()
 	for i, start := 0, uint64(0); i < len(sides); i++ {
 		own := words[i*sideWords:][:sideWords]
 		*wordsOfSide(&sides[i]) = [sideWords - 1]uint64(own)

@@ -27,18 +27,20 @@ const digitBits, digitMask = 6, 1<<6 - 1
 // all its neighbours keeps no room for them.
 type digitNode struct {
 	present uint64
+	// live are those digits but for the records that have been removed. These stay until they are a quarter of a leaf's, so
+	// most removals needn't copy or even read it.
+	live uint64
 	// generation is that of the table which may change the entries in place.
 	generation uint64
 	children   []digitNode
-	// A record that is removed leaves a nil, until those are most. Closing the gap at once would move the whole leaf.
-	records []*record
-	gaps    int
+	records    []*record
 }
 
+func bitOf(digit uint64) uint64 { return 1 << (digit & digitMask) }
+
 // find returns where a digit's entry is, or belongs.
-func (n *digitNode) find(digit uint64) (at int, isPresent bool) {
-	bit := uint64(1) << (digit & digitMask)
-	return bits.OnesCount64(n.present & (bit - 1)), n.present&bit != 0
+func (n *digitNode) find(digit uint64) (at int, isLive bool) {
+	return bits.OnesCount64(n.present & (bitOf(digit) - 1)), n.live&bitOf(digit) != 0
 }
 
 // fork returns a table that may be changed. The original must never change again.
@@ -72,7 +74,7 @@ func (t *recordTable) getAll(numbers []uint64) (records [fetchedAtOnce]*record) 
 		prefetch.Start(leaves[i])
 	}
 	for i, number := range numbers {
-		if at, isPresent := leaves[i].find(number); isPresent {
+		if at, isLive := leaves[i].find(number); isLive {
 			prefetch.Start(&leaves[i].records[at])
 		}
 	}
@@ -85,8 +87,8 @@ func (t *recordTable) getAll(numbers []uint64) (records [fetchedAtOnce]*record) 
 
 // raise gives the table a new root, above the old.
 func (t *recordTable) raise() {
-	if t.shift += digitBits; t.root.present != 0 {
-		t.root = digitNode{present: 1, generation: t.generation, children: []digitNode{t.root}}
+	if t.shift += digitBits; t.root.live != 0 {
+		t.root = digitNode{present: 1, live: 1, generation: t.generation, children: []digitNode{t.root}}
 	}
 }
 
@@ -99,7 +101,7 @@ func (t *recordTable) own(n *digitNode) {
 // set gives a number its record. Nil removes it.
 func (t *recordTable) set(number uint64, r *record) {
 	if r == nil {
-		if t.get(number) != nil {
+		if number>>t.shift <= digitMask {
 			t.removeUnder(&t.root, t.shift, number)
 		}
 		return
@@ -110,51 +112,50 @@ func (t *recordTable) set(number uint64, r *record) {
 	n := &t.root
 	for shift := t.shift; shift > 0; shift -= digitBits {
 		t.own(n)
-		at, isPresent := n.find(number >> shift)
-		if !isPresent {
-			n.present, n.children = n.present|1<<(number>>shift&digitMask), slices.Insert(n.children, at, digitNode{generation: t.generation})
+		at, isLive := n.find(number >> shift)
+		if !isLive {
+			n.present |= bitOf(number >> shift)
+			n.live, n.children = n.present, slices.Insert(n.children, at, digitNode{generation: t.generation})
 		}
 		n = &n.children[at]
 	}
-	t.own(n)
-	switch at, isPresent := n.find(number); {
-	case !isPresent:
-		if n.records == nil { // The next numbers are about to follow.
-			n.records = make([]*record, 0, 1+digitMask-number&digitMask)
-		}
-		n.present, n.records, t.size = n.present|1<<(number&digitMask), slices.Insert(n.records, at, r), t.size+1
-	case n.records[at] == nil:
-		n.records[at], n.gaps, t.size = r, n.gaps-1, t.size+1
-	default:
-		n.records[at] = r
+	if t.own(n); cap(n.records) == 0 { // The next numbers are about to follow.
+		n.records = make([]*record, 0, 1+digitMask-number&digitMask)
+	}
+	at, isLive := n.find(number)
+	if n.present&bitOf(number) == 0 {
+		n.present, n.records = n.present|bitOf(number), slices.Insert(n.records, at, nil)
+	}
+	if n.records[at] = r; !isLive {
+		n.live, t.size = n.live|bitOf(number), t.size+1
 	}
 }
 
 func (t *recordTable) removeUnder(n *digitNode, shift uint, number uint64) {
-	t.own(n)
-	at, _ := n.find(number >> shift)
-	if shift == 0 {
-		if n.records[at], n.gaps, t.size = nil, n.gaps+1, t.size-1; 4*n.gaps > 3*len(n.records) {
-			n.closeGaps()
+	switch at, isLive := n.find(number >> shift); {
+	case !isLive:
+	case shift == 0:
+		if n.live, t.size = n.live&^bitOf(number), t.size-1; 4*bits.OnesCount64(n.live) < 3*len(n.records) {
+			t.dropRemoved(n)
 		}
-	} else if t.removeUnder(&n.children[at], shift-digitBits, number); n.children[at].present == 0 {
-		n.present, n.children = n.present&^(1<<(number>>shift&digitMask)), slices.Delete(n.children, at, at+1)
-		if 4*len(n.children) < cap(n.children) {
+	default:
+		t.own(n)
+		if t.removeUnder(&n.children[at], shift-digitBits, number); n.children[at].live != 0 {
+			return
+		}
+		n.present &^= bitOf(number >> shift)
+		if n.live, n.children = n.present, slices.Delete(n.children, at, at+1); 4*len(n.children) < cap(n.children) {
 			n.children = append([]digitNode(nil), n.children...)
 		}
 	}
 }
 
-func (n *digitNode) closeGaps() {
-	kept := make([]*record, 0, len(n.records)-n.gaps)
-	for at, left := 0, n.present; left != 0; at, left = at+1, left&(left-1) {
-		if n.records[at] == nil {
-			n.present &^= left & -left
-		} else {
-			kept = append(kept, n.records[at])
-		}
+func (t *recordTable) dropRemoved(leaf *digitNode) {
+	kept := make([]*record, 0, bits.OnesCount64(leaf.live))
+	for left := leaf.live; left != 0; left &= left - 1 {
+		kept = append(kept, leaf.record(uint64(bits.TrailingZeros64(left))))
 	}
-	n.records, n.gaps = kept, 0
+	*leaf = digitNode{present: leaf.live, live: leaf.live, generation: t.generation, records: kept}
 }
 
 // from yields the records from a number on, in order, and fetches them ahead. The table must not change meanwhile.
@@ -173,7 +174,7 @@ func (n *digitNode) ascend(shift uint, lowest, first uint64, yield func([1]uint6
 			if !n.children[at].ascend(shift-digitBits, number, first, yield) {
 				return false
 			}
-		case n.records[at] != nil:
+		case n.live&left&-left != 0:
 			if n.records[min(at+ahead, len(n.records)-1)].prefetch(); !yield([1]uint64{number}, n.records[at]) {
 				return false
 			}
@@ -194,10 +195,10 @@ func (t *recordTable) changesSince(earlier *recordTable) iter.Seq2[[1]uint64, bt
 }
 
 func (n *digitNode) differences(old *digitNode, shift uint, lowest uint64, yield func([1]uint64, btree.Change[*record]) bool) (more bool) {
-	if n.present == old.present && isSameMemory(n.children, old.children) && isSameMemory(n.records, old.records) {
+	if n.live == old.live && isSameMemory(n.children, old.children) && isSameMemory(n.records, old.records) {
 		return true
 	}
-	for left := n.present | old.present; left != 0; left &= left - 1 {
+	for left := n.live | old.live; left != 0; left &= left - 1 {
 		digit := uint64(bits.TrailingZeros64(left))
 		if shift > 0 {
 			more = n.child(digit).differences(old.child(digit), shift-digitBits, lowest|digit<<shift, yield)
@@ -217,14 +218,14 @@ func isSameMemory[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 
 var noDigits digitNode
 
 func (n *digitNode) child(digit uint64) *digitNode {
-	if at, isPresent := n.find(digit); isPresent {
+	if at, isLive := n.find(digit); isLive {
 		return &n.children[at]
 	}
 	return &noDigits
 }
 
 func (n *digitNode) record(digit uint64) *record {
-	if at, isPresent := n.find(digit); isPresent {
+	if at, isLive := n.find(digit); isLive {
 		return n.records[at]
 	}
 	return nil

@@ -1,6 +1,7 @@
 package trades
 
 import (
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -46,7 +47,9 @@ func TestARecordLosesNothing(t *testing.T) {
 	for round := range 10_000 {
 		var made trade
 		fill(made.words()[:])
-		made.matched = round%2 == 0
+		if made.matched = round%2 == 0; round%7 == 0 {
+			made.giveUp = math.MaxInt64
+		}
 		for i := range made.instructions() {
 			fill(wordsOfSide(&made.sides[i])[:])
 			for range 1 + random.IntN(300) {
