@@ -44,7 +44,7 @@ const layers = `
 	validator/overlay/uplinks
 	validator/overlay/beat validator/overlay/nonces validator/overlay/entitlement validator/overlay/quota validator/overlay/votes
 	validator/consensus validator/signing
-	validator/waits
+	validator/pace validator/waits
 
 	ledgernode/observer
 	ledgernode/bucket

@@ -14,7 +14,7 @@ func (m Milliseconds) Duration() time.Duration { return time.Duration(m) * time.
 // Parameters are the settings that all validators must share. The measurements
 // behind the defaults are in journal/parameters.md.
 type Parameters struct {
-	// BlockInterval is the time between blocks of transfers.
+	// BlockInterval is the least time between blocks of transfers: see LongestGap.
 	BlockInterval Milliseconds `json:"block_interval_ms"`
 	// CommitteeSeats is large enough that a committee has a quorum when 30% of stake
 	// is offline, even if an attacker picks that 30% from among its smallest members.
@@ -67,7 +67,8 @@ type Parameters struct {
 	// After a full block the next one opens at once.
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
-	// CheckpointInterval is the number of heights between checkpoints. A relay that returns replays about that many
+	// CheckpointInterval is the number of heights between checkpoints, and from protocol version 4 on about the least
+	// number of seconds. A relay that returns replays about that many
 	// blocks from its own disk, and as many from its peers. Each relay hashes what has changed within half of this interval.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
 	// RefsKept is how many of the network's newest refs the ledger remembers. It also remembers each member's newest, up
@@ -120,6 +121,19 @@ func DefaultParameters() Parameters {
 		CheckpointInterval:   8,
 		RefsKept:             1 << 21,
 	}
+}
+
+// usualGap is the default block interval, for which the promised wait is worked out.
+const usualGap = 2 * time.Second
+
+// LongestGap returns the most time between blocks of transfers, unless something fails. From protocol version 4 on, a
+// network with a shorter interval falls back towards 2 s while its machines are too busy. So whatever waits for
+// some number of blocks must go by this.
+func (p Parameters) LongestGap(version uint32) time.Duration {
+	if version < Version4 {
+		return p.BlockInterval.Duration()
+	}
+	return max(p.BlockInterval.Duration(), usualGap)
 }
 
 // ValidateForUse is Validate for the parameters of a real network. Only simulations may have fewer than

@@ -24,6 +24,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
 | [simpler-client](simpler-client.md) | A home relay, one rule for sending again, and departures that follow the blocks |
 | [fewer-batches](fewer-batches.md) | 32 batchers, three cuts, first proposers that name what they have yet to check, and a ceiling on floods |
+| [pace](pace.md) | Blocks that slow down on busy machines, by what relays say of their idle time |
 | [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |
 
 | The main job | |
@@ -34,7 +35,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [anchors](anchors.md) | One way for votes, with a bound on time and on work, against sending every vote to hubs (partly superseded) |
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
-| [twins](twins.md) | One rule for which of a relay's two ledger nodes is active |
+| [twins](twins.md) | Which of a relay's two ledger nodes is active, and why only silence changes that |
 | [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
 | [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |

@@ -25,7 +25,7 @@ type ParameterFlags struct {
 
 // Add declares the flags.
 func (p *ParameterFlags) Add(flags *pflag.FlagSet) {
-	flags.DurationVar(&p.blockInterval, "block-interval", genesis.DefaultParameters().BlockInterval.Duration(), "time between blocks of transfers")
+	flags.DurationVar(&p.blockInterval, "block-interval", genesis.DefaultParameters().BlockInterval.Duration(), "least time between blocks of transfers")
 	// --force-emergency gains nothing but a test of the fallback: the busiest validator took 0.092 core and sent 310
 	// KB/s with it, against 0.089 and 281 (journal/performance.md). It is off by default, because every height then has
 	// rival candidates. Give it to measure a flood of votes. See journal/leaves.md.

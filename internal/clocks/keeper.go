@@ -231,7 +231,7 @@ func (k *Keeper) doubts(now reading, tip Tip) bool {
 		return false
 	}
 	age := now.machineAt(tip.RatifiedAt).Sub(tip.date())
-	return age < -maxError || age > tip.Network.Parameters.BlockInterval.Duration()+maxError
+	return age < -maxError || age > tip.Network.LongestGap()+maxError
 }
 
 // machineAt returns an earlier moment by the machine's clock as it is now.

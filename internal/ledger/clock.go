@@ -44,7 +44,7 @@ func (x *execution) setBudget(parent *registry) {
 }
 
 func (r *registry) interval() int64 {
-	return r.amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds()
+	return r.amendments.Epoch.Parameters.LongestGap(r.amendments.Epoch.Version).Milliseconds()
 }
 
 // An Outlook is the work that lies before the settlement clock.

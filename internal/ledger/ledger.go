@@ -166,7 +166,7 @@ func (l *Ledger) Commit() {
 	l.final++
 	l.layers[l.final].tradeLog = trades.UndoLog{}
 	l.publishMembership(l.layers[l.final])
-	l.listed.expire(l.layers[l.final].Height)
+	l.listed.expire(l.layers[l.final].instant())
 	l.trim()
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// longListings is how many of a member's listings may outlast listingLife at once.
 	longListings = 4
-	// longestListing is for how many heights one may: about an hour.
+	// longestListing is for how many seconds one may.
 	longestListing = 2048
 )
 
@@ -23,8 +23,8 @@ type listedRegistries struct {
 
 type listedRegistry struct {
 	*registry
-	// readAt is the final height at which a page was last read.
-	readAt uint64
+	// readAt is the final block at which a page was last read.
+	readAt instant
 }
 
 func (l *listedRegistries) search(member, height uint64) (int, bool) {
@@ -40,7 +40,7 @@ func (l *listedRegistries) find(member, height uint64) *registry {
 }
 
 // keep notes that a member has read a page, and has more to read.
-func (l *listedRegistries) keep(read *registry, member, final uint64) {
+func (l *listedRegistries) keep(read *registry, member uint64, final instant) {
 	if l.byMember == nil {
 		l.byMember = map[uint64][]listedRegistry{}
 	}
@@ -51,17 +51,17 @@ func (l *listedRegistries) keep(read *registry, member, final uint64) {
 	}
 }
 
-// expire drops what has not been read for listingLife heights. Of too many long listings it keeps the oldest, so that
+// expire drops what has not been read for listingLife seconds. Of too many long listings it keeps the oldest, so that
 // some always finish.
-func (l *listedRegistries) expire(final uint64) {
+func (l *listedRegistries) expire(final instant) {
 	for member, all := range l.byMember {
 		long := 0
 		l.byMember[member] = slices.DeleteFunc(all, func(kept listedRegistry) bool {
-			if kept.readAt+listingLife < final || kept.Height+longestListing < final {
+			if isOlderThan(listingLife, kept.readAt, final) || isOlderThan(longestListing, kept.instant(), final) {
 				return true
 			}
 			long++
-			return kept.Height+listingLife < final && long > longListings
+			return isOlderThan(listingLife, kept.instant(), final) && long > longListings
 		})
 		if len(l.byMember[member]) == 0 {
 			delete(l.byMember, member)

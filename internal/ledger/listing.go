@@ -16,11 +16,27 @@ import (
 // A member's positions can run to millions, so they are listed a page at a time. The pages of one listing must all be
 // as of one block, or a transfer that is made between the reading of two pages could show twice or not at all. So when
 // a listing needs more than one page, we keep the layer of the block that was final at its first page for listingLife
-// heights, and later pages are read as of that layer. Nothing is kept for any one caller, so a thousand listings cost
+// seconds, and later pages are read as of that layer. Nothing is kept for any one caller, so a thousand listings cost
 // no more memory than one.
 
-// listingLife is for how many heights a listing can be continued: about a minute. Open trades count from their last page.
+// listingLife is for how many seconds a listing can be continued. Open trades count from their last page.
 const listingLife = 32
+
+// An instant is a block's height and time.
+type instant struct {
+	height uint64
+	time   int64
+}
+
+func (r *registry) instant() instant { return instant{r.Height, r.Time} }
+
+// isOlderThan reports whether a block is over so many seconds older than the final one. It must be as many heights
+// older too, since the time jumps after a stall. Empty blocks have no time of their own, so enough heights count anyway.
+func isOlderThan(seconds uint64, old, final instant) bool {
+	const mostHeightsASecond = 16
+	heights := final.height - min(old.height, final.height)
+	return heights > seconds && (final.time-old.time > int64(1000*seconds) || heights > mostHeightsASecond*seconds)
+}
 
 var (
 	// ErrListingExpired means that a listing's block is too old to be continued.
@@ -107,7 +123,7 @@ func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 
 // isListed reports whether a listing may still come back for a layer.
 func (l *Ledger) isListed(old *layer) bool {
-	return old.listed && old.Height+listingLife >= l.layers[l.final].Height
+	return old.listed && !isOlderThan(listingLife, old.instant(), l.layers[l.final].instant())
 }
 
 // Holding is a quantity of one asset in one account.

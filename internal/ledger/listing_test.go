@@ -80,9 +80,10 @@ func TestAnAbandonedListingIsForgotten(t *testing.T) {
 	l := opened()
 	listing := Listing{Member: 1, Limit: 1}
 	listing.Token = must.Get(l.ListPositions(listing)).Next
-	for range listingLife + 1 {
+	began := l.tip().Time
+	for height := range int64(4*listingLife + 1) { // Blocks come four times as fast as by default.
 		must.Get(l.ListPositions(listing))
-		l.Apply(Block{})
+		l.Apply(Block{Time: began + 250*(height+1)})
 		l.Commit()
 	}
 	if _, err := l.ListPositions(listing); !errors.Is(err, ErrListingExpired) || len(l.layers) != 1 {
@@ -123,18 +124,19 @@ func TestAListingByRefHasWhatTheWholeOneHasUnderThoseRefs(t *testing.T) {
 func TestOpenTradesAreKeptWhileTheyAreReadAndWithinBounds(t *testing.T) {
 	var listed listedRegistries
 	for height := uint64(1); height <= longestListing+2; height++ {
-		listed.keep(&registry{Version: state.Version{Height: height}}, 1, height)
+		read := &registry{Version: state.Version{Height: height, Time: int64(1000 * height)}}
+		listed.keep(read, 1, read.instant())
 		for _, kept := range listed.byMember[1] {
-			listed.keep(kept.registry, 1, height)
+			listed.keep(kept.registry, 1, read.instant())
 		}
-		if listed.expire(height); len(listed.byMember[1]) > longListings+listingLife+1 {
+		if listed.expire(read.instant()); len(listed.byMember[1]) > longListings+listingLife+1 {
 			t.Fatalf("it keeps %d at height %d", len(listed.byMember[1]), height)
 		}
 		if isKept := listed.find(1, 1) != nil; isKept != (height <= longestListing+1) || listed.find(2, 1) != nil {
 			t.Fatalf("at height %d, the oldest is kept: %v", height, isKept)
 		}
 	}
-	if listed.expire(longestListing + listingLife + 3); len(listed.byMember) > 0 {
+	if listed.expire(instant{longestListing + listingLife + 3, 1000 * (longestListing + listingLife + 3)}); len(listed.byMember) > 0 {
 		t.Error("it keeps what nobody reads")
 	}
 }

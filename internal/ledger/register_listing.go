@@ -25,7 +25,7 @@ func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.listed.keep(at, listing.Member, l.layers[l.final].Height)
+	l.listed.keep(at, listing.Member, l.layers[l.final].instant())
 	return Page[OpenTrade]{at.Height, items, next.token(at.Height)}, nil
 }
 

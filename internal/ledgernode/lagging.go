@@ -35,11 +35,11 @@ func (n *Node) patienceEnds() time.Time {
 	if !n.relay || !n.lags() { // Only a relay acts on it: see settle.
 		return time.Time{}
 	}
-	return n.movedAt.Add(n.electorate().Parameters.BlockInterval.Duration())
+	return n.movedAt.Add(n.electorate().LongestGap())
 }
 
 // catchUpIfStuck starts to fetch final blocks in bulk if the ledger is over two heights behind the tip, or has made no
-// headway for a block interval. That is faster than the follower, which would check desks' signatures even in blocks
+// headway for the longest gap between blocks. That is faster than the follower, which would check desks' signatures even in blocks
 // that are final already, and so keep a slow ledger behind.
 func (n *Node) catchUpIfStuck(now time.Time) {
 	if !n.lags() {

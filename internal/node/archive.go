@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// archiveTurn is how many block intervals lie between the restarts of two ledger nodes that become archives. Together
+// archiveTurn is how many of the longest gaps between blocks lie between the restarts of two ledger nodes that become archives. Together
 // they may hold a third of stake, so they must not all be away at once.
 const archiveTurn = 5
 
@@ -33,7 +33,7 @@ func (v *validator) reviewArchive() {
 func (v *validator) awaitArchiveDuty(ctx context.Context) error {
 	for seen := (*epoch.Epoch)(nil); ; {
 		latest := v.engine.Status().Roster.Latest
-		turn := archiveTurn * latest.Parameters.BlockInterval.Duration()
+		turn := archiveTurn * latest.Parameters.LongestGap(latest.Version)
 		if latest != seen {
 			if place := v.placeAmongKeepers(); place >= 0 && sleep(ctx, time.Duration(place+1)*turn) {
 				v.log.Warn("this validator's stake now makes it an archive: it will fetch every block, and its disk fills for ever")

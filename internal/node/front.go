@@ -183,7 +183,7 @@ func (f *front) finalized(final ledgernode.Final) {
 	f.api.Finalized(final.FinalBlock)
 	f.metrics.countFinal(final)
 	if !chain.IsClosing(final.Height) {
-		f.lulls.noteFinal(f.Now().Sub(time.UnixMilli(int64(final.Time))), f.history.Current().Parameters.BlockInterval.Duration())
+		f.lulls.noteFinal(f.Now(), time.UnixMilli(int64(final.Time)), f.history.Current())
 	}
 	if !final.Fetched {
 		f.console.Finalized(final.FinalBlock, console.Measures{

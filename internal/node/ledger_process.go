@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,6 +45,7 @@ func ledgerSettings(home config.Home, history *epoch.History, bucket store.Bucke
 		Beside: func(work func()) { go work() }, History: history, Opening: home.Paths.Opening, ArchiveByStake: home.History.ArchiveByStake,
 		Store: store.Options{Archive: home.History.Archive || home.Bucket.IsSet(), Bucket: bucket, KeepHeights: home.History.KeepBlocks, KeepCheckpoints: keptCheckpoints},
 	}
+	settings.Store.KeepTime = time.Duration(min(home.History.KeepBlocks, math.MaxUint32)) * time.Second
 	rand.Read(settings.Seed[:])
 	return settings
 }

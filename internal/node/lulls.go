@@ -5,6 +5,8 @@ import (
 	"runtime"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // A ledger node makes garbage fastest while it executes a block, so that is when Go tends to start a collection, which
@@ -12,14 +14,22 @@ import (
 type lulls struct {
 	// coming has the time until the next lull.
 	coming chan time.Duration
+	// lastDated is the time in the last block. Only noteFinal uses it.
+	lastDated time.Time
 	// allocated is all that had been allocated by the last lull.
 	allocated uint64
 }
 
 func newLulls() *lulls { return &lulls{coming: make(chan time.Duration, 1)} }
 
-// noteFinal takes a block of transfers that has become final, so long after it opened. It never waits.
-func (l *lulls) noteFinal(age, interval time.Duration) {
+// noteFinal takes a block of transfers that has become final. It expects the next after the same gap, and never waits.
+func (l *lulls) noteFinal(now, dated time.Time, network *chain.Network) {
+	l.expect(now.Sub(dated), min(max(dated.Sub(l.lastDated), network.Parameters.BlockInterval.Duration()), network.LongestGap()))
+	l.lastDated = dated
+}
+
+// expect takes how long ago the last block opened, and the gap until the next does.
+func (l *lulls) expect(age, interval time.Duration) {
 	forReceipts, forCollecting := interval/10, interval/6
 	if age+forReceipts+forCollecting < interval {
 		select {

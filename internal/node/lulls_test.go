@@ -23,10 +23,10 @@ func TestACollectionIsBroughtForwardOnlyByOneBlock(t *testing.T) {
 
 func TestABlockThatIsFinalLateLeavesNoLull(t *testing.T) {
 	l := newLulls()
-	if l.noteFinal(1800*time.Millisecond, 2*time.Second); len(l.coming) > 0 {
+	if l.expect(1800*time.Millisecond, 2*time.Second); len(l.coming) > 0 {
 		t.Error("it would collect during the next block")
 	}
-	if l.noteFinal(time.Second, 2*time.Second); len(l.coming) == 0 {
+	if l.expect(time.Second, 2*time.Second); len(l.coming) == 0 {
 		t.Error("it has missed a lull")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/console"
+	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -129,6 +130,9 @@ func (v *validator) openEngine() error {
 		History: v.history, ReadKeys: v.readKeys, Self: v.self, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
 		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
 		MachineTime: v.machineTime, Slowdown: v.slowdownSoFar(),
+	}
+	if v.OwnsProcess {
+		settings.IdleTime = pressure.IdleTime
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {

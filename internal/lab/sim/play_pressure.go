@@ -25,6 +25,15 @@ func (p *process) awaitTurn() {
 	})
 }
 
+// idleTime is as a kernel gives it. A storm's computers have time to spare, so in every other seed two in three seem full,
+// and blocks that may come quickly slow down as machines come and go.
+func (p *process) idleTime() time.Duration {
+	if w := p.world; p.seemsFull || w.play == nil && w.seed%2 == 1 && p.index%3 != 0 {
+		return 1
+	}
+	return p.world.now - p.computer.Busy()
+}
+
 // watchPressure does as a node does: a process judges whether it is short of cores, and tells its state machine how much that slows it.
 func (p *process) watchPressure() {
 	ran, waited := p.program.Usage()

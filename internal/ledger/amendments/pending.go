@@ -37,8 +37,8 @@ var perChange = [trackCount]int{tableTrack: maxTableAmendments, ownTrack: MaxOwn
 
 // A turn is how long a change may wait to start while others wait behind it.
 const (
-	// A full turn lasts FullTurn heights, and FullTurnIntervals block intervals of the chain's time. That is well over
-	// the 13.5 intervals for which consensus waits for stragglers, and over the time that a new relay takes to fetch
+	// A full turn lasts FullTurn heights, and FullTurnIntervals longest gaps of the chain's time. That is well over
+	// the 13.5 gaps for which consensus waits for stragglers, and over the time that a new relay takes to fetch
 	// the ledger. Heights alone would not do, since full blocks make them come several times as fast.
 	FullTurn, FullTurnIntervals = 60, 20
 	// ShortTurn is the heights of an upgrade that keeps the parameters. A validator that has the build is ready at
@@ -280,7 +280,7 @@ func (a *Pending) hasHadItsTurn(height uint64, now int64) bool {
 	case a.track == upgradeTrack && a.Next.Parameters == parameters:
 		return height >= a.since+ShortTurn
 	default:
-		return height >= a.since+FullTurn && now >= a.sinceTime+FullTurnIntervals*int64(parameters.BlockInterval)
+		return height >= a.since+FullTurn && now >= a.sinceTime+FullTurnIntervals*parameters.LongestGap(a.Epoch.Version).Milliseconds()
 	}
 }
 

@@ -343,7 +343,7 @@ func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {
 
 func (a *PendingAmendments) propose(now int64, isHeldBack func(*epoch.Amendment) bool) {
 	a.age++
-	turnOver := a.age >= 60 && now-a.proposedAt >= 20*int64(a.Epoch.Parameters.BlockInterval)
+	turnOver := a.age >= 60 && now-a.proposedAt >= 20*a.Epoch.Parameters.LongestGap(a.Epoch.Version).Milliseconds()
 	if a.track == upgrade && a.Next != nil && a.Next.Parameters == a.Epoch.Parameters {
 		turnOver = a.age >= 12
 	}

@@ -127,7 +127,7 @@ func (n *Ledger) callsFor(p *payout, reached int64) bool {
 }
 
 func (n *Ledger) cycleGap() int64 {
-	return max(n.Amendments.Epoch.Parameters.BlockInterval.Duration().Milliseconds(), 1000)
+	return max(n.Amendments.Epoch.Parameters.LongestGap(n.Amendments.Epoch.Version).Milliseconds(), 1000)
 }
 
 func (n *Ledger) hasStalledBy(time int64) bool {

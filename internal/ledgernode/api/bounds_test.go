@@ -170,6 +170,7 @@ func TestPositionsComeInPagesOfOneHeight(t *testing.T) {
 	if read := must.Get(reader.Positions(d.ctx, ledgertest.Signer(2, 0))).Positions; len(read) != accounts+1 {
 		t.Errorf("the client read %d positions", len(read))
 	}
+	d.Lag = -40 * time.Second
 	for range 20 {
 		d.finalize()
 	}

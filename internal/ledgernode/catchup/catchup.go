@@ -104,6 +104,8 @@ type Service struct {
 	opened uint64
 	// interval is the number of heights between checkpoints.
 	interval uint64
+	// skipsCheckpoints is set if blocks may usually come too quickly for one at every interval.
+	skipsCheckpoints bool
 	// session is nil while this relay is caught up.
 	session *syncSession
 }
@@ -154,6 +156,7 @@ func New(config Config) *Service {
 // Follow says which electorate is in force, and which relays to fetch from.
 func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
 	s.interval, s.fetcher.table = uint64(network.Parameters.CheckpointInterval), network.Table
+	s.skipsCheckpoints = network.Parameters.BlockInterval.Duration() < network.LongestGap()
 	s.server.shareWith(len(relays))
 	for _, each := range s.fetcher.all {
 		if !slices.Contains(relays, each.peer) {

@@ -100,8 +100,13 @@ func (s *syncSession) withdrawRequests(snapshot *snapshotSync) {
 }
 
 // newestVouched returns the height of the newest checkpoint that a final block should vouch for.
+// A chain of quick blocks skips most checkpoints, so there it goes by what peers offer.
 func (s *syncSession) newestVouched() uint64 {
-	return (max(s.goal, s.interval/2) - s.interval/2) / s.interval * s.interval
+	newest := (max(s.goal, s.interval/2) - s.interval/2) / s.interval * s.interval
+	if s.skipsCheckpoints {
+		return min(newest, s.fetcher.newestCheckpoint())
+	}
+	return newest
 }
 
 // isOvertaken reports whether there is a newer checkpoint than the one that is being fetched. The blocks between the two

@@ -154,6 +154,14 @@ func (s *sources) claim(wanted func(holdings) bool) bool {
 	return slices.ContainsFunc(s.all, func(each *source) bool { return wanted(each.holdings) })
 }
 
+// newestCheckpoint returns the highest that any source offers, or 0.
+func (s *sources) newestCheckpoint() (height uint64) {
+	for _, each := range s.all {
+		height = max(height, each.holdings.checkpoint)
+	}
+	return height
+}
+
 // count returns how many sources say that they have something.
 func (s *sources) count(wanted func(holdings) bool) (count int) {
 	for _, each := range s.all {

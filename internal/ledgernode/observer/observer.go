@@ -143,4 +143,8 @@ func (o *Observer) Run(ctx context.Context) error {
 }
 
 // parameters returns the network's parameters as of the observer's final block.
+func (o *Observer) longestGap() time.Duration {
+	return o.parameters().LongestGap(o.replica.Succession().Epoch.Version)
+}
+
 func (o *Observer) parameters() *genesis.Parameters { return &o.replica.Succession().Epoch.Parameters }

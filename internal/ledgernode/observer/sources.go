@@ -259,7 +259,7 @@ func (o *Observer) streamEnded(source *relay, delivered bool, why error) {
 }
 
 func (o *Observer) patience() time.Duration {
-	return o.parameters().BlockInterval.Duration() + lagMargin
+	return o.longestGap() + lagMargin
 }
 
 // pause waits for a duration, or until ctx ends. It reports false if ctx has ended.

@@ -139,7 +139,7 @@ func signersOf(final chain.FinalBlock) (rollCall link.RollCall) {
 func (o *Observer) standing() link.Standing {
 	final, parameters := o.proven, o.parameters()
 	s := link.Standing{Condition: condition.CatchingUp, Final: max(final.Height, o.target), NonceAt: o.freshAt, Electorate: o.history.Current().Electorate, Present: o.present}
-	stallTime := 2*parameters.BlockInterval.Duration() + stallMargin
+	stallTime := 2*o.longestGap() + stallMargin
 	switch stalled := time.Since(o.movedAt) > stallTime; {
 	// The chain may be going on without us, and may have suspended a member or replaced a key.
 	case stalled && o.relays.refusePermit():

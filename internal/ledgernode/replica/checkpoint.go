@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -22,7 +23,8 @@ import (
 //
 // Each is made from the one before, so all are cut, in order. But not all need be saved: one that isn't hands its pieces on.
 type checkpoint struct {
-	height uint64
+	// height and time are its block's.
+	height, time uint64
 	// final is the checkpoint's block with its proof. It is set before the checkpoint falls due to be saved, and never for
 	// the chain's origin.
 	final chain.FinalBlock
@@ -50,8 +52,24 @@ func (e *execution) checkpointInterval() uint64 {
 	return uint64(e.succession.Epoch.Parameters.CheckpointInterval)
 }
 
+// isSoonAfter reports whether the block is dated so soon after a checkpoint that so many heights have passed much faster
+// than one a second. It is never so before protocol version 4.
+func (e *execution) isSoonAfter(c *checkpoint, heights uint64) bool {
+	const leastMillisecondsAHeight = 750
+	return e.succession.Epoch.Version >= genesis.Version4 && e.block.Time < c.time+heights*leastMillisecondsAHeight
+}
+
+func (e *execution) isToVouchFor(c *checkpoint) bool {
+	interval := e.checkpointInterval()
+	if e.succession.Epoch.Version < genesis.Version4 {
+		return e.block.Height%interval == interval/2
+	}
+	return e.block.Height >= c.height+interval/2 && !e.isSoonAfter(c, interval/2)
+}
+
 // followCheckpoints does the work for checkpoints that belongs to the block just applied. At a multiple of the
 // checkpoint interval it takes a checkpoint, and half an interval later it puts that checkpoint's roots in the summary.
+// Where blocks come quickly, it skips some multiples and puts off the roots, so that both take their usual time.
 func (r *Replica) followCheckpoints(e *execution) error {
 	interval, c := e.checkpointInterval(), &e.commitment
 	if e.block.Height == r.network.Origin.Height+1 {
@@ -59,14 +77,14 @@ func (r *Replica) followCheckpoints(e *execution) error {
 			return err
 		}
 	}
-	switch age := e.block.Height % interval; {
-	case age == 0:
+	switch {
+	case e.block.Height%interval == 0 && !e.isSoonAfter(c.last, interval) && (c.next == nil || e.succession.Epoch.Version < genesis.Version4):
 		r.takeBooksIfDue(c, r.ledger, &e.block.Header)
-		c.next = &checkpoint{height: e.block.Height, commitment: *c, previous: c.last, snapshot: r.ledger.Snapshot()}
+		c.next = &checkpoint{height: e.block.Height, time: e.block.Time, commitment: *c, previous: c.last, snapshot: r.ledger.Snapshot()}
 		if c.last = c.next; !e.replayed {
 			r.uncut.Store(c.next)
 		}
-	case age == interval/2 && c.next != nil:
+	case c.next != nil && e.isToVouchFor(c.next):
 		c.next.cut()
 		c.vouched, c.next = c.next.name, nil
 		return c.vouchForBooks()

@@ -150,7 +150,7 @@ func (r *Replica) load(f checkpointFile, plan ledger.Plan, follow func(ledger.So
 	if err != nil {
 		return nil, err
 	}
-	c.next = &checkpoint{height: f.final.Height, final: f.final, snapshot: saved.Snapshot, saved: saved, description: f.description, name: f.name(saved.Books)}
+	c.next = &checkpoint{height: f.final.Height, time: f.final.Time, final: f.final, snapshot: saved.Snapshot, saved: saved, description: f.description, name: f.name(saved.Books)}
 	c.next.isCut.Store(true)
 	c.last = c.next
 	r.takeBooksIfDue(&c, loaded, &f.final.Header)

@@ -14,7 +14,7 @@ import (
 // cost more than executing the block. So Results.State is the hash of a Summary, which has four parts.
 //
 // The first is a running hash of what each block did, which shows at once if two ledgers diverge. The second is the
-// root of a recent checkpoint. A checkpoint is taken every CheckpointInterval heights, and its root enters the summary
+// root of a recent checkpoint. A checkpoint is taken about every CheckpointInterval seconds, and its root enters the summary
 // half an interval later, which leaves time to hash and write it in the background. The summary is then said to vouch
 // for that checkpoint. The third is a hash of the block's outcomes as the store keeps them: see record_parts.go.
 // The fourth is the roots over the members' histories and their books of every day: see history.go.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -179,7 +180,7 @@ func (s *Store) discardOld() error {
 		}
 	}
 	if height, keep := s.Height(), s.options.KeepHeights; !s.options.Archive && keep > 0 && height > keep {
-		from := min(kept[0], height-keep+1)
+		from := s.beforeKeptTime(min(kept[0], height-keep+1))
 		if spared := s.spared.Load(); spared != 0 && spared < from {
 			from -= min(from-spared, max(keep, leastSpareHeights))
 		}
@@ -190,6 +191,24 @@ func (s *Store) discardOld() error {
 		return s.DropRepaired()
 	}
 	return nil
+}
+
+// beforeKeptTime lowers the height from which blocks are kept, until they cover KeepTime. A block that can't be read
+// counts as old.
+func (s *Store) beforeKeptTime(from uint64) uint64 {
+	newest, err := s.Block(s.Height())
+	oldest := s.Oldest()
+	if err != nil || s.options.KeepTime == 0 || from <= oldest {
+		return from
+	}
+	isRecent := func(height uint64) bool {
+		block, err := s.Block(height)
+		return err == nil && block.Time+uint64(s.options.KeepTime.Milliseconds()) > newest.Time
+	}
+	if !isRecent(from - 1) {
+		return from
+	}
+	return oldest + uint64(sort.Search(int(from-oldest), func(above int) bool { return isRecent(oldest + uint64(above)) }))
 }
 
 // Spare puts off the pruning of the blocks from a height on, because an archive has yet to fetch them. 0 ends that.

@@ -25,6 +25,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
@@ -63,6 +64,8 @@ type Options struct {
 	Bucket BucketID
 	// KeepHeights is how many of the newest heights pruning leaves, at least. 0 keeps all.
 	KeepHeights uint64
+	// KeepTime is how much of the chain's newest time pruning leaves too.
+	KeepTime time.Duration
 	// KeepCheckpoints is how many of the newest checkpoints are kept. Any number below two means two.
 	KeepCheckpoints int
 	// MirrorPieces keeps each piece of a checkpoint twice. It is for a node that can't fetch one that is damaged.

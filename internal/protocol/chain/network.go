@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
@@ -51,8 +52,8 @@ func NewNetwork(file *genesis.File, keys Keys) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{ID: file.ChainID(), Genesis: file}
-	height, time := file.Origin()
-	network.Origin.Block = &Block{Header: Header{Height: height, Parent: network.ID, Time: time, Contents: ContentsHash(nil)}}
+	height, began := file.Origin()
+	network.Origin.Block = &Block{Header: Header{Height: height, Parent: network.ID, Time: began, Contents: ContentsHash(nil)}}
 	first := &Membership{ID: network.ID, Version: file.Version.Number(), Parameters: file.Parameters, Table: table, VoteKeys: voteKeysOf(file)}
 	return network.seat(Alone(0), first, first, table, keys), nil
 }
@@ -64,6 +65,9 @@ func voteKeysOf(file *genesis.File) []*bls.PublicKey {
 	}
 	return keys
 }
+
+// LongestGap is that of the network's parameters, in its version.
+func (n *Network) LongestGap() time.Duration { return n.Parameters.LongestGap(n.Version) }
 
 // VoteMessage returns the bytes that a vote signs. They include the epoch's ID, which commits to that epoch's table and
 // to every earlier table. So two validators' votes add up only if the validators agree on which table the electorate's

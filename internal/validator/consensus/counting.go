@@ -27,7 +27,7 @@ type tipCount struct {
 
 // followTip begins a count for each new tip, and keeps one that has outlasted a height.
 func (s *stallCount) followTip() {
-	if s.ofTip.height > s.ofStall.height && s.clock.Now.Sub(s.ofTip.seenAt) > s.waits.Interval()+s.waits.Stall() {
+	if s.ofTip.height > s.ofStall.height && s.clock.Now.Sub(s.ofTip.seenAt) > s.waits.LongestGap()+s.waits.Stall() {
 		if s.read(s.ofTip) > s.reached() { // The chain may have stalled again before its time could jump.
 			s.ofStall = s.ofTip
 		}

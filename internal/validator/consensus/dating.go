@@ -109,27 +109,31 @@ func (d *dating) startOfDay(at time.Time) int64 {
 	return calendar.Start(calendar.DateAt(at.UnixMilli()))
 }
 
-// blockTime returns the time for a new block. That is usually one interval after its parent's, however
+// blockTime returns the time for a new block. That is usually one gap after its parent's, however
 // late the block is. The next height then opens on time, and no transfer is delayed twice.
 //
-// There are four exceptions. After a stall the time jumps to one interval before the clock. A full block
-// is dated an interval back, so that the next opens at once and a backlog drains. No block is dated yesterday.
+// There are four exceptions. After a stall the time jumps to one gap before the clock. A full block
+// is dated a gap back, so that the next opens at once and a backlog drains. No block is dated yesterday.
 // And a block is dated as late as its instructions need, as far as the clock allows. Slow clocks may refuse that too, so
 // once a lower ticket has had its try, the odd iterations keep to the timetable even then, and some block can win.
 func (d *dating) blockTime(iteration uint32, selection *link.Selection) uint64 {
 	now := d.clocks.Time().Earliest
 	latest := now.UnixMilli()
-	overdue := latest - d.waits.Interval().Milliseconds()
+	gap := d.waits.Gap().Milliseconds()
+	overdue := latest - gap
 	if selection.Full {
 		latest = overdue
 	}
 	dated := max(int64(d.forest.TipBlock().Time), min(int64(d.nextOnGrid()), latest), d.startOfDay(now))
 	reach := max(int64(d.nextOnGrid()), now.UnixMilli())
+	paced := min(int64(d.forest.TipBlock().Time)+gap, latest)
 	switch {
 	case !d.yieldsToSlowClocks(iteration):
-		dated = max(dated, overdue)
+		dated = max(dated, overdue, paced)
 	case iteration%2 == 1 && slices.ContainsFunc(d.height.candidates, isTicketBelow(iteration)):
 		reach = int64(d.nextOnGrid())
+	case d.height.number >= d.waryBelow: // Nothing yet suggests a slow clock, and an earlier date would hurry the next block.
+		dated = max(dated, paced)
 	}
 	return uint64(max(dated, min(int64(selection.NeededTime), reach)))
 }

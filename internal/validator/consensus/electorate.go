@@ -58,6 +58,7 @@ func (c *Core) followElectorate() {
 	if names != c.names {
 		c.seat(names)
 		c.waits.Follow(c.network.Parameters, len(c.network.Relays()))
+		c.waits.AllowGap(c.network.LongestGap())
 	}
 }
 

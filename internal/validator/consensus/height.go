@@ -101,6 +101,16 @@ func (c *Core) moveToTip() {
 	c.signer.rules.forgetBelow(tip.Height)
 }
 
+// followPace has a leaf, which hears no needs, expect the next block after as long as the last one came.
+func (c *Core) followPace() {
+	tip := c.forest.TipBlock()
+	if !c.hints.Preselected() || !c.waits.IsPaced() || tip == nil || tip.Time == c.lastDated {
+		return
+	}
+	c.waits.SetGap(time.Duration(tip.Time-min(c.lastDated, tip.Time)) * time.Millisecond)
+	c.lastDated = tip.Time
+}
+
 func (h *height) inherit(left *height, stalled bool) {
 	h.inheritance = inheritance{lastSlot: left.lastSlot, transfersRatifiedAt: left.enteredAt, afterFailure: left.afterFailure, afterStall: left.afterStall || stalled}
 	if !chain.IsClosing(left.number) {
@@ -112,24 +122,24 @@ func (h *height) inherit(left *height, stalled bool) {
 	}
 }
 
-// nextSlot returns when the next block of transfers is due: one block interval after the time in the
+// nextSlot returns when the next block of transfers is due: one gap after the time in the
 // tip. So all validators follow the same timetable, which we call the grid. But a proposer could date
-// its block ahead to keep desks waiting. So a slot is never more than an interval and waits.Slip after
+// its block ahead to keep desks waiting. So a slot is never more than a gap and waits.Slip after
 // the last one, unless the last block was merely late.
 //
 // Readers take a block to be the newest until an interval after its time: see access.Moment. A block that was late is
 // dated at least the clock tolerance before it was made, and up to such a time the grid always holds.
 func (h *height) nextSlot() time.Time {
 	now := h.clock.Now
-	slot := h.enteredAt.Add(h.waits.Interval())
+	slot := h.enteredAt.Add(h.waits.Gap())
 	if tip := h.forest.TipBlock(); tip != nil {
 		// This goes by the clock that dates blocks, or every height would open at once while that clock is the earlier.
 		// Adding to now keeps now's monotonic clock reading, if it has one.
-		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(h.waits.Interval()).Sub(h.clocks.Time().Earliest)))
+		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(h.waits.Gap()).Sub(h.clocks.Time().Earliest)))
 	}
 	if !h.lastSlot.IsZero() {
 		latest := timer.Later(h.lastSlot.Add(h.waits.Slip()), h.enteredAt.Add(-h.network.Parameters.ClockTolerance.Duration()))
-		slot = timer.Earlier(slot, latest.Add(h.waits.Interval()))
+		slot = timer.Earlier(slot, latest.Add(h.waits.Gap()))
 	}
 	return timer.Later(h.enteredAt, slot)
 }
@@ -164,7 +174,7 @@ func (h *height) isChecking(linked bool) bool {
 // mayHaveStalled reports whether the height has lasted longer than it can with a quorum. It is also true if this
 // validator didn't see the height begin, and so can't tell.
 func (h *height) mayHaveStalled() bool {
-	return h.beganUnseen || h.clock.Now.Sub(h.enteredAt) > h.waits.Interval()+h.waits.Stall()
+	return h.beganUnseen || h.clock.Now.Sub(h.enteredAt) > h.waits.LongestGap()+h.waits.Stall()
 }
 
 // awaitsSeal reports whether the tip has no seal, and may never get one. That can happen above iteration 0: if a

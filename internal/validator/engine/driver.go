@@ -42,7 +42,7 @@ func (e *Engine) openConsensus(now time.Time, records []consensus.Record) {
 		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach, MachineTime: c.MachineTime,
 	}
 	regionOf := func(validator stake.Index) string { return e.roster.Region(validator) }
-	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), RegionOf: regionOf, DrawWith: e.drawWith, Cores: c.Cores}, now)
+	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), RegionOf: regionOf, DrawWith: e.drawWith, Cores: c.Cores, IdleTime: c.IdleTime}, now)
 	e.noteStatus(now, e.router.Status())
 	e.roster = e.nextRoster()
 	e.applyRoster(now)

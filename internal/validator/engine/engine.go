@@ -64,8 +64,9 @@ type Config struct {
 	// addresses in Join.
 	Founders []epoch.Addresses
 	Join     []string
-	// Cores is as in overlay.Config.
-	Cores int
+	// Cores and IdleTime are as in overlay.Config.
+	Cores    int
+	IdleTime func() time.Duration
 	// Slowdown is how many times longer the validator's start has taken than it would with a core to itself: see
 	// stagger.go.
 	Slowdown float64

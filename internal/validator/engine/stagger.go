@@ -56,7 +56,7 @@ func newStagger(now time.Time, network *chain.Network, self stake.Index, core co
 	crowding := min((slowdown-roomySlowdown)/(crowdedSlowdown-roomySlowdown), 1)
 	return stagger{
 		turnAt:   now.Add(time.Duration(random.Float64() * crowding * longest)),
-		neededAt: now.Add(network.Parameters.BlockInterval.Duration()),
+		neededAt: now.Add(network.LongestGap()),
 		// After a power cut of everything, peers may be a pair of heights ahead although nothing moves.
 		height: core.Ratified + 2,
 	}
@@ -95,7 +95,7 @@ func (e *Engine) EndStagger(now time.Time) {
 // followStagger allows a height its interval, and the time that an absent first proposer costs.
 func (e *Engine) followStagger(now time.Time) {
 	if !e.stagger.isOver() {
-		parameters := e.roster.Electorate(e.core.Electorate).Parameters
-		e.stagger.follow(now, e.core.Ratified, parameters.BlockInterval.Duration()+2*parameters.IterationTimeout.Duration())
+		network := e.roster.Electorate(e.core.Electorate)
+		e.stagger.follow(now, e.core.Ratified, network.LongestGap()+2*network.Parameters.IterationTimeout.Duration())
 	}
 }

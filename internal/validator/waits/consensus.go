@@ -2,8 +2,13 @@ package waits
 
 import "time"
 
-// Interval (2 s) is the time from one block of transfers to the next.
-func (t *Table) Interval() time.Duration { return t.parameters.BlockInterval.Duration() }
+// Interval (2 s) is the least time from one block of transfers to the next, LongestGap (2 s) the most, and Gap the present one.
+func (t *Table) Interval() time.Duration   { return t.parameters.BlockInterval.Duration() }
+func (t *Table) LongestGap() time.Duration { return max(t.Interval(), t.longestGap) }
+func (t *Table) Gap() time.Duration        { return min(max(t.gap, t.Interval()), t.LongestGap()) }
+
+// IsPaced reports whether the gap can vary.
+func (t *Table) IsPaced() bool { return t.LongestGap() > t.Interval() }
 
 // Timeout (600 ms) is how long a sequential iteration has to be validated, and a validated block to be ratified.
 func (t *Table) Timeout() time.Duration { return t.timeout }
@@ -65,7 +70,7 @@ func (t *Table) SealRound() time.Duration { return t.Round() + t.Seal() }
 // Attestation is how long a closing block may go without an attestation before its seal is given up.
 func (t *Table) Attestation() time.Duration { return t.Stall() }
 
-// Slip bounds the gap between two blocks of transfers: the second is due at most a block interval plus Slip
+// Slip bounds the gap between two blocks of transfers: the second is due at most the Gap plus Slip
 // after the first. The slack lets a validator that runs early get back to the common timetable within a few heights.
 func (t *Table) Slip() time.Duration { return t.timeout / 4 }
 
@@ -92,16 +97,16 @@ func (t *Table) LateResults() time.Duration { return 2 * t.timeout }
 
 // Readmission is how long the chain must stand still before a validator that has just
 // started falls back on its signing record. A moving chain makes a height in less.
-func (t *Table) Readmission() time.Duration { return t.Interval() + t.timeout }
+func (t *Table) Readmission() time.Duration { return t.LongestGap() + t.timeout }
 
 // Stragglers is how long after checking a change a relay refuses to start it without its stragglers. By default
 // that is 26 s. A new relay may take 30 s to fetch the ledger, and the remaining 4 s fit within the 10 s that a desk
 // may have to wait.
-func (t *Table) Stragglers() time.Duration { return 13 * t.Interval() }
+func (t *Table) Stragglers() time.Duration { return 13 * t.LongestGap() }
 
 // StragglersToPropose is how long a proposer waits for stragglers. It is a little longer than Stragglers, to
 // allow for relays that checked the change later than the proposer did.
-func (t *Table) StragglersToPropose() time.Duration { return t.Stragglers() + t.Interval()/2 }
+func (t *Table) StragglersToPropose() time.Duration { return t.Stragglers() + t.LongestGap()/2 }
 
 // Stall is how long a height takes when every one of its iterations fails.
 func (t *Table) Stall() time.Duration {

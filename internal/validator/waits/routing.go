@@ -25,8 +25,8 @@ func (t *Table) LeafTrip() time.Duration   { return t.patience * 4 / 15 }
 func (t *Table) LastBundle() time.Duration { return t.patience / 3 }
 
 // LazyBundle (150 ms) is how long a relay gathers its leaves' votes when no desk is waiting for them. It is at
-// most a quarter of a block interval, since Ready votes go stale in little more than an interval.
-func (t *Table) LazyBundle() time.Duration { return min(t.patience, t.Interval()) / 4 }
+// most a quarter of the gap, since Ready votes go stale in little more than a gap.
+func (t *Table) LazyBundle() time.Duration { return min(t.patience, t.Gap()) / 4 }
 
 // Standby (400 ms) is how long a relay holds back its leaves' attestations of a proposed block, which no receipt
 // needs. Unless much stake is away, the relays' own votes have made the certificate by then, and the leaves' votes
@@ -80,7 +80,7 @@ func (t *Table) CheckInLead() time.Duration { return t.timeout / 3 }
 func (t *Table) Roll() time.Duration { return t.patience * 2 / 3 }
 
 // Poll (250 ms) is how long a pollster gathers queries, so that one poll answers all whose clocks jump together.
-func (t *Table) Poll() time.Duration { return t.Interval() / 8 }
+func (t *Table) Poll() time.Duration { return t.LongestGap() / 8 }
 
 // AskAgain (200 ms, then longer) is how long a missing block is waited for, after so many requests.
 func (t *Table) AskAgain(attempts int) time.Duration {
@@ -111,16 +111,16 @@ func (t *Table) AnswerGap() time.Duration { return t.Greeting() * 9 / 10 }
 
 // KeepAlive (4 s) is the longest that a leaf stays quiet. Even a leaf that isn't voting must speak, or its
 // uplinks would stop serving it.
-func (t *Table) KeepAlive() time.Duration { return 2 * t.Interval() }
+func (t *Table) KeepAlive() time.Duration { return 2 * t.LongestGap() }
 
 // Subscription (10 s) is how long a relay serves a leaf that it no longer hears from.
-func (t *Table) Subscription() time.Duration { return 5 * max(t.Interval(), t.Greeting()) }
+func (t *Table) Subscription() time.Duration { return 5 * max(t.LongestGap(), t.Greeting()) }
 
 // Spared (30 s) is for how long others do a relay's collecting, after it has said that it is full.
-func (t *Table) Spared() time.Duration { return 15 * t.Interval() }
+func (t *Table) Spared() time.Duration { return 15 * t.LongestGap() }
 
 // Calling (up to 8 s) is the time over which that many leaves spread their calls to one relay. Fifty
 // handshakes a second take a seventh of a slow core, with their packets.
 func (t *Table) Calling(leaves int) time.Duration {
-	return min(time.Duration(leaves)*20*time.Millisecond, 4*t.Interval())
+	return min(time.Duration(leaves)*20*time.Millisecond, 4*t.LongestGap())
 }

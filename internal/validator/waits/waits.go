@@ -28,6 +28,8 @@ const (
 type Table struct {
 	parameters genesis.Parameters
 	relays     int
+	// longestGap and gap are as AllowGap and SetGap last gave them.
+	longestGap, gap time.Duration
 	// slowdown is how many times longer this validator's work takes than it would with a core to itself.
 	slowdown float64
 	// rounds are the last few times from its Ratify vote to the block's certificate.
@@ -78,6 +80,12 @@ func (t *Table) Follow(parameters genesis.Parameters, relays int) {
 	t.relays = relays
 	t.stretch()
 }
+
+// AllowGap takes the longest gap between blocks, if that may be more than the interval. Call it after Follow.
+func (t *Table) AllowGap(longest time.Duration) { t.longestGap = longest }
+
+// SetGap takes the gap that the network's machines need now: see package pace.
+func (t *Table) SetGap(gap time.Duration) { t.gap = gap }
 
 // SlowDown says how many times longer this validator's work takes than it would with a core to itself.
 func (t *Table) SlowDown(factor float64) {

@@ -1,0 +1,137 @@
+// Package pace chooses the gap between blocks of transfers, where the block interval is shorter than 2 s.
+//
+// A block's votes cost every machine the same work, however few transfers it has. So on machines that are nearly full,
+// more blocks make every wait longer. Each relay works out the gap that its own machine needs, with a Gauge, and tells
+// the other relays. All then take the shortest gap that suits enough of them to vouch for a block: see Needs.Gap.
+//
+// No block says anything about the pace, so a proposer has no more say than any relay. A relay says nothing while the
+// interval suits it. journal/pace.md has the designs that were weighed.
+package pace
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	// mostBusy is the share of its time that a machine aims to work. The rest is for bursts, and for an outage.
+	mostBusy = 0.6
+	// steepness turns an excess of work into a longer gap. Work falls at most in proportion as the gap grows, so
+	// anything under 2 settles, and doesn't swing.
+	steepness = 1.5
+	// window is the least time that a reading covers. It always covers whole gaps.
+	window = 700 * time.Millisecond
+	// A need rises at once, and takes at least halfLife to halve.
+	halfLife = 8 * time.Second
+	// mostRest bounds a need, as a multiple of the time that a block and its closing block take. If a machine is still
+	// full when blocks take so little of its time, they are not the cause.
+	mostRest = 3
+	// A need is told again when it has changed by the factor notable, or else after repeatGap. Others go by it for life.
+	notable         = 1.2
+	repeatGap, life = 15 * time.Second, 35 * time.Second
+)
+
+// A Gauge works out the gap that one machine needs. The zero value is ready.
+type Gauge struct {
+	// samples are of the last few heights, the newest last.
+	samples []Sample
+
+	need, told time.Duration
+	toldAt     time.Time
+}
+
+// A Sample is taken as a height is ratified.
+type Sample struct {
+	At time.Time
+	// Idle is how long the machine's cores have ever stood idle, on average.
+	Idle time.Duration
+	// Took is how long the height was open.
+	Took time.Duration
+}
+
+// Skip says that the next sample is not of the height after the last.
+func (g *Gauge) Skip() { g.samples = nil }
+
+// Note takes a sample, and reads the need from the last few. Two heights make one gap.
+func (g *Gauge) Note(sample Sample, longest time.Duration) {
+	g.samples = append(g.samples, sample)
+	last := len(g.samples) - 1
+	first := last - 2
+	for first >= 0 && sample.At.Sub(g.samples[first].At) < window {
+		first -= 2
+	}
+	if first < 0 {
+		return
+	}
+	var took time.Duration
+	for _, later := range g.samples[first+1:] {
+		took += later.Took
+	}
+	gaps, length := time.Duration(last-first)/2, sample.At.Sub(g.samples[first].At)
+	busy := max(1-float64(sample.Idle-g.samples[first].Idle)/float64(length), 0)
+	need := min(scale(min(length/gaps, longest), math.Pow(busy/mostBusy, steepness)), mostRest*took/gaps, longest)
+	if need <= took/gaps && need < longest { // No block could open sooner anyway.
+		need = 0
+	}
+	g.need = max(need, scale(g.need, math.Exp2(-float64(sample.At.Sub(g.samples[last-1].At))/float64(halfLife))))
+	g.samples = g.samples[max(first-1, 0):]
+}
+
+func scale(length time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(length) * factor)
+}
+
+// News returns a need that the other relays should now be told. It is zero once the interval will do again.
+func (g *Gauge) News(now time.Time, interval, longest time.Duration) (need time.Duration, isNews bool) {
+	need, told := max(g.need, interval), max(g.told, interval)
+	isAtAnEnd := need != told && (need == interval || need == longest)
+	if !isAtAnEnd && max(need, told) < scale(min(need, told), notable) && (g.told == 0 || now.Sub(g.toldAt) < repeatGap) {
+		return 0, false
+	}
+	if g.told, g.toldAt = need, now; need == interval {
+		g.told = 0
+	}
+	return g.told, true
+}
+
+// Told returns the need that News last gave.
+func (g *Gauge) Told() time.Duration { return g.told }
+
+// Needs are the gaps that relays have said they need. The zero value has none.
+type Needs struct {
+	// all has the longest first.
+	all []need
+}
+
+type need struct {
+	relay   stake.Index
+	gap     time.Duration
+	heardAt time.Time
+}
+
+// Hear takes a relay's need in place of its last. Zero is none.
+func (n *Needs) Hear(now time.Time, relay stake.Index, gap time.Duration) {
+	n.all = slices.DeleteFunc(n.all, func(old need) bool { return old.relay == relay })
+	if gap > 0 {
+		at, _ := slices.BinarySearchFunc(n.all, gap, func(other need, gap time.Duration) int { return cmp.Compare(gap, other.gap) })
+		n.all = slices.Insert(n.all, at, need{relay, gap, now})
+	}
+}
+
+// Gap returns the shortest gap that leaves no more than spare stake unsuited, or zero if any gap does. stakeOf gives zero
+// for a relay that is absent.
+func (n *Needs) Gap(now time.Time, spare uint64, stakeOf func(stake.Index) uint64) time.Duration {
+	var unsuited uint64
+	for _, need := range n.all {
+		if now.Sub(need.heardAt) < life {
+			if unsuited += stakeOf(need.relay); unsuited > spare {
+				return need.gap
+			}
+		}
+	}
+	return 0
+}

@@ -1,0 +1,99 @@
+package pace
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	ms                = time.Millisecond
+	interval, longest = 250 * ms, 2000 * ms
+)
+
+// A machine spends perBlock on each block's votes, and the share load of its time on all else. It sets the pace alone.
+type machine struct {
+	Gauge
+	perBlock, took time.Duration
+	load           float64
+	now            time.Time
+	idle           time.Duration
+	messages       int
+}
+
+// play returns the gaps between its blocks.
+func (m *machine) play(length time.Duration) (gaps []time.Duration) {
+	for end := m.now.Add(length); m.now.Before(end); {
+		gap := max(m.Told(), interval, m.took)
+		for range 2 {
+			m.now, m.idle = m.now.Add(gap/2), m.idle+max(scale(gap, 1-m.load)-m.perBlock, 0)/2
+			m.Note(Sample{At: m.now, Idle: m.idle, Took: m.took / 2}, longest)
+			if _, isNews := m.News(m.now, interval, longest); isNews {
+				m.messages++
+			}
+		}
+		gaps = append(gaps, gap)
+	}
+	return gaps
+}
+
+func TestAMachineWithRoomSaysNothing(t *testing.T) {
+	m := machine{perBlock: 100 * ms, took: 400 * ms, load: 0.2}
+	if gaps := m.play(time.Minute); slices.Max(gaps) != m.took || m.messages > 0 {
+		t.Errorf("it sends %d messages, and the gaps are %v", m.messages, gaps)
+	}
+}
+
+func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
+	for _, perBlock := range []time.Duration{300 * ms, 450 * ms, 600 * ms} {
+		for _, load := range []float64{0, 0.1, 0.25} {
+			m := machine{perBlock: perBlock, took: 600 * ms, load: load}
+			m.play(20 * time.Second)
+			m.messages = 0
+			gaps, want := m.play(time.Minute), min(max(scale(perBlock, 1/(mostBusy-load)), m.took), mostRest*m.took, longest)
+			if slices.Min(gaps) < scale(want, 0.85) || slices.Max(gaps) > scale(want, 1.2) || slices.Max(gaps) > scale(slices.Min(gaps), 1.1) || m.messages > 6 {
+				t.Errorf("%v a block beside %v: it sends %d messages, and the gaps are from %v to %v, not %v", perBlock, load, m.messages, slices.Min(gaps), slices.Max(gaps), want)
+			}
+		}
+	}
+}
+
+func TestAPeakLengthensTheGapAtOnceAndOnlyWhileItLasts(t *testing.T) {
+	m := machine{perBlock: 200 * ms, took: 700 * ms}
+	m.play(time.Minute)
+	m.load = 0.8
+	if gaps := m.play(5 * time.Second); len(gaps) > 4 || gaps[len(gaps)-1] != longest {
+		t.Errorf("in a peak the gaps are %v", gaps)
+	}
+	m.load = 0
+	if gaps := m.play(4 * halfLife); gaps[len(gaps)-1] != m.took || m.Told() != 0 || !slices.IsSortedFunc(gaps, func(a, b time.Duration) int { return int(b - a) }) {
+		t.Errorf("afterwards they are %v", gaps)
+	}
+}
+
+func TestOtherProgramsDoNotSlowBlocksThatCostLittle(t *testing.T) {
+	m := machine{perBlock: ms, took: 50 * ms, load: 1}
+	if gaps := m.play(time.Minute); slices.Max(gaps) != interval {
+		t.Errorf("the gaps are up to %v", slices.Max(gaps))
+	}
+}
+
+func TestTheGapLeavesOnlySpareStakeUnsuited(t *testing.T) {
+	var needs Needs
+	var now time.Time
+	stakeOf := func(relay stake.Index) uint64 { return []uint64{30, 10, 10, 0}[relay] }
+	for relay, gap := range []time.Duration{time.Hour, 900 * ms, 600 * ms, time.Hour} {
+		needs.Hear(now, stake.Index(relay), 700*ms)
+		needs.Hear(now, stake.Index(relay), gap)
+	}
+	for spare, want := range map[uint64]time.Duration{29: time.Hour, 30: 900 * ms, 40: 600 * ms, 50: 0} {
+		if got := needs.Gap(now, spare, stakeOf); got != want {
+			t.Errorf("with %d to spare it is %v", spare, got)
+		}
+	}
+	if needs.Hear(now, 0, 0); needs.Gap(now, 0, stakeOf) != 900*ms || needs.Gap(now.Add(life), 0, stakeOf) != 0 {
+		t.Error("a need that is withdrawn or old still counts")
+	}
+}
