@@ -42,19 +42,19 @@ type Parameters struct {
 	RollCall bool `json:"roll_call"`
 
 	// RelayStakePercent is the share of stake whose validators carry the others' votes, and have
-	// a ledger node beside them: the largest validators, until they hold this much. Up to 75% this adds copies of each
-	// block. Beyond that it adds a reserve, for ledger nodes that fail during an outage. See also PreferredRelays.
+	// a ledger node beside them: the largest validators, until they hold this much. See also PreferredRelays.
 	RelayStakePercent uint32 `json:"relay_stake_percent"`
 	// CheckStakePercent is the least share of all stake whose ledger nodes must have checked a block before it is
 	// ratified. There are enough relays to leave this much when a third of all stake is gone.
-	// Whoever holds the share can forge a transfer. docs/security.md has the figures.
+	// See CheckPercent. Whoever holds the share can forge a transfer. docs/security.md has the figures.
 	CheckStakePercent uint32 `json:"check_stake_percent"`
 	// MinimumRelays is the least number of relays, whatever their stake. It keeps a network with a few dominant
-	// validators from depending on those few for all its traffic. Beyond 8 it adds a reserve, as RelayStakePercent does.
+	// validators from depending on those few for all its traffic.
 	MinimumRelays uint32 `json:"minimum_relays"`
 	// PreferredRelays is the number of relays beyond which RelayStakePercent is no longer the aim. Further relays are
 	// then added only until all relays hold CheckStakePercent plus a third of stake, which is what the promises need.
-	// This keeps a stake table with a long, flat tail from having hundreds of small relays.
+	// This keeps a stake table with a long, flat tail from having hundreds of small relays. From protocol version 4 on it
+	// also limits the relays that are added only to serve leaves.
 	PreferredRelays uint32 `json:"preferred_relays"`
 	// Uplinks is the number of relays that each leaf talks to. A leaf is cut off if all of its uplinks fail, so the
 	// number must be high enough that an outage cuts off less stake than the quorum can spare.
@@ -95,10 +95,6 @@ const MinBlockBatches = 256
 const MinCommitteeSeats = 100
 
 // DefaultParameters suit some 2,000 validators with round trips of up to 160 ms.
-//
-// They leave out a reserve of relays: RelayStakePercent 79 and PreferredRelays 248 would double the stake whose ledger
-// nodes may fail beside an outage of 30%, to 7%. That takes 25% more ledger nodes, which made transfers late at peak
-// load where validators shared their cores. Turn it on where relays have cores to spare: see journal/slack.md.
 func DefaultParameters() Parameters {
 	return Parameters{
 		BlockInterval:        2000,
@@ -121,6 +117,14 @@ func DefaultParameters() Parameters {
 		CheckpointInterval:   8,
 		RefsKept:             1 << 21,
 	}
+}
+
+// CheckPercent returns CheckStakePercent, which from protocol version 4 on counts as at least 37.
+func (p Parameters) CheckPercent(version uint32) uint32 {
+	if version < Version4 {
+		return p.CheckStakePercent
+	}
+	return max(p.CheckStakePercent, 37)
 }
 
 // usualGap is the default block interval, for which the promised wait is worked out.

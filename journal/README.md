@@ -36,7 +36,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [rounds](rounds.md) | Where a pair of heights spends its time, and a collector in each region |
 | [work-budget](work-budget.md) | Trouble must make no more work: recalls, one beat for repairs, paced rivals, and sparing full relays |
 | [twins](twins.md) | Which of a relay's two ledger nodes is active, and why only silence changes that |
-| [slack](slack.md) | A reserve of relays for large networks, and a standby for a ledger node |
+| [slack](slack.md) | How much of the ledger nodes' stake a block needs, and a standby for a ledger node |
 | [parts](parts.md) | Splitting the consensus core and the router into parts that own their state |
 | [longest-wait](longest-wait.md) | Checking that bound against the code: what was false, what we changed, and what is still open |
 | [timers](timers.md) | What each wait of consensus guards against, the sum of the longest wait, and how we relate to other designs |
@@ -812,6 +812,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | mended |
 | [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
+| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | **open** |
+| [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | mended |
 | [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
 | [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |
 | [770](bugs/bug-770-rows-sent-again-late.md) | desks sent rows again minutes late | mended |

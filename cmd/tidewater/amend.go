@@ -15,7 +15,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -119,6 +122,9 @@ func (p *proposal) sign(proposed *governance.Proposal, signers []instruction.Sig
 }
 
 func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.Proposal, signers []instruction.Signer) error {
+	if terms, setsStakes := proposed.Terms.(*epoch.SetStakes); setsStakes && !proposed.IsMade {
+		p.warnOfTable(command, proposed.Judge, terms)
+	}
 	switch draft, err := p.sign(proposed, signers); {
 	case err != nil:
 		return err
@@ -126,6 +132,32 @@ func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.P
 		return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
 	default:
 		return p.sendAmendment(command, draft, signers)
+	}
+}
+
+// warnOfTable prints what the table would need once it has the new stakes. Whether they are valid is for others to say.
+func (p *proposal) warnOfTable(command *cobra.Command, now *epoch.Epoch, terms *epoch.SetStakes) {
+	founders, _ := config.ReadAddresses(p.addressesPath()) // Without it, only the regions that the chain has are known.
+	var stakes []uint64
+	var regions []string
+	for i, validator := range now.Validators {
+		stakes, regions = append(stakes, validator.Stake), append(regions, validator.Addresses.Region)
+		if i < len(founders) {
+			regions[i] = cmp.Or(regions[i], founders[i].Region)
+		}
+	}
+	for _, newcomer := range terms.Newcomers {
+		stakes, regions = append(stakes, newcomer.Stake), append(regions, newcomer.Addresses.Region)
+	}
+	for _, set := range terms.Stakes {
+		if int(set.Validator) < len(stakes) {
+			stakes[set.Validator] = set.Amount
+		}
+	}
+	if table, err := stake.NewTable(stakes); err == nil {
+		for _, doubt := range founding.TableDoubts(table, now.Parameters, now.Version, regions) {
+			command.PrintErrln("warning:", doubt)
+		}
 	}
 }
 

@@ -129,6 +129,10 @@ func (d *desk) loadGenesis() (*genesis.File, error) {
 	return file, nil
 }
 
+func (d *desk) addressesPath() string {
+	return cmp.Or(d.addresses, filepath.Join(filepath.Dir(d.genesis), "addresses.csv"))
+}
+
 // usesAddresses reports whether the list of nodes comes from a file of addresses. Any nodes given with --own-node are
 // then added to that list.
 func (d *desk) usesAddresses() bool { return d.addresses != "" || len(d.nodes)+len(d.ownNodes) == 0 }
@@ -154,10 +158,7 @@ func (d *desk) listNodes(file *genesis.File) ([]client.Node, error) {
 		return nodes, nil
 	}
 	own := slices.Clone(nodes)
-	path := d.addresses
-	if path == "" {
-		path = filepath.Join(filepath.Dir(d.genesis), "addresses.csv")
-	}
+	path := d.addressesPath()
 	addresses, err := config.ReadAddresses(path)
 	if err != nil {
 		return nil, fmt.Errorf("give --node or --addresses: %w", err)

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,7 @@ func newGenesisCommand() *cobra.Command {
 member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints.
 
   --validators  name,stake,public_key
+                and, if you like, region       to be warned of one that holds too much stake
   --members     member,name,public_key,roles   roles: any of "issuer cash_agent operator"
                 and, if you like, weight       a member's share of a full block; 1 if empty
                 and bic                        its name in ISO 20022 messages
@@ -89,10 +91,11 @@ func found(output, progress io.Writer, charter founding.Charter, directory strin
 		return err
 	}
 	relays, archives, err := nameRoles(file)
-	if err != nil {
+	doubts, unread := charter.Doubts(file)
+	if err := cmp.Or(err, unread); err != nil {
 		return err
 	}
-	for _, doubt := range founding.Doubts(file) {
+	for _, doubt := range doubts {
 		fmt.Fprintln(progress, "warning:", doubt)
 	}
 	held := opening.Totals

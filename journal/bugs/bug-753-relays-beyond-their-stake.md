@@ -6,6 +6,6 @@
 
 **Cause.** `RelaysOf` has that floor, to bound the leaves that one relay serves.
 
-**Done.** The overview states the floor. The operators still can't say who may be a relay.
+**Fix.** In protocol version 4, `preferred_relays` limits that floor too. With it and `minimum_relays` at 12, those twelve are the only relays, and `genesis` says how many cores their leaves take. By default the floor stays, since it is what keeps a relay small. Relays are still the largest validators, and can't be named.
 
-**Test.** None yet.
+**Test.** `TestAFewLargeValidatorsCanBeTheOnlyRelays`.

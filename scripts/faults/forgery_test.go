@@ -12,12 +12,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
-// With relay_stake_percent at 68, seven of ten equal validators are relays. Four of those and the three
+// With relay_stake_percent at 68, eight of ten equal validators are relays. Five of those and the two
 // leaves are a quorum. That is beyond the promise, but an honest relay must still not be fooled.
-func TestEveryHonestRelayHaltsWhenFortyPercentForges(t *testing.T) {
+func TestEveryHonestRelayHaltsWhenHalfOfStakeForges(t *testing.T) {
 	t.Parallel()
 	program := string(clitest.Build(t, "tidelab"))
-	forgers, honestRelays, leaves := []int{0, 1, 2, 3}, []int{4, 5, 6}, []int{7, 8, 9}
+	forgers, honestRelays, leaves := []int{0, 1, 2, 3, 4}, []int{5, 6, 7}, []int{8, 9}
 	// A closing block's results are its parent's, so the false outcomes are one height below it.
 	for behaviour, below := range map[workload.Behaviour]uint64{workload.Forge: 0, workload.ForgeResults: 1} {
 		t.Run(string(behaviour), func(t *testing.T) {

@@ -407,7 +407,7 @@ var mutants = []mutant{
 	{"half of the relays' stake certifies Check and Execute", chain + "/schedule.go",
 		`max(copies, relayStake/2+1)`, `max(copies, relayStake/2)`, []string{chain}},
 	{"one unit short of its share certifies Execute in a proof", chain + "/network.go",
-		`n.Parameters.CheckStakePercent) }`, `n.Parameters.CheckStakePercent) - 1 }`, []string{receipt}},
+		`n.Parameters.CheckPercent(n.Version)) }`, `n.Parameters.CheckPercent(n.Version)) - 1 }`, []string{receipt}},
 	{"a closing block that two builds have certified gets no retry", consensus + "/retry.go",
 		`h.isDisputed(block.Block)`, `false`, []string{sim}},
 	{"a retired table's seal shows a fork", chain + "/fork.go",

@@ -1,5 +1,5 @@
 ; What the relays' share of stake buys. They have the ledger nodes, and a Check or Execute certificate needs
-; all the core relays' stake but the third that a quorum can spare, and over half of all relays' stake. All stake is 1,
+; over half of the relays' stake, and at least some floor of all stake. All stake is 1,
 ; and any group of signers splits it into these sums. A relay is gone if it is offline, has lost its disk, or has a
 ; ledger node that is down or slow.
 
@@ -18,29 +18,25 @@
 (define-fun signers () Real (+ live-signers gone-signers faulty-signers leaf-signers faulty-leaves))
 (assert (= (+ relays leaf-signers leaf-others faulty-leaves) 1))
 
-; The core is the largest relays, and the others are the reserve. Relays are added to the core until its copies are at
-; least check_stake_percent, which is over a third.
-(declare-const core Real)
-(define-fun copies () Real (- core (/ 1 3)))
-(assert (and (<= core relays) (> copies (/ 1 3))))
+; The floor is check_stake_percent, and from protocol version 4 on at least 37%. Before that it is the stake of the core
+; relays, less a third. Either way it is over a third, and relays are added until they hold it and another third.
+(declare-const floor Real)
+(assert (and (> floor (/ 1 3)) (>= relays (+ floor (/ 1 3)))))
 
-; Over half is half and one unit of stake. The unit is so small that it fits in the core's excess over two-thirds.
+; Over half is half and one unit of stake. The unit is so small that it fits in the relays' excess over two-thirds.
 (declare-const unit Real)
-(assert (and (> unit 0) (<= unit (- (/ core 2) (/ 1 3)))))
+(assert (and (> unit 0) (<= unit (- (/ relays 2) (/ 1 3)))))
 (define-fun over-half () Real (+ (/ relays 2) unit))
-(define-fun check-share () Real (ite (> copies over-half) copies over-half))
+(define-fun check-share () Real (ite (> floor over-half) floor over-half))
 
-(echo "proved: a reserve never lowers the share, and with no reserve the core's copies are the share")
-(push) (assert (or (< check-share copies) (and (= core relays) (distinct check-share copies)))) (check-sat) (pop)
-
-(echo "proved: nor does a reserve ever lower the stake that may be gone")
+(echo "proved: a third of stake may always be gone")
 (push) (assert (< (- relays check-share) (/ 1 3))) (check-sat) (pop)
 
-(echo "proved: with a core of 75% among relays of 92%, a certificate can be made with 30% away and 15.9% more down")
-(push) (assert (and (= core 0.75) (= relays 0.92) (< unit 0.001) (<= (+ faulty gone) 0.459) (< live check-share))) (check-sat) (pop)
+(echo "proved: with relays of 75%, a certificate can be made with 30% away and 7.4% more down")
+(push) (assert (and (= floor 0.37) (= relays 0.75) (< unit 0.001) (<= (+ faulty gone) 0.374) (< live check-share))) (check-sat) (pop)
 
-(echo "found: with no reserve, 30% away and 3.4% more down leave too few")
-(push) (assert (and (= core relays 0.75) (= faulty 0) (= gone 0.334) (< live check-share))) (check-sat) (pop)
+(echo "found: with the fewest relays, 30% away and 3.4% more down leave too few")
+(push) (assert (and (= floor 0.37) (= relays (+ floor (/ 1 3))) (= faulty 0) (= gone 0.334) (< live check-share))) (check-sat) (pop)
 
 (echo "proved: no share that is over half of the ledger nodes' stake can do without half of them")
 (push) (declare-const any Real) (assert (and (> any (/ relays 2)) (>= gone (/ relays 2)) (>= live any))) (check-sat) (pop)
@@ -54,9 +50,6 @@
 
   (echo "proved: with under a third faulty or gone, the other ledger nodes can make a certificate")
   (push) (assert (< live check-share)) (check-sat) (pop)
-
-  (echo "found: the core may fall short of any larger share, so no protocol can ask it for more copies")
-  (push) (declare-const more Real) (assert (and (= core relays) (> more check-share) (< live more))) (check-sat) (pop)
 (pop)
 
 ; Two certificates have 2 x check-share - relays in common. So two builds get one each only if that much signs for both.
@@ -75,8 +68,8 @@
 (echo "proved: a block's contents outlast any faulty stake and lost disks that together are under the certificate's share")
 (push) (assert (and (< (+ faulty gone) check-share) (= live-signers 0))) (check-sat) (pop)
 
-(echo "found: where relays hold 75%, a faulty 33% and lost disks of 9% leave no copy")
-(push) (assert (and (= relays 0.75) (= faulty 0.33) (= gone 0.09) (= live-signers 0))) (check-sat) (pop)
+(echo "found: where relays hold 75%, a faulty 33% and lost disks of 4.6% leave no copy")
+(push) (assert (and (= relays 0.75) (= faulty 0.33) (= floor 0.37) (= gone 0.046) (= live-signers 0))) (check-sat) (pop)
 
 ; Beyond the promise. To forge is to make a certificate that no honest ledger node signed.
 (assert (= 0 live-signers gone-signers))
@@ -84,5 +77,5 @@
 (echo "proved: forging takes the whole of the certificate's share")
 (push) (assert (< faulty check-share)) (check-sat) (pop)
 
-(echo "found: where relays hold 75%, 42% forges")
-(push) (assert (and (= relays 0.75) (= faulty 0.42))) (check-sat) (pop)
+(echo "found: where relays hold 75%, 37.6% forges")
+(push) (assert (and (= relays 0.75) (= floor 0.37) (= faulty 0.376))) (check-sat) (pop)

@@ -58,7 +58,7 @@ func TestADayCanBeMadeHarder(t *testing.T) {
 	asked := RecipeFor("night", 0.01)
 	asked.Stakes, asked.Dated, asked.Hot, asked.Relays, asked.SecondOutage = must.Get(stake.Generate("solana", 2000, 1)), 0, 0.35, 300, true
 	made := generate(t, asked)
-	if relays := len(chain.RelaysOf(must.Get(stake.NewTable(made.Stakes())), genesis.DefaultParameters())); relays != 300 {
+	if relays := len(chain.RelaysOf(must.Get(stake.NewTable(made.Stakes())), genesis.DefaultParameters(), genesis.NewestVersion)); relays != 300 {
 		t.Errorf("the table needs %d relays", relays)
 	}
 	hot := made.Holdings[1]

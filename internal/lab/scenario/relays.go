@@ -29,7 +29,7 @@ func flatten(stakes []uint64, relays int) ([]uint64, error) {
 	}
 	step := sort.Search(steps+1, func(step int) bool {
 		table, err := stake.NewTable(flattened(step))
-		return err == nil && len(chain.RelaysOf(table, genesis.DefaultParameters())) >= relays
+		return err == nil && len(chain.RelaysOf(table, genesis.DefaultParameters(), genesis.NewestVersion)) >= relays
 	})
 	if step > steps {
 		return nil, fmt.Errorf("relays: even equal stakes for %d validators need fewer than %d", table.Holders(), relays)

@@ -29,7 +29,7 @@ func (g *generator) starve() error {
 	if err := g.outage(); err != nil {
 		return err
 	}
-	ledgerNodes := len(chain.RelaysOf(table, genesis.DefaultParameters()))
+	ledgerNodes := len(chain.RelaysOf(table, genesis.DefaultParameters(), genesis.NewestVersion))
 	remaining := workload.Without(g.ranked(g.Starved), append(g.LargestFirst()[ledgerNodes:], away(g.Faults[0])...))
 	starved := remaining[:min(len(remaining), (ledgerNodes+9)/10)]
 	from, until := g.span()

@@ -121,7 +121,7 @@ func (o *operators) retractIfNewRelaysStayAway() {
 	table, away := pending.Next.Table(), uint64(0)
 	for _, m := range o.machines {
 		index, found := (roster.Epochs{Latest: pending.Next}).Identify(m.keys)
-		if found && !m.relay && (m.held > 0 || m.faulty) && slices.Contains(chain.RelaysOf(table, pending.Next.Parameters), index) {
+		if found && !m.relay && (m.held > 0 || m.faulty) && slices.Contains(chain.RelaysOf(table, pending.Next.Parameters, pending.Next.Version), index) {
 			away += table.Of(index)
 		}
 	}
@@ -166,7 +166,7 @@ func (o *operators) isSurvivable(holders []*machine, stakes []uint64) bool {
 	}
 	var sturdy, fragile uint64
 	anchored, parameters := false, o.network.Parameters
-	for _, relay := range chain.RelaysOf(table, parameters) {
+	for _, relay := range chain.RelaysOf(table, parameters, o.epoch().Version) {
 		if m := holders[relay]; m.exposure == losesPower && !m.withoutOpening {
 			sturdy, anchored = sturdy+stakes[relay], anchored || m == o.anchor && stakes[relay] > 0
 		}

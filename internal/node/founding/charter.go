@@ -28,9 +28,15 @@ func PublicKey(validator genesis.Validator) string {
 	return hex.EncodeToString(slices.Concat(validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:]))
 }
 
-// readValidators reads a file with the columns name,stake,public_key.
+var validatorColumns = []string{"name", "stake", "public_key", "region?", csvfile.NoOthers}
+
+// Regions returns each validator's region, which is no part of the genesis, or "" if its file gives none.
+func (c Charter) Regions() ([]string, error) {
+	return csvfile.CollectFile(c.Validators, validatorColumns, func(row *csvfile.Row) string { return row.Word("region") })
+}
+
 func readValidators(path string) ([]genesis.Validator, error) {
-	return csvfile.CollectFile(path, []string{"name", "stake", "public_key", csvfile.NoOthers}, func(row *csvfile.Row) genesis.Validator {
+	return csvfile.CollectFile(path, validatorColumns, func(row *csvfile.Row) genesis.Validator {
 		validator := genesis.Validator{Name: readName(row), Stake: row.Uint("stake")}
 		splitKey(row, "validator", validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:])
 		return validator

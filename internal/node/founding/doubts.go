@@ -24,9 +24,14 @@ func checkMembers(file *genesis.File) error {
 }
 
 // Doubts lists what a valid genesis has that its founders are unlikely to want, and that its operators can change.
-func Doubts(file *genesis.File) (doubts []string) {
+func (c Charter) Doubts(file *genesis.File) (doubts []string, _ error) {
 	if apart := time.Duration(file.Parameters.CheckpointInterval/2) * file.Parameters.BlockInterval.Duration(); apart > time.Minute {
 		doubts = append(doubts, fmt.Sprintf("checkpoints are %v apart, and desks wait for the next to get proven positions", apart))
 	}
-	return doubts
+	table, err := file.Table()
+	if err != nil {
+		return nil, err
+	}
+	regions, err := c.Regions()
+	return append(doubts, TableDoubts(table, file.Parameters, file.Version.Number(), regions)...), err
 }

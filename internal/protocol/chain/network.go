@@ -133,7 +133,7 @@ func (n *Network) proofThreshold(statement Statement) stake.Weight {
 	if statement.Kind != Execute {
 		return n.Threshold(statement)
 	}
-	return n.Table.Threshold(func(total uint64) uint64 { return stake.Percent(total, n.Parameters.CheckStakePercent) })
+	return n.Table.Threshold(func(total uint64) uint64 { return stake.Percent(total, n.Parameters.CheckPercent(n.Version)) })
 }
 
 // Certifies reports whether the signers' votes are enough for a certificate of the statement.

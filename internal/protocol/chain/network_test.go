@@ -71,7 +71,7 @@ func TestALongTailGivesOnlyTheRelaysThatThePromisesNeed(t *testing.T) {
 	parameters := genesis.DefaultParameters()
 	for preferred, want := range map[uint32]int{200: 76, 76: 76, 60: 60, 53: 53, 1: 53} {
 		parameters.PreferredRelays = preferred
-		if got := len(chain.RelaysOf(table, parameters)); got != want {
+		if got := len(chain.RelaysOf(table, parameters, genesis.NewestVersion)); got != want {
 			t.Errorf("with %d preferred there are %d relays, want %d", preferred, got, want)
 		}
 	}
@@ -83,7 +83,7 @@ func TestRelaysCanCheckABlockWheneverThereIsAQuorum(t *testing.T) {
 		parameters := genesis.DefaultParameters()
 		parameters.MinimumRelays, parameters.PreferredRelays = 1, rapid.Uint32Range(1, 100).Draw(t, "preferred")
 		parameters.CheckStakePercent = rapid.Uint32Range(34, 41).Draw(t, "check")
-		held, away := table.Sum(stake.SetOf(chain.RelaysOf(table, parameters)...)), table.Total()-stake.Quorum(table.Total())
+		held, away := table.Sum(stake.SetOf(chain.RelaysOf(table, parameters, genesis.NewestVersion)...)), table.Total()-stake.Quorum(table.Total())
 		if 100*(held-away) < uint64(parameters.CheckStakePercent)*table.Total() {
 			t.Fatalf("relays hold %d of %d, too little to check a block with %d away", held, table.Total(), away)
 		}
@@ -154,37 +154,51 @@ func TestTicketsAreWonInProportionToStake(t *testing.T) {
 }
 
 // The first four are relays, with 800 of 1,000, and a quorum can spare 333.
-func TestTheLedgerNodesCertificatesNeedAllTheRelaysStakeButWhatAQuorumCanSpare(t *testing.T) {
-	network := chaintest.New(t, []uint64{366, 233, 101, 100, 99, 99, 2}, func(file *genesis.File) { file.Parameters.MinimumRelays = 1 })
-	for _, statement := range []chain.Statement{{Kind: chain.Check, Height: 1}, {Kind: chain.Execute, Height: 2}} {
-		if network.VerifyCertificate(network.Certify(statement, 0, 3)) == nil || network.VerifyCertificate(network.Certify(statement, 0, 2)) != nil {
-			t.Errorf("%v: 466 must fail, and 467 must pass", statement.Kind)
+func TestWhatTheLedgerNodesCertificatesNeed(t *testing.T) {
+	for _, c := range []struct {
+		version       genesis.Version
+		relays, check uint32
+		want          uint64
+	}{{3, 75, 37, 467}, {4, 75, 37, 401}, {4, 80, 45, 450}, {3, 68, 34, 367}, {4, 68, 34, 401}} {
+		network := chaintest.New(t, []uint64{366, 233, 101, 100, 99, 99, 2}, func(file *genesis.File) {
+			file.Version, file.Parameters.MinimumRelays, file.Parameters.RelayStakePercent, file.Parameters.CheckStakePercent = c.version, 1, c.relays, c.check
+		})
+		for _, statement := range []chain.Statement{{Kind: chain.Check, Height: 1}, {Kind: chain.Execute, Height: 2}} {
+			passes := func(signers ...stake.Index) bool {
+				return network.VerifyCertificate(network.Certify(statement, signers...)) == nil
+			}
+			if got := network.Threshold(statement).Old; got != c.want || passes(0) || passes(0, 3) != (c.want <= 466) || !passes(0, 2) {
+				t.Errorf("%+v: %v takes %d", c, statement.Kind, got)
+			}
 		}
 	}
 }
 
-func TestNoTwoGroupsOfLedgerNodesBothMakeACertificate(t *testing.T) {
-	rapid.Check(t, func(rt *rapid.T) {
-		network := chaintest.New(t, rapid.SliceOfN(rapid.Uint64Range(1, 50), 1, 40).Draw(rt, "stakes"))
-		needed, relays := network.Threshold(chain.Statement{Kind: chain.Execute, Height: 2}).Old, network.Table.Sum(stake.SetOf(network.Relays()...))
-		if 2*needed <= relays || 100*needed < uint64(network.Parameters.CheckStakePercent)*network.Table.Total() {
-			rt.Fatalf("it takes %d of the relays' %d, and all have %d", needed, relays, network.Table.Total())
-		}
-	})
+// Bug 753.
+func TestAFewLargeValidatorsCanBeTheOnlyRelays(t *testing.T) {
+	table := must.Get(stake.NewTable(append(slices.Repeat([]uint64{1500}, 12), slices.Repeat([]uint64{1}, 1988)...)))
+	parameters := genesis.DefaultParameters()
+	parameters.MinimumRelays, parameters.PreferredRelays = 12, 12
+	if before, now := len(chain.RelaysOf(table, parameters, 3)), len(chain.RelaysOf(table, parameters, 4)); before != 125 || now != 12 {
+		t.Errorf("there are %d in version 3, and %d in version 4", before, now)
+	}
 }
 
-func TestAReserveCostsNeitherCopiesNorSlackAndLeavesNoTwoCertificates(t *testing.T) {
+func TestAThirdNeitherMakesNorBlocksACertificateOfLedgerNodes(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
-		stakes, check := rapid.SliceOfN(rapid.Uint64Range(1, 50), 1, 40).Draw(rt, "stakes"), chain.Statement{Kind: chain.Check, Height: 1}
-		core := chaintest.New(t, stakes)
-		network := chaintest.New(t, stakes, func(file *genesis.File) {
-			file.Parameters.MinimumRelays = rapid.Uint32Range(8, 40).Draw(rt, "minimum")
-			file.Parameters.RelayStakePercent = rapid.Uint32Range(75, 100).Draw(rt, "percent")
+		version := genesis.Version(rapid.IntRange(3, 4).Draw(rt, "version"))
+		network := chaintest.New(t, rapid.SliceOfN(rapid.Uint64Range(1, 50), 1, 40).Draw(rt, "stakes"), func(file *genesis.File) {
+			p := &file.Parameters
+			p.MinimumRelays, p.RelayStakePercent = rapid.Uint32Range(1, 40).Draw(rt, "minimum"), rapid.Uint32Range(68, 100).Draw(rt, "percent")
+			file.Version, p.CheckStakePercent = version, rapid.Uint32Range(34, p.RelayStakePercent-34).Draw(rt, "check")
 		})
 		total, relays := network.Table.Total(), network.Table.Sum(stake.SetOf(network.Relays()...))
-		copies, needed := core.Threshold(check).Old, network.Threshold(check).Old
-		if needed != max(copies, relays/2+1) || relays-needed < total-stake.Quorum(total) {
-			rt.Fatalf("it takes %d of the relays' %d, and %d with no reserve; all have %d", needed, relays, copies, total)
+		needed, least := network.Threshold(chain.Statement{Kind: chain.Check, Height: 1}).Old, uint64(network.Parameters.CheckStakePercent)
+		if version == 4 {
+			least = max(least, 37)
+		}
+		if 2*needed <= relays || 100*needed < least*total || relays-needed < total-stake.Quorum(total) {
+			rt.Fatalf("it takes %d of the relays' %d, and all have %d", needed, relays, total)
 		}
 	})
 }
@@ -255,12 +269,9 @@ func TestTheStandInsForManyAnchorsDoubleUntilItIsTheAnchorsTurn(t *testing.T) {
 }
 
 func TestTheSlackIsWhatCheckCanSpareBesideAnOutage(t *testing.T) {
-	for validators, want := range map[int][2]float64{2000: {0.07, 0.084}, 500: {0.033, 0.04}} {
-		network := chaintest.New(t, must.Get(stake.Generate("solana", validators, 1)), func(file *genesis.File) {
-			if validators == 2000 { // with the reserve that the documents advise
-				file.Parameters.RelayStakePercent, file.Parameters.PreferredRelays = 80, 256
-			}
-		})
+	for version, want := range map[genesis.Version][2]float64{4: {0.074, 0.077}, 3: {0.033, 0.04}} {
+		validators := map[genesis.Version]int{4: 2000, 3: 500}[version]
+		network := chaintest.New(t, must.Get(stake.Generate("solana", validators, 1)), func(file *genesis.File) { file.Version = version })
 		table, slack := network.Table, network.LedgerSlack()
 		if share := float64(slack) / float64(table.Total()); share < want[0] || share > want[1] {
 			t.Errorf("%d validators have a slack of %.3f", validators, share)
@@ -269,7 +280,7 @@ func TestTheSlackIsWhatCheckCanSpareBesideAnOutage(t *testing.T) {
 		if needed := network.Threshold(chain.Statement{Kind: chain.Check, Height: 1}).Old; left != needed {
 			t.Errorf("that leaves %d, and Check needs %d", left, needed)
 		}
-		if largest := table.Largest()[0]; network.IsIndispensable(largest) != (validators == 500) {
+		if largest := table.Largest()[0]; network.IsIndispensable(largest) != (version == 3) {
 			t.Errorf("the largest of %d has %d, and the slack is %d", validators, table.Of(largest), slack)
 		}
 	}

@@ -2,7 +2,7 @@
 
 import { drawCommittee } from "./committee.js";
 import { signed } from "./keys.js";
-import { type Table, statementSize } from "./table.js";
+import { type Table, checkPercent, statementSize } from "./table.js";
 import { Reader, check, equal, hash, hashSize, join, u32, u64, u8 } from "./wire.js";
 
 /** The size of a header up to the change that it may name. */
@@ -76,7 +76,7 @@ export function verifyCertificate(chainId: Uint8Array, tables: Electorate, certi
   const scales = kind === "validate"
     ? [{ weights: drawCommittee(chainId, old, header.height, header.iteration), total: BigInt(old.parameters.committee_seats) }]
     : tables.map((table) => ({ weights: table.validators.map((each) => each.stake), total: table.totalStake }));
-  const percent = old.parameters.check_stake_percent;
+  const percent = checkPercent(old.parameters, old.version);
   const [quorum] = scales.map(({ weights, total }) => {
     const held = signers.reduce((sum, signer) => sum + (weights[signer] ?? 0n), 0n);
     if (kind === "execute") check(100n * held >= BigInt(percent) * total, `the execute certificate's signers do not hold ${percent}% of stake`);

@@ -49,7 +49,7 @@ export function parseGenesis(json: string): Genesis {
   const founders = parseFounders(file.members ?? []);
   const operators = { keys: new Map([...founders].filter(([member]) => file.roles.operators?.includes(member))), threshold: Number(file.roles.operator_threshold) };
   return {
-    ...makeTable(0, id, validators, parameters, predecessor?.operators ?? operators),
+    ...makeTable(0, id, validators, parameters, predecessor?.operators ?? operators, Number(file.protocol_version ?? (format === 1 ? 1 : 2))),
     name: file.name,
     chainId: id,
     founders,

@@ -40,18 +40,23 @@ export interface Table {
   id: Uint8Array;
   validators: Validator[];
   totalStake: bigint;
+  /** The protocol version. */
+  version: number;
   parameters: Parameters;
   /** The numbers of the validators that keep a ledger, largest first. Only they serve desks. */
   relays: number[];
   operators: Operators;
 }
 
-export function makeTable(epoch: number, id: Uint8Array, validators: Validator[], parameters: Parameters, operators: Operators): Table {
+export function makeTable(epoch: number, id: Uint8Array, validators: Validator[], parameters: Parameters, operators: Operators, version: number): Table {
   const totalStake = validators.reduce((total, each) => total + each.stake, 0n);
   check(totalStake > 0n, "no validator has any stake");
   check(parameters.check_stake_percent >= 34 && parameters.committee_seats >= 100, "the parameters would let too little stake sign");
-  return { epoch, id, validators, totalStake, parameters, operators, relays: chooseRelays(validators, totalStake, parameters) };
+  return { epoch, id, validators, totalStake, version, parameters, operators, relays: chooseRelays(validators, totalStake, parameters, version) };
 }
+
+/** checkPercent is the least share of all stake whose ledger nodes vouch for a block. */
+export const checkPercent = ({ check_stake_percent }: Parameters, version: number): number => Math.max(check_stake_percent, version < 4 ? 0 : 37);
 
 const validatorsPerRelay = 16;
 
@@ -59,11 +64,12 @@ const validatorsPerRelay = 16;
  * chooseRelays takes the largest validators until they hold their share of stake, and are enough in number.
  * Beyond the preferred number, that share is only what checks a block plus what a quorum can do without.
  */
-function chooseRelays(validators: Validator[], totalStake: bigint, parameters: Parameters): number[] {
+function chooseRelays(validators: Validator[], totalStake: bigint, parameters: Parameters, version: number): number[] {
   const largestFirst = holders(validators).sort((a, b) => Number(validators[b].stake - validators[a].stake));
-  const atLeast = Math.max(parameters.minimum_relays, Math.floor(largestFirst.length / validatorsPerRelay));
+  const forLeaves = Math.min(Math.floor(largestFirst.length / validatorsPerRelay), version < 4 ? Infinity : parameters.preferred_relays);
+  const atLeast = Math.max(parameters.minimum_relays, forLeaves);
   const percent = (share: number) => (totalStake * BigInt(share) + 99n) / 100n;
-  const needed = percent(parameters.check_stake_percent) + (totalStake - 1n) / 3n;
+  const needed = percent(checkPercent(parameters, version)) + (totalStake - 1n) / 3n;
   const relays: number[] = [];
   let held = 0n;
   for (const validator of largestFirst) {
@@ -106,7 +112,7 @@ export function readChange(reader: Reader): Change {
 }
 
 /** A Draft is a table while a change is being made to it. Its rows are replaced, never modified. */
-interface Draft { validators: Validator[]; parameters: Parameters; operators: Operators; newKeys: Pick<Validator, "name" | "voteKey" | "proofOfPossession">[] }
+interface Draft { validators: Validator[]; version: number; parameters: Parameters; operators: Operators; newKeys: Pick<Validator, "name" | "voteKey" | "proofOfPossession">[] }
 
 /**
  * applyChange gives the table that a change would make. It leaves the amendments' authority to the seal that
@@ -115,7 +121,7 @@ interface Draft { validators: Validator[]; parameters: Parameters; operators: Op
  */
 export function* applyChange(base: Table, change: Change): Generator<void, Table> {
   check(equal(change.base, base.id) && change.epoch > base.epoch, `the handover to epoch ${change.epoch} does not follow epoch ${base.epoch}`);
-  const draft: Draft = { validators: [...base.validators], parameters: base.parameters, operators: base.operators, newKeys: [] };
+  const draft: Draft = { validators: [...base.validators], version: base.version, parameters: base.parameters, operators: base.operators, newKeys: [] };
   for (const amendment of change.amendments) {
     const { kind, terms } = Reader.whole(amendment, "an amendment", (reader) => readAmendment(reader, formatOf(base.parameters)));
     Reader.whole(terms, "an amendment", (reader) => amend[kind](draft, reader));
@@ -124,7 +130,7 @@ export function* applyChange(base: Table, change: Change): Generator<void, Table
     yield;
     checkPossession(key);
   }
-  return makeTable(change.epoch, change.id, draft.validators, draft.parameters, draft.operators);
+  return makeTable(change.epoch, change.id, draft.validators, draft.parameters, draft.operators, draft.version);
 }
 
 export const readStakes = (terms: Reader): [number, bigint][] => terms.list(maxValidators, () => [Number(terms.varint()), terms.varint()]);
@@ -133,7 +139,7 @@ export const readStakes = (terms: Reader): [number, bigint][] => terms.list(maxV
 export function amendStakes(base: Table, epoch: number, id: Uint8Array, stakes: [number, bigint][]): Table {
   const validators = [...base.validators];
   for (const [index, stake] of stakes) update({ validators }, index, { stake });
-  return makeTable(epoch, id, validators, base.parameters, base.operators);
+  return makeTable(epoch, id, validators, base.parameters, base.operators, base.version);
 }
 
 function readAmendment(reader: Reader, format: Format): { kind: number; terms: Uint8Array } {
@@ -155,7 +161,8 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
     draft.operators = { keys: new Map(terms.list(maxOperators, () => readOperator(terms))), threshold: terms.u32() };
   },
   3: function upgrade(draft, terms) {
-    terms.take(12); // the version and the earliest height
+    draft.version = terms.u32();
+    terms.take(8); // the earliest height
     draft.parameters = Object.fromEntries(parameterNames[formatOf(draft.parameters)].map((name) => [name, isFlag(name) ? Number(terms.flag()) : terms.u32()])) as Parameters;
   },
   4: function rotateKeys(draft, terms) {

@@ -202,7 +202,7 @@ test("draws relays by stake, however many there are", () => {
   const honest = Array.from({ length: 1800 }, (_, rank) => BigInt(Math.round(1e7 / (rank + 1))));
   const faulty = Array<bigint>(200).fill((honest.reduce((sum, each) => sum + each) * 3n) / 7n / 200n);
   const validators = [...honest, ...faulty].map((stake) => ({ ...genesis.validators[0], stake }));
-  const table = makeTable(0, genesis.id, validators, { ...genesis.parameters, relay_stake_percent: 75, preferred_relays: 200 }, genesis.operators);
+  const table = makeTable(0, genesis.id, validators, { ...genesis.parameters, relay_stake_percent: 75, preferred_relays: 200 }, genesis.operators, 4);
   const addresses = ["validator,api", ...validators.map((_, index) => `${index},https://v${index}`)].join("\n");
   const isFaulty = (node: string) => Number(node.slice("https://v".length)) >= honest.length;
   const byNumber = table.relays.filter((relay) => relay >= honest.length).length / table.relays.length;
