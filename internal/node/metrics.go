@@ -85,7 +85,8 @@ func (m *metrics) watchValidator(v *validator) {
 	m.watchPeers(v.transport, peer.Consensus)
 	m.watchPressure(v.pressure)
 	m.gauge("relay", "1 if this validator is a relay, and so should have a ledger node.", nil, func() uint64 { return oneIf(v.engine.Status().Relay) })
-	m.gauge("block_gap_milliseconds", "The time that this validator now expects between blocks of transfers.", nil, func() uint64 { return uint64(v.engine.Status().Gap.Milliseconds()) })
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "block_gap_seconds", Help: "The time that this validator now expects between blocks of transfers."},
+		func() float64 { return v.engine.Status().Gap.Seconds() })
 	m.gauge("refuses_dates", "1 if this validator's clock made it refuse a block at the last height of transfers.", nil, func() uint64 { return oneIf(v.engine.Status().RefusesDates) })
 	m.gauge("ledger_node_linked", "1 if this validator's ledger node is following the chain.", nil, func() uint64 { return oneIf(v.engine.Status().Followed) })
 	m.gauge("standby_ready", "1 if this validator has a second ledger node that could take over now.", nil, func() uint64 { return oneIf(v.engine.Status().Twins.Ready) })

@@ -157,7 +157,7 @@ func TestTheContainersCommandPublishesEveryPortThatItExposes(t *testing.T) {
 func TestAValidatorIsNotHealthyUntilItsArchiveIsWhole(t *testing.T) {
 	n := startNetwork(t, 1)
 	v, before := n.validators[0], n.transfer("before")
-	v.awaitVoting(before.Height + 8) // Past some checkpoints.
+	v.awaitCheckpointsPast(before.Height)
 	v.stop()
 	path := filepath.Join(v.home.Ledger.Data, "chain", "0000000000000001")
 	backup := filepath.Join(t.TempDir(), "ledger")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -107,7 +108,7 @@ func isSigningRecord(path string) bool { return filepath.Base(filepath.Dir(path)
 func TestCorruptChainDataIsFetchedAgain(t *testing.T) {
 	n := startNetwork(t, 4)
 	v, before := n.validators[0], n.transfer("before")
-	v.awaitVoting(before.Height + 8) // Past some checkpoints.
+	v.awaitCheckpointsPast(before.Height)
 	v.stop()
 	for _, dir := range []string{v.home.Paths.Data, v.home.Ledger.Data} {
 		damage(n, dir, func(path string) bool { return !isSigningRecord(path) })
@@ -124,6 +125,15 @@ func TestCorruptChainDataIsFetchedAgain(t *testing.T) {
 	}
 }
 
+func (v *validator) awaitCheckpointsPast(height uint64) {
+	v.Helper()
+	v.awaitVoting(height + 8)
+	v.await("past two checkpoints", func(*v1.GetNetworkResponse) bool {
+		saved, _ := filepath.Glob(filepath.Join(v.home.Ledger.Data, "checkpoints", strings.Repeat("[0-9]", 16)))
+		return len(saved) >= 2 && filepath.Base(saved[len(saved)-2]) > fmt.Sprintf("%016d", height)
+	})
+}
+
 func TestAnArchiveKeepsItsHistoryAndIsNotHealthyUntilItIsWhole(t *testing.T) {
 	n := startNetwork(t, 4)
 	v, before := n.validators[0], n.transfer("before")
@@ -131,7 +141,7 @@ func TestAnArchiveKeepsItsHistoryAndIsNotHealthyUntilItIsWhole(t *testing.T) {
 		v.await(condition.String(), func(status *v1.GetNetworkResponse) bool { return status.Condition == condition })
 	}
 	for _, each := range n.validators {
-		each.awaitVoting(before.Height + 8) // Past some checkpoints.
+		each.awaitCheckpointsPast(before.Height)
 	}
 	for _, each := range n.validators {
 		each.stop()
