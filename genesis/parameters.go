@@ -67,7 +67,7 @@ type Parameters struct {
 	// After a full block the next one opens at once.
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
-	// CheckpointInterval is the number of heights between checkpoints, and from protocol version 4 on about the least
+	// CheckpointInterval is the number of heights between checkpoints, and where IsPaced about the least
 	// number of seconds. A relay that returns replays about that many
 	// blocks from its own disk, and as many from its peers. Each relay hashes what has changed within half of this interval.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
@@ -138,6 +138,11 @@ func (p Parameters) LongestGap(version uint32) time.Duration {
 		return p.BlockInterval.Duration()
 	}
 	return max(p.BlockInterval.Duration(), usualGap)
+}
+
+// IsPaced reports whether the gap between blocks can vary.
+func (p Parameters) IsPaced(version uint32) bool {
+	return p.BlockInterval.Duration() < p.LongestGap(version)
 }
 
 // ValidateForUse is Validate for the parameters of a real network. Only simulations may have fewer than

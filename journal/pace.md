@@ -32,4 +32,4 @@ The gap is the shortest that suits present relays with the ledger share. That is
 
 ## Counting in seconds
 
-Checkpoints, `keep_blocks`, listings, the waits for stragglers, readmission, leaves' keep-alives, turns of amendments and the ledger's idea of a stall now go by time, or by the longest gap. Checkpoints stay on multiples of their interval, and skip those that come too soon, so a network of 2 s has the same ones as before. Left in heights on purpose: how far a ledger node may lag and still serve desks, the age of Ready votes, and what a bucket's archive keeps on disk.
+Checkpoints, `keep_blocks`, listings, the waits for stragglers, readmission, leaves' keep-alives, turns of amendments and the ledger's idea of a stall now go by time, or by the longest gap. Checkpoints stay on multiples of their interval, and where the gap can vary they skip those that come too soon. Left in heights on purpose: how far a ledger node may lag and still serve desks, the age of Ready votes, and what a bucket's archive keeps on disk.

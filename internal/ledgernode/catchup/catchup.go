@@ -156,7 +156,7 @@ func New(config Config) *Service {
 // Follow says which electorate is in force, and which relays to fetch from.
 func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
 	s.interval, s.fetcher.table = uint64(network.Parameters.CheckpointInterval), network.Table
-	s.skipsCheckpoints = network.Parameters.BlockInterval.Duration() < network.LongestGap()
+	s.skipsCheckpoints = network.Parameters.IsPaced(network.Version)
 	s.server.shareWith(len(relays))
 	for _, each := range s.fetcher.all {
 		if !slices.Contains(relays, each.peer) {

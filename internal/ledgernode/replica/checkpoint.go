@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -52,39 +51,40 @@ func (e *execution) checkpointInterval() uint64 {
 	return uint64(e.succession.Epoch.Parameters.CheckpointInterval)
 }
 
-// isSoonAfter reports whether the block is dated so soon after a checkpoint that so many heights have passed much faster
-// than one a second. It is never so before protocol version 4.
-func (e *execution) isSoonAfter(c *checkpoint, heights uint64) bool {
+// checkpointStep reports whether the block is to take a checkpoint, or to vouch for the last.
+//
+// Where the gap between blocks varies, it skips the multiples of the interval that come much sooner than a height a second
+// would bring them, and puts off the vouching likewise. So both take their usual time.
+func (e *execution) checkpointStep() (takes, vouches bool) {
 	const leastMillisecondsAHeight = 750
-	return e.succession.Epoch.Version >= genesis.Version4 && e.block.Time < c.time+heights*leastMillisecondsAHeight
-}
-
-func (e *execution) isToVouchFor(c *checkpoint) bool {
-	interval := e.checkpointInterval()
-	if e.succession.Epoch.Version < genesis.Version4 {
-		return e.block.Height%interval == interval/2
+	c, height, interval := &e.commitment, e.block.Height, e.checkpointInterval()
+	if epoch := e.succession.Epoch; !epoch.Parameters.IsPaced(epoch.Version) {
+		return height%interval == 0, height%interval == interval/2 && c.next != nil
 	}
-	return e.block.Height >= c.height+interval/2 && !e.isSoonAfter(c, interval/2)
+	hasLasted := func(heights uint64) bool { return e.block.Time >= c.last.time+heights*leastMillisecondsAHeight }
+	if c.next == nil {
+		return height%interval == 0 && hasLasted(interval), false
+	}
+	return false, height >= c.next.height+interval/2 && hasLasted(interval/2)
 }
 
 // followCheckpoints does the work for checkpoints that belongs to the block just applied. At a multiple of the
 // checkpoint interval it takes a checkpoint, and half an interval later it puts that checkpoint's roots in the summary.
-// Where blocks come quickly, it skips some multiples and puts off the roots, so that both take their usual time.
 func (r *Replica) followCheckpoints(e *execution) error {
-	interval, c := e.checkpointInterval(), &e.commitment
+	c := &e.commitment
 	if e.block.Height == r.network.Origin.Height+1 {
 		if err := c.vouchForBooks(); err != nil {
 			return err
 		}
 	}
-	switch {
-	case e.block.Height%interval == 0 && !e.isSoonAfter(c.last, interval) && (c.next == nil || e.succession.Epoch.Version < genesis.Version4):
+	switch takes, vouches := e.checkpointStep(); {
+	case takes:
 		r.takeBooksIfDue(c, r.ledger, &e.block.Header)
 		c.next = &checkpoint{height: e.block.Height, time: e.block.Time, commitment: *c, previous: c.last, snapshot: r.ledger.Snapshot()}
 		if c.last = c.next; !e.replayed {
 			r.uncut.Store(c.next)
 		}
-	case c.next != nil && e.isToVouchFor(c.next):
+	case vouches:
 		c.next.cut()
 		c.vouched, c.next = c.next.name, nil
 		return c.vouchForBooks()
