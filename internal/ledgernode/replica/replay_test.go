@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -135,4 +136,26 @@ func TestAReplayEndsWithTheBlockThatBringsEnoughOutcomes(t *testing.T) {
 	if count := must.Get(v.ReplaySome(leader.past(1, testInterval), outcomes)); count != heights || v.Final().Height != uint64(heights) {
 		t.Errorf("%d outcomes are in %d blocks, but it took %d and is at height %d", outcomes, heights, count, v.Final().Height)
 	}
+}
+
+// Each height here is dated an interval after the last, so 6 s are 24 heights.
+func TestQuickBlocksMakeNoMoreCheckpointsASecond(t *testing.T) {
+	w := newWorldWith(t, func(p *genesis.Parameters) { p.BlockInterval = 250 })
+	leader, v := w.validator(), w.validator()
+	var links []link
+	var vouchedAt []uint64
+	for before := uint64(0); len(links) < 62; {
+		links = append(links, leader.settle())
+		if vouched := leader.view.Load().commitment.vouched.height; vouched != before {
+			before, vouchedAt = vouched, append(vouchedAt, vouched, leader.Final().Height)
+		}
+	}
+	if !slices.Equal(vouchedAt, []uint64{24, 36, 48, 60}) {
+		t.Errorf("the checkpoints, each with the block that vouches for it, are %v", vouchedAt)
+	}
+	v.follow(links[:33])
+	v.saveCheckpoints()
+	v.losePower()
+	v.follow(links)
+	v.agreeWith(leader, links)
 }

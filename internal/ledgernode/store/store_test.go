@@ -25,7 +25,7 @@ var small = Options{SegmentSize: 8 << 10}
 // sample makes up a height's block. The store verifies nothing, so nothing is signed.
 func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes []byte) {
 	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
-	block := &chain.Block{Header: chain.Header{Height: height, Parent: parentOfSample(height)}, Validation: certificate}
+	block := &chain.Block{Header: chain.Header{Height: height, Parent: parentOfSample(height), Time: 250 * height}, Validation: certificate}
 	for i := range height % 4 {
 		batches = append(batches, bytes.Repeat(fmt.Appendf(nil, "batch %d of %d;", i, height), 40))
 		block.Batches = append(block.Batches, sha256.Sum256(batches[i]))
@@ -207,6 +207,16 @@ func TestPendingBatchesSurviveUntilTheyExpire(t *testing.T) {
 	must.Succeed(t, grow(s, pendingHeights+2*finalHeights))
 	if _, err := s.Batch(orphan); !errors.Is(err, ErrNotFound) || len(s.tail.held) > 5*finalHeights {
 		t.Fatalf("%v, with %d held", err, len(s.tail.held))
+	}
+}
+
+func TestQuickBlocksAreKeptForTheirTime(t *testing.T) {
+	s := open(t, disk.NewMemory(), Options{SegmentSize: 4 << 10, KeepHeights: 5, KeepTime: 20 * time.Second})
+	for height := uint64(10); height <= 200; height += 10 {
+		must.Succeed(t, errors.Join(grow(s, height), checkpoint(s, height, nil)))
+	}
+	if oldest := s.Oldest(); oldest > 121 || oldest < 110 {
+		t.Errorf("20 s are 80 heights, and of 200 it keeps those from %d", oldest)
 	}
 }
 
