@@ -297,7 +297,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [102](bugs/bug-102-every-copy-of-an-answer-verified.md) | a returning ledger node verified every copy of an answer | mended |
 | [103](bugs/bug-103-receipts-on-a-replaceable-child.md) | a receipt could rest on a block that was then replaced | mended |
 | [104](bugs/bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
-| [105](bugs/bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
+| [105](bugs/bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | mended |
 | [106](bugs/bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hid a circle of payments | mended |
 | [107](bugs/bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
 | [108](bugs/bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |

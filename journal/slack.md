@@ -47,3 +47,16 @@ In the test on four validators, one run: the disk of the needed ledger node hung
 If only the link to the active one is cut, both call the peers until it notices, which takes up to 10 s.
 
 An operator can instead split the stake among validators that are each under the slack. That costs no time at all.
+
+## Version 4: half of the relays' stake
+
+The default stayed at 3.3% above, to keep 41.7% against forgery and lost disks. But a model of random outages of 30% stalled in two of five if a fifth of the other ledger nodes were slow, and slow machines in an outage are far likelier than a malicious third beside lost disks. So version 4 takes the trade that was refused: a certificate needs over half of the relays' stake, and at least 37% of all. The core and the reserve are left only for older versions.
+
+| Simulated: relays with 30% killed, and ledger nodes with 7% starved for 18 s, at 100 rows a second | Relays | Late rows | Worst wait |
+|---|---|---|---|
+| The bench's table of 2,000 | 198 | 0 of 3,200 | 3.1 s |
+| Solana's table of 1,283 | 125 | 0 of 3,200 | 3.2 s |
+
+Under the old rule the second had 1,034 of 3,000 late, by up to 20 s.
+
+**The price.** Forging takes 37.5% in place of 41.7%, and beside a malicious third, lost disks of 4.2% lose a block. `TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked` shows it: it holds with 40% in version 3, and in version 4 only with 35%. A flat table has relays of 70.3% and was at 37% already, so it gains nothing.

@@ -1,6 +1,6 @@
 # Bug 105: in an outage, a few ledger nodes that are down stop transfers
 
-**Known issue.** A ledger node that is down counts like stake that is offline, although its validator votes. With relays of 30% of stake away, ledger nodes of another 3.3% that keep crashing stop all transfers until some are back. Nothing is lost. Treat a ledger node that is down as urgently as a validator. A reserve of relays gives more slack, but by default only networks of a few dozen validators have one. Others can raise `relay_stake_percent` and `preferred_relays`.
+**Mended in protocol version 4,** by [the least share](../slack.md#version-4-half-of-the-relays-stake), which the rest of this page had refused. Ledger nodes with more than the slack still stop transfers, which is bug 83.
 
 **Found by.** A review of the fix for bug 1, on real processes.
 
@@ -30,4 +30,4 @@ A genesis that raises `relay_stake_percent` for the sake of more copies must now
 **Why no threshold mends it.** Let relays hold `S`, and a certificate need `c`. Beside an outage of 30%, ledger nodes with `S − 30% − c` may fail. Beside a malicious third, disks with under `c − 33.3%` may be lost. Those add up to `S − 63.3%` whatever `c` is, so each unit of slack is taken from a receipt's safety.
 We tried the least share, which is 37% or half of the relays' stake. This bug's test then passes, and bug 83's still fails. But so does `TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked`: the chain stops for good. So we dropped it. The status names the cause, and the remedy.
 
-**Test.** `TestTheReserveStandsInForLedgerNodesThatFailInAnOutage`, `TestAReserveCostsNeitherCopiesNorSlackAndLeavesNoTwoCertificates`, `TestAStallForWantOfALedgerNodeIsBlamedOnIt`, and for what is open `TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage`
+**Test.** `TestTheReserveStandsInForLedgerNodesThatFailInAnOutage`, `TestAStallForWantOfALedgerNodeIsBlamedOnIt`, `TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage`

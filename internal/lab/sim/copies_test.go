@@ -3,11 +3,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -94,14 +96,21 @@ func TestABackupGetsTheChainGoingWhenAllWhoCheckedItsBlocksLoseTheirDisks(t *tes
 	}
 }
 
-// Fifteen of twenty equal validators are relays. Seven ledger nodes end as soon as they start, while their
-// validators vote on. The other eight, with 40% of stake, then lose their directories.
+// Fifteen of twenty equal validators are relays. Some ledger nodes end as soon as they start, while their validators vote on.
+// The others, which are just too few for a certificate, then lose their directories. They hold 35% of stake, or 40% in version 3.
 func TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked(t *testing.T) {
-	w := running(t, 15, slices.Repeat([]uint64{100}, 20)...)
+	for version, working := range map[genesis.Version]int{genesis.Version3: 8, genesis.Version4: 7} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			loseTheOnlyLedgerNodesThatWorked(t, unstartedIn(t, version, withRelays(15), slices.Repeat([]uint64{100}, 20)...).warmUp(), working)
+		})
+	}
+}
+
+func loseTheOnlyLedgerNodesThatWorked(t *testing.T, w *world, working int) {
 	until := w.now + 30*time.Second
 	var keepIdle func()
 	keepIdle = func() {
-		for _, m := range w.relays[8:] {
+		for _, m := range w.relays[working:] {
 			if m.ledgerNode != nil {
 				m.ledgerNode.end(false)
 			}
@@ -115,7 +124,7 @@ func TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked(t *testing.T) {
 	sent := w.load.newTransfer()
 	w.load.submit(sent)
 	w.run(until - w.now)
-	for _, m := range w.relays[:8] {
+	for _, m := range w.relays[:working] {
 		m.loseLedger()
 	}
 	expectTransfer(t, w, 5*time.Minute)

@@ -104,7 +104,7 @@ func (m *machine) starveLedgerNode() {
 func TestAStallForWantOfALedgerNodeIsBlamedOnIt(t *testing.T) {
 	for name, life := range map[string]time.Duration{"it never vouches": briefLife, "it vouches now and then": 250 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			w := running(t, 4, slices.Repeat([]uint64{5}, 20)...)
+			w := running(t, 4, slices.Insert(slices.Repeat([]uint64{5}, 18), 6, 10)...) // Validator 6 has more than the slack.
 			w.drop(stake.SetOf(0, 1, 2, 3, 4, 5), true)
 			w.run(promisedWait)
 			w.machines[6].keepCrashing(life, 15*time.Second)
@@ -126,9 +126,6 @@ func TestAStallForWantOfALedgerNodeIsBlamedOnIt(t *testing.T) {
 
 // The validators that are connected hold 70% of stake, and the ledger nodes that run hold 65%.
 func TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage(t *testing.T) {
-	if openbug.Fails(t, 105, "a transfer is confirmed") {
-		return
-	}
 	w := running(t, 4, 30, 35, 30, 5)
 	w.drop(stake.SetOf(0), true)
 	w.machines[3].keepCrashing(briefLife, time.Hour)

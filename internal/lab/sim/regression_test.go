@@ -186,8 +186,8 @@ func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSecondsOfAPartition(t
 	if openbug.Fails(t, 130, "the first receipt took") {
 		return
 	}
-	for seed := range uint64(24) {
-		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
+	for seed := range uint64(24) { // In version 3 a Check needs the smallest validator too.
+		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4), Version: genesis.Version3}.world(seed)).warmUp()
 		w.drop(stake.SetOf(0), true)
 		resetClocks(w, w.machines[1:3], 5*time.Minute)
 		w.run(4 * time.Second)

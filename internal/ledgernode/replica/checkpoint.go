@@ -22,7 +22,7 @@ import (
 //
 // Each is made from the one before, so all are cut, in order. But not all need be saved: one that isn't hands its pieces on.
 type checkpoint struct {
-	// height and time are its block's.
+	// height and time are its block's. The origin has no time.
 	height, time uint64
 	// final is the checkpoint's block with its proof. It is set before the checkpoint falls due to be saved, and never for
 	// the chain's origin.

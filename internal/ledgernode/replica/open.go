@@ -227,7 +227,7 @@ func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
 	}
 	hash := r.network.Genesis.Opening
 	start := &base{final: r.network.Origin, results: chain.Results{State: hash}, ledger: opened, commitment: commitment{Summary: Summary{running: hash}}}
-	start.commitment.last = &checkpoint{height: start.final.Height, time: start.final.Time, snapshot: opened.Snapshot()}
+	start.commitment.last = &checkpoint{height: start.final.Height, snapshot: opened.Snapshot()}
 	start.begin(inherited)
 	return start, nil
 }

@@ -150,10 +150,10 @@ func TestQuickBlocksMakeNoMoreCheckpointsASecond(t *testing.T) {
 			before, vouchedAt = vouched, append(vouchedAt, vouched, leader.Final().Height)
 		}
 	}
-	if !slices.Equal(vouchedAt, []uint64{24, 36, 48, 60}) {
+	if !slices.Equal(vouchedAt, []uint64{8, 20, 32, 44}) {
 		t.Errorf("the checkpoints, each with the block that vouches for it, are %v", vouchedAt)
 	}
-	v.follow(links[:33])
+	v.follow(links[:41])
 	v.saveCheckpoints()
 	v.losePower()
 	v.follow(links)
