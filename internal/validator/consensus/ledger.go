@@ -142,7 +142,7 @@ func (l *ledgerNode) awaitTip(h *height) {
 		ready = l.clock.Now
 	}
 	if p := &h.pacemaker; p.open == 1 {
-		p.openedAt = timer.Later(p.openedAt, timer.Earlier(ready, h.enteredAt.Add(l.waits.Interval())))
+		p.openedAt = timer.Later(p.openedAt, timer.Earlier(ready, h.enteredAt.Add(l.waits.LongestGap())))
 	}
 }
 
