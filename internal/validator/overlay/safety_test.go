@@ -111,7 +111,7 @@ func TestNobodyRatifiesABlockThatGoesBackInTime(t *testing.T) {
 func newClusterOnTheBrink(t *testing.T) *cluster {
 	return newCluster(t, func(file *genesis.File) {
 		file.Parameters.MinimumRelays, file.Parameters.RelayStakePercent, file.Parameters.CheckStakePercent = 3, 68, 34
-		for i, held := range []uint64{174, 173, 107, 333, 107, 106} {
+		for i, held := range []uint64{185, 185, 99, 333, 99, 99} {
 			file.Validators[i].Stake = held
 		}
 	})
