@@ -811,8 +811,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
 | [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | mended |
-| [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | **open** |
-| [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | **open** |
 | [753](bugs/bug-753-relays-beyond-their-stake.md) | one validator in 16 is a relay, however little stake it has | mended |
 | [766](bugs/bug-766-rough-edges-for-a-custodian.md) | smaller faults of a custodian's commands | **open** |
 | [769](bugs/bug-769-no-room-for-a-thousand-clients.md) | a network of up to 16 relays may have no room for over 1,024 clients | **open** |
