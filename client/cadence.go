@@ -39,13 +39,16 @@ func (c *cadence) note(block *receipt.Block, now time.Time) bool {
 // gap is how long after the newest block the next is expected. One late block says nothing of the next.
 func (c *cadence) gap() time.Duration { return max(c.interval, min(c.gaps[0], c.gaps[1], longestGap)) }
 
+// heightsIn returns how many heights pass in some time, and at least one pair.
+func (c *cadence) heightsIn(span time.Duration) uint64 { return 2 * uint64(max(span/c.gap(), 1)) }
+
 // stall is zero unless the chain has stalled, and then grows with the stall. Gatherings stay for that long, and so long
 // passes between tries. Otherwise the end of a stall would find thousands of tiny envelopes, each at every relay.
 func (c *cadence) stall(now time.Time) time.Duration {
 	if c.blocks < 2 {
 		return 0
 	}
-	return min(max(now.Sub(c.learnedAt)-c.interval-stallTime, 0)/2, longestBackOff)
+	return min(max(now.Sub(c.learnedAt)-c.gap()-stallTime, 0)/2, longestBackOff)
 }
 
 // slowness is how much longer than slowDecision the newest block took to decide, or the next is taking.
@@ -87,4 +90,11 @@ func earlyDepartures(gap time.Duration) []time.Duration {
 		return []time.Duration{35}
 	}
 	return nil
+}
+
+// cadenceNow returns a copy, and takes the mutex itself.
+func (c *Client) cadenceNow() *cadence {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return new(c.cadence)
 }

@@ -73,3 +73,17 @@ func TestOnlyWhileBlocksAndRelaysAreBothSlowDoesAllWaitForTheLastCall(t *testing
 		}
 	}
 }
+
+func TestHowFarARelayMayLagIsCountedInSeconds(t *testing.T) {
+	for gap, want := range map[time.Duration]uint64{250: 16, 500: 8, 2000: 2, 3000: 2} {
+		c, start := offlineClient(), time.Now()
+		c.cadence.interval = 250 * time.Millisecond
+		for pair := range time.Duration(20) {
+			made := start.Add(pair * gap * time.Millisecond)
+			c.advance(&receipt.Block{Height: uint64(1 + 2*pair), Time: uint64(made.UnixMilli())}, made)
+		}
+		if got := c.final - c.level(); got != want {
+			t.Errorf("with blocks %d ms apart it may lag by %d heights, want %d", gap, got, want)
+		}
+	}
+}

@@ -17,13 +17,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-const (
-	// maxFeedLag is how many heights a followed node may be behind the others before it is left.
-	maxFeedLag = 4
-	// An honest page that does not reach the head has at least so many entries or bytes. A node that sends less is
-	// left, or it could drag a read out for ever.
-	leastPageEntries, leastPageBytes = 16, 128 << 10
-)
+// An honest page that does not reach the head has at least so many entries or bytes. A node that sends less is
+// left, or it could drag a read out for ever.
+const leastPageEntries, leastPageBytes = 16, 128 << 10
 
 // A FeedRequest says what to read of a member's history.
 type FeedRequest struct {
@@ -154,7 +150,7 @@ func (f *feedReader) readFrom(ctx context.Context, n *Connection) (over bool, _ 
 		switch atHead = page.AtHead; {
 		case atHead && !f.Follow && page.Head.Height >= min(f.floor, floor): // A handover can lower the client's floor.
 			return true, nil
-		case atHead && (!f.Follow || page.Head.Height+maxFeedLag < floor):
+		case atHead && (!f.Follow || page.Head.Height+f.client.cadenceNow().heightsIn(2*levelTime) < floor):
 			return false, errBehind(n, page.Head.Height, floor)
 		case !atHead && len(page.Entries) < leastPageEntries && len(response.Page) < leastPageBytes:
 			return false, fmt.Errorf("%s sends too little at a time", n.name())
@@ -167,7 +163,7 @@ func (f *feedReader) waitFor(atHead bool) time.Duration {
 	if !atHead {
 		return 0
 	}
-	return f.client.receipts.History().Latest().Parameters.BlockInterval.Duration()
+	return f.client.cadenceNow().gap()
 }
 
 // open returns a function that receives a node's next page. The stream ends with ctx.

@@ -109,7 +109,7 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 		"behind":                         {link{height: 4, behindSince: long}, false},
 	} {
 		test.serving = true
-		if test.judge(5, minReplicationTime, now); test.working != test.works {
+		if test.judge(5, 3, minReplicationTime, now); test.working != test.works {
 			t.Errorf("a relay that is %s works: %t", name, !test.works)
 		}
 	}

@@ -43,6 +43,8 @@ const (
 	// lagMargin is how late a relay may be with a block's receipts, beyond its round trip, once another relay has shown
 	// that the block is final. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
+	// levelTime is how far behind the others a relay may be and still take envelopes. At twice that it loses a feed.
+	levelTime = 2 * time.Second
 	// delayMemory is for about how long a late acknowledgement or a late page counts against a relay.
 	delayMemory = 8 * time.Second
 	// returnTime is how long a relay that has been away may still be short of time and of links, once it has caught up.

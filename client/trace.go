@@ -44,7 +44,7 @@ func (c *Client) traceState(l *link, now time.Time) {
 		state = "silent"
 	case l.stuck(c.patience.at(now), judged):
 		state = "stuck"
-	case !l.isLevel(c.final):
+	case l.height < c.level():
 		state = "behind"
 	case l.missedAt.After(c.cadence.learnedAt):
 		state = "passed over"

@@ -57,7 +57,9 @@ export const lagMs = 300;
 export const copiesPerWait = 4;
 /** A relay that is cut off looks like one that waits for a block. So others are tried meanwhile, one by one, but no closer than this. */
 const minGapMs = 640;
-/** Beyond a block interval, for an instruction to reach the proposer and its block to be decided. */
+/** A shorter block interval is only the least gap: blocks come this far apart while the network can't keep up, and must bring no more copies then. */
+const usualGapMs = 2_000;
+/** Beyond the gap between blocks, for an instruction to reach the proposer and its block to be decided. */
 const decisionMs = 1_200;
 /** Enough for a clock that is a little off. */
 const tokenLifeMs = 300_000;
@@ -121,7 +123,7 @@ export class Nodes {
     this.post = Object.assign(bounded, { stream: boundedStream(post.stream ?? fetchStream) });
     const named = new Map(Array.isArray(nodes) ? Array.from(this.numbers, ([node, number]) => [number, node]) : []);
     this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => named.get(validator) ?? nodeOf(table, this.listed, validator));
-    this.patienceMs = patienceMs ?? verifier.history.latest.parameters.block_interval_ms + decisionMs;
+    this.patienceMs = patienceMs ?? Math.max(verifier.history.latest.parameters.block_interval_ms, usualGapMs) + decisionMs;
     this.gapMs = Math.max(minGapMs, this.patienceMs / (copiesPerWait + 1));
   }
 
