@@ -148,7 +148,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 			inProgress, w = s.calls, meteredWriter{w, &from.account}
 			c.SetWriteDeadline(time.Now().Add(maxWait + 2*slowCaller))
 		}
-		writer := &promptWriter{ResponseWriter: w, control: c.ResponseController}
+		writer := &promptWriter{ResponseWriter: w, control: c.ResponseController, moreFollows: &c.moreFollows}
 		defer writer.end()
 		if !requestOf(r.Context()).letIn(inProgress) {
 			errorWriter.Write(writer, r, overloaded("too many calls in progress"))
@@ -186,6 +186,8 @@ type call struct {
 	// begun, if not nil, is called at the first byte of each request of a stream.
 	begun  func()
 	served atomic.Bool
+	// moreFollows says that the stream's next message is ready, so that the two can share a packet.
+	moreFollows atomic.Bool
 }
 
 type callKey struct{}
@@ -270,7 +272,8 @@ func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // A promptWriter gives the caller slowCaller to read each answer or message.
 type promptWriter struct {
 	http.ResponseWriter
-	control *http.ResponseController
+	control     *http.ResponseController
+	moreFollows *atomic.Bool
 	// stopTiming is nil unless an answer or a message has begun.
 	stopTiming func()
 }
@@ -296,6 +299,10 @@ func (w *promptWriter) Write(data []byte) (int, error) {
 // Flush ends a stream's message, and its timing, since the node may have nothing more to send for any length of
 // time.
 func (w *promptWriter) Flush() {
+	if w.moreFollows.Load() {
+		w.end()
+		return
+	}
 	w.begin()
 	w.control.Flush()
 	w.end()

@@ -30,6 +30,9 @@ type notice struct {
 	do func() error
 }
 
+// isBare reports whether the notice makes one small message, at once.
+func (n notice) isBare() bool { return n.do == nil && !n.last && len(n.matches) == 0 }
+
 // A session is one Settle stream. Its handler reads and acknowledges submissions;
 // a second goroutine sends the notices.
 type session struct {
@@ -54,6 +57,8 @@ type session struct {
 	// sending has room for one, and is full while a response is being sent.
 	sending  chan struct{}
 	transmit func(*v1.SettleResponse) error
+	// moreFollows is that of its call, if it has one.
+	moreFollows *atomic.Bool
 }
 
 // Settle implements the schema.
@@ -70,6 +75,7 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 	}
 	desk := s.join(ctx, wake, func(response *v1.SettleResponse) error { return holdAndSend(ctx, stream.Send, response) })
 	defer s.waiting.leave(desk)
+	desk.moreFollows = &callOf(ctx).moreFollows
 
 	var writer sync.WaitGroup
 	writer.Go(func() {
@@ -90,7 +96,7 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 }
 
 func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.SettleResponse) error) *session {
-	desk := &session{wake: wake, sending: make(chan struct{}, 1), transmit: transmit}
+	desk := &session{wake: wake, sending: make(chan struct{}, 1), transmit: transmit, moreFollows: new(atomic.Bool)}
 	desk.ctx, desk.end = context.WithCancelCause(ctx)
 	s.waiting.join(desk)
 	return desk
@@ -280,6 +286,8 @@ func (d *session) greet(newest chain.FinalBlock) error {
 func (d *session) sendNotices() (err error) {
 	notices := d.takeNotices()
 	for i := 0; i < len(notices) && err == nil; i++ {
+		// Blocks become final two at a time, and most of what it costs to say so is the packet.
+		d.moreFollows.Store(i+1 < len(notices) && notices[i+1].isBare() && notices[i].isBare())
 		err = cmp.Or(d.ctx.Err(), d.sendNotice(notices[i]))
 		notices[i] = notice{} // so that its block can be freed
 	}
