@@ -93,6 +93,8 @@ export class Nodes {
   /** It aborts at a restart, since that may undo anything that the client has been told. */
   readonly stopped: AbortSignal;
   readonly patienceMs: number;
+  /** The same for an instruction, of which each copy costs every relay. */
+  readonly sendingPatienceMs: number;
   /** How long after one node the next is tried, while none answers. */
   readonly gapMs: number;
   private readonly post: Post;
@@ -123,7 +125,8 @@ export class Nodes {
     this.post = Object.assign(bounded, { stream: boundedStream(post.stream ?? fetchStream) });
     const named = new Map(Array.isArray(nodes) ? Array.from(this.numbers, ([node, number]) => [number, node]) : []);
     this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => named.get(validator) ?? nodeOf(table, this.listed, validator));
-    this.patienceMs = patienceMs ?? Math.max(verifier.history.latest.parameters.block_interval_ms, usualGapMs) + decisionMs;
+    this.patienceMs = patienceMs ?? verifier.history.latest.parameters.block_interval_ms + decisionMs;
+    this.sendingPatienceMs = patienceMs ?? Math.max(this.patienceMs, usualGapMs + decisionMs);
     this.gapMs = Math.max(minGapMs, this.patienceMs / (copiesPerWait + 1));
   }
 
