@@ -49,7 +49,7 @@ var FirstPace = Pace{unmeasured}
 
 // While the clock is behind, one pair of blocks follows another at once. Each should take from quickPair to slowPair
 // milliseconds: transfers wait for about two pairs, and the votes of each leave the clock idle for half a second.
-const quickPair, slowPair = 1700, 2200
+const quickPair, slowPair = 2000, 2600
 
 // After returns the pace once such a pair has taken so long. It at most doubles, since a quick proposer may have timed the pair.
 // A backlog's first gap shows nothing: it is from a block that was not dated back to one that is.
@@ -58,7 +58,7 @@ func (p Pace) After(took int64) Pace {
 		return Pace{mostCut}
 	}
 	left := int64(wholePace - p.cut)
-	wanted := min(left*min(max(took, quickPair), slowPair)/max(took, 1), 2*left)
+	wanted := min((left*min(max(took, quickPair), slowPair)+took-1)/took, 2*left)
 	return Pace{min(max(wholePace-int(wanted), leastCut), mostCut)}
 }
 
