@@ -91,7 +91,7 @@ The last column is one later run of `go test -run - -bench NAME`, on an AMD EPYC
 | `Dial`, `Handshake` | Calling, and each side's TLS | 100 and 500 µs | 1.3 ms for all three: `BenchmarkConnect` |
 | `Tunnel`, `TunnelKilobyte` | A packet outside the process, at each end | 75 and 3 µs | **Fitted** to the waits. Real VMs took roughly 100 µs a packet |
 | `Sign` | Making a vote | 370 µs | 160 µs: `BenchmarkSign` in `bls` |
-| `Pairing` | The least that checking votes takes | 1.5 ms | 1.1 ms: `BenchmarkVerifyEach/1` |
+| `Pairing`, `FurtherSum` | The least that checking votes takes, and each further certificate in that check | 1.4 and 0.73 ms | 1.1 ms: `BenchmarkVerifyEach/1`, before it lost the key's subgroup check. A further one adds 52%: `BenchmarkVerifySums` |
 | `Weighing`, `Vote` | Checking votes together, and each of them | 500 and 110 µs | 70 to 100 µs a vote: `BenchmarkVerifyEach` |
 | `Key` | Each key that a certificate's check adds up | 1.4 µs | [Up to 1 ms for 600](starts.md#checking-a-certificate) |
 | `Add` | Each signature in a sum | 2 µs | 0.8 µs: `BenchmarkAddAHundred` |
@@ -104,7 +104,7 @@ The last column is one later run of `go test -run - -bench NAME`, on an AMD EPYC
 | `Sync`, `DiskKilobyte` | The processor's part of a sync, and of writing | 200 and 1 µs | 670 µs with the wait: `BenchmarkSync` in `signing` |
 | `Start`, `Row` | Starting, and each validator in the table | 15 ms and 20 µs | [52 to 65 ms](starts.md#what-a-start-costs) with 2,000 |
 | `Position` | Opening a ledger, for each position | 200 ns | 390 to 450 ms for a relay's start with 2.5 million, on the same page |
-| `Event`, `Height` | A call of the engine, and a final height's work outside it | 8 µs and 3.5 ms | None by themselves: only the totals below check them |
+| `Event`, `Height`, `LedgerHeight` | A call of the engine, and a final height's work outside it, in a validator and in a ledger node | 8 µs, 1.2 ms and 3.5 ms | None by themselves: only the totals below check them. `Height` was 3.5 ms too, and is scaled by [a leaf's profiles](leads.md) |
 
 ## Against the peak day
 

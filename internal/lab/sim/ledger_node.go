@@ -236,7 +236,7 @@ func (a ledgerListener) Finalized(final ledgernode.Final) {
 	w, p := a.world, a.process
 	p.Finalized(final.FinalBlock, final.Present)
 	if w.play != nil { // The naive ledger is too slow for the real rate, and the desks there use the API.
-		p.spend(p.program.NewThread(), costs.API, w.meter.Height, p.front.resolve)
+		p.spend(p.program.NewThread(), costs.API, w.meter.LedgerHeight, p.front.resolve)
 		return
 	}
 	w.judge.execute(p)

@@ -29,6 +29,8 @@ type downlinks struct {
 	// heldUntil, unless that is zero.
 	held      *chain.Certificate
 	heldUntil time.Time
+	// sealSentAt is when they last got a seal so.
+	sealSentAt time.Time
 	// unshown are the candidates that the relay has backed, and has yet to show the leaves for which it rests.
 	unshown []backing
 	// While the relay is alert, wokeAt is the height at which it last woke its leaves, and wokeAfter half the height that
@@ -72,7 +74,7 @@ func (d *downlinks) tellLeaves(news Message) {
 	d.send(news, d.subscribers.whose(shareAll)...)
 	switch news := news.(type) {
 	case *Validated:
-		if d.held != nil {
+		if d.skipSeal(); d.held != nil {
 			d.send(&Combined{d.held, news.Block}, d.subscribers.whose(shareLead)...)
 			d.held = nil
 			return
@@ -104,6 +106,18 @@ func (d *downlinks) holds(certificate *chain.Certificate) bool {
 		d.held, d.heldUntil = certificate, d.clock.After(d.waits.Seal())
 	}
 	return true
+}
+
+// skipSeal drops a seal that is held, if leaves have had one lately. The next will make its blocks final too. Above
+// iteration 0 they must have it, or they would soon take it for spoilt.
+func (d *downlinks) skipSeal() {
+	switch {
+	case d.held == nil || d.held.Kind != chain.Seal || !chain.IsClosing(d.held.Height):
+	case d.held.Iteration == 0 && d.clock.Now.Sub(d.sealSentAt) < d.waits.Tidings():
+		d.held = nil
+	default:
+		d.sealSentAt = d.clock.Now
+	}
 }
 
 func (d *downlinks) release() {

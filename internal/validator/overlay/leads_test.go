@@ -127,3 +127,31 @@ func TestACommitteeThatLacksItsLeavesValidatesInTimeAndWakesNobody(t *testing.T)
 	}
 	c.mustPlay("without d's seats", "drop validate from=d\ndrop validate to=d\nawait abc signs validate 9.0\nrun 200ms\nrefute abc signs ratify 9.0\nawait abc signs ratify 9.0 within=150ms")
 }
+
+func TestQuickBlocksBringNoMoreSealsToALeafNorRollsToARelay(t *testing.T) {
+	c := withSmallLeaves(t, func(file *genesis.File) { file.Parameters.BlockInterval = 500 })
+	c.mustPlay("leads are chosen", "run 2s")
+	heights := map[string]map[uint64]bool{"seals": {}, "rolls": {}}
+	c.onPost = func(p packet) {
+		if certificate := CertificateIn(p.message); certificate != nil && certificate.Kind == chain.Seal && p.to == leafE {
+			heights["seals"][certificate.Height] = true
+		} else if roll, is := p.message.(*Roll); is {
+			heights["rolls"][roll.Votes.Height] = true
+		}
+	}
+	before := c.activeUplinks(leafE)
+	c.mustPlay("twelve blocks", "run 6s")
+	leaf, relay := c.validators[leafE].router, c.validators[relayA].router
+	for what, seen := range heights {
+		if len(seen) < 3 || len(seen) > 4 {
+			t.Errorf("there were %s of %d heights", what, len(seen))
+		}
+	}
+	if behind := relay.Status().Final - leaf.Status().Final; behind > 8 || !slices.Equal(c.activeUplinks(leafE), before) {
+		t.Errorf("it is %d heights behind, and has gone from %v to %v", behind, before, c.activeUplinks(leafE))
+	}
+	c.mustPlay("a relay goes", "stop c\nrun 1200ms")
+	if present, _ := relay.Presence(); present.Has(relayC) {
+		t.Error("the roll still has it")
+	}
+}

@@ -34,8 +34,9 @@ type tally struct {
 	quorumAt time.Time
 	// certificate is nil until the votes have been added up and verified. roll is their sum as it was last reported.
 	certificate, roll *chain.Certificate
-	// published is set once the certificate has been sent out, and rolled once the roll has been dealt with.
-	published, rolled bool
+	// published is set once the certificate has been sent out, and rolled once the roll has been dealt with. withheld is set
+	// if that was by not sending it.
+	published, rolled, withheld bool
 	// reported is how many Ready votes there were when they were last added up, and reportedIn is the open height
 	// then. reportAt is when to add them up again.
 	reported   int

@@ -47,6 +47,10 @@ func (t *Table) Waking() time.Duration { return t.collectors }
 // then validate it within its Timeout.
 func (t *Table) Committee() time.Duration { return max(t.timeout, t.crowded) * 5 / 12 }
 
+// Tidings (1.5 s) is the least time between two seals that a lead sends, or two rolls that name the same relays. No
+// receipt waits for either, so quicker blocks needn't bring more of them.
+func (t *Table) Tidings() time.Duration { return 1500 * time.Millisecond }
+
 // Resting (8 s) is how often a leaf asks an uplink that rests for a sign of life.
 func (t *Table) Resting() time.Duration { return 8 * time.Second }
 

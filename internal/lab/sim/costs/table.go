@@ -15,7 +15,8 @@ type Table struct {
 	// Event is one call of the engine, beside the work that is listed below.
 	Event time.Duration
 	// Height is what a validator does for each final height outside the engine: its API's reports, metrics, and collecting garbage.
-	Height time.Duration
+	// LedgerHeight is the same for a ledger node.
+	Height, LedgerHeight time.Duration
 	// Jobs multiplies the Cost that the jobs of each lane declare.
 	Jobs [job.Lanes]float64
 
@@ -55,14 +56,14 @@ type Table struct {
 func Measured() Table {
 	const nanosecond, microsecond = time.Nanosecond, time.Microsecond
 	return Table{
-		Event: 8 * microsecond, Height: 3500 * microsecond,
+		Event: 8 * microsecond, Height: 1200 * microsecond, LedgerHeight: 3500 * microsecond,
 		Jobs: [job.Lanes]float64{
 			job.Record: 0, job.Contents: 1, job.Ledger: 1.6, job.Check: 0, job.Serve: 1, job.Upkeep: 1.8, job.Repair: 1, job.Index: 1.8, job.Table: 1,
 		},
 		Send: 35 * microsecond, Receive: 45 * microsecond, Kilobyte: 1000 * nanosecond,
 		Tunnel: 75 * microsecond, TunnelKilobyte: 3 * microsecond,
 		Dial: 100 * microsecond, Handshake: 500 * microsecond,
-		Sign: 370 * microsecond, Pairing: 1500 * microsecond, FurtherSum: 700 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
+		Sign: 370 * microsecond, Pairing: 1400 * microsecond, FurtherSum: 730 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
 		Weighing: 500 * microsecond, Vote: 110 * microsecond,
 		Equation: 100 * microsecond, Signer: 8 * microsecond, Signature: 4 * microsecond, Root: 4300 * nanosecond,
 		Instruction: 3500 * nanosecond, Unpacking: 1200 * nanosecond, BatchKilobyte: 20 * microsecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,

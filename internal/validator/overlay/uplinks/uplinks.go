@@ -75,6 +75,7 @@ type Set struct {
 	putOffInsisting bool
 	// pair is half the sealed height, and height the open one, as Tend last saw them.
 	pair, height uint64
+	sealedAt     time.Time
 	isNearTurn   bool
 	leading
 }
@@ -108,12 +109,11 @@ func (s *Set) Follow(latest *chain.Network, relays []stake.Index) {
 func (s *Set) Tend(height, sealed uint64, stalled, mayRest bool) {
 	isSealed := sealed/2 > s.pair
 	if isSealed {
-		s.pair = sealed / 2
-		s.followSeal()
+		s.followSeal(sealed / 2)
 	}
 	// Faulty uplinks may use the leaf's votes for every certificate but the seals. No height is then overdue, and yet
 	// nothing becomes final.
-	if height > s.height && height-1 > sealed+mostUnsealed {
+	if height > s.height && height-1 > sealed+mostUnsealed && !(s.hasLead && s.Clock.Now.Sub(s.sealedAt) < 2*s.Waits.Tidings()) {
 		s.AddSpare()
 	}
 	s.height = height
@@ -126,10 +126,10 @@ func (s *Set) Tend(height, sealed uint64, stalled, mayRest bool) {
 
 // followSeal runs when one uplink has delivered a closing block's seal. It gives the other uplinks a while to be
 // heard from, and every rotateEvery times it gives up the oldest uplink.
-func (s *Set) followSeal() {
-	s.shed = nil
+func (s *Set) followSeal(pair uint64) {
 	every := max(rotateEvery, uint64(rotationTime/s.Waits.Interval()))
-	if (s.pair+uint64(s.Self))%every == 0 && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
+	isTurn := s.pair > 0 && (pair+uint64(s.Self))/every > (s.pair+uint64(s.Self))/every
+	if s.pair, s.sealedAt, s.shed = pair, s.Clock.Now, nil; isTurn && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
 		s.shed, s.list, s.full = s.list[:1], s.list[1:], nil
 	}
 	owing := without(s.list, func(uplink stake.Index) bool {
