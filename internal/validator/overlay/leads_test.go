@@ -68,7 +68,7 @@ func TestALeadThatFallsSilentCostsOneSlowRound(t *testing.T) {
 	c := withSmallLeaves(t)
 	before := c.activeUplinks(leafE)
 	c.cutLeads("drop from=%[1]s to=%[2]s\ndrop from=%[2]s to=%[1]s")
-	c.mustPlay("the first pair", "await abc signs ratify 9.*\nawait abc final 9.* within=600ms\nrun 600ms")
+	c.mustPlay("the first pair", "await abc signs ratify 9.*\nawait abc final 9.* within=400ms\nrun 600ms")
 	if after := c.activeUplinks(leafE); len(after) != 1 || after[0] == before[0] {
 		t.Errorf("it used %v, and uses %v", before, after)
 	}
@@ -117,6 +117,7 @@ func TestAFalseHalfOfACombinedMessageEarnsABan(t *testing.T) {
 
 func TestACommitteeThatLacksItsLeavesValidatesInTimeAndWakesNobody(t *testing.T) {
 	c := withSmallLeaves(t)
+	before := c.activeUplinks(leafE)
 	for _, leaf := range []stake.Index{leafE, leafF} {
 		c.mustPlay("cut", fmt.Sprintf("drop propose from=%s to=%s", nameOf(c.activeUplinks(leaf)[0]), nameOf(leaf)))
 	}
@@ -125,7 +126,10 @@ func TestACommitteeThatLacksItsLeavesValidatesInTimeAndWakesNobody(t *testing.T)
 			t.Errorf("%s has woken %s", nameOf(p.from), nameOf(p.to))
 		}
 	}
-	c.mustPlay("without d's seats", "drop validate from=d\ndrop validate to=d\nawait abc signs validate 9.0\nrun 200ms\nrefute abc signs ratify 9.0\nawait abc signs ratify 9.0 within=150ms")
+	c.mustPlay("without d's seats", "drop validate from=d\ndrop validate to=d\nawait abc signs validate 9.0\nrun 150ms\nrefute abc signs ratify 9.0\nawait abc signs ratify 9.0 within=150ms\nawait ef signs ratify 9.0 within=50ms")
+	if after := c.activeUplinks(leafE); slices.Equal(after, before) {
+		t.Errorf("e still uses %v, which showed it no candidate", after)
+	}
 }
 
 func TestQuickBlocksBringNoMoreSealsToALeafNorRollsToARelay(t *testing.T) {

@@ -1,6 +1,9 @@
 package waits
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // ForgeryRest is how long a relay checks no leaf's signature after a leaf has cost it a failed check. It is two
 // pairings' time, which leaves half of the relay's time for its own votes.
@@ -40,12 +43,15 @@ func (t *Table) Answer() time.Duration { return t.patience * 2 / 3 }
 // back for half of that.
 func (t *Table) SealsAnswer() time.Duration { return t.Answer() * 11 / 6 }
 
-// Waking (400 ms) is how long a round may take before a relay wakes the leaves for which it rests.
-func (t *Table) Waking() time.Duration { return t.collectors }
+// Waking (200 to 400 ms) is how long a round may take before a relay wakes the leaves for which it rests. It is a third more
+// than the slowest of the last rounds. So it is short before an outage, and long while rounds are slow for other reasons.
+func (t *Table) Waking() time.Duration {
+	return min(max(slices.Max(t.rounds[:])*4/3, t.collectors/2), t.collectors)
+}
 
-// Committee (250 ms) is how long after backing a candidate a relay shows it to the leaves for which it rests. Their votes
+// Committee (200 ms) is how long after backing a candidate a relay shows it to the leaves for which it rests. Their votes
 // then validate it within its Timeout.
-func (t *Table) Committee() time.Duration { return max(t.timeout, t.crowded) * 5 / 12 }
+func (t *Table) Committee() time.Duration { return max(t.timeout, t.crowded) / 3 }
 
 // Tidings (1.5 s) is the least time between two seals that a lead sends, or two rolls that name the same relays. No
 // receipt waits for either, so quicker blocks needn't bring more of them.

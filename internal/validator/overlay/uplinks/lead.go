@@ -67,6 +67,15 @@ func (s *Set) doubt() {
 // NoteNews says that a peer has brought a block or a certificate that the leaf lacked.
 func (s *Set) NoteNews(from stake.Index) { s.broughtNews = s.broughtNews || from == s.lead }
 
+// Overtaken takes for the lead a resting uplink that has been the first to show the leaf a candidate. Such an uplink waits
+// before it does that, so the lead has probably gone, and the next round needn't wait to find out.
+func (s *Set) Overtaken(by stake.Index) {
+	if s.Rests(by) {
+		s.doubt()
+		s.takeLead(by)
+	}
+}
+
 // NoteAnswer measures the round trip to an uplink, which counts where no regions are published.
 func (s *Set) NoteAnswer(from stake.Index) {
 	if told, was := s.told[from]; was && !told.answered {
@@ -143,9 +152,12 @@ func (s *Set) chooseLead() {
 		}
 	}
 	best := slices.MinFunc(s.list, func(a, b stake.Index) int { return slices.Compare(rank(a), rank(b)) })
-	if s.hasLead && best == s.lead || s.state(best) != health.Responsive {
-		return
+	if !(s.hasLead && best == s.lead) && s.state(best) == health.Responsive {
+		s.takeLead(best)
 	}
+}
+
+func (s *Set) takeLead(best stake.Index) {
 	former, hadLead := s.lead, s.hasLead
 	s.hasLead, s.lead, s.broughtNews = true, best, true
 	s.tell(best)

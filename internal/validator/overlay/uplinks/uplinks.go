@@ -128,7 +128,8 @@ func (s *Set) Tend(height, sealed uint64, stalled, mayRest bool) {
 // heard from, and every rotateEvery times it gives up the oldest uplink.
 func (s *Set) followSeal(pair uint64) {
 	every := max(rotateEvery, uint64(rotationTime/s.Waits.Interval()))
-	isTurn := s.pair > 0 && (pair+uint64(s.Self))/every > (s.pair+uint64(s.Self))/every
+	turn := (pair + uint64(s.Self)) % every
+	isTurn := turn == 0 || s.hasLead && turn < pair-s.pair // A lead leaves some seals out.
 	if s.pair, s.sealedAt, s.shed = pair, s.Clock.Now, nil; isTurn && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
 		s.shed, s.list, s.full = s.list[:1], s.list[1:], nil
 	}
