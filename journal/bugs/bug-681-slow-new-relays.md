@@ -16,3 +16,4 @@
 
 **The simulator's operators had to learn it too.** With `--changes --rivals --grey --forgetful --cosigner-refs`, two of 3,000 new seeds failed, 270121110 and 270121367. In both, the simulator keeps the spare stake away after the faults, and a waiting change of stakes makes a relay of one of those validators. The change waits, as it should, and blocks go on. But nobody retracted it, so a retired validator that it would bring back said for five minutes that it had no stake *yet*, where the judge wants it retired.
 The simulated operators now retract a change of stakes a minute after the faults, but only if new relays with the slack's stake are kept down or lie. The judge and its limits are as they were, and both seeds pass.
+`tidelab sim handovers` had the old promise too, and failed whenever its victims included such relays. It now brings those back after measuring, and then requires every change.

@@ -111,12 +111,24 @@ func (o *operators) settle() bool {
 	return pending.Next == nil && len(pending.Waiting) == 0 && o.desks.allAnswered()
 }
 
-// retractIfNewRelaysStayAway withdraws a change of stakes that waits for new relays which are kept down or lie, as the
-// manual tells operators to. A change that waits for any other reason is left for the judge to find.
+// retractIfNewRelaysStayAway withdraws a change of stakes that waits for those, as the manual tells operators to. A change
+// that waits for any other reason is left for the judge to find.
 func (o *operators) retractIfNewRelaysStayAway() {
-	pending := &o.judge.ledger.Amendments
-	if pending.Next == nil || !o.desks.allAnswered() {
+	if !o.desks.allAnswered() || !o.newRelaysStayAway() {
 		return
+	}
+	for _, amendment := range o.judge.ledger.Amendments.Waiting {
+		if _, sets := amendment.Terms.(*epoch.SetStakes); sets {
+			o.retract(amendment.Serial)
+		}
+	}
+}
+
+// newRelaysStayAway reports whether the proposed change must wait, since too many of its new relays are kept down or lie.
+func (o *operators) newRelaysStayAway() bool {
+	pending := &o.judge.ledger.Amendments
+	if pending.Next == nil {
+		return false
 	}
 	table, away := pending.Next.Table(), uint64(0)
 	for _, m := range o.machines {
@@ -125,11 +137,7 @@ func (o *operators) retractIfNewRelaysStayAway() {
 			away += table.Of(index)
 		}
 	}
-	for _, amendment := range pending.Waiting {
-		if _, sets := amendment.Terms.(*epoch.SetStakes); sets && away >= chain.Slack(table.Total()) {
-			o.retract(amendment.Serial)
-		}
-	}
+	return away > 0 && away >= chain.Slack(table.Total())
 }
 
 func (o *operators) epoch() *epoch.Epoch { return o.judge.ledger.Amendments.Epoch }

@@ -35,16 +35,22 @@ func (s Study) Handover(seed uint64) (Measurement, error) {
 	for step := range handoverSteps {
 		w.after(time.Duration(step)*stepEvery, func() { w.operators.askForStakes(tables[step+1]) })
 	}
-	kind := "no outage"
+	kind, bringBack := "no outage", nothing
 	if s.Share > 0 {
 		kind = order.name
 		w.after(time.Duration(struck)*stepEvery+w.upTo(changeTime), func() {
-			w.drop(w.chooseWithin(order.rank(w), s.Share, tables[struck:]), seed%2 == 1)
+			bringBack = w.drop(w.chooseWithin(order.rank(w), s.Share, tables[struck:]), seed%2 == 1)
 		})
 	}
 	result, err := w.measure(kind, w.now, w.now+handoverSteps*stepEvery)
-	if done := w.history.Latest(); err == nil && !slices.Equal(stakesOf(done), tables[handoverSteps]) {
-		err = fmt.Errorf("seed %d (%s): only %d of the changes took effect", seed, kind, done.Number)
+	isDone := func() bool { return slices.Equal(stakesOf(w.history.Latest()), tables[handoverSteps]) }
+	if err == nil && w.operators.newRelaysStayAway() { // Such a change waits for them, and must go on once they are back.
+		bringBack()
+		w.runUntil(handoverSteps*stepEvery, isDone)
+		err = w.failure
+	}
+	if err == nil && !isDone() {
+		err = fmt.Errorf("seed %d (%s): only %d of the changes took effect", seed, kind, w.history.Latest().Number)
 	}
 	return result, err
 }
