@@ -49,12 +49,11 @@ type Ledger struct {
 	queues *trades.Queues
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot or a listing needs them.
-	layers []*layer
-	final  int
-	listed listedRegistries
-	// prepared is memory for a lookahead.
-	prepared []state.Prepared
-	errands  errands
+	layers  []*layer
+	final   int
+	listed  listedRegistries
+	ahead   lookahead
+	errands errands
 }
 
 // layer is the state after one block, apart from the positions, with what it takes to undo that block.
@@ -88,8 +87,6 @@ type Block struct {
 	Valid bool
 	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
 	Emitted func(Emission)
-	// Beside, unless it is nil, starts some work on another core. That changes no result.
-	Beside func(work func())
 	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the
 	// running change, by retiring the old stake table.
 	Starts  uint32

@@ -27,9 +27,7 @@ func (u *Update) ensureOpen(member uint32, id string) (Party, instruction.Outcom
 	if _, open := accounts.Find(id); !open && accounts.Size() >= u.Limits.Accounts {
 		return Party{}, instruction.LimitReached
 	}
-	u.opening.Lock()
 	account, added := accounts.Add(id)
-	u.opening.Unlock()
 	u.undo.recordAccount(member, accountChange{uint32(account), added, accounts.TakesUnsolicited(account)})
 	u.noteChange(AccountsFigure|Figure(member), int64(codec.PackFlags(added)))
 	return Party{member, account}, Unrefused

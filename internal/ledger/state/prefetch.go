@@ -1,8 +1,6 @@
 package state
 
 import (
-	"sync"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
 )
@@ -11,7 +9,7 @@ import (
 // its extent and its table. So an instruction takes three steps before its turn, while earlier ones are executed. Each
 // step reads what the one before has asked for. None changes a result.
 
-// A guess is the account that a Finder has found for one side of an instruction. It is sure if the identifier fits in a
+// A guess is the account that Resolve has found for one side of an instruction. It is sure if the identifier fits in a
 // slot. One that was not found may yet be opened by an earlier instruction.
 type guess struct {
 	Party
@@ -21,64 +19,45 @@ type guess struct {
 	name name
 }
 
-// A Finder takes the first step, on any goroutine. It knows the members from before the block.
-type Finder struct {
-	members *Members
-	books   []*Book
-	opening *sync.Mutex
-}
-
-// Finder returns one that lasts until the block ends.
-func (u *Update) Finder() Finder { return Finder{u.parent.Members, u.Books, &u.opening} }
-
-// Guess finds the accounts of some instructions.
-func (f *Finder) Guess(window []Prepared) {
-	f.opening.Lock()
-	defer f.opening.Unlock()
-	for i := range window {
-		f.aim(&window[i].From, &window[i].FromGuess)
-		f.aim(&window[i].To, &window[i].ToGuess)
-	}
-	for i := range window {
-		window[i].FromGuess.find()
-		window[i].ToGuess.find()
-	}
-}
-
-func (f *Finder) aim(account *instruction.Account, g *guess) {
-	member, known := f.members.Index(account.Member)
-	if g.Party, g.found, g.book = (Party{Member: member}), false, nil; known && f.books[member].Accounts.Size() > 0 {
-		g.book, g.name = f.books[member], nameOf(account.ID)
-		prefetch.Start(&g.book.Accounts.slots[g.book.Accounts.home(g.name.hash)])
-	}
-}
-
-func (g *guess) find() {
-	if g.book == nil {
-		return
-	}
-	accounts := &g.book.Accounts
-	if slot := accounts.slots[accounts.candidate(accounts.home(g.name.hash), &g.name)]; !slot.isEmpty() {
-		g.Account, g.found = slot.account(), true
-	}
-}
-
-// Resolve is the second step.
-func (u *Update) Resolve(p *Prepared) {
+// Aim is the first step.
+func (u *Update) Aim(p *Prepared) {
 	prefetch.Beyond(u.Leaves)
 	prefetch.Beyond(u.Places)
 	prefetch.Beyond(u.undo.changes)
 	u.Assets.indexes.Prefetch(p.Bond)
-	for _, g := range [...]*guess{&p.FromGuess, &p.ToGuess} {
-		if !g.found {
-			continue
-		}
-		if g.book.prefetchExtent(g.Account); !g.name.isWhole() {
-			prefetch.Start(&g.book.Accounts.starts[g.Account/GroupSize])
-		}
+	u.aim(&p.From, &p.FromGuess)
+	u.aim(&p.To, &p.ToGuess)
+}
+
+func (u *Update) aim(account *instruction.Account, g *guess) {
+	member, known := u.Members.Index(account.Member)
+	if g.Party, g.found, g.book = (Party{Member: member}), false, nil; known && u.Books[member].Accounts.Size() > 0 {
+		g.book, g.name = u.Books[member], nameOf(account.ID)
+		prefetch.Start(&g.book.Accounts.slots[g.book.Accounts.home(g.name.hash)])
 	}
+}
+
+// Resolve is the second step, which makes the guesses.
+func (u *Update) Resolve(p *Prepared) {
+	p.FromGuess.resolve()
+	p.ToGuess.resolve()
 	if p.ToGuess.found && p.Kind == instruction.FOP {
 		prefetch.Start(&p.ToGuess.book.Accounts.unsolicited[p.ToGuess.Account/GroupSize])
+	}
+}
+
+func (g *guess) resolve() {
+	if g.book == nil {
+		return
+	}
+	accounts := &g.book.Accounts
+	slot := accounts.slots[accounts.candidate(accounts.home(g.name.hash), &g.name)]
+	if slot.isEmpty() {
+		return
+	}
+	g.Account, g.found = slot.account(), true
+	if g.book.prefetchExtent(g.Account); !g.name.isWhole() {
+		prefetch.Start(&accounts.starts[g.Account/GroupSize])
 	}
 }
 

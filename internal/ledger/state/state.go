@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"hash"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -39,10 +38,8 @@ type Store struct {
 	Settlement genesis.Settlement
 	Calendar   genesis.Calendar
 	Books      []*Book // by member index
-	// opening is held to open an account, and by a Finder.
-	opening sync.Mutex
-	leads   leads
-	scratch scratch
+	leads      leads
+	scratch    scratch
 }
 
 // scratch is memory that one block hands on to the next.

@@ -208,7 +208,7 @@ func (r *Replica) apply(e *execution) error {
 	if e.replayed {
 		tree.beside = nil // A replay stays on its own thread, which has a lower priority.
 	}
-	block.Emitted, block.Beside = tree.follow, tree.beside
+	block.Emitted = tree.follow
 	// Nearly all of a live block's batches have been opened, and none of a replayed one's.
 	block.Valid = !e.replayed && !slices.ContainsFunc(e.batches, func(b *mempool.Batch) bool { return !b.IsValid() })
 	effects := r.ledger.Apply(block)
