@@ -25,3 +25,27 @@ We had taken the lane's time for executing. But on eight cores it was 3.9 µs an
 |---|---|
 | Collecting the addresses to prefetch, and asking for them in one tight loop, so that walks of the page tables overlap | 4% of executing, for groups of 2 and of 8. Groups without the list lost 4%. The four ways took turns every 1,024 instructions |
 | `MADV_COLLAPSE` on the whole heap before each block | 13% of executing, in one pair of runs. But collapsing took 3 ms a megabyte, which a returning node can't spare, and the kernel's setting `always` gives the same for nothing |
+
+## Parsing on another core, built and taken out
+
+The commit "Parse a large block, and find its accounts, on another core" has it, and the next takes it out. A third goroutine parsed 512 instructions at a time, hashed their refs and found their accounts, under a lock that only the opening of an account shares.
+Those are a fifth of executing. But a parsed instruction is over 600 bytes, which the executing core must then fetch from the other's cache. On eight cores of an EPYC the runs were 262, 338 and 253 thousand a second with it, and 207, 238 and 290 without, in turn. By the profiles it saves 8% of executing.
+On four busy Xeon cores it gained 2% and took 8% more processor time, and on one it lost 2%. Most ledger nodes have under one core. It would pay once a parsed instruction is a small record.
+
+## Where it stands
+
+µs an instruction on one core of a shared EPYC, as the range of three runs that took turns. The second column has the hints, the pairs and the packed trades, and checks 2,000 signatures together.
+
+| | `37f3865a` | `b77cb9b2` | Floor |
+|---|---|---|---|
+| Signatures | 1.81 to 1.87 | 0.59 to 0.71 | 0.35 |
+| Opening envelopes | 0.91 to 0.94 | 0.59 to 0.75 | 0.4 |
+| Executing, with the outcomes' tree and histories | 3.49 to 3.81 | 3.03 to 3.44 | 1.7 |
+| Checkpoints and upkeep | 1.01 to 1.11 | 1.06 to 1.10 | 0.05 |
+| Storing and finalizing | 0.21 to 0.24 | 0.20 to 0.23 | 0.1 |
+| **All** | **7.6 to 7.9** | **5.5 to 6.2** | 2.6 |
+| Thousands a second on eight cores | 220 to 233 | 232 to 241 | |
+
+The floors are computed: see [the hot path](hot-path.md#what-is-left). With checkpoints beside execution, eight cores gave 207, 238 and 290 thousand in a later and noisier sitting, the first with its cores taken away for 7 s. The lane then waited 0.1 to 0.2 s of 4 to 6 for checkpoints. **So we miss 400,000.**
+
+What is left of the lane in the best run, in µs: matched sides 0.9, plain transfers 0.4, parsing 0.25, asking for memory about 0.5, refs about 0.3, the cut's reads 0.2, finalizing 0.2, and once for the whole replay the genesis books.
