@@ -807,7 +807,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [960](bugs/bug-960-a-read-only-opening.md) | a ledger node could not start if `opening.state` was read-only | mended |
 | [961](bugs/bug-961-a-key-that-cannot-be-marked.md) | a key on a read-only mount can get a second signing record | mended |
 | [748](bugs/bug-748-the-clock-starts-too-fast.md) | the settlement clock starts with a whole budget, and is slowed too late | mended |
-| [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | **open** |
+| [749](bugs/bug-749-a-return-replays-the-night.md) | a ledger node that returns replays a night in place of fetching a checkpoint | mended |
 | [751](bugs/bug-751-late-blocks-make-more-envelopes.md) | late blocks make clients send six times the envelopes | mended |
 | [752](bugs/bug-752-a-stalled-client-drops-links.md) | a client that stood still drops healthy links | mended |
 | [750](bugs/bug-750-proposers-leave-out-the-unchecked.md) | in a peak, proposers leave out what they have yet to check | mended |
@@ -847,7 +847,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [686](bugs/bug-686-claim-says-repaid.md) | a coupon's claim says that the bond has been repaid | mended |
 | [865](bugs/bug-865-a-follower-lost-its-cover.md) | a junior took the cover of a trade that came after another | mended |
 | [866](bugs/bug-866-a-later-unit-held-a-claim.md) | in a backlog, a later unit of face amount held a claim | mended |
-| [867](bugs/bug-867-a-returning-node-decides-again.md) | a node that returns in a hard night takes the run's steps again | **open** |
+| [867](bugs/bug-867-a-returning-node-decides-again.md) | a node that returns in a hard night takes the run's steps again | mended |
 | [880](bugs/bug-880-t-plus-n-by-an-old-calendar.md) | T+N was counted without a holiday that had been confirmed | mended |
 | [881](bugs/bug-881-an-answer-from-before-the-message.md) | the gateway gave a message an answer from before it came | mended |
 | [882](bugs/bug-882-an-old-statement-by-default.md) | TypeScript's `statement` gave old positions by default | mended |

@@ -12,7 +12,7 @@ Times below are single runs on a shared Xeon without AVX-512, with more work wai
 | Keep only the steps, and gather the input again after a checkpoint | Argued, not built. A revocation between the two gatherings would give nodes different inputs, and so a fork |
 | **Keep a copy of the input, and the steps paid** | Chosen. The decision is a pure function that remembers how far it has got. An undone block only asks with a smaller number |
 
-A node that loads a checkpoint takes the paid steps again, in one block. That is up to half a minute on a hard night, and minutes on a hostile one. The guard against endless loops allows 20 s at first, and doubles that, so such a node may be replaced before it gets through. One that only skips ahead keeps its decision, if the input is the same.
+A node that loaded a checkpoint took the paid steps again in one block, until [bug 867](bugs/bug-867-a-returning-node-decides-again.md) was mended. That is up to half a minute on a hard night, and minutes on a hostile one. The guard against endless loops allows 20 s at first, and doubles that, so such a node may be replaced before it gets through. One that only skips ahead keeps its decision, if the input is the same.
 
 The copy has balances as of the clock's time, and not what later transfers have left. So the search is the same at any budget. Those transfers leave enough for all due trades, and each slice is checked against the real positions anyway.
 

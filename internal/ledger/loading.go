@@ -75,6 +75,21 @@ func (l *Ledger) Advance(since *Snapshot, plan Plan, from Source) (Saved, error)
 	return Saved{&Snapshot{ledger: l, at: top}, plan.Checkpoint, books}, nil
 }
 
+// Resume does about a seventh of a second of the work that a checkpoint leaves out, and reports whether none is left. That is a
+// netting's decision so far. It changes no result, but the next block would have to do all the rest at once.
+func (l *Ledger) Resume() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tip().register.Resume()
+}
+
+// IsInNight reports whether the clock is behind, among so many open trades that a few blocks of its work take longer than a checkpoint.
+func (l *Ledger) IsInNight() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tip().isBehind() && l.tip().register.Len() >= 1<<16
+}
+
 // A loading is a layer that is being made from a head, and from rows that have changed since a checkpoint.
 type loading struct {
 	*layer

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -145,5 +146,30 @@ func TestARunBooksItsSmallKnotsFirst(t *testing.T) {
 	}
 	if s.play.catchUp(); len(s.play.fates) < 4500 {
 		t.Errorf("only %d trades end", len(s.play.fates))
+	}
+}
+
+// The memory that a block allocates stands for its work, since the decision builds its tables afresh.
+func TestTheFirstBlockAfterACheckpointDoesOnlyItsOwnShareOfADecision(t *testing.T) {
+	s := newScript(t, math.MaxInt)
+	s.block("1s", "1000x there# PAY 0>1 EUR=5000_00 due=2s top\n999x back# PAY 1>0 EUR=5001_00 due=2s")
+	s.play.Limits.Budget = 1
+	allocated := func() uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		s.play.apply(Block{Time: parseTime("2s")})
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	for range 60 {
+		if allocated(); len(s.play.last.Leaves) > 0 {
+			t.Fatal("the decision has ended too soon")
+		}
+	}
+	usual := allocated()
+	for s.play.upset(true); !s.play.Resume(); {
+	}
+	if bytes := allocated(); bytes > usual+512<<10 {
+		t.Fatalf("a block allocates %d bytes after a checkpoint, and the one before it %d", bytes, usual)
 	}
 }

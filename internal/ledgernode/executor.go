@@ -93,7 +93,7 @@ func (n *Node) startNextJob(now time.Time) {
 	case n.busy:
 	case len(n.finals) > 0:
 		n.startFinalizing()
-	case !n.starved:
+	case !n.starved && (n.config.Observer || !n.catchUp.IsSkipping()):
 		if next := slices.IndexFunc(n.branch, n.isExecutable); next >= 0 && !n.holdsBack(now, n.branch[next]) {
 			n.startExecuting(now, n.branch[next])
 		}
@@ -140,8 +140,12 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 		cost += instructionCost * time.Duration(batch.Count)
 	}
 	var err error
+	var isResumed bool
 	isLong := chain.IsClosing(block.Height) && n.executions[block.Parent].outlook.IsCycleLong
 	n.startJob(cost, func() error {
+		if isResumed = n.replica.Resume(); !isResumed {
+			return nil
+		}
 		done.results, err = n.replica.Execute(done.block, done.batches)
 		if errors.Is(err, replica.ErrUnknownParent) {
 			return nil
@@ -149,6 +153,9 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 		done.change, done.outlook = n.replica.ChangeAfter(block.hash), n.replica.Outlook()
 		return err
 	}, func(now time.Time) {
+		if !isResumed {
+			return // The next job goes on with it.
+		}
 		if err != nil {
 			delete(n.executions, block.Parent) // Catching up has left that fork behind.
 			return

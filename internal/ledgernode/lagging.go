@@ -15,12 +15,12 @@ type lagging struct {
 	goal uint64
 }
 
-// knownFinal is the highest height that a seal shows to be final.
+// knownFinal is the highest height that a seal or the store shows to be final.
 func (n *Node) knownFinal() uint64 {
 	if n.standsBy() { // It is shown no seals.
 		return n.standing.Final
 	}
-	return max(n.forest.SealedHeight(), 1) - 1
+	return max(max(n.forest.SealedHeight(), 1)-1, n.replica.PutOff())
 }
 
 // lags reports whether some block is known to be final that the follower hasn't finalized, and that catching up hasn't

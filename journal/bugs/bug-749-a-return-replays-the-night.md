@@ -6,6 +6,19 @@
 
 **Cause.** `considerSnapshotSync` wants a checkpoint eight heights ahead, and `costOfReplay` leaves out the settlement clock's work.
 
-**Tried.** Preferring checkpoints, together with [bug 748's trial](bug-748-the-clock-starts-too-fast.md), cut the median to 25 s. It is not merged.
+**Fix.** We played the night on four validators, with each ledger node held to half a core on a crowded machine. One was killed 6 s into it, and started 15 s later. Single runs:
 
-**Test.** None yet.
+| | Opening | Catching up | Back after |
+|---|---|---|---|
+| Before | 13 s | 31 s | 46 s |
+| It weighs any checkpoint three heights ahead, and counts changes that no instruction explains as the clock's work. An import indexes afresh if half the trades have changed | 15 s | 20 s | 37 s |
+| And opening stops at a night's first stored block, and nothing is executed while changes are fetched | 8 s | 22 s | 33 s |
+
+The night itself took 46 to 53 s there, and the node had less of a core than its peers, so in the last two it was back only as the night ended. The second row also has the clock's new pacing.
+The last run's log showed replay jobs of 5 s holding up checkpoints that had come meanwhile. So a job now ends after 16,384 outcomes, and the stored blocks wait a block interval for news of the peers.
+
+To prefer changes always, as the study's patch did, would make every short absence leave a gap in the history.
+
+**Cost.** A node that restarts in a night comes up below the height that it had, as after damage, and replays its own blocks if no peer is ahead.
+
+**Tests.** `TestARelayThatReturnsInANightSkipsToItsCheckpoint` and `TestARelayThatRestartsInANightReplaysItsOwnBlocksOnlyIfNoPeerIsAhead`.

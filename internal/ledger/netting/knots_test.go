@@ -77,3 +77,17 @@ func TestARepairDropsNoPurchaseThatIsSoldOnWhileAnotherWouldDo(t *testing.T) {
 		t.Errorf("the set is %v", s.sizes())
 	}
 }
+
+func TestALostDecisionIsTakenAgainInStrides(t *testing.T) {
+	t.Parallel()
+	p := drawKnots(rand.New(rand.NewPCG(1, 5)), batchSize-100)
+	plan, lost, strides := DecideAll(p), Decide(p, 0), 1
+	for ; !lost.Approach(0, plan.Steps-1); strides++ {
+		if lost.steps > strides*(stride+mostSteps) {
+			t.Fatalf("%d strides have taken %d steps", strides, lost.steps)
+		}
+	}
+	if strides < 2 || !reflect.DeepEqual(lost.Within(0, plan.Steps), plan) {
+		t.Errorf("%d strides give another plan, or were too few for %d steps", strides, plan.Steps)
+	}
+}

@@ -45,15 +45,12 @@ func DecideAll(problem Problem) *Plan {
 func (d *Decision) start() {
 	problem, first, limits, reports := d.problem, d.first, make(chan int), make(chan report)
 	go func() {
-		m := &meter{weight: weightOf(len(problem.Units)), limits: limits, reports: reports}
-		if m.awaitLimit(); first > 0 {
-			m.limit, m.resumed = math.MaxInt, m.limit
-		}
+		m := &meter{weight: weightOf(len(problem.Units)), isFree: first > 0, limits: limits, reports: reports}
+		m.awaitLimit()
 		decide(problem, first, m, func(plan *Plan) {
 			plan.Steps = m.steps()
 			if reports <- (report{plan: plan}); !plan.IsLast {
 				m.awaitLimit()
-				m.resumed = m.limit
 			}
 		})
 	}()
@@ -63,33 +60,47 @@ func (d *Decision) start() {
 // Within returns a plan if it takes at most so many steps, and otherwise nil. It must have returned the one before that, which was
 // not the last. The answer doesn't depend on earlier calls, but their work is not done again.
 func (d *Decision) Within(index, steps int) *Plan {
+	for !d.Approach(index, steps) {
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if index -= d.first; index == len(d.plans) && d.steps <= steps {
-		if d.limits == nil {
-			d.start()
-		}
-		d.limits <- steps
-		last := <-d.reports
-		if d.steps = last.steps; last.plan != nil {
-			d.plans = append(d.plans, last.plan)
-		}
-		if last.plan != nil && last.plan.IsLast {
-			d.cleanup.Stop()
-		}
-	}
-	if index == len(d.plans) || d.plans[index].Steps > steps {
+	if index -= d.first; index == len(d.plans) || d.plans[index].Steps > steps {
 		return nil
 	}
 	return d.plans[index]
+}
+
+// stride is about how many steps Approach takes at once: a seventh of a second.
+const stride = 1 << 23
+
+// Approach does some of the work of Within, and reports whether none is left.
+func (d *Decision) Approach(index, steps int) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	isDone := func() bool { return index < d.first+len(d.plans) || d.steps > steps }
+	if isDone() {
+		return true
+	}
+	if d.limits == nil {
+		d.start()
+	}
+	d.limits <- steps
+	last := <-d.reports
+	if d.steps = last.steps; last.plan != nil {
+		if d.plans = append(d.plans, last.plan); last.plan.IsLast {
+			d.cleanup.Stop()
+		}
+	}
+	return isDone()
 }
 
 // A meter counts a decision's steps, and pauses it at a limit. A step takes about 16 ns. The nil meter counts nothing.
 type meter struct {
 	// total is what has been spent after so many steps before. Each counts as weight steps.
 	before, total, weight, limit int
-	// resumed is the limit from which a later plan begins.
-	resumed int
+	// asked is the steps that the caller allows. isFree says that an earlier plan has paid for the work in hand.
+	asked   int
+	isFree  bool
 	limits  <-chan int
 	reports chan<- report
 }
@@ -105,7 +116,7 @@ func weightOf(units int) int {
 // begin counts the steps for a batch whose knots have about so many units. The first also pays for what has come before.
 func (m *meter) begin(isLater bool, units int) {
 	if m.before = m.steps(); isLater {
-		m.before, m.limit = 0, m.resumed
+		m.before, m.limit, m.isFree = 0, min(m.asked, stride), false
 	}
 	m.total, m.weight = 0, weightOf(units)
 }
@@ -122,15 +133,22 @@ func (m *meter) spend(steps int) {
 
 func (m *meter) pause() {
 	for m.steps() > m.limit {
-		m.reports <- report{steps: m.steps()}
+		if m.isFree {
+			m.reports <- report{}
+		} else {
+			m.reports <- report{steps: m.steps()}
+		}
 		m.awaitLimit()
 	}
 }
 
 func (m *meter) awaitLimit() {
-	limit, isWanted := <-m.limits
-	if m.limit = limit; !isWanted {
+	asked, isWanted := <-m.limits
+	if !isWanted {
 		runtime.Goexit()
+	}
+	if m.asked, m.limit = asked, m.steps()+stride; !m.isFree {
+		m.limit = min(m.limit, asked)
 	}
 }
 

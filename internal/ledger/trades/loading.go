@@ -159,23 +159,23 @@ func (q *Queues) fillRest() {
 }
 
 // Follow gives a register that was loaded on top of base the totals and indexes of tip, which also comes from base. It then
-// changes those and tip's queues, trade by trade, as one block would have. If most trades are new, it is quicker to start afresh.
+// changes those and tip's queues, trade by trade, as one block would have. If many have changed, as in a night, it is quicker to start afresh.
 func (r *Register) Follow(base, tip *Register, q *Queues, beside func(func())) {
 	if r.cycle == tip.cycle {
 		r.run.inherit(tip.run)
 	}
-	if r.Len() > 2*tip.Len() {
-		*q = *r.Index(beside)
-		return
-	}
 	loaded := r.byNumber
-	q.recent = recentIndex{}
 	var numbers []uint64
 	for _, later := range [...]*recordTable{&tip.byNumber, &loaded} {
 		for key := range later.changesSince(&base.byNumber) {
 			numbers = append(numbers, key[0])
 		}
 	}
+	if 2*len(numbers) > r.Len() {
+		*q = *r.Index(beside)
+		return
+	}
+	q.recent = recentIndex{}
 	slices.Sort(numbers)
 	r.byNumber, r.byRef, r.byMember, r.refs, r.borrowed = tip.byNumber.fork(), tip.byRef, slices.Clone(tip.byMember), tip.refs, tip.borrowed
 	r.aside = tip.aside

@@ -63,7 +63,7 @@ func (n *nettingRun) fork() *nettingRun {
 // inherit takes over the decision of a ledger that skips ahead to this run's checkpoint, if that has the same input. Otherwise a
 // node that lags would begin it again at each checkpoint. Either run may be nil.
 func (n *nettingRun) inherit(earlier *nettingRun) {
-	if n != nil && earlier != nil && n.stage == deciding && earlier.stage == deciding && n.plans == earlier.plans && n.input.equals(&earlier.input) {
+	if n != nil && earlier != nil && earlier.decision != nil && (n.stage == deciding || n.plans > 0) && n.plans == earlier.plans && n.input.equals(&earlier.input) {
 		n.decision = earlier.decision
 	}
 }
@@ -120,19 +120,24 @@ const usualSlice = 1 << 13
 // leastGrant has a decision get on, however small the budget is.
 const leastGrant = 1 << 12
 
-// planWithin returns the decision's next plan, if that takes at most so many steps.
-func (n *nettingRun) planWithin(steps int) *netting.Plan {
+func (n *nettingRun) needDecision() *netting.Decision {
 	if n.decision == nil {
 		n.decision = netting.Decide(n.input.Problem, n.plans)
 	}
-	return n.decision.Within(n.plans, steps)
+	return n.decision
+}
+
+// Resume takes some of the steps again that the blocks before a checkpoint have paid for, and reports whether none are left.
+func (r *Register) Resume() bool {
+	n := r.run
+	return n == nil || n.plans == 0 && n.paid == 0 || n.needDecision().Approach(n.plans, n.paid)
 }
 
 // decide spends the rest of the block's budget on the decision's next plan, or what that still takes. A plan is booked at once,
 // unless followers or seniors outside the run may yet change it.
 func (x *Run) decide(n *nettingRun) {
 	in, grant := &n.input, max(x.Budget.Left()/state.NettingWork, leastGrant)
-	plan := n.planWithin(n.paid + grant)
+	plan := n.needDecision().Within(n.plans, n.paid+grant)
 	if plan == nil {
 		n.paid += grant
 		x.Charge(max(grant*state.NettingWork, x.Budget.Left()))

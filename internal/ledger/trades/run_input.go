@@ -76,7 +76,7 @@ func (x *Run) copyNext(n *nettingRun) bool {
 	}
 	x.Charge(count * state.CopyWork)
 	left := units[:count]
-	for _, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade) {
+	for _, t := range x.warmed(new(x.unpacked()), x.resolveTrade, x.reachTrade, x.reachFigures) {
 		for left[0].number() != t.number { // That one has ended.
 			left = left[1:]
 		}
@@ -89,6 +89,17 @@ func (x *Run) copyNext(n *nettingRun) bool {
 		}
 	}
 	return count > 0
+}
+
+// reachFigures asks where the input has a trade's positions.
+func (x *Run) reachFigures(t *trade) {
+	in := &x.register.run.input
+	for leg := range t.moving {
+		to := uint64(x.PlaceOf(leg.to).Figure())
+		in.figures.indexes.Prefetch(uint64(x.PlaceOf(leg.from).Figure()))
+		in.figures.indexes.Prefetch(to)
+		in.started.indexes.Prefetch(to)
+	}
 }
 
 func (x *Run) copyTrade(n *nettingRun, t *trade, rank uint32) {

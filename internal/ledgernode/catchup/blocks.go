@@ -22,9 +22,9 @@ const (
 	maxBytesAhead = 48 << 20
 	// A replay takes up to maxReplayBytes, about 0.2 s of work, or one block that is larger.
 	maxReplayBytes, maxReplayBlocks = 4 << 20, 32
-	// It also ends once it has had maxReplayOutcomes. An empty block may settle 100,000 dated trades, and the validator takes a
-	// long job for a hang.
-	maxReplayOutcomes = 1 << 16
+	// It also ends once it has had maxReplayOutcomes. An empty block may settle 100,000 dated trades, and a checkpoint that
+	// comes meanwhile must wait for the job.
+	maxReplayOutcomes = 1 << 14
 	// maxParts bounds the requests at once for one block's batches: see partsFor.
 	maxParts = maxAttempts / 2
 )
@@ -281,6 +281,9 @@ func (s *syncSession) replayWhatIsWhole() {
 
 // replay executes and finalizes the first few blocks. It returns those of them that consensus had not made final meanwhile.
 func (s *Service) replay(blocks []replica.PastBlock) (finals []chain.FinalBlock, err error) {
+	if !s.Replica.Resume() {
+		return nil, nil
+	}
 	before := s.height()
 	count, err := s.Replica.ReplaySome(blocks, maxReplayOutcomes)
 	for _, block := range blocks[:count] {
@@ -303,6 +306,9 @@ func (s *syncSession) replayStored() {
 	}
 	var unstored uint64
 	s.change(answerCost, func() (finals []chain.FinalBlock, err error) {
+		if !s.Replica.Resume() {
+			return nil, nil
+		}
 		final, replayed, err := s.Replica.ReplayStored()
 		if !replayed {
 			unstored = s.height() + 1

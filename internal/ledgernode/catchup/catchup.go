@@ -200,6 +200,12 @@ func (s *Service) IsPressing() bool {
 	return session != nil && (session.snapshot != nil && !session.snapshot.errand.Whole || session.progressAt.Sub(session.began) >= usualReturn)
 }
 
+// IsSkipping reports whether the changes up to a checkpoint are on their way. To execute a block meanwhile would only hold them up.
+func (s *Service) IsSkipping() bool {
+	session := s.session
+	return session != nil && session.snapshot != nil && session.snapshot.manifest != nil && !session.snapshot.errand.Whole
+}
+
 // Progressing reports whether catching up is active, and blocks or pieces are arriving. It is false if no peer has what
 // comes next, as when all relays are equally far behind.
 func (s *Service) Progressing(now time.Time) bool {

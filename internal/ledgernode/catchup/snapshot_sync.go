@@ -26,6 +26,11 @@ const (
 	upkeepCost = instructionCost
 	// instructionSize is about what an instruction takes in a block.
 	instructionSize = 90
+	// clockCost is what the settlement clock's work takes for each byte of changes. A night of 500,000 trades changes 10 MB, and takes
+	// over 10 s to replay.
+	clockCost = time.Microsecond
+	// leastSkipped is how many heights are replayed without asking. In a night even a few more take longer than their changes.
+	leastSkipped = 2
 	// snapshotOverhead is for the syncs and the extra round trip that any snapshot sync takes, however small.
 	snapshotOverhead = 150 * time.Millisecond
 	// maxPiecesAhead bounds the answers with pieces that are asked for or wait to be staged.
@@ -117,11 +122,11 @@ func (s *syncSession) isOvertaken() bool {
 
 // considerSnapshotSync asks for a manifest, once for each checkpoint that is far enough ahead.
 func (s *syncSession) considerSnapshotSync(now time.Time, stuck bool) {
-	interval, newest := s.interval, s.newestVouched()
+	newest := s.newestVouched()
 	if newest <= s.height() && (stuck || s.nextBlockIsGone()) && s.fetcher.claim(offersCheckpoint(s.height()+1)) {
 		newest = s.height() + 1 // The checkpoint that is offered was taken under another interval.
 	}
-	worthWeighing := newest > s.weighed && (newest >= s.height()+interval || s.nextBlockIsGone())
+	worthWeighing := newest > s.weighed && (newest > s.height()+leastSkipped || s.nextBlockIsGone())
 	if newest > s.height() && (stuck || worthWeighing) {
 		s.weighed, s.snapshot = newest, &snapshotSync{askedAt: now, forced: stuck}
 		s.requestManifest(newest)
@@ -197,9 +202,12 @@ func (s *syncSession) transferTime(manifest *replica.Manifest) time.Duration {
 }
 
 // costOfReplay estimates how long it would take to verify the blocks up to a checkpoint, and to fetch and execute their
-// instructions, each of which used a ref.
+// instructions, each of which used a ref. Changes that those don't explain are the settlement clock's.
 func (s *syncSession) costOfReplay(manifest *replica.Manifest, errand replica.Errand) time.Duration {
 	work := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(errand.SkippedRefs)*(instructionCost+upkeepCost)
+	if !errand.Whole {
+		work += time.Duration(max(errand.Fetched-int(errand.SkippedRefs)*instructionSize, 0)) * clockCost
+	}
 	return work + forBytes(int(errand.SkippedRefs)*instructionSize, s.transferTime(manifest))
 }
 

@@ -1,10 +1,17 @@
 package catchup
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // These are the figures of 38 relays among 198. Those that fetched were back in 45 s, and those that replayed in up to 105.
@@ -31,5 +38,65 @@ func TestABulkRequestCostsTheBudgetLess(t *testing.T) {
 		if s.charge(now, queued{1, message{kind: askState, bulk: bulk}}, 2*mostRate); (s.budget.freeAt.Sub(now) + burstTime).Truncate(time.Second) != want {
 			t.Errorf("with bulk %v the budget is spent for %v", bulk, s.budget.freeAt.Sub(now))
 		}
+	}
+}
+
+// newNight has so many trades fall due at height 12, and a chain of 20.
+func newNight(t *testing.T, trades int) *cluster {
+	var holdings []ledger.Holding
+	for number := range trades {
+		account := instruction.Account{Member: uint64(number % 4), ID: fmt.Sprint("night", number)}
+		holdings = append(holdings, ledger.Holding{Account: account, Asset: "USD", Quantity: 1 << 40}, ledger.Holding{Account: account, Asset: ledgertest.Bonds[0], Quantity: 1 << 40})
+	}
+	c := foundCluster(t, 4, keeping, 8, holdings...)
+	c.extend(nil)
+	now, step := int64(c.finals[0].Time), c.network.Parameters.BlockInterval.Duration().Milliseconds()
+	var night [][]byte
+	for number := range trades {
+		night = append(night, append(ledgertest.Body(instruction.Instruction{Kind: instruction.DVP, Ref: fmt.Sprint("night", number), Expiry: now + 60_000,
+			From: holdings[2*number].Account, To: holdings[(number+4)%trades*2].Account, ISIN: ledgertest.Bonds[0], Quantity: uint64(1 + number), Currency: "USD",
+			Amount: uint64(1 + number), Schedule: instruction.Schedule{Due: now + 11*step}}, nil), make([]byte, 64)...))
+	}
+	c.extend(nil)
+	for some := range slices.Chunk(night, 25_000) {
+		c.extend(some)
+	}
+	for len(c.finals) < 20 {
+		c.extend(nil)
+	}
+	return c
+}
+
+// The night's blocks have no instructions, and its checkpoint is less than an interval ahead.
+func TestARelayThatReturnsInANightSkipsToItsCheckpoint(t *testing.T) {
+	c := newNight(t, 12_000)
+	server, returning := c.nodes[0], c.nodes[3]
+	c.follow(11, returning)
+	c.follow(20, server)
+	must.Succeed(t, c.catchUp(returning))
+	if !slices.Equal(returning.applied, heights(16, 20)) {
+		t.Errorf("it applied %v", returning.applied)
+	}
+}
+
+func TestARelayThatRestartsInANightReplaysItsOwnBlocksOnlyIfNoPeerIsAhead(t *testing.T) {
+	testkit.Slow(t)
+	c := newNight(t, 100_000)
+	alone, returning := c.nodes[0], c.nodes[3]
+	c.follow(15, alone, returning)
+	returning.stop()
+	if alone.restart(); alone.height() >= 15 || alone.Replica.PutOff() != 15 {
+		t.Fatalf("it has opened at height %d", alone.height())
+	}
+	alone.post(c.now, func(now time.Time) { alone.Reach(now, 15) })
+	if !c.runUntil(time.Minute, func() bool { return alone.height() == 15 && !alone.Active() }) {
+		t.Fatalf("alone it stays at height %d", alone.height())
+	}
+	c.follow(20, alone)
+	returning.open()
+	returning.connect()
+	must.Succeed(t, c.catchUp(returning))
+	if slices.Contains(returning.applied, 15) {
+		t.Errorf("it applied %v", returning.applied)
 	}
 }

@@ -121,6 +121,14 @@ func (r *Replica) ErrandFor(m *Manifest, whole bool) Errand {
 // is the whole ledger, so it is best done while the changes are on their way.
 func (r *Replica) PrepareImport() { r.view.Load().commitment.last.cut() }
 
+// Resume is as Ledger.Resume. Call it in jobs of its own before a block is executed, until it reports true. A job that took as long
+// as a hard night's netting would look like a hang, and could not turn to a newer checkpoint.
+func (r *Replica) Resume() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.ledger.Resume()
+}
+
 // Import jumps to a checkpoint above the final height, skipping the blocks before it. The store must have been told that its
 // pieces are wanted, and given those of an errand. If one is damaged or missing, the replica stays as it was.
 func (r *Replica) Import(m *Manifest) error {

@@ -66,7 +66,7 @@ type Verifier interface {
 // Open starts from the newest sound checkpoint, or else from the opening
 // positions, and replays the final blocks after it as far as they can be read.
 // So after damage it may come up lower than it stopped, and the node must catch
-// up before it answers. It leaves a long replay to catching up too, which can skip to
+// up before it answers. It leaves a long replay to catching up too, and a night's, since that can skip to
 // a peer's checkpoint: the node answers nothing until Open has returned. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, beside: config.Beside, withoutOpening: config.Opening == nil}
@@ -115,10 +115,17 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool) (err error) {
 		return nil
 	}
 	for more := true; more && err == nil; {
+		if !replayAll && r.ledger.IsInNight() {
+			r.putOff = r.store.Height()
+			break
+		}
 		_, more, err = r.ReplayStored()
 	}
 	return err
 }
+
+// PutOff returns the height up to which Open would have replayed, if it has stopped for a night, and otherwise 0.
+func (r *Replica) PutOff() uint64 { return r.putOff }
 
 // replayLimit returns the highest height that Open replays up to, given the checkpoints that were on disk. If none of them
 // had to be passed over the disk may be sound, and the node must come up where it stopped. That can be much further on,

@@ -58,6 +58,7 @@ type Replica struct {
 	archive        archive
 	archived       archiveProgress
 	withoutOpening bool
+	putOff         uint64
 	calendar       genesis.Calendar
 	shelves        shelves
 	dueBooks       booksQueue
