@@ -116,11 +116,17 @@ func (m *market) enterForMidnight(b *testing.B, instructions []instruction.Instr
 	b.ReportMetric(m.enter(instructions).Seconds()*1e6/float64(trades), "µs/entry")
 	b.ReportMetric((liveBytes()-before)/float64(trades), "B/open")
 	runtime.KeepAlive(instructions)
-	for m.now = midnight - 2*time.Minute.Milliseconds(); m.now < midnight-interval; {
+	m.awaitMidnight()
+	m.isTimed = true
+	runtime.GC()
+}
+
+// awaitMidnight plays the empty blocks of the last minutes before midnight.
+func (m *market) awaitMidnight() {
+	for m.now = midnight - 3*time.Minute.Milliseconds(); m.now < midnight-interval; {
 		m.pair()
 	}
-	m.took, m.longest, m.isTimed = 0, [2]time.Duration{}, true
-	runtime.GC()
+	m.took = 0
 }
 
 // playQuietly plays a pair of blocks with one transfer, and shows follow their leaves. It returns what that last said.

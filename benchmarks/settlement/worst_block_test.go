@@ -94,6 +94,7 @@ func (a *attacker) fillSpareRoom(trade func(i int) instruction.Instruction) {
 		}
 		return night
 	}))
+	a.awaitMidnight()
 	a.now = midnight
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -67,6 +68,29 @@ func TestATransferWhoseEndingIsCertainDoesNotWait(t *testing.T) {
 		if !strings.HasPrefix(s.play.fates[ref], ending) {
 			t.Errorf("the %s transfer still waits, or is %q", ref, s.play.fates[ref])
 		}
+	}
+}
+
+// The memory that a block allocates stands for its work. A Friday begins at 10 s, and the decoy must not keep that from being prepared.
+func TestANightsFirstTransferDoesNotAddUpTheNight(t *testing.T) {
+	allocatedBeside := func(trades int) uint64 {
+		s := newScript(t, math.MaxInt)
+		s.play.Limits.Window, s.play.Limits.Open = 4096, math.MaxInt
+		s.block("1s", fmt.Sprintf("600x decoy# PAY 1>1 EUR=1 due=9999ms\n%dx night# PAY 0>0 EUR=1 due=10s", trades))
+		for range 5 {
+			s.block("2s", "")
+		}
+		s.play.Limits.Budget = 1
+		s.block("10s", "")
+		block := Block{Time: parseTime("10s"), Bodies: [][]byte{s.parseInstruction(strings.Fields("it PAY 2>3 EUR=1"), parseTime("10s"))}}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		s.play.Apply(block)
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if small, large := allocatedBeside(1000), allocatedBeside(20_000); large > small+32<<10 {
+		t.Errorf("it allocates %d bytes in a large night, and %d in a small one", large, small)
 	}
 }
 

@@ -218,12 +218,31 @@ func (q *Queues) NextNight(after int64, limits *state.Limits) (night int64) {
 }
 
 // PrepareForNight does a closing block's part of adding up the next night's trades. It changes no result, and costs no budget.
+//
+// Only the start of a day has spare room. So a night then takes the place of any other, which could be a small one that a member
+// has put just before it.
 func (x *Run) PrepareForNight() {
 	q, p := x.queues, &x.queues.pressure
-	if p.night.isOver() && p.horizon <= x.Time { // After an undone block, the next night may be among the due trades.
-		p.night = night{next: datedKey{uint64(q.NextNight(x.Time, x.Limits))}}
+	dayStart := x.Calendar.Start(x.Calendar.DateAt(x.Time) + 1)
+	switch {
+	case p.horizon > x.Time: // After an undone block, the next night may be among the due trades.
+	case dayStart <= x.Time+nightsNotice && dayStart != p.night.next.time() && q.NextNight(dayStart-1, x.Limits) == dayStart:
+		q.replaceNight(dayStart)
+	case p.night.isOver():
+		q.replaceNight(q.NextNight(x.Time, x.Limits))
 	}
 	if p.night.next != (datedKey{}) {
 		q.countNight(x.Limits.Window)
 	}
+}
+
+// replaceNight takes a time beyond the horizon, or 0.
+func (q *Queues) replaceNight(time int64) {
+	if p, old := &q.pressure, q.pressure.night.next.time(); !p.night.isOver() {
+		q.countNight(math.MaxInt)
+		if q.countDated(&p.night.flows, datedKey{uint64(old)}, old, math.MaxInt, -1); old <= p.horizon {
+			q.countDated(&p.due, datedKey{uint64(old)}, old, math.MaxInt, 1)
+		}
+	}
+	q.pressure.night = night{next: datedKey{uint64(time)}}
 }
