@@ -174,9 +174,9 @@ type countingKeys struct {
 	checks atomic.Int32
 }
 
-func (k *countingKeys) VerifySum(signers []uint32, message []byte, sum bls.Sum) bool {
-	k.checks.Add(1)
-	return k.Keys.VerifySum(signers, message, sum)
+func (k *countingKeys) VerifySums(claims []bls.Claim) bool {
+	k.checks.Add(int32(len(claims)))
+	return k.Keys.VerifySums(claims)
 }
 
 func TestCertificatesAreCheckedOncePerBlock(t *testing.T) {

@@ -127,7 +127,7 @@ func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 		return nil, v.givenUp(finality.Header())
 	}
 	if err == nil {
-		err = finality.Verify(v.network)
+		err = v.network.VerifyTogether(finality.Verify)
 	}
 	if errors.Is(err, chain.ErrUnknownElectorate) {
 		latest := slices.MaxFunc(finality.Headers, func(a, b chain.Header) int { return cmp.Compare(a.Electorate, b.Electorate) })
