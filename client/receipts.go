@@ -175,7 +175,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	}
 	if s := claim.submission; !claim.item.awaitingSettlement {
 		if !s.express && claim.receipt.Height > claim.item.floor {
-			c.newestAnswered = max(c.newestAnswered, s.number)
+			c.busyAnsweredAt, c.newestAnswered = now, max(c.newestAnswered, s.number)
 		}
 		c.singleFiles.noteUse(claim.item.sender, claim.receipt.Height)
 	}

@@ -146,7 +146,7 @@ func (c *Client) hasReadNewest(s *submission) bool {
 // mayBeCrowdedOut reports whether a submission is a busy member's, the newest block has held older ones, and no newer one
 // has got ahead. Blocks are then probably full, so one more relay is tried, and no third.
 func (c *Client) mayBeCrowdedOut(s *submission) bool {
-	return !s.express && !c.answeredAt.Before(c.cadence.learnedAt) && c.newestAnswered < s.number
+	return !s.express && !c.busyAnsweredAt.Before(c.cadence.learnedAt) && c.newestAnswered < s.number
 }
 
 func (c *Client) noteMiss(s *submission, now time.Time) {

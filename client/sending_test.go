@@ -392,3 +392,21 @@ func TestARelayThatKeepsAskingForASubmissionAgainDoesNotKeepIt(t *testing.T) {
 		t.Errorf("its copies are %+v", s.copies)
 	}
 }
+
+// A quiet member's receipts don't show that blocks are full, since its instructions go ahead of any backlog.
+func TestAFileThatTwoLiarsHaveHadGoesOnThoughOtherMembersAreAnswered(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	c.crowdOfLinks(poolSize)
+	file := c.enqueue(t)
+	file.express = false
+	c.reviewAndReplicate(file, now)
+	for _, want := range []int{2, 2 + copiesPerMiss} {
+		now = now.Add(modelInterval)
+		quiet, block := c.enqueue(t), &receipt.Block{Height: c.final + 1}
+		c.noteAnswers(c.links[0], c.accept(nil, claim{submission: quiet, item: quiet.items[0], receipt: &receipt.Receipt{Outcome: instruction.Settled, Block: block}}, now), now)
+		c.showBlock(now.Add(-decisionTime), now)
+		if c.reviewAndReplicate(file, now); len(file.copies) != want {
+			t.Fatalf("it has %d copies, want %d", len(file.copies), want)
+		}
+	}
+}

@@ -555,7 +555,7 @@ var mutants = []mutant{
 	{"the client's copies have no bound", client + "/sending.go",
 		`max(s.extraCopies-1, 0)`, `s.extraCopies`, []string{client}},
 	{"a full block makes the client send everything again", client + "/sending.go",
-		`return !s.express && !c.answeredAt`, `return false && !c.answeredAt`, []string{client}},
+		`return !s.express && !c.busyAnsweredAt`, `return false && !c.busyAnsweredAt`, []string{client}},
 	{"a relay that blocks pass over is relied on", client + "/sending.go",
 		`held.sent.Before(held.link.missedAt)`, `false`, []string{client}},
 	{"a submission that every relay has lost is never sent again", client + "/sending.go",
