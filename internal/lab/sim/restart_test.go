@@ -98,6 +98,12 @@ func (j *judge) takeRestart(t *testing.T, handovers []*epoch.Handover) {
 			t.Errorf("the restart from height %d gives up final height %d, and does not say so", base.Height, height)
 		}
 	}
+	for _, m := range j.machines { // Those votes were signed before the halt, though the judge would hear of them only at the next start.
+		if m.process == nil && m.lastLife != nil {
+			m.lastLife.releaseSurvivors()
+			m.lastLife = nil
+		}
+	}
 	must.Succeed(t, j.history.TakeRestart(handovers))
 	j.handedOver(j.history.Latest())
 	j.givenUp = map[chain.Statement]bool{}

@@ -29,7 +29,7 @@ const (
 	halfLife = 8 * time.Second
 	// mostRest bounds a need, as a multiple of the time that a block and its closing block take. If a machine is still
 	// full when blocks take so little of its time, they are not the cause.
-	mostRest = 3
+	mostRest = 5
 	// A need is told again when it has changed by the factor notable, or else after repeatGap. Others go by it for life.
 	notable         = 1.2
 	repeatGap, life = 15 * time.Second, 35 * time.Second
