@@ -65,8 +65,7 @@ func (p *pacing) remind(relay stake.Index) {
 	}
 }
 
-// chooseGap takes the shortest gap that suits present relays with enough stake for a Check. With all present, a faulty
-// third therefore can't lengthen it. In an outage it is the slowest of those that are still needed.
+// chooseGap goes by the relays in the last roll call. While a faulty third can be done without, it can't lengthen the gap.
 func (p *pacing) chooseGap() (hasChanged bool) {
 	network, before := p.network(), p.waits.Gap()
 	stakeOf := func(relay stake.Index) uint64 {
@@ -80,7 +79,7 @@ func (p *pacing) chooseGap() (hasChanged bool) {
 		present += stakeOf(relay)
 	}
 	needed := network.Threshold(chain.Statement{Kind: chain.Check, Electorate: network.Electorate}).Old
-	p.waits.SetGap(p.needs.Gap(p.clock.Now, present-min(present, needed), stakeOf))
+	p.waits.SetGap(p.needs.Gap(p.clock.Now, present, needed, stakeOf))
 	if hasChanged = p.waits.Gap() != before; hasChanged {
 		p.clock.WakeAt(p.clock.Now)
 	}

@@ -2,7 +2,7 @@
 //
 // A block's votes cost every machine the same work, however few transfers it has. So on machines that are nearly full,
 // more blocks make every wait longer. Each relay works out the gap that its own machine needs, with a Gauge, and tells
-// the other relays. All then take the shortest gap that suits enough of them to vouch for a block: see Needs.Gap.
+// the other relays. All then take the shortest gap that suits enough of them: see Needs.Gap.
 //
 // No block says anything about the pace, so a proposer has no more say than any relay. A relay says nothing while the
 // interval suits it. journal/pace.md has the designs that were weighed.
@@ -18,8 +18,11 @@ import (
 )
 
 const (
-	// mostBusy is the share of its time that a machine aims to work. The rest is for bursts, and for an outage.
-	mostBusy = 0.6
+	// mostBusy is the share of its time that a machine aims to work. The rest is for a load that comes all at once, and for an outage.
+	mostBusy = 0.45
+	// eased is the part of its need that a machine gets if it is among the slowest that an outage has left needed. It is
+	// then about 65% busy. So a need can be more than the longest gap.
+	eased = 0.58
 	// steepness turns an excess of work into a longer gap. Work falls at most in proportion as the gap grows, so
 	// anything under 2 settles, and doesn't swing.
 	steepness = 1.5
@@ -73,7 +76,7 @@ func (g *Gauge) Note(sample Sample, longest time.Duration) {
 	}
 	gaps, length := time.Duration(last-first)/2, sample.At.Sub(g.samples[first].At)
 	busy := max(1-float64(sample.Idle-g.samples[first].Idle)/float64(length), 0)
-	need := min(scale(min(length/gaps, longest), math.Pow(busy/mostBusy, steepness)), mostRest*took/gaps, longest)
+	need := min(scale(min(length/gaps, longest), math.Pow(busy/mostBusy, steepness)), mostRest*took/gaps, scale(longest, 1/eased))
 	if need <= took/gaps && need < longest { // No block could open sooner anyway.
 		need = 0
 	}
@@ -88,7 +91,7 @@ func scale(length time.Duration, factor float64) time.Duration {
 // News returns a need that the other relays should now be told. It is zero once the interval will do again.
 func (g *Gauge) News(now time.Time, interval, longest time.Duration) (need time.Duration, isNews bool) {
 	need, told := max(g.need, interval), max(g.told, interval)
-	isAtAnEnd := need != told && (need == interval || need == longest)
+	isAtAnEnd := need != told && (need == interval || need == scale(longest, 1/eased))
 	if !isAtAnEnd && max(need, told) < scale(min(need, told), notable) && (g.told == 0 || now.Sub(g.toldAt) < repeatGap) {
 		return 0, false
 	}
@@ -122,9 +125,13 @@ func (n *Needs) Hear(now time.Time, relay stake.Index, gap time.Duration) {
 	}
 }
 
-// Gap returns the shortest gap that leaves no more than spare stake unsuited, or zero if any gap does. stakeOf gives zero
-// for a relay that is absent.
-func (n *Needs) Gap(now time.Time, spare uint64, stakeOf func(stake.Index) uint64) time.Duration {
+// Gap returns the shortest gap that suits half of the relays' stake that is present, and nearly suits as much as is needed
+// to vouch for a block. It is zero if any gap does. stakeOf gives zero for a relay that is absent.
+func (n *Needs) Gap(now time.Time, present, needed uint64, stakeOf func(stake.Index) uint64) time.Duration {
+	return max(n.suitingAllBut(present/2, now, stakeOf), scale(n.suitingAllBut(present-min(present, needed), now, stakeOf), eased))
+}
+
+func (n *Needs) suitingAllBut(spare uint64, now time.Time, stakeOf func(stake.Index) uint64) time.Duration {
 	var unsuited uint64
 	for _, need := range n.all {
 		if now.Sub(need.heardAt) < life {

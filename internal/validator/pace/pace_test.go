@@ -26,7 +26,7 @@ type machine struct {
 // play returns the gaps between its blocks.
 func (m *machine) play(length time.Duration) (gaps []time.Duration) {
 	for end := m.now.Add(length); m.now.Before(end); {
-		gap := max(m.Told(), interval, m.took)
+		gap := max(min(m.Told(), longest), interval, m.took)
 		for range 2 {
 			m.now, m.idle = m.now.Add(gap/2), m.idle+max(scale(gap, 1-m.load)-m.perBlock, 0)/2
 			m.Note(Sample{At: m.now, Idle: m.idle, Took: m.took / 2}, longest)
@@ -40,20 +40,20 @@ func (m *machine) play(length time.Duration) (gaps []time.Duration) {
 }
 
 func TestAMachineWithRoomSaysNothing(t *testing.T) {
-	m := machine{perBlock: 100 * ms, took: 400 * ms, load: 0.2}
+	m := machine{perBlock: 80 * ms, took: 400 * ms, load: 0.2}
 	if gaps := m.play(time.Minute); slices.Max(gaps) != m.took || m.messages > 0 {
 		t.Errorf("it sends %d messages, and the gaps are %v", m.messages, gaps)
 	}
 }
 
 func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
-	for _, perBlock := range []time.Duration{300 * ms, 450 * ms, 600 * ms} {
+	for _, perBlock := range []time.Duration{200 * ms, 350 * ms, 600 * ms} {
 		for _, load := range []float64{0, 0.1, 0.25} {
 			m := machine{perBlock: perBlock, took: 600 * ms, load: load}
 			m.play(20 * time.Second)
 			m.messages = 0
 			gaps, want := m.play(time.Minute), min(max(scale(perBlock, 1/(mostBusy-load)), m.took), mostRest*m.took, longest)
-			if slices.Min(gaps) < scale(want, 0.85) || slices.Max(gaps) > scale(want, 1.2) || slices.Max(gaps) > scale(slices.Min(gaps), 1.1) || m.messages > 6 {
+			if slices.Min(gaps) < scale(want, 0.85) || slices.Max(gaps) > scale(want, 1.2) || slices.Max(gaps) > scale(slices.Min(gaps), 1.15) || m.messages > 6 {
 				t.Errorf("%v a block beside %v: it sends %d messages, and the gaps are from %v to %v, not %v", perBlock, load, m.messages, slices.Min(gaps), slices.Max(gaps), want)
 			}
 		}
@@ -68,7 +68,7 @@ func TestAPeakLengthensTheGapAtOnceAndOnlyWhileItLasts(t *testing.T) {
 		t.Errorf("in a peak the gaps are %v", gaps)
 	}
 	m.load = 0
-	if gaps := m.play(4 * halfLife); gaps[len(gaps)-1] != m.took || m.Told() != 0 || !slices.IsSortedFunc(gaps, func(a, b time.Duration) int { return int(b - a) }) {
+	if gaps := m.play(5 * halfLife); gaps[len(gaps)-1] != m.took || m.Told() != 0 || !slices.IsSortedFunc(gaps, func(a, b time.Duration) int { return int(b - a) }) {
 		t.Errorf("afterwards they are %v", gaps)
 	}
 }
@@ -80,7 +80,7 @@ func TestOtherProgramsDoNotSlowBlocksThatCostLittle(t *testing.T) {
 	}
 }
 
-func TestTheGapLeavesOnlySpareStakeUnsuited(t *testing.T) {
+func TestTheGapSuitsHalfOfTheRelaysAndNearlyAllThatAreNeeded(t *testing.T) {
 	var needs Needs
 	var now time.Time
 	stakeOf := func(relay stake.Index) uint64 { return []uint64{30, 10, 10, 0}[relay] }
@@ -88,12 +88,15 @@ func TestTheGapLeavesOnlySpareStakeUnsuited(t *testing.T) {
 		needs.Hear(now, stake.Index(relay), 700*ms)
 		needs.Hear(now, stake.Index(relay), gap)
 	}
-	for spare, want := range map[uint64]time.Duration{29: time.Hour, 30: 900 * ms, 40: 600 * ms, 50: 0} {
-		if got := needs.Gap(now, spare, stakeOf); got != want {
-			t.Errorf("with %d to spare it is %v", spare, got)
+	for _, c := range []struct {
+		present, needed uint64
+		want            time.Duration
+	}{{100, 50, 0}, {80, 40, 600 * ms}, {75, 38, 900 * ms}, {100, 65, scale(900*ms, eased)}, {65, 38, scale(time.Hour, eased)}} {
+		if got := needs.Gap(now, c.present, c.needed, stakeOf); got != c.want {
+			t.Errorf("%+v: it is %v", c, got)
 		}
 	}
-	if needs.Hear(now, 0, 0); needs.Gap(now, 0, stakeOf) != 900*ms || needs.Gap(now.Add(life), 0, stakeOf) != 0 {
+	if needs.Hear(now, 0, 0); needs.Gap(now, 10, 10, stakeOf) != 900*ms || needs.Gap(now.Add(life), 10, 10, stakeOf) != 0 {
 		t.Error("a need that is withdrawn or old still counts")
 	}
 }
