@@ -106,6 +106,7 @@ type nodeJudgesKey struct{}
 func (b bytesOnly) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(access.BytesOnlyHeader, "1")
+	request.Header.Set(access.PatientHeader, "1")
 	asked, _ := request.Context().Value(nodeJudgesKey{}).(access.Moment)
 	request.Header.Set(access.SentAtHeader, asked.String())
 	return b.RoundTripper.RoundTrip(request)

@@ -115,6 +115,28 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 	}
 }
 
+func TestOnlyARelayThatHasBeenSlowMayBeSilentForLonger(t *testing.T) {
+	now := time.Now()
+	ago := func(milliseconds time.Duration) time.Time { return now.Add(-milliseconds * time.Millisecond) }
+	for name, test := range map[string]struct {
+		sent, heardAt time.Time
+		delay         time.Duration
+		responds      bool
+	}{
+		"has died":                 {ago(300), ago(400), 0, false},
+		"spaces its beats":         {ago(1590), ago(790), 0, true},
+		"has missed a spaced beat": {ago(1800), ago(1000), 0, false},
+		"was slow a moment ago":    {ago(500), ago(600), time.Second, true},
+		"was slow, and has died":   {ago(9000), ago(1200), time.Second, false},
+	} {
+		l := link{serving: true, unacknowledged: []request{{sent: test.sent}}, heardAt: test.heardAt}
+		l.noteDelay(test.delay, ago(600))
+		if l.judge(0, 0, minReplicationTime, now); l.responding != test.responds {
+			t.Errorf("a relay that %s responds: %t", name, l.responding)
+		}
+	}
+}
+
 func TestAConnectionThatOnlyBringsNewsIsGivenUpIfNoRelayHeedsTheClient(t *testing.T) {
 	now := time.Now()
 	l := link{serving: true, heardAt: now, unacknowledged: []request{{sent: now.Add(-answerTimeout - 1)}}}

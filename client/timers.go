@@ -50,7 +50,7 @@ const (
 	// returnTime is how long a relay that has been away may still be short of time and of links, once it has caught up.
 	returnTime = 15 * time.Second
 	// silenceTime is the longest that a relay may owe an acknowledgement and send nothing, beyond a round trip. One that
-	// is only busy says so ten times a second.
+	// is only busy says so meanwhile.
 	silenceTime = 250 * time.Millisecond
 	// A relay that is asked for a tail has between these times, beyond a round trip, before another is asked too.
 	minTailPatience, maxTailPatience = 150 * time.Millisecond, time.Second

@@ -74,22 +74,30 @@ func (s *Server) hasNoRoomForNew(ctx context.Context, sent *submission) bool {
 	return len(fresh) == len(sent.sound()) || s.isFlooding(ctx, fresh)
 }
 
-// isFlooding, hasRoom and submit are the only ways to the pool, since each call of it must wait its turn.
+// usePool is the only way to the pool, since each call of it must wait its turn.
+func (s *Server) usePool(ctx context.Context, use func()) error {
+	return s.toPool.do(ctx, s.queues[usingPool], use, 0, func(all ...func()) {
+		for _, use := range all {
+			use()
+		}
+	})
+}
+
 func (s *Server) isFlooding(ctx context.Context, arrivals []*arrival) (flooding bool) {
 	sealed := make([]instruction.Sealed, len(arrivals))
 	for i, a := range arrivals {
 		sealed[i] = a.sealed
 	}
-	return s.inTurn(ctx, usingPool, func() { flooding = s.backend.Pool.Flooding(sealed) }) != nil || flooding
+	return s.usePool(ctx, func() { flooding = s.backend.Pool.Flooding(sealed) }) != nil || flooding
 }
 
 func (s *Server) hasRoom(ctx context.Context, asked *v1.RoomRequest) (has bool) {
 	connectionOf(ctx).account.charge(repeatPrice)
-	return s.inTurn(ctx, usingPool, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Bytes)) }) == nil && has
+	return s.usePool(ctx, func() { has = s.backend.Pool.Room(asked.Member, int(asked.Bytes)) }) == nil && has
 }
 
 func (s *Server) submit(ctx context.Context, envelopes []*instruction.Envelope, replicated func()) (err error) {
-	if ended := s.inTurn(ctx, usingPool, func() { err = s.backend.Pool.Submit(envelopes, replicated) }); ended != nil {
+	if ended := s.usePool(ctx, func() { err = s.backend.Pool.Submit(envelopes, replicated) }); ended != nil {
 		return ended
 	}
 	return err
@@ -108,7 +116,7 @@ func (s *Server) check(ctx context.Context, sent *submission) error {
 			from.account.await(overdraft, ctx.Done())
 			some = some[:min(len(some), maxOnTrust)]
 		}
-		if err := s.inTurn(ctx, checking, func() { s.verify(some, sent.isTailed) }); err != nil {
+		if err := s.toVerify.do(ctx, s.queues[checking], unverified{some, sent.isTailed}, sizeOf(some), s.verify); err != nil {
 			return err
 		}
 		for _, a := range some {
@@ -124,15 +132,29 @@ func (s *Server) check(ctx context.Context, sent *submission) error {
 	return nil
 }
 
-func (s *Server) verify(arrivals []*arrival, isTailed bool) {
+type unverified struct {
+	arrivals []*arrival
+	isTailed bool
+}
+
+func sizeOf(arrivals []*arrival) (bytes int) {
+	for _, a := range arrivals {
+		bytes += a.sealed.Size()
+	}
+	return bytes
+}
+
+func (s *Server) verify(all ...unverified) {
 	var opened []*arrival
 	var envelopes []*instruction.Envelope
-	for _, a := range arrivals {
-		if a.fault == nil {
-			a.open(isTailed, s.backend.Ledger.IsPlainlyNew)
-		}
-		if a.fault == nil {
-			opened, envelopes = append(opened, a), append(envelopes, a.envelope)
+	for _, r := range all {
+		for _, a := range r.arrivals {
+			if a.fault == nil {
+				a.open(r.isTailed, s.backend.Ledger.IsPlainlyNew)
+			}
+			if a.fault == nil {
+				opened, envelopes = append(opened, a), append(envelopes, a.envelope)
+			}
 		}
 	}
 	for i, fault := range s.backend.Ledger.CheckSignatures(envelopes) {

@@ -18,8 +18,6 @@ const (
 	// the node calls itself stalled. Matching usually takes milliseconds, and stuckTime is half of the promised time
 	// for a confirmation.
 	stuckTime = 5 * time.Second
-	// busyInterval is how often a Settle stream says that the node is still at work on a request.
-	busyInterval = 100 * time.Millisecond
 	// idleTimeout is how long a connection that has no call stays open. It is longer than the usual HTTP clients keep
 	// an idle connection, so the client closes first, and never writes to a connection that we have closed.
 	idleTimeout = 2 * time.Minute

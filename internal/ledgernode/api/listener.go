@@ -137,6 +137,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		from, inProgress := connectionOf(r.Context()), s.streams
 		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, account: &from.account, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
 		c.sentAt, c.restart = r.Header.Get(access.SentAtHeader), r.Header.Get(access.RestartHeader)
+		c.isPatient = r.Header.Get(access.PatientHeader) != ""
 		defer c.held.release()
 		switch r.URL.Path {
 		case tidewaterv1connect.DeskServiceSettleProcedure:
@@ -177,6 +178,8 @@ type call struct {
 	manyRequests bool
 	// bytesOnly says that the caller wants only canonical bytes, without the decoded fields.
 	bytesOnly bool
+	// isPatient says that the caller has given access.PatientHeader.
+	isPatient bool
 	// sentAt and restart are the caller's access.SentAtHeader and access.RestartHeader.
 	sentAt, restart string
 	// received is the size so far of the request that is being read.

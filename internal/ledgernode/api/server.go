@@ -143,8 +143,10 @@ type Server struct {
 	// recalling is likewise for the pages of histories and books.
 	recalling *memberQueue
 	// tailing is for the pages of the newest blocks, which are in memory.
-	tailing *memberQueue
-	queues  [tasks]*queue
+	tailing  *memberQueue
+	queues   [tasks]*queue
+	toVerify riders[unverified]
+	toPool   riders[func()]
 }
 
 // New returns a server that is not yet listening.

@@ -104,7 +104,7 @@ func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.Settle
 
 func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
 	call, account := callOf(desk.ctx), &connectionOf(desk.ctx).account
-	pulse := &pulse{session: desk}
+	pulse := &pulse{session: desk, isPatient: call.isPatient}
 	defer pulse.stop()
 	call.begun = pulse.start
 	for desk.ctx.Err() == nil {
@@ -125,40 +125,6 @@ func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest
 		}
 	}
 	return nil
-}
-
-// A pulse tells a session's caller that the node is alive, for as long as one request takes.
-type pulse struct {
-	*session
-	timer *time.Timer
-	// queued says that a beat has yet to be sent. It is not repeated, since the caller may not be reading.
-	running, queued atomic.Bool
-}
-
-func (p *pulse) start() {
-	if p.running.Store(true); p.timer == nil {
-		p.timer = time.AfterFunc(time.Hour, p.beat)
-	}
-	p.timer.Reset(busyInterval)
-}
-
-func (p *pulse) beat() {
-	if !p.running.Load() {
-		return
-	}
-	if !p.queued.Swap(true) {
-		p.notify(notice{do: func() error {
-			p.queued.Store(false)
-			return p.send(&v1.SettleResponse{Event: &v1.SettleResponse_Busy{Busy: true}})
-		}})
-	}
-	p.timer.Reset(busyInterval)
-}
-
-func (p *pulse) stop() {
-	if p.running.Store(false); p.timer != nil {
-		p.timer.Stop()
-	}
 }
 
 // answer acknowledges a request, after taking in whatever it submits. hold claims the memory for that.

@@ -85,10 +85,5 @@ func newQueues() [tasks]*queue {
 	return [tasks]*queue{checking: newQueue(max(cores/2, 1)), usingPool: newQueue(1)}
 }
 
-// inTurn waits for the caller's turn at a task, and then does the work.
-func (s *Server) inTurn(ctx context.Context, of task, work func()) error {
-	return s.queues[of].do(ctx, connectionOf(ctx).party(), work)
-}
-
 // cores is read at the start, since a ledger node then allows itself more threads than cores.
 var cores = runtime.GOMAXPROCS(0)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -21,7 +22,7 @@ func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 		}
 		var checked atomic.Int64
 		check := func(ctx context.Context) {
-			_ = s.inTurn(ctx, checking, func() {
+			_ = s.toVerify.do(ctx, s.queues[checking], unverified{}, 0, func(...unverified) {
 				time.Sleep(time.Millisecond)
 				checked.Add(1)
 			})
@@ -74,4 +75,36 @@ func TestShowingManyMembersGetsAnAddressNoMoreMemory(t *testing.T) {
 	if !hold("10.0.0.1/32", 180, maxHeldBytes/200) {
 		t.Error("a desk at the same address was refused")
 	}
+}
+
+func TestATurnTakesAlongOneCallOfEachOtherMemberAndNoStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all riders[uint64]
+		var turns [][]uint64
+		var calls sync.WaitGroup
+		queue := newQueue(1)
+		const stranger, large = 0, 9
+		for _, member := range []uint64{1, 2, stranger, 2, 3, large, 4} {
+			from := new(connection)
+			if member != stranger {
+				from.prove(member)
+			}
+			calls.Go(func() {
+				err := all.do(context.WithValue(t.Context(), connectionKey{}, from), queue, member, int(member/large)*ridersBytes+1, func(items ...uint64) {
+					if len(items) > 0 {
+						turns = append(turns, items)
+						time.Sleep(time.Millisecond)
+					}
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+			synctest.Wait()
+		}
+		calls.Wait()
+		if got := fmt.Sprint(turns); got != "[[1] [2 3 4] [0] [9] [2]]" {
+			t.Errorf("the turns were %s", got)
+		}
+	})
 }
