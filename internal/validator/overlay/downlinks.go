@@ -25,8 +25,7 @@ type downlinks struct {
 	*station
 	tallies *tallies
 
-	// held, if not nil, is a certificate that the leaves which this relay leads get with the next block, or else at
-	// heldUntil, unless that is zero.
+	// held, if not nil, is a certificate that the leaves which this relay leads get with the next block, or else at heldUntil.
 	held      *chain.Certificate
 	heldUntil time.Time
 	// sealSentAt is when they last got a seal so.
@@ -101,7 +100,7 @@ func (d *downlinks) holds(certificate *chain.Certificate) bool {
 	case d.held != nil && d.held.Height != certificate.Height:
 		return false
 	case certificate.Kind == chain.Seal:
-		d.held, d.heldUntil = certificate, time.Time{}
+		d.held, d.heldUntil = certificate, d.clock.After(2*d.waits.Tidings())
 	default: // If no seal follows, leaves need this to know that the seal is spoilt.
 		d.held, d.heldUntil = certificate, d.clock.After(d.waits.Seal())
 	}
@@ -133,7 +132,7 @@ func (d *downlinks) tend() {
 		d.subscribers.alert, d.wokeAt = false, 0
 	}
 	// Ready votes follow each seal.
-	if d.held != nil && (d.core.Changes().Proposed() != chain.Hash{} || !d.heldUntil.IsZero() && d.clock.Due(d.heldUntil)) {
+	if d.held != nil && (d.core.Changes().Proposed() != chain.Hash{} || d.clock.Due(d.heldUntil)) {
 		d.release()
 	}
 	if height > d.wokeAt && d.isSlow() {
@@ -177,6 +176,9 @@ func (d *downlinks) catchUp(leaves ...stake.Index) {
 func (r *Router) receiveChoice(leaf stake.Index, choice *Choice) {
 	if !r.subscribers.has(leaf) {
 		return
+	}
+	if last := choice.Last; last != nil && r.isTimely(last.Statement) {
+		r.relay.tallies.remember(leaf, *last)
 	}
 	share, rested := shareRest, r.subscribers.rests(leaf)
 	if choice.Leads {

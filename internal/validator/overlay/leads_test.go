@@ -159,3 +159,22 @@ func TestQuickBlocksBringNoMoreSealsToALeafNorRollsToARelay(t *testing.T) {
 		t.Error("the roll still has it")
 	}
 }
+
+func TestAnUplinkThatRestsRemindsALeafWhoseDiskWasRolledBack(t *testing.T) {
+	c := withSmallLeaves(t)
+	lead := nameOf(c.activeUplinks(leafE)[0])
+	c.mustPlay("an old copy", "run 2s\nback-up e\nrun 10s\nstop e\nroll-back e\nstop "+lead)
+	reminded := false
+	c.onPost = func(p packet) {
+		reminder, is := p.message.(*Reminder)
+		reminded = reminded || is && reminder.Vote.Height > 12
+	}
+	if c.mustPlay("without its lead", "start e\nrun 100ms"); !reminded {
+		t.Error("no uplink has shown it a vote that its record lacks")
+	}
+}
+
+func TestALeafLearnsOfASealWithinSecondsHoweverLongTheInterval(t *testing.T) {
+	c := newCluster(t, func(file *genesis.File) { file.Parameters.BlockInterval, file.Validators[leafE].Stake = 10_000, 1 })
+	c.mustPlay("a pair", "await a final 7.* within=60s\nrefute e final 7.*\nawait e final 7.* within=3100ms")
+}

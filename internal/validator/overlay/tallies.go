@@ -177,10 +177,14 @@ func (s *tallies) addBallot(t *tally, from stake.Index, ballot Ballot) bool {
 	if !t.Add(from, ballot) {
 		return false
 	}
-	if ballot.Signer == from && consensus.IsRecorded(t.statement.Kind) && t.statement.Height >= s.latest[from].Height {
-		s.latest[from] = ballot.Vote(t.statement)
-	}
+	s.remember(from, ballot.Vote(t.statement))
 	return true
+}
+
+func (s *tallies) remember(from stake.Index, vote chain.Vote) {
+	if vote.Signer == from && consensus.IsRecorded(vote.Kind) && vote.Height >= s.latest[from].Height {
+		s.latest[from] = vote
+	}
 }
 
 func (s *tallies) mayCheckLeaves() bool { return s.clock.Due(s.restUntil) }
