@@ -49,3 +49,19 @@ On four busy Xeon cores it gained 2% and took 8% more processor time, and on one
 The floors are computed: see [the hot path](hot-path.md#what-is-left). With checkpoints beside execution, eight cores gave 207, 238 and 290 thousand in a later and noisier sitting, the first with its cores taken away for 7 s. The lane then waited 0.1 to 0.2 s of 4 to 6 for checkpoints. **So we miss 400,000.**
 
 What is left of the lane in the best run, in µs: matched sides 0.9, plain transfers 0.4, parsing 0.25, asking for memory about 0.5, refs about 0.3, the cut's reads 0.2, finalizing 0.2, and once for the whole replay the genesis books.
+
+## At full size
+
+One peak day of `e017886f` on the standard deployment, without AVX-512, took 16.8 µs a row, against 22 for `76608ced`. **The target is 10.** By the profile, desks' signatures are now 11% and opening envelopes 7%. Executing with the outcomes' tree is 36%, checkpoints 7%, peers 10% and the API 6%. Over a third of the signatures' time is for keys.
+
+We suspected fresh memory, since a ledger node grows by 200 MB in the first peak. But the slowest tenth grew no more than the quickest, and later peaks were no quicker. What sets the time of a block is who shares the machine:
+
+| 151 ledger nodes in the first peak, by their time for a block | ms | Ledger nodes on the machine | Its kernel, cores | Stolen | Idle | The node's threads that wait |
+|---|---|---|---|---|---|---|
+| The quickest tenth | 202 | 1.0 | 0.22 | 0.02 | 1.44 | 0.19 |
+| The sixth | 464 | 1.8 | 0.47 | 0.21 | 0.69 | 0.72 |
+| The slowest tenth | 918 | 1.75 | 0.59 | 0.42 | 0.23 | 1.75 |
+
+Among 28 nodes that no fault touched, a row's execution took a median of 8 to 10 µs of wall time within a peak. It took 5.3 to 6.6 in a peak's last block, when little is arriving for the next, and 12 to 25 in the first seconds of a return.
+
+Not built: checking early batches at the background's priority. Those checks are about 7% of such a machine, and the lane has one thread there, so a slowed check would hold up the last cut's by about as much as it saved.
