@@ -34,19 +34,34 @@ A short unit now sleeps in a heap by what it needs, and a position wakes only as
 | Day | Before | After | Value | Of `top` | Robbed |
 |---|---|---|---|---|---|
 | The scenario `night`: 180,000 that are not funded | 0.8 s | 0.2 s | the same | | |
-| 200,000 mixed | 12.4 s | 1.9 s | 91.35, 91.00% | 92.75, 92.78% | 0, 0 |
-| 500,000 mixed | 40 s | 5.5 s | 90.85, 90.73% | 92.30, 92.41% | 0, 0 |
+| 200,000 mixed | 12.4 s | 1.9 s | 91.35, 91.1% | 92.75, 92.8% | 0, 0 |
+| 500,000 mixed | 40 s | 4.3 to 6 s | 90.85, 90.8% | 92.30, 92.45% | 0, 0 |
 
-Those are one run's sets, and `BenchmarkFairness` judges four cycles. One small day moves by several points with any change, so we drew twelve of each size. Cells have the mean value, and that of `top`:
+Those are one run's sets, and `BenchmarkFairness` judges four cycles. There 1 senior of 500,000 is robbed, where 92 were, but the day of 2,000 has fallen from 88.7 to 82.5%. One small day moves by several points with any change, so we drew twelve of each size. Cells have the mean value, and that of `top`:
 
 | Trades | Before | After |
 |---|---|---|
-| 500 | 49.1, 51.0% | 51.4, 53.9% |
-| 2,000 | 79.3, 80.7% | 83.3, 85.4% |
-| 5,000 | 91.1, 92.5% | 90.5, 92.6% |
-| 20,000 | 92.0, 93.7% | 90.9, 93.3% |
+| 500 | 49.1, 51.0% | 49.9, 52.4% |
+| 2,000 | 79.3, 80.7% | 83.0, 84.8% |
+| 5,000 | 91.1, 92.5% | 90.1, 92.6% |
+| 20,000 | 92.0, 93.7% | 91.1, 93.5% |
 
 **What got worse.** Days of 5,000 to 20,000 lose up to a point, since seniors that were passed over in a circle pass are now served, at the cost of more juniors.
+
+**Two more mistakes.** At first a purchase counted as no relief if any of it was sold on. On a day whose buyers sell on only a part, that settled 86.2%, against 90.1% before. It now counts in proportion, which gives 88.8%.
+And with that change the day of 500,000 collapsed again. One part crept up in six steps, which used up its looks, and it barred a busy account's cash. Looks now count only once the check's common steps are gone.
+
+Other shapes, with 100,000 trades and one seed each. Cells have the value before and after:
+
+| Day | One rank | Three ranks |
+|---|---|---|
+| Dry: cash is 0.4 to 0.8 of net debt | 83.4, 89.5% | 81.0, 87.1% |
+| Lumpy sizes | 83.0, 88.8% | 83.3, 87.6% |
+| Buyers sell on only a part | 92.1, 92.2% | 90.1, 88.8% |
+
+A dry day with three ranks still exhausts the check, and takes five times the steps of a usual one. With five times the common steps it settles only 81%, since the strict rule then holds throughout.
+
+The exact solver had 10 million steps in every pass, which was most of a cycle on a gridlocked deep book. A fifth of that settles as much on days of 500 to 20,000. Huge pages for the tables gained nothing.
 
 ## Knots
 
@@ -62,4 +77,4 @@ We first tried that without the pool. Small honest members then ran out, barred 
 
 ## Slices
 
-Cutting is now a third of a mixed day's decision. Comparing 4 credits in place of 24 saved little, and made a piece of 14,498 trades. With 2 the pieces passed the largest circle, and a quarter of the value was lost. So it compares 32.
+Cutting is now a quarter of a mixed day's decision. Comparing 4 credits in place of 24 saved little, and made a piece of 14,498 trades. With 2 the pieces passed the largest circle, and a quarter of the value was lost. So it compares 32.

@@ -216,7 +216,7 @@ func (h *hostile) play(b testing.TB, m *market, start int64, blocks int) (funded
 	var settled [3]int
 	var dues []int64
 	for block, room := 0, 0; min(settled[0], settled[1]) < blocks; block++ {
-		due := m.now + 2*interval
+		due := m.now + max(m.gap, interval) + interval // A probe that is due as it enters gets no netting.
 		dues = append(dues, due)
 		fed := h.feed(block, due, room)
 		room = max(room-len(fed), 0)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
@@ -171,5 +172,30 @@ func TestTheFirstBlockAfterACheckpointDoesOnlyItsOwnShareOfADecision(t *testing.
 	}
 	if bytes := allocated(); bytes > usual+512<<10 {
 		t.Fatalf("a block allocates %d bytes after a checkpoint, and the one before it %d", bytes, usual)
+	}
+}
+
+// A call that did it all would be the long job that looks like a hang.
+func TestALongDecisionIsResumedInSeveralCalls(t *testing.T) {
+	d, pay := crowd(t, 200, 500)
+	s, r := &script{T: t, play: newPlay(d), sent: map[string]sent{}}, rand.New(rand.NewPCG(1, 1))
+	d.Limits.Open, d.Limits.Budget = 1<<16, math.MaxInt
+	var gridlock []instruction.Instruction
+	for i := range 60_000 {
+		from := r.IntN(200)
+		gridlock = append(gridlock, pay(fmt.Sprint("grid", i), from, (from+1+r.IntN(199))%200, 1+r.Uint64N(3000),
+			instruction.Schedule{Due: parseTime("1h"), Wait: true, Priority: instruction.Priority(r.IntN(3))}))
+	}
+	d.block(gridlock...)
+	s.play.Limits.Budget = 100_000_000
+	most := 0
+	for len(s.play.fates) == 0 && most < 2 {
+		s.play.apply(Block{Time: parseTime("1h")})
+		s.play.upset(true)
+		for most = 1; !s.play.Resume(); most++ {
+		}
+	}
+	if most < 2 {
+		t.Error("one call has always been enough")
 	}
 }

@@ -8,4 +8,6 @@
 
 We tried taking away the surcharge on trades in spare room, so that a block gets through more of them. The test's circle was then 6 s late, and not 10 s. That is still too late with a sixteenth of the room, and the surcharge is what keeps transfers on time in a night.
 
+Version 4 now [decides knots apart](../a-shorter-decision.md#knots), so a circle that falls due with the gridlock is booked first. One that falls due later still waits for the whole moment. Of the 54 s that the budget counts for a gridlock of a million, the decision is 17, and the drain that follows 29.
+
 **Test.** `TestOneHostileMemberAtMidnightDelaysAStrangersCircleByAtMostFourSeconds`, with a sixteenth of the room. `BenchmarkHostile/one-at-midnight` has all of it.

@@ -24,4 +24,15 @@ We argued against a plain cap for each bond or issuer: a holder with a million r
 
 **Cost.** It is no fixed number. A repo that stays open and held still gains claims for as long as it lasts, at a twenty-fifth of the old rate. A holder with 93,000 unpaid claims, on a network of 180, can hold an issuer to monthly coupons.
 
+**Why there is no true bound.** Each claim has a ref, a sum and a currency of its own, and can be held, released or cancelled by itself. So each takes memory until it ends. A payer may hold its trade for as long as it likes, and an issuer may pay coupons for as long as its bond lives. To bound their product, one of four things must give:
+
+| What gives | Who loses |
+|---|---|
+| A coupon is refused, or the held trade or its claims are ended | The other holders, or the buyer, for what the payer has done |
+| A claim is settled in spite of the hold | The payer. And one with no cash stays open anyway |
+| A trade's claims are merged, for each currency, once their coupons are paid | No debt is lost, but its ref is. Statements, receipts and ISO messages all name it |
+| Claims are derived from the trade and a list of its bond's coupons | Nobody, but that list grows too, and so does a trade's history of parts. It is trades plus coupons in place of their product |
+
+Only merging is a fixed bound that loses no money. It changes what members reconcile, so it is the owner's decision, and we have not built it.
+
 **Test.** `TestAHeldRepoKeepsOnlySoManyClaimsOpen`, `TestHeldClaimsStopOnlyACouponThatComesTooSoon` and `TestAMemberThatLeavesTooManyClaimsUnpaidOpensNoTradeInABond`.

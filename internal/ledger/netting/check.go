@@ -9,7 +9,7 @@ import (
 // take from its positions. The check then takes it, and drops enough of those juniors, with whatever depended on them. If that takes
 // the unit's own cover away, they come back.
 //
-// Two bounds keep its work in proportion to the units, and at both the senior wins:
+// It has steps in proportion to the units. Beyond those, two bounds keep its work so, and at both the senior wins:
 //
 //   - A member has only so many steps. After that the juniors don't come back, and its seniors need no more
 //     trials: they bar their positions to all juniors.
@@ -87,6 +87,13 @@ func (s *set) check(bounds patience, isGentle bool) {
 	}
 }
 
+// count counts no looks while the common steps last. One senior that barred a busy position would bring a whole day down.
+func (c *check) count(e *entry, looks uint8) {
+	if c.common <= 0 {
+		e.looks += looks
+	}
+}
+
 func (c *check) stepsFor(e *entry) int { return max(c.common, 0) + c.spare[e.member] }
 
 // retryUndone lists the units whose trial was undone before the last change, and reports whether there are any.
@@ -120,10 +127,10 @@ func (c *check) look(number int32) {
 	case e.looks >= c.mostLooks || e.looks >= fewLooks && c.stepsFor(e) <= 0:
 		c.retire(number)
 	case e.hasParts:
-		e.looks++
+		c.count(e, 1)
 		c.lookAtParts(number)
 	default:
-		e.looks++
+		c.count(e, 1)
 		if m := c.lacks(number, e.whole); m != nil {
 			c.sleep(number, m, -m.by)
 		} else if !c.serve(number, e.whole) {
@@ -209,7 +216,7 @@ func (c *check) serve(number int32, due Size) (isServed bool) {
 		c.isHasty = false
 	}
 	if isServed {
-		e.looks += looksPerTake
+		c.count(e, looksPerTake)
 	} else {
 		c.undo(0)
 	}

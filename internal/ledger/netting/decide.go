@@ -12,6 +12,9 @@ const mostCirclePasses = 3
 // A gridlock would take three times as long.
 const leastYield = 64
 
+// solverSteps is the most that one pass gives the solver for seniors. Eight times as many settle no more.
+const solverSteps = 1 << 20
+
 // patienceFor returns the bounds for one of so many batches.
 func patienceFor(problem *Problem, batches int) patience {
 	bounds := patience{looks: 48, stepsPerUnit: 100}
@@ -40,8 +43,8 @@ func decide(problem *Problem, first int, m *meter, publish func(*Plan)) {
 		publish(&Plan{IsLast: true})
 		return
 	}
-	bounds, effort := patienceFor(problem, len(batches)), EffortFor(0, true)
-	search := search{bounds, Effort{Priority: effort.Priority / len(batches), Further: effort.Further / len(batches)}}
+	bounds := patienceFor(problem, len(batches))
+	search := search{bounds, Effort{Priority: solverSteps / len(batches), Further: solverSteps / 2 / len(batches)}}
 	for i := first; i < len(batches); i++ {
 		m.begin(i > 0, len(batches[i][0]))
 		publish(&Plan{Slices: s.decideOn(batches[i], search.propose, bounds), IsLast: i == len(batches)-1})

@@ -91,3 +91,12 @@ func TestALostDecisionIsTakenAgainInStrides(t *testing.T) {
 		t.Errorf("%d strides give another plan, or were too few for %d steps", strides, plan.Steps)
 	}
 }
+
+// The last payment is a change, after which the senior is looked at again. To bar its position would break up the circle.
+func TestASeniorBarsNothingWhileTheCheckHasSteps(t *testing.T) {
+	p := Problem{Positions: holding(0, 0, 0, 0, 0, 0, 0, 5), Units: []Unit{payment(0, 1, 100, 0), payment(0, 2, 100, 1), payment(2, 0, 100, 1), payment(3, 1, 5, 1)}}
+	s := newTestSet(&p)
+	if s.rankedPass(func(s *set, _ bool) { s.start([]int32{1, 2}) }, patience{looks: 1, stepsPerUnit: 100}); !s.isWhole(1) || !s.isWhole(3) {
+		t.Errorf("the set is %v", s.sizes())
+	}
+}

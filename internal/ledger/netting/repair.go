@@ -115,26 +115,41 @@ func (s *set) draw(limit int) int {
 }
 
 // weigh estimates a drop: the overdraft that it removes, against the value that goes and twice the overdraft that it passes on.
+// As far as a purchase is sold on, it frees no cash, and the sales are lost too.
 func (s *set) weigh(at, number int32) trial {
 	e, moves := &s.entries[number], s.movesOf(number)
 	s.spend(2 + len(moves))
-	this, isCash, isSoldOn := trial{trade: number, loss: valueOf(e.settled) - valueOf(e.kept)}, false, false
+	value := valueOf(e.settled) - valueOf(e.kept)
+	this, isCash, frees, soldOn := trial{trade: number, loss: value}, false, int64(0), int64(0)
 	for i := range moves {
 		m := &moves[i]
 		switch by, net := m.of(e.settled)-m.of(e.kept), s.places[m.at].net.clamped(); {
 		case m.at == at:
-			this.relief, isCash = min(-by, -net), m.isCash
+			this.relief, frees, isCash = -net, -by, m.isCash
 		case by <= max(net, 0):
 		case m.isCash:
 			this.loss += 2 * min(by-max(net, 0), maxValue)
 		default:
-			isSoldOn = true
+			soldOn = max(soldOn, shareOf(by-max(net, 0), by))
 		}
 	}
-	if isSoldOn && isCash {
-		this.relief = 0
+	if soldOn > 0 && isCash {
+		frees = frees / 256 * max(256-soldOn, 0)
+		this.loss += value / 128 * soldOn
 	}
+	this.relief = min(this.relief, frees)
 	return this
+}
+
+// shareOf returns a part in 256ths of the whole, rounded up.
+func shareOf(part, whole int64) int64 {
+	switch {
+	case part == whole:
+		return 256
+	case whole >= 1<<55:
+		part, whole = part>>8, whole>>8
+	}
+	return part<<8/whole + 1
 }
 
 // A trial is what dropping a trade would do: the value that is lost, and how much of the overdraft goes.

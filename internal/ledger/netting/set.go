@@ -22,6 +22,7 @@ type set struct {
 	// These are the slicer's, for each position and unit.
 	tills   []till
 	sliceOf []int32
+	isLeft  []bool
 }
 
 // A tier is the open units of one rank that debit one position.

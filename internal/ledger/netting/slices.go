@@ -1,13 +1,13 @@
 package netting
 
+import "github.com/tidewater-clearing/tidewater/internal/ledger/prefetch"
+
 // largestCircle is the most trades that are booked at once. A larger circle settles nothing.
 const largestCircle = 1 << 17
 
 // A slicer cuts a set into pieces that can be booked one after another. A piece starts with one unit. While it overdraws a position,
 // it takes another of the set's credits to that position. There always is one, since the whole set overdraws nothing. And whichever
 // pieces have been booked, the rest still ends with the same balances. So slicing decides nothing.
-//
-// It marks the units that are in a piece as listed.
 type slicer struct {
 	*set
 	units []int32
@@ -59,7 +59,7 @@ func (s *set) slice(all []int32, mostTrades int) [][]Booking {
 func (s *set) cut(units []int32, mostTrades int) {
 	c, current, filled := newSlicer(s, units), int32(0), 0
 	for _, number := range units {
-		for s.spend(1); !s.entries[number].isListed && s.settles(number); {
+		for s.spend(1); s.isLeft[number]; {
 			if !c.cutPiece(number, mostTrades) {
 				c.giveUp()
 				continue
@@ -81,7 +81,7 @@ func (s *set) settles(number int32) bool {
 
 func newSlicer(s *set, units []int32) *slicer {
 	if s.tills == nil {
-		s.tills, s.sliceOf = make([]till, len(s.places)), make([]int32, len(s.entries))
+		s.tills, s.sliceOf, s.isLeft = make([]till, len(s.places)), make([]int32, len(s.entries)), make([]bool, len(s.entries))
 	}
 	c, counts := &slicer{set: s, units: units}, 0
 	for _, number := range units {
@@ -104,7 +104,9 @@ func newSlicer(s *set, units []int32) *slicer {
 	return c
 }
 
+// listCredits has a unit left for a later piece.
 func (c *slicer) listCredits(number int32) {
+	c.isLeft[number] = true
 	for _, m := range c.movesOf(number) {
 		if c.spend(2); m.of(c.entries[number].settled) > 0 {
 			c.tills[m.at].credits = append(c.tills[m.at].credits, number)
@@ -128,7 +130,7 @@ func (c *slicer) cutPiece(first int32, mostTrades int) bool {
 
 func (c *slicer) place(number int32) {
 	e := &c.entries[number]
-	e.isListed, c.piece, c.trades = true, append(c.piece, number), c.trades+int(e.trades)
+	c.isLeft[number], c.piece, c.trades = false, append(c.piece, number), c.trades+int(e.trades)
 	for _, m := range c.movesOf(number) {
 		c.spend(2)
 		balance := &c.tills[m.at].balance
@@ -142,22 +144,44 @@ func (c *slicer) place(number int32) {
 func (c *slicer) bestCredit(at int32) int32 {
 	best, least, till := int32(none), 0, &c.tills[at]
 	for tried := 0; tried < min(len(till.credits), compared) && (best == none || least > 0); {
-		c.cursor++
-		c.spend(2)
-		i, last := c.cursor%uint32(len(till.credits)), len(till.credits)-1
-		number := till.credits[i]
-		if c.entries[number].isListed || !c.settles(number) {
-			till.credits[i], till.credits = till.credits[last], till.credits[:last]
-			continue
+		some := c.someCredits(till)
+		if tried += len(some); len(till.credits) == 1 && len(some) == 1 {
+			return some[0]
 		}
-		if tried++; last == 0 {
-			return number
-		}
-		if short := c.shortAfter(number, at); best == none || short < least {
-			best, least = number, short
+		for _, number := range some {
+			if short := c.shortAfter(number, at); best == none || short < least {
+				best, least = number, short
+			}
 		}
 	}
 	return best
+}
+
+// someCredits returns a few that stand together, and has their memory fetched together. It forgets those that are in a piece.
+func (c *slicer) someCredits(of *till) []int32 {
+	const atOnce = 6
+	first := c.draw(max(len(of.credits)-atOnce, 0) + 1)
+	end := first
+	for end < min(first+atOnce, len(of.credits)) {
+		if c.spend(1); c.isLeft[of.credits[end]] {
+			prefetch.Start(&c.entries[of.credits[end]])
+			end++
+		} else {
+			of.credits[end], of.credits = of.credits[len(of.credits)-1], of.credits[:len(of.credits)-1]
+		}
+	}
+	some := of.credits[first:end]
+	for _, number := range some {
+		prefetch.Slice(c.movesOf(number))
+	}
+	for _, number := range some {
+		for _, m := range c.movesOf(number) {
+			if m.by < 0 && !m.isCash {
+				prefetch.Start(&c.tills[m.at])
+			}
+		}
+	}
+	return some
 }
 
 // shortAfter counts how many more positions a unit would leave overdrawn, if it is placed for the sake of one.
@@ -174,7 +198,6 @@ func (c *slicer) shortAfter(number, at int32) (short int) {
 // be trades that only happened to draw on the circle.
 func (c *slicer) giveUp() {
 	for _, number := range c.piece {
-		c.entries[number].isListed = false
 		c.listCredits(number)
 		for _, m := range c.movesOf(number) {
 			c.tills[m.at].balance = c.tills[m.at].balance.plus(-m.of(c.entries[number].settled))
@@ -182,7 +205,7 @@ func (c *slicer) giveUp() {
 	}
 	var left []int32
 	for _, number := range c.units {
-		if c.spend(1); !c.entries[number].isListed && c.settles(number) {
+		if c.spend(1); c.isLeft[number] {
 			left = append(left, number)
 		}
 	}
@@ -191,4 +214,8 @@ func (c *slicer) giveUp() {
 		c.drop(number)
 	}
 	c.start(nil)
+	for _, number := range left {
+		c.spend(1)
+		c.isLeft[number] = c.settles(number)
+	}
 }
