@@ -25,8 +25,8 @@ const (
 // contents, since the next height can't be voted on until enough ledger nodes have the results. It finalizes blocks as
 // they are proven final. It has one job at a time.
 type executor struct {
-	// branch is the chain of blocks from just above a final block up to the tip. It may end with one more block that is
-	// not ratified yet: see follower.favourite.
+	// branch is the chain of blocks from just above a final block up to the tip. It may end with blocks that are
+	// not ratified yet: see follower.favourite and foreseeClosing.
 	branch []hashedBlock
 	// ratified counts the branch's blocks that are ratified, and checked those of them that checkBranch
 	// has seen.
@@ -94,6 +94,7 @@ func (n *Node) startNextJob(now time.Time) {
 	case len(n.finals) > 0:
 		n.startFinalizing()
 	case !n.starved && (n.config.Observer || !n.catchUp.IsSkipping()):
+		n.foreseeClosing()
 		if next := slices.IndexFunc(n.branch, n.isExecutable); next >= 0 && !n.holdsBack(now, n.branch[next]) {
 			n.startExecuting(now, n.branch[next])
 		}
@@ -102,6 +103,19 @@ func (n *Node) startNextJob(now time.Time) {
 
 // quickCycle is the most that a receipt waits for the settlement clock, so that this needn't wait for a seal.
 const quickCycle = 1500 * time.Millisecond
+
+// foreseeClosing adds a closing block with a long cycle to the branch, as soon as its parent is ratified and executed. That
+// parent and its results determine it, so a quick node needn't be idle while the votes bring it.
+func (e *executor) foreseeClosing() {
+	if e.ratified == 0 || e.ratified < len(e.branch) || !e.hasQuickCycles {
+		return
+	}
+	last := e.branch[len(e.branch)-1]
+	if done := e.executions[last.hash]; done != nil && done.outlook.IsCycleLong && !chain.IsClosing(last.Height) {
+		closing := &chain.Block{Header: last.Closing(done.results)}
+		e.branch = append(e.branch, hashedBlock{closing, closing.Hash()})
+	}
+}
 
 // holdsBack reports whether to put off executing a closing block, so that a long cycle of open trades in it doesn't
 // delay receipts.
@@ -235,7 +249,6 @@ func (n *Node) applied(now time.Time, final Final) {
 	if final.Height > n.final.Height+1 {
 		clear(n.executions) // The replica has started afresh from a checkpoint.
 	}
-	maps.DeleteFunc(n.executions, func(_ chain.Hash, old *execution) bool { return old.block.Height <= final.Height })
 	n.movedAt, n.starved = now, false
 	if !chain.IsClosing(final.Height) {
 		n.drought.Note(n.config.History.First().IsEmergency(final.Iteration), now)
@@ -255,5 +268,15 @@ func (n *Node) setFinal(final chain.FinalBlock, results chain.Results) {
 	if succession := n.replica.Succession(); succession.Change != nil && succession.ChangeHash() == results.Change {
 		done.change = succession.Change
 	}
-	n.final, n.executions[final.Hash()], n.executed = final, done, max(n.executed, final.Height)
+	n.final = final
+	n.keepFinal(final, done)
+}
+
+// keepFinal drops the executions up to a final block, and keeps one for that.
+func (e *executor) keepFinal(final chain.FinalBlock, done *execution) {
+	if earlier := e.executions[final.Hash()]; earlier != nil { // Its closing block may have been held back until now.
+		done.outlook = earlier.outlook
+	}
+	maps.DeleteFunc(e.executions, func(_ chain.Hash, old *execution) bool { return old.block.Height <= final.Height })
+	e.executions[final.Hash()], e.executed = done, max(e.executed, final.Height)
 }
