@@ -54,6 +54,8 @@ type Outlook struct {
 	IsBehind, IsCycleLong bool
 	// DefersBooks is IsBehind, from protocol version 4. A night's first blocks have its time, so the clock's doesn't show that.
 	DefersBooks bool
+	// IsQuick says that the backlog's pairs of blocks have been.
+	IsQuick bool
 	// Night is the next time at which many trades fall due, if that is near, and otherwise 0.
 	Night int64
 }
@@ -64,7 +66,9 @@ func (l *Ledger) Outlook() Outlook {
 	defer l.mutex.Unlock()
 	tip := l.tip()
 	isLong := tip.isBehind() || tip.register.CycleAt(tip.Time) == trades.RegularCycle && l.queues.HasWork(tip.Time, l.Limits.Work)
-	return Outlook{tip.isBehind(), isLong, tip.isBehind() && tip.amendments.Epoch.Version >= 4, l.queues.NextNight(tip.Time, &l.Limits)}
+	isNew := tip.isBehind() && tip.amendments.Epoch.Version >= 4
+	return Outlook{IsBehind: tip.isBehind(), IsCycleLong: isLong, DefersBooks: isNew, IsQuick: isNew && tip.Agenda.Pace.IsQuick(),
+		Night: l.queues.NextNight(tip.Time, &l.Limits)}
 }
 
 // A Clock is where the settlement clock stands after a block.

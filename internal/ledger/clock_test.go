@@ -36,7 +36,7 @@ func TestTheClockDoesLessAfterSlowPairsOfBlocks(t *testing.T) {
 		d.Apply(Block{Time: d.now, Hurried: true})
 		return len(d.Apply(Block{Time: d.now}).Leaves)
 	}
-	first, second, quick, slow, least := lapsedAfter(60_000), lapsedAfter(600), lapsedAfter(600), lapsedAfter(3500), lapsedAfter(60_000)
+	first, second, quick, slow, least := lapsedAfter(60_000), lapsedAfter(600), lapsedAfter(600), lapsedAfter(2800), lapsedAfter(60_000)
 	if got, want := [...]int{first, second, quick, slow, least}, [...]int{15, 15, 29, 22, 15}; got != want {
 		t.Errorf("the closing blocks lapsed %d trades, and not %d", got, want)
 	}

@@ -101,17 +101,23 @@ func (n *Node) startNextJob(now time.Time) {
 	}
 }
 
-// quickCycle is the most that a receipt waits for the settlement clock, so that this needn't wait for a seal.
-const quickCycle = 1500 * time.Millisecond
+// quickCycle is a time that keeps no receipt waiting for long, since the seal takes half of it anyway.
+const quickCycle = 700 * time.Millisecond
+
+// overlaps reports whether to execute a block's long cycle while that block is sealed. That spares the clock a third of a second
+// in each pair of blocks, and has receipts wait for the cycle. So it is for nodes and networks that have time to spare.
+func (e *executor) overlaps(parent *execution) bool {
+	return e.hasQuickCycles || parent.outlook.IsQuick
+}
 
 // foreseeClosing adds a closing block with a long cycle to the branch, as soon as its parent is ratified and executed. That
 // parent and its results determine it, so a quick node needn't be idle while the votes bring it.
 func (e *executor) foreseeClosing() {
-	if e.ratified == 0 || e.ratified < len(e.branch) || !e.hasQuickCycles {
+	if e.ratified == 0 || e.ratified < len(e.branch) {
 		return
 	}
 	last := e.branch[len(e.branch)-1]
-	if done := e.executions[last.hash]; done != nil && done.outlook.IsCycleLong && !chain.IsClosing(last.Height) {
+	if done := e.executions[last.hash]; done != nil && done.outlook.IsCycleLong && e.overlaps(done) && !chain.IsClosing(last.Height) {
 		closing := &chain.Block{Header: last.Closing(done.results)}
 		e.branch = append(e.branch, hashedBlock{closing, closing.Hash()})
 	}
@@ -123,10 +129,10 @@ func (e *executor) foreseeClosing() {
 // The closing block's seal makes its parent final, and that needs none of the closing block's own results. But the
 // executor does one job at a time, so if it began the cycle, finalizing the parent would wait behind it. So the closing
 // block waits until its parent is final. It waits for at most an iteration's timeout: if no seal has come by then, the
-// next height will soon need its results. A node whose cycles are quick doesn't wait, or it would be idle for half of a night.
+// next height will soon need its results.
 func (n *Node) holdsBack(now time.Time, block hashedBlock) bool {
 	parent := n.executions[block.Parent]
-	if !parent.outlook.IsCycleLong || n.hasQuickCycles || !chain.IsClosing(block.Height) || parent.block.Height <= n.final.Height {
+	if !parent.outlook.IsCycleLong || n.overlaps(parent) || !chain.IsClosing(block.Height) || parent.block.Height <= n.final.Height {
 		return false
 	}
 	if parent.holdEnds.IsZero() {

@@ -49,7 +49,7 @@ var FirstPace = Pace{unmeasured}
 
 // While the clock is behind, one pair of blocks follows another at once. Each should take from quickPair to slowPair
 // milliseconds: transfers wait for about two pairs, and the votes of each leave the clock idle for half a second.
-const quickPair, slowPair = 2000, 2600
+const quickPair, slowPair = 1600, 2100
 
 // After returns the pace once such a pair has taken so long. It at most doubles, since a quick proposer may have timed the pair.
 // A backlog's first gap shows nothing: it is from a block that was not dated back to one that is.
@@ -61,6 +61,9 @@ func (p Pace) After(took int64) Pace {
 	wanted := min((left*min(max(took, quickPair), slowPair)+took-1)/took, 2*left)
 	return Pace{min(max(wholePace-int(wanted), leastCut), mostCut)}
 }
+
+// IsQuick reports whether the network has borne three quarters of a budget.
+func (p Pace) IsQuick() bool { return p.cut <= wholePace/4 }
 
 // Of returns what becomes of a budget.
 func (p Pace) Of(limit int) int {
