@@ -27,9 +27,9 @@ const (
 	TryWork       = 1000
 )
 
-// ServingWork is added for each leaf from protocol version 4. On a machine that is short of cores, to hash it, store it and send
-// it to its members takes the clock's time too.
-const ServingWork = 3000
+// These count only from protocol version 4. ServingWork is for each leaf: on a machine that is short of cores, to hash it, store it
+// and send it to its members takes the clock's time too. QueueWork is for a trade that joins the queues, which a night makes large.
+const ServingWork, QueueWork = 3000, 2000
 
 // standardBudget is about a second. A block that desks are waiting for has only a share.
 const standardBudget, hurriedShare = 1_000_000_000, 16
@@ -115,5 +115,12 @@ func (b *Budget) Admits(expected int) bool {
 func (u *Update) Charge(work int) {
 	if u.OnClock {
 		u.Budget.spent += work
+	}
+}
+
+// ChargeNew is Charge, from protocol version 4.
+func (u *Update) ChargeNew(work int) {
+	if u.Protocol >= 4 {
+		u.Charge(work)
 	}
 }

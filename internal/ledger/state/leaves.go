@@ -76,9 +76,8 @@ func NameOf(in *instruction.Instruction) Ref { return Ref{Key: in.RefKey()} }
 // EmitFor writes an open instruction's next leaf. An instruction's first leaf is always written while that instruction
 // is being executed, so u.source is its index in the block.
 func (u *Update) EmitFor(open *OpenInstruction, outcome instruction.Outcome, progress *instruction.Progress) {
-	if u.Charge(LeafWork); u.Protocol >= 4 {
-		u.Charge(ServingWork)
-	}
+	u.Charge(LeafWork)
+	u.ChargeNew(ServingWork)
 	source := int32(Earlier)
 	if open.Newest.Height == 0 {
 		source = u.Source

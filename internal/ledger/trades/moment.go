@@ -250,6 +250,7 @@ func (x *Run) ringNextAlarm() bool {
 	default:
 		t := new(*old)
 		t.wakes = 0
+		x.ChargeNew(2 * state.QueueWork) // The alarms have it anywhere.
 		x.replace(old, t)
 		x.register.stir(t.lacks(), t.urgency())
 	}
@@ -272,6 +273,7 @@ func (x *Run) admitNext() bool {
 		x.consider(t, false)
 	default:
 		x.Charge(state.AdmitWork + x.surchargeOf(t))
+		x.ChargeNew(state.QueueWork)
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})
 		x.register.stir(t.lacks(), t.urgency())
