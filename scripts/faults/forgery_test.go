@@ -72,7 +72,7 @@ func highestFinal(recorded *record.Record, validators ...int) (height uint64) {
 
 func TestNoObserverIsFooledWhenFortyPercentForges(t *testing.T) {
 	t.Parallel()
-	forgery := forgeBeyondAThird("--duration 10s ")
+	forgery := forgeBeyondAThird("--duration 10s --validators 15 ") // 11 are relays, and 6 make a certificate.
 	forgery.bench += " " + smallBench
 	if r := smallLaboratory(t, string(clitest.Build(t, "tidelab"))).run(t.Context(), forgery); len(r.misses) > 0 {
 		t.Error(r.row())

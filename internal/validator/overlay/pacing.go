@@ -1,11 +1,19 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/pace"
+)
+
+const (
+	// A relay's patience is rankWait for each relay that is larger: see pace.Gauge.News.
+	rankWait = 15 * time.Millisecond
+	// A need goes to toldAtOnce relays every tellingGap. Sent to 300 at once, it would hold up its sender's next vote for 0.1 s.
+	toldAtOnce, tellingGap = 12, 20 * time.Millisecond
 )
 
 // pacing is a relay's part in choosing the gap between blocks: see package pace. It does nothing unless the block
@@ -19,6 +27,10 @@ type pacing struct {
 	// height is the open height, and opening when it opens or opened.
 	height  uint64
 	opening time.Time
+	// patience is as of the last sample. untold are the relays that have yet to hear its need, from tellAt on.
+	patience time.Duration
+	untold   []stake.Index
+	tellAt   time.Time
 }
 
 // follow takes a sample as each height is ratified.
@@ -35,21 +47,41 @@ func (p *pacing) follow() {
 		p.chooseGap()
 	}
 	p.height, p.opening = attempt.Height, attempt.Opening
+	p.tell()
 }
 
 func (p *pacing) sample() {
 	if p.config.IdleTime == nil {
 		return
 	}
-	now, idle, longest := p.clock.Now, p.config.IdleTime(), p.waits.LongestGap()
-	if idle == 0 {
-		return
+	if now, idle := p.clock.Now, p.config.IdleTime(); idle > 0 {
+		p.gauge.Note(pace.Sample{At: now, Idle: idle, Took: max(now.Sub(p.opening), 0)}, p.waits.LongestGap())
 	}
-	p.gauge.Note(pace.Sample{At: now, Idle: idle, Took: max(now.Sub(p.opening), 0)}, longest)
-	if need, isNews := p.gauge.News(now, p.waits.Interval(), longest); isNews {
-		p.needs.Hear(now, p.self, need)
-		p.broadcast(&Need{need})
+	p.patience = 0
+	for _, relay := range p.network().Relays() {
+		if p.largestFirst(relay, p.self) < 0 && !p.isAbsent(relay) {
+			p.patience += rankWait
+		}
 	}
+}
+
+func (p *pacing) tell() {
+	now := p.clock.Now
+	if need, isNews := p.gauge.News(now, p.waits.Interval(), p.waits.Gap(), p.waits.LongestGap(), p.patience); isNews {
+		p.untold = slices.DeleteFunc(slices.Clone(p.core.Relays()), func(relay stake.Index) bool { return relay == p.self })
+		p.receiveNeed(p.self, &Need{need})
+	}
+	if len(p.untold) > 0 && p.clock.Due(p.tellAt) {
+		next := min(len(p.untold), toldAtOnce)
+		p.send(&Need{p.gauge.Told()}, p.untold[:next]...)
+		if p.untold = p.untold[next:]; len(p.untold) > 0 {
+			p.tellAt = p.clock.After(tellingGap)
+		}
+	}
+}
+
+func (p *pacing) isAbsent(relay stake.Index) bool {
+	return p.presence.present != nil && !p.presence.present.Has(relay)
 }
 
 // receiveNeed reports whether the gap has changed.
@@ -58,8 +90,9 @@ func (p *pacing) receiveNeed(from stake.Index, need *Need) (news bool) {
 	return p.chooseGap()
 }
 
-// remind tells a relay that has just started what this one needs.
+// remind tells a relay that has just started what this one needs, and forgets what that one needed.
 func (p *pacing) remind(relay stake.Index) {
+	p.needs.Hear(p.clock.Now, relay, 0)
 	if need := p.gauge.Told(); need > 0 && p.core.IsRelay(relay) {
 		p.send(&Need{need}, relay)
 	}
@@ -69,7 +102,7 @@ func (p *pacing) remind(relay stake.Index) {
 func (p *pacing) chooseGap() (hasChanged bool) {
 	network, before := p.network(), p.waits.Gap()
 	stakeOf := func(relay stake.Index) uint64 {
-		if p.presence.present != nil && !p.presence.present.Has(relay) || !network.Table.Has(relay) {
+		if p.isAbsent(relay) || !network.Table.Has(relay) {
 			return 0
 		}
 		return network.Table.Of(relay)

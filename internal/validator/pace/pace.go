@@ -33,9 +33,10 @@ const (
 	// mostRest bounds a need, as a multiple of the time that a block and its closing block take. If a machine is still
 	// full when blocks take so little of its time, they are not the cause.
 	mostRest = 5
-	// A need is told again when it has changed by the factor notable, or else after repeatGap. Others go by it for life.
+	// A need is news once it is off by the factor notable. One that still matters is repeated after repeatGap, and others go
+	// by it for life.
 	notable         = 1.2
-	repeatGap, life = 15 * time.Second, 35 * time.Second
+	repeatGap, life = time.Minute, 150 * time.Second
 )
 
 // A Gauge works out the gap that one machine needs. The zero value is ready.
@@ -44,7 +45,8 @@ type Gauge struct {
 	samples []Sample
 
 	need, told time.Duration
-	toldAt     time.Time
+	// offSince is since when there has been news to tell, or zero.
+	toldAt, offSince time.Time
 }
 
 // A Sample is taken as a height is ratified.
@@ -89,13 +91,28 @@ func scale(length time.Duration, factor float64) time.Duration {
 }
 
 // News returns a need that the other relays should now be told. It is zero once the interval will do again.
-func (g *Gauge) News(now time.Time, interval, longest time.Duration) (need time.Duration, isNews bool) {
-	need, told := max(g.need, interval), max(g.told, interval)
-	isAtAnEnd := need != told && (need == interval || need == scale(longest, 1/eased))
-	if !isAtAnEnd && max(need, told) < scale(min(need, told), notable) && (g.told == 0 || now.Sub(g.toldAt) < repeatGap) {
+//
+// Each telling costs a packet for every relay, and all machines get busy together. So a relay speaks only if its word
+// could move the present gap, and only once that has been so for its patience. Those with more patience then mostly find
+// that others have moved it.
+func (g *Gauge) News(now time.Time, interval, gap, longest, patience time.Duration) (need time.Duration, isNews bool) {
+	if now.Sub(g.toldAt) >= life {
+		g.told = 0
+	}
+	asksMore := gap < longest && g.need > gap && g.need > scale(max(g.told, interval), notable) && (g.told == 0 || g.told < scale(gap, 1/eased))
+	holdsGap := gap > interval && g.told >= gap
+	asksLess := holdsGap && g.need < gap && (scale(g.need, notable) < g.told || g.need <= interval)
+	if !asksMore && !asksLess && (!holdsGap || now.Sub(g.toldAt) < repeatGap) {
+		g.offSince = time.Time{}
 		return 0, false
 	}
-	if g.told, g.toldAt = need, now; need == interval {
+	if g.offSince.IsZero() {
+		g.offSince = now
+	}
+	if now.Sub(g.offSince) < patience {
+		return 0, false
+	}
+	if g.told, g.toldAt, g.offSince = g.need, now, (time.Time{}); g.need <= interval {
 		g.told = 0
 	}
 	return g.told, true

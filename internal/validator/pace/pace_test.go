@@ -30,7 +30,7 @@ func (m *machine) play(length time.Duration) (gaps []time.Duration) {
 		for range 2 {
 			m.now, m.idle = m.now.Add(gap/2), m.idle+max(scale(gap, 1-m.load)-m.perBlock, 0)/2
 			m.Note(Sample{At: m.now, Idle: m.idle, Took: m.took / 2}, longest)
-			if _, isNews := m.News(m.now, interval, longest); isNews {
+			if _, isNews := m.News(m.now, interval, max(min(m.Told(), longest), interval), longest, 0); isNews {
 				m.messages++
 			}
 		}
@@ -53,7 +53,7 @@ func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
 			m.play(20 * time.Second)
 			m.messages = 0
 			gaps, want := m.play(time.Minute), min(max(scale(perBlock, 1/(mostBusy-load)), m.took), mostRest*m.took, longest)
-			if slices.Min(gaps) < scale(want, 0.85) || slices.Max(gaps) > scale(want, 1.2) || slices.Max(gaps) > scale(slices.Min(gaps), 1.15) || m.messages > 6 {
+			if slices.Min(gaps) < scale(want, 0.85) || slices.Max(gaps) > scale(want, 1.2) || slices.Max(gaps) > scale(slices.Min(gaps), notable) || m.messages > 2 {
 				t.Errorf("%v a block beside %v: it sends %d messages, and the gaps are from %v to %v, not %v", perBlock, load, m.messages, slices.Min(gaps), slices.Max(gaps), want)
 			}
 		}
@@ -70,6 +70,28 @@ func TestAPeakLengthensTheGapAtOnceAndOnlyWhileItLasts(t *testing.T) {
 	m.load = 0
 	if gaps := m.play(5 * halfLife); gaps[len(gaps)-1] != m.took || m.Told() != 0 || !slices.IsSortedFunc(gaps, func(a, b time.Duration) int { return int(b - a) }) {
 		t.Errorf("afterwards they are %v", gaps)
+	}
+}
+
+func TestARelaySpeaksOnlyIfItsWordCouldMoveTheGap(t *testing.T) {
+	now := time.Unix(1, 0)
+	for name, c := range map[string]struct {
+		told, need, gap time.Duration
+		speaks          bool
+	}{
+		"it needs more":                {0, 900 * ms, 500 * ms, true},
+		"others have asked for enough": {0, 900 * ms, 1000 * ms, false},
+		"no gap is longer":             {0, 3000 * ms, longest, false},
+		"it has been outvoted":         {1500 * ms, 3000 * ms, 500 * ms, false},
+		"it holds the gap up":          {1500 * ms, 600 * ms, 1000 * ms, true},
+		"it still needs that gap":      {1900 * ms, 1100 * ms, 1000 * ms, false},
+		"only others hold it up":       {800 * ms, 0, 1000 * ms, false},
+	} {
+		g := Gauge{need: c.need, told: c.told, toldAt: now}
+		_, early := g.News(now, interval, c.gap, longest, time.Second)
+		if _, speaks := g.News(now.Add(time.Second), interval, c.gap, longest, time.Second); early || speaks != c.speaks {
+			t.Errorf("%s: it speaks at once: %t, and after its patience: %t", name, early, speaks)
+		}
 	}
 }
 
