@@ -55,7 +55,7 @@ func (p *pacing) sample() {
 		return
 	}
 	if now, idle := p.clock.Now, p.config.IdleTime(); idle > 0 {
-		p.gauge.Note(pace.Sample{At: now, Idle: idle, Took: max(now.Sub(p.opening), 0)}, p.waits.LongestGap())
+		p.gauge.Note(pace.Sample{At: now, Idle: idle, Took: max(now.Sub(p.opening), 0), HadBatches: p.core.TipHasBatches()}, p.waits.LongestGap())
 	}
 	p.patience = 0
 	for _, relay := range p.network().Relays() {

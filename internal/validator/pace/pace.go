@@ -20,6 +20,8 @@ import (
 const (
 	// mostBusy is the share of its time that a machine aims to work. The rest is for a load that comes all at once, and for an outage.
 	mostBusy = 0.45
+	// mostBusyIdle takes its place while blocks are empty. No desk waits for those, and the whole load may be yet to come.
+	mostBusyIdle = 0.28
 	// eased is the part of its need that a machine gets if it is among the slowest that an outage has left needed. It is
 	// then about 65% busy. So a need can be more than the longest gap.
 	eased = 0.58
@@ -56,6 +58,8 @@ type Sample struct {
 	Idle time.Duration
 	// Took is how long the height was open.
 	Took time.Duration
+	// HadBatches says that its block had transfers.
+	HadBatches bool
 }
 
 // Skip says that the next sample is not of the height after the last.
@@ -72,13 +76,15 @@ func (g *Gauge) Note(sample Sample, longest time.Duration) {
 	if first < 0 {
 		return
 	}
-	var took time.Duration
+	took, aim := time.Duration(0), mostBusyIdle
 	for _, later := range g.samples[first+1:] {
-		took += later.Took
+		if took += later.Took; later.HadBatches {
+			aim = mostBusy
+		}
 	}
 	gaps, length := time.Duration(last-first)/2, sample.At.Sub(g.samples[first].At)
 	busy := max(1-float64(sample.Idle-g.samples[first].Idle)/float64(length), 0)
-	need := min(scale(min(length/gaps, longest), math.Pow(busy/mostBusy, steepness)), mostRest*took/gaps, scale(longest, 1/eased))
+	need := min(scale(min(length/gaps, longest), math.Pow(busy/aim, steepness)), mostRest*took/gaps, scale(longest, 1/eased))
 	if need <= took/gaps && need < longest { // No block could open sooner anyway.
 		need = 0
 	}

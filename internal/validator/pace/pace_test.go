@@ -21,6 +21,7 @@ type machine struct {
 	now            time.Time
 	idle           time.Duration
 	messages       int
+	isEmpty        bool
 }
 
 // play returns the gaps between its blocks.
@@ -29,7 +30,7 @@ func (m *machine) play(length time.Duration) (gaps []time.Duration) {
 		gap := max(min(m.Told(), longest), interval, m.took)
 		for range 2 {
 			m.now, m.idle = m.now.Add(gap/2), m.idle+max(scale(gap, 1-m.load)-m.perBlock, 0)/2
-			m.Note(Sample{At: m.now, Idle: m.idle, Took: m.took / 2}, longest)
+			m.Note(Sample{At: m.now, Idle: m.idle, Took: m.took / 2, HadBatches: !m.isEmpty}, longest)
 			if _, isNews := m.News(m.now, interval, max(min(m.Told(), longest), interval), longest, 0); isNews {
 				m.messages++
 			}
@@ -57,6 +58,13 @@ func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
 				t.Errorf("%v a block beside %v: it sends %d messages, and the gaps are from %v to %v, not %v", perBlock, load, m.messages, slices.Min(gaps), slices.Max(gaps), want)
 			}
 		}
+	}
+}
+
+func TestEmptyBlocksLeaveRoomForTheWholeLoad(t *testing.T) {
+	m := machine{perBlock: 200 * ms, took: 500 * ms, isEmpty: true}
+	if gaps := m.play(time.Minute); gaps[len(gaps)-1] < 620*ms {
+		t.Errorf("the gaps are %v", gaps)
 	}
 }
 
