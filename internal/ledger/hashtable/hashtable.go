@@ -36,13 +36,6 @@ func New(entries int) Table { return Table{slots: Zeros[slot[uint64]](slotsFor(e
 // Reserve makes room for so many more keys.
 func (t *Map[Value]) Reserve(keys int) { t.resize(slotsFor(t.used + keys)) }
 
-// Trim gives back room that was reserved in vain, if that is much.
-func (t *Map[Value]) Trim() {
-	if enough := slotsFor(t.used); len(t.slots) > enough+enough/3 {
-		t.resize(enough)
-	}
-}
-
 func slotsFor(keys int) int { return max(min(2*keys+8, large), keys+keys*2/5) }
 
 // Zeros makes the slots of a table, and writes to each page of them. A fresh page that a search reads first would fault twice.

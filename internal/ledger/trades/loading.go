@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/rowlog"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -144,18 +143,35 @@ func gather[Key btree.Words](keys []Key, next Key) []Key {
 }
 
 func (q *Queues) fillRest() {
-	r, d, due := q.register, &q.debts, &q.pressure.due
-	large := [...]*hashtable.Table{&d.unpressed.low, &due.out.low, &due.in.low}
-	for _, table := range large {
-		table.Reserve(r.Len() * 7 / 4) // Most trades have two legs, and some positions have several trades.
-	}
+	r := q.register
+	legs, datedLegs := r.estimateLegs()
+	q.debts.unpressed.low.Reserve(datedLegs)
+	q.pressure.due.out.low.Reserve(legs)
+	q.pressure.due.in.low.Reserve(legs)
 	for t := range r.from(0) {
 		f := r.filingOf(t)
 		q.replaceInRest(filing{}, f, &queueKeys{}, new(f.keys()))
 	}
-	for _, table := range large {
-		table.Trim()
+}
+
+// estimateLegs returns about how many positions the trades debit that await no date, and the others. It looks at a sample.
+func (r *Register) estimateLegs() (undated, dated int) {
+	const oneIn, sharing = 64, 8 // One leg in so many has the position of another.
+	var t trade
+	passed := 0
+	for _, packed := range r.byNumber.from(0) {
+		if passed++; passed%oneIn != 0 {
+			continue
+		}
+		for range packed.unpack(&t).owing {
+			if t.step == instruction.AwaitingDate {
+				dated += oneIn - oneIn/sharing
+			} else {
+				undated += oneIn - oneIn/sharing
+			}
+		}
 	}
+	return undated, dated
 }
 
 // Follow gives a register that was loaded on top of base the totals and indexes of tip, which also comes from base. It then

@@ -37,9 +37,11 @@ const numberBits = 48
 // spareRefs keeps a small index from being made afresh all the time.
 const spareRefs = 64
 
-// newRefIndex returns an index with room for a little over twice the given number of refs.
+// newRefIndex returns an index with room for twice the given number of refs, and more if they are few. Most of a small book
+// is sides that match within seconds, and it would be made afresh as often.
 func newRefIndex(refs int) *refIndex {
-	room := 2*refs + spareRefs
+	const few = 1 << 16
+	room := 2*refs + 3*min(refs, few) + spareRefs
 	return &refIndex{hashtable.Zeros[uint64](room + room/2), room}
 }
 
