@@ -80,6 +80,14 @@ func (c *cadence) untilDeparture(lastCall time.Duration, now time.Time) time.Dur
 	return left
 }
 
+// untilCut is about the longest that an envelope which arrives now waits for its relay's next batch.
+func (c *cadence) untilCut(now time.Time) time.Duration {
+	if c.blocks == 0 {
+		return c.gap() * 2 / 5
+	}
+	return c.untilDeparture(0, now)
+}
+
 // earlyDepartures are those before the last, in hundredths of the gap. The one at 6 keeps the last small,
 // so that few rows wait for another block if that one is just too late.
 func earlyDepartures(gap time.Duration) []time.Duration {

@@ -19,7 +19,9 @@ const entryRate = 600
 
 // What counts against a relay, in steps of entryRate.
 const (
-	// minorBurden is for being in the wrong region, and for each delayStep by which it has lately been late.
+	// regionBurden is for being in the wrong region. It is lastCallBurden if the way there would cost the envelope its block.
+	regionBurden, lastCallBurden = 2, 12
+	// minorBurden is for each delayStep by which it has lately been late.
 	minorBurden, delayStep = 1, 100 * time.Millisecond
 	// majorBurden is for each recent fault, and for having just come back.
 	majorBurden = 4
@@ -37,11 +39,17 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 	}
 	isFirst := s.tried.Len() == 0
 	if s.route.fixed && isFirst {
+		if count(fit, func(l *link) bool { return l.node.isBatcher }) > 2 {
+			fit = slices.DeleteFunc(fit, func(l *link) bool { return !l.node.isBatcher })
+		}
 		return fit[s.route.slot%uint(len(fit))]
 	} else if !isFirst { // Otherwise all that one relay loses would go to the same other.
 		c.random().Shuffle(len(fit), func(i, j int) { fit[i], fit[j] = fit[j], fit[i] })
 	}
-	nearest := c.nearestTrip()
+	nearest, elsewhere := c.nearestTrip(), regionBurden
+	if isFirst && c.cadence.blocks > 0 && c.cadence.gap() > time.Second && c.cadence.untilBlock(now) < c.lastCall()+farthestTrip/2 {
+		elsewhere = lastCallBurden
+	}
 	burden := func(l *link) int {
 		sum := min(l.burden(now), triedBurden/2)
 		add := func(steps int, applies bool) {
@@ -49,7 +57,7 @@ func (c *Client) choose(s *submission, now time.Time) *link {
 				sum += steps
 			}
 		}
-		add(minorBurden, l.shortestTrip <= nearest+nearMargin != isFirst)
+		add(elsewhere, l.shortestTrip <= nearest+nearMargin != isFirst)
 		add(triedBurden, s.tried.Has(l.validator))
 		add(batchBurden, !s.isReplicated && !l.node.isBatcher)
 		add(unfitBurden, !l.isFit(s.isTailed()))
@@ -112,10 +120,12 @@ func (l *link) noteDelay(delay time.Duration, now time.Time) {
 	l.delay = fading{max(l.delay.at(now, delayMemory), float64(min(delay, time.Second))), now}
 }
 
-// suspect counts a fault against a node. Those within a second count as one.
-func (n *candidate) suspect(now time.Time) {
+func (n *candidate) suspect(now time.Time) { n.blame(1, now) }
+
+// blame counts a share of a fault against a node. Of those within a second, only the first counts.
+func (n *candidate) blame(share float64, now time.Time) {
 	if now.Sub(n.faults.setAt) >= time.Second {
-		n.faults.add(1, now, faultMemory)
+		n.faults.add(share, now, faultMemory)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // sendPeak has relays take 2 s of 15,000 instructions a second, and returns how many envelopes each got.
@@ -84,5 +86,17 @@ func TestNoScoreForbidsSending(t *testing.T) {
 	}
 	if len(s.copies) != 1 {
 		t.Errorf("while no relay seems to work, it has %d copies", len(s.copies))
+	}
+}
+
+func TestOnlyAtTheLastCallIsANearSuspectBetterThanAFarRelay(t *testing.T) {
+	c, made := offlineClient(), time.UnixMilli(1_800_000_000_000)
+	c.advance(&receipt.Block{Height: 1, Time: uint64(made.UnixMilli())}, made)
+	c.links[0].node.suspect(made)
+	c.links[1].shortestTrip = 160 * time.Millisecond
+	for before, want := range map[time.Duration]*link{700: c.links[1], 200: c.links[0]} {
+		if got := c.choose(c.enqueue(t), made.Add(modelInterval-before*time.Millisecond)); got != want {
+			t.Errorf("%d ms before a block it goes to relay %d", before, got.validator)
+		}
 	}
 }

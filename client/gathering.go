@@ -77,10 +77,13 @@ func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
 }
 
 // lastCall is how long before a block an envelope must leave, to reach a proposer in the farthest region.
-func (p *nodePool) lastCall() time.Duration {
+func (c *Client) lastCall() time.Duration {
 	var farthest time.Duration
-	for _, l := range p.links {
+	for _, l := range c.links {
 		farthest = max(farthest, l.shortestTrip)
+	}
+	if c.cadence.gap() > time.Second {
+		return cutTime*3/2 + min(farthest, farthestTrip)/2
 	}
 	return cutTime + min(farthest, farthestTrip)/2
 }
@@ -128,11 +131,11 @@ func (c *Client) waitsForLastCall(g *gathering, now time.Time) bool {
 		c.cadence.untilBlock(now.Add(c.lastCall())) < gap*3/4 && 4*count(c.links, func(l *link) bool { return l.lateness(now) >= delayStep }) > len(c.links)
 }
 
-// expectsEnvelope reports whether something that is being gathered will probably go to this relay, which has had new
-// instructions in the last second. Such a relay is pinged more often meanwhile, because an envelope that is sent to a dead
+// expectsEnvelope reports whether something that is being gathered will probably go to this relay, which got the last
+// envelope. It is pinged more often meanwhile, because an envelope that is sent to a dead
 // relay may have no time left for a second try.
-func (c *Client) expectsEnvelope(l *link, now time.Time) bool {
-	return len(c.gatherings) > 0 && now.Sub(l.taken.setAt) < time.Second
+func (c *Client) expectsEnvelope(l *link) bool {
+	return len(c.gatherings) > 0 && l == c.home
 }
 
 // senders counts the instructions in each member's outstanding submissions.

@@ -46,5 +46,5 @@ func (c *Client) describePool(now time.Time) string {
 	return fmt.Sprintf("at height %d, %d relays are being called and %d are connected, of which %d are silent, %d behind, %d replicate nothing and %d are overloaded; the last failure: %v",
 		c.final, count(c.links, func(l *link) bool { return !l.serving }), serving(func(*link) bool { return true }),
 		serving(func(l *link) bool { return l.silence(now) > silenceTime }), serving(func(l *link) bool { return l.behind(c.final, now) }),
-		serving(func(l *link) bool { return l.stuck(c.patience.at(now), now) }), serving(func(l *link) bool { return l.pressure.hasJustRefused(now) }), c.lastFailure)
+		serving(func(l *link) bool { return l.stuck(c.replicationTime(now), now) }), serving(func(l *link) bool { return l.pressure.hasJustRefused(now) }), c.lastFailure)
 }

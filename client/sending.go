@@ -30,6 +30,7 @@ const (
 type relayCopy struct {
 	link       *link
 	sent       time.Time
+	spreadBy   time.Time // when a relay in good health has cut it into a batch, and sent that round
 	blocks     int       // cadence.blocks when it was sent
 	replicated bool      // the relay has said that others have it
 	isOwed     bool      // no other had, so to replicate it shows that this relay works
@@ -120,7 +121,7 @@ func (c *Client) findMissed(now time.Time) {
 			c.noteMiss(s, now)
 		}
 		s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool {
-			return c.cadence.blocks-held.blocks > maxBlocks && now.Sub(held.sent) > 2*c.patience.at(now)
+			return c.cadence.blocks-held.blocks > maxBlocks && now.Sub(held.sent) > 2*c.replicationTime(now)
 		})
 	}
 }
@@ -150,6 +151,10 @@ func (c *Client) mayBeCrowdedOut(s *submission) bool {
 }
 
 func (c *Client) noteMiss(s *submission, now time.Time) {
+	share := 1.0
+	if !c.answeredAt.Before(c.cadence.learnedAt) { // The block has held others, so its proposer may only have been late.
+		share = 0.5
+	}
 	for _, held := range s.copies {
 		if held.rejected {
 			continue
@@ -157,7 +162,7 @@ func (c *Client) noteMiss(s *submission, now time.Time) {
 		if l := held.link; !c.mayBeCrowdedOut(s) && l.missedAt.Before(c.cadence.learnedAt) {
 			l.missedAt = now
 		}
-		held.link.node.suspect(now)
+		held.link.node.blame(share, now)
 	}
 	switch s.misses++; {
 	case s.disputed > 0: // Otherwise each liar that keeps its rejection back would cost another block.
@@ -204,7 +209,11 @@ func (c *Client) sendCopy(s *submission, now time.Time) bool {
 
 func (c *Client) sendTo(l *link, s *submission, tailed bool, now time.Time) {
 	held := relayCopy{link: l, sent: now, blocks: c.cadence.blocks, isOwed: !s.isReplicated, tailed: tailed}
+	held.spreadBy = now.Add(l.shortestTrip + c.cadence.untilCut(now.Add(l.shortestTrip/2+cutTime)) + cutTime + spreadTime)
 	s.copies, s.sentAt, s.extraCopies, s.awaitsTailTo = append(s.copies, held), now, max(s.extraCopies-1, 0), 0
+	if s.tried.Len() == 0 && !s.route.fixed {
+		c.home = l
+	}
 	s.tried.Add(l.validator)
 	c.trace("sent", s, l)
 	out := c.address(s.request(tailed), l, s.envelopes...)
@@ -222,21 +231,24 @@ func (c *Client) sendTo(l *link, s *submission, tailed bool, now time.Time) {
 // batch does is batched again. So on a network that is slow because it is full, impatience makes it slower still.
 type patience struct {
 	// slowest is about the longest that a first copy has lately taken.
-	slowest time.Duration
+	slowest fading
 	// congestedAt is when the relays last had no room for a busy member.
 	congestedAt time.Time
 }
 
 // note takes a sample. It takes several slow ones to raise the time by much.
-func (p *patience) note(took time.Duration) {
-	p.slowest = max(min(took, 2*max(p.slowest, minReplicationTime)), p.slowest*15/16)
+func (p *patience) note(took time.Duration, now time.Time) {
+	slowest := p.slowest.at(now, delayMemory)
+	p.slowest = fading{max(min(float64(took), 2*max(slowest, float64(minReplicationTime))), slowest), now}
 }
 
 func (p *patience) isCongested(now time.Time) bool { return now.Sub(p.congestedAt) < congestionMemory }
 
-func (p *patience) at(now time.Time) time.Duration {
-	if p.isCongested(now) {
+// replicationTime is the patience, with an allowance for slow blocks.
+func (c *Client) replicationTime(now time.Time) time.Duration {
+	if c.patience.isCongested(now) {
 		return answerTimeout
 	}
-	return min(max(p.slowest*5/4, minReplicationTime), answerTimeout)
+	usual := max(time.Duration(c.patience.slowest.at(now, delayMemory))*5/4, minReplicationTime)
+	return min(usual+c.cadence.slowness(now), answerTimeout)
 }

@@ -307,7 +307,7 @@ func TestARelayThatReplicatesOnlySparesBecomesALastResort(t *testing.T) {
 		c.sendTo(c.links[1], shared, false, time.Now())
 		c.onReplicated(c.links[1], shared.number)
 		c.sendTo(mute, shared, false, time.Now())
-		time.Sleep(c.patience.at(time.Now()) + reviewInterval)
+		time.Sleep(time.Until(mute.spreadBy) + reviewInterval)
 		c.onReplicated(mute, shared.number)
 		c.countCopies()
 		if c.judge(mute, time.Now()); mute.working || mute.burden(time.Now()) < majorBurden {
@@ -407,6 +407,25 @@ func TestAFileThatTwoLiarsHaveHadGoesOnThoughOtherMembersAreAnswered(t *testing.
 		c.showBlock(now.Add(-decisionTime), now)
 		if c.reviewAndReplicate(file, now); len(file.copies) != want {
 			t.Fatalf("it has %d copies, want %d", len(file.copies), want)
+		}
+	}
+}
+
+// At full size most envelopes were replicated in 0.2 s, and one in ten had just missed a cut. Those relays were called stuck.
+func TestARelayHasUntilAfterItsNextCutHoweverQuickOthersHaveBeen(t *testing.T) {
+	for before, want := range map[time.Duration]time.Duration{1400: 700, 1200: 950, 50: 1100} {
+		c, made := offlineClient(), time.UnixMilli(1_800_000_000_000)
+		c.advance(&receipt.Block{Height: 1, Time: uint64(made.UnixMilli())}, made)
+		sent := made.Add(modelInterval - before*time.Millisecond)
+		for range 1000 {
+			c.patience.note(200*time.Millisecond, sent)
+		}
+		c.sendTo(c.links[0], c.enqueue(t), false, sent)
+		isStuck := func(after time.Duration) bool {
+			return c.links[0].stuck(c.replicationTime(sent), sent.Add(after*time.Millisecond))
+		}
+		if isStuck(want) || !isStuck(want+1) {
+			t.Errorf("sent %d ms before a block, it has until %v, not %d ms", before, c.links[0].spreadBy.Sub(sent), want)
 		}
 	}
 }

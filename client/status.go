@@ -233,7 +233,7 @@ func (t *statusTally) result() (Status, error) {
 func (c *Client) askForStatuses(ctx context.Context, signer instruction.Signer, refs []string, hear func([]nodeStatus) (enough bool)) {
 	var mutex sync.Mutex
 	c.mutex.Lock()
-	over, patience := false, max(listingPatience, c.patience.at(time.Now()))
+	over, patience := false, max(listingPatience, c.replicationTime(time.Now()))
 	c.mutex.Unlock()
 	_, _ = firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (none struct{}, _ error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)

@@ -17,7 +17,7 @@ type submitOptions struct {
 	alone   bool
 }
 
-// Via sends the instruction first to the n-th of the connected relays, wrapping round if there are fewer. So
+// Via sends the instruction first to the n-th of the connected batchers, or of all relays if those are few, wrapping round if there are fewer. So
 // submissions with different n start at different nodes.
 func Via(n int) SubmitOption {
 	return func(o *submitOptions) { o.route = route{fixed: true, slot: uint(n) % poolSize} }

@@ -12,7 +12,8 @@ const (
 	linger = 4 * time.Millisecond
 	// blindGathering is how long instructions are gathered before the client has seen a block.
 	blindGathering = 40 * time.Millisecond
-	// cutTime is how long before its batch must leave a relay needs an envelope. farthestTrip is the longest round trip allowed for.
+	// cutTime is how long before its batch must leave a relay needs an envelope. With long gaps, the envelopes are larger and
+	// to miss a block costs more, so it is half as long again. farthestTrip is the longest round trip allowed for.
 	cutTime, farthestTrip = 80 * time.Millisecond, 200 * time.Millisecond
 	// longestGap is the most that the client expects between two blocks, unless the configured interval is longer.
 	longestGap = 4 * time.Second
@@ -34,8 +35,8 @@ const (
 	// minReplicationTime is the least that a relay is given to replicate a submission, and so what a desk loses to one that is
 	// cut off from the others. Beyond slowReplication the network counts as slow, and relays may be later with blocks too.
 	minReplicationTime, slowReplication = 700 * time.Millisecond, 2 * time.Second
-	// longestCut is the longest that a relay in good health takes to replicate, if all of some hundreds are busy.
-	longestCut = 1100 * time.Millisecond
+	// spreadTime is how long a relay in good health may take to replicate, once it has cut its batch.
+	spreadTime = 250 * time.Millisecond
 	// congestionMemory is as long as a full block can take on relays that are short of cores.
 	congestionMemory = 10 * time.Second
 	// stallTime is how late a block must be for the chain to count as stalled. longestBackOff bounds the waits in a stall.
@@ -80,7 +81,7 @@ const (
 	// pingInterval is the longest that a link goes untested. Pings are needed because a machine that has lost power
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
 	// acknowledgement, and inUsePingInterval for a link that has an envelope to replicate, or will probably get the next.
-	pingInterval, minPingInterval, inUsePingInterval = 3 * time.Second, 200 * time.Millisecond, 100 * time.Millisecond
+	pingInterval, minPingInterval, inUsePingInterval = 3 * time.Second, 200 * time.Millisecond, 150 * time.Millisecond
 	// promptUpload is about how long requests may queue for a narrow line: see uplink.go.
 	promptUpload = time.Second
 	// answerTimeout is how long a node has to connect, or to acknowledge a message while it sends nothing else.

@@ -42,7 +42,7 @@ func (c *Client) traceState(l *link, now time.Time) {
 		state = "dropped"
 	case l.silence(judged) > silenceTime:
 		state = "silent"
-	case l.stuck(c.patience.at(now), judged):
+	case l.stuck(c.replicationTime(now), judged):
 		state = "stuck"
 	case l.height < c.level():
 		state = "behind"
