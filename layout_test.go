@@ -75,7 +75,7 @@ const layers = `
 	storage/lru storage/objects
 	storage/datadir storage/disk storage/record storage/refindex
 	format1
-	protocol/access protocol/chain/chaintest protocol/epoch protocol/tradepage protocol/versions
+	protocol/access protocol/chain/chaintest protocol/epoch protocol/sizing protocol/tradepage protocol/versions
 	protocol/chain protocol/equation protocol/history protocol/portfolio
 	protocol/bls protocol/curvelanes protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
 	protocol/hashqueue

@@ -16,8 +16,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
-	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/sizing"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -155,7 +155,7 @@ func (p *proposal) warnOfTable(command *cobra.Command, now *epoch.Epoch, terms *
 		}
 	}
 	if table, err := stake.NewTable(stakes); err == nil {
-		for _, doubt := range founding.TableDoubts(table, now.Parameters, now.Version, regions) {
+		for _, doubt := range sizing.Doubts(table, now.Parameters, now.Version, regions) {
 			command.PrintErrln("warning:", doubt)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/sizing"
 )
 
 // checkMembers refuses two mistakes that a valid genesis can have, and that its founders might never be able to mend.
@@ -33,5 +34,5 @@ func (c Charter) Doubts(file *genesis.File) (doubts []string, _ error) {
 		return nil, err
 	}
 	regions, err := c.Regions()
-	return append(doubts, TableDoubts(table, file.Parameters, file.Version.Number(), regions)...), err
+	return append(doubts, sizing.Doubts(table, file.Parameters, file.Version.Number(), regions)...), err
 }

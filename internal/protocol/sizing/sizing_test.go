@@ -1,4 +1,4 @@
-package founding
+package sizing
 
 import (
 	"slices"
@@ -23,7 +23,7 @@ func TestATableIsDoubtedOnlyForWhatItNeeds(t *testing.T) {
 		"it needs 282 relays":               {slices.Repeat([]uint64{10}, 400), genesis.DefaultParameters(), nil},
 		"12 relays serves about 662 leaves": {append(slices.Repeat([]uint64{1500}, 12), slices.Repeat([]uint64{1}, 1988)...), few, nil},
 	} {
-		got := TableDoubts(must.Get(stake.NewTable(c.stakes)), c.parameters, genesis.NewestVersion, c.regions)
+		got := Doubts(must.Get(stake.NewTable(c.stakes)), c.parameters, genesis.NewestVersion, c.regions)
 		if len(got) != min(len(want), 1) || !strings.Contains(strings.Join(got, ""), want) {
 			t.Errorf("want %q, got %q", want, got)
 		}

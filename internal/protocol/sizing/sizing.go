@@ -1,4 +1,5 @@
-package founding
+// Package sizing warns of a stake table that needs unusual hardware, or that leans on one region.
+package sizing
 
 import (
 	"fmt"
@@ -19,9 +20,9 @@ const (
 	promisedOutage = 30
 )
 
-// TableDoubts says what hardware a stake table needs, if that is unusual, and names each region that the network could not
+// Doubts says what hardware a stake table needs, if that is unusual, and names each region that the network could not
 // do without. regions has those of the first validators, and "" for one that is unknown.
-func TableDoubts(table *stake.Table, parameters genesis.Parameters, version uint32, regions []string) (doubts []string) {
+func Doubts(table *stake.Table, parameters genesis.Parameters, version uint32, regions []string) (doubts []string) {
 	percent := func(held uint64) float64 { return 100 * float64(held) / float64(table.Total()) }
 	relays := chain.RelaysOf(table, parameters, version)
 	if count := len(relays); count > testedRelays {
