@@ -2,10 +2,8 @@
 
 package hashqueue
 
-var hasLanes, hasPairs = false, false
+var hasLanes = false
 
-func hashPair(_, _ *Digest, _, _ *message, _ int) { panic("hashqueue: this build has no pairs") }
-
-func hashLanes(*[lanes][blockSize]byte, *[lanes]message, int) {
+func hashLanes(*[lanes][blockSize]byte, *[lanes][mostBlocks * blockSize]byte, int) {
 	panic("hashqueue: this build has no lanes")
 }
