@@ -88,7 +88,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [envelopes](envelopes.md) | A member's instructions travel whole from the desk to the disk, and what a transfer costs a ledger node |
 | [signature-hints](signature-hints.md) | Desks' signatures without AVX-512: the batcher's hints, and weights of 64 bits |
 | [hot-path](hot-path.md) | Hashing and signatures in lanes, huge pages, prefetching and priorities, from a proposal to its receipts |
-| [serial-lane](serial-lane.md) | Hashing in pairs, and checkpoints that are cut while blocks execute |
+| [serial-lane](serial-lane.md) | Checkpoints that are cut while blocks execute, and hashing in pairs, which gained too little |
 | [capacity](capacity.md) | Larger blocks, fewer packets, and a window that follows the chain: from 32,000 rows a second to 49,000 |
 | [right-of-way](right-of-way.md) | Holding other work back while a block executes, which gained nothing |
 | [relay-cpu](relay-cpu.md) | A relay's CPU, down to 56%, and why the large savings that are left would make desks wait |
@@ -146,6 +146,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-reviewers-fixes](review-of-reviewers-fixes.md) | A model-run review of those reviews' fixes, across the upgrade and with wrong clocks |
 | [review-of-netting](review-of-netting.md) | A model-run review of version 4's run |
 | [review-of-followers](review-of-followers.md) | A model-run review of the fixes of bugs 865 and 866 |
+| [review-of-signatures](review-of-signatures.md) | A model-run review of hints, short weights, checkpoints beside blocks, and five changes to tests |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |
@@ -873,6 +874,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [975](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a ninth follower | mended |
 | [976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a follower that an earlier one funds | mended |
 | [977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md) | a seller could use up the followers that a run lists for its buyer | mended |
+| [1011](bugs/bug-1011-hints-passed-on-to-an-older-build.md) | a faulty relay could have older relays ban honest ones | mended |
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 
 | What no design can mend | |

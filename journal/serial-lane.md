@@ -4,10 +4,12 @@
 
 **Method.** `BenchmarkRecorded` on one core and `BenchmarkRecordedInLanes` on eight, with `GODEBUG=cpu.avx512f=off`. Each build replays its own recording of `tidelab workload --validators 4 --stake equal --rate 30000 --duration 35s --accounts 1000000 --matched 0.5 --busy-members`. That is 1.3 million instructions, and a row is 1.24 of those.
 
-## Hashing in pairs
+## Hashing in pairs, built and taken out
 
-Without AVX-512 each leaf, node and ref went through `crypto/sha256` alone, which was 1.1 µs an instruction on a busy Xeon. Each round of the SHA extensions waits for the last, so `hashqueue` now takes two messages through them at once, from padding that it has anyway.
+Without AVX-512 each leaf, node and ref went through `crypto/sha256` alone, which was 1.1 µs an instruction on a busy Xeon. Each round of the SHA extensions waits for the last, so `99b65acd` had `hashqueue` take two messages through them at once, in assembly of our own.
 One, two and three blocks took 57, 137 and 173 ns there, against 106, 157 and 213. We know of no Go library that does it.
+
+A [review](review-of-signatures.md) took it out, since it gains a ledger node **1 to 2% of its time** by itself. The least of 1,000 runs in turn gave 56, 106 and 153 ns, against the library's 101, 150 and 193, which is 1.26 to 1.8 times as long. In profiles of three real ledger nodes at 9,000 rows a second the assembly had 2.0 to 2.6% of the samples, and at 3,000 about 1%. The gain is computed from those two. The figures below were taken with it.
 
 ## Checkpoints were serial
 

@@ -3,11 +3,16 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"reflect"
+	"sync"
 	"testing"
 	"testing/synctest"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func TestASnapshotIsReadWholeDuringOneBlockThatChangesItsBooks(t *testing.T) {
@@ -46,4 +51,50 @@ func TestASnapshotIsReadWholeDuringOneBlockThatChangesItsBooks(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACheckpointIsTheSameThoughBlocksAreExecutedAndUndoneMeanwhile(t *testing.T) {
+	for seed := range uint64(4) {
+		l, source := openedWith(genesis.DefaultParameters()), ledgertest.NewSource(seed)
+		source.Schedules, source.Payouts, source.Collateral = true, true, seed%2 == 0
+		apply := func() {
+			source.Height = l.tip().Height + 1
+			now := 1_000_000 + 2000*int64(source.Height)
+			l.Apply(Block{Time: now, Bodies: source.Block(300, now, map[uint64]uint64{})})
+		}
+		discard := func(chain.Hash, []byte) {}
+		previous := l.Snapshot().SaveFirst(discard)
+		for range 5 {
+			apply()
+			l.Commit()
+			whole, saved := encode(l.Snapshot()), l.Snapshot().Save(previous, discard)
+			stop, snapshot := make(chan struct{}), l.Snapshot()
+			var reader sync.WaitGroup
+			reader.Go(func() {
+				for !t.Failed() {
+					var written bytes.Buffer
+					must.Do(snapshot.Write(&written))
+					if !bytes.Equal(written.Bytes(), whole) || !reflect.DeepEqual(snapshot.Save(previous, discard).Checkpoint, saved.Checkpoint) {
+						t.Errorf("seed %d: the state at height %d has changed", seed, snapshot.at.Height)
+					}
+					select {
+					case <-stop:
+						return
+					default:
+					}
+				}
+			})
+			for range 4 {
+				apply()
+				apply()
+				l.Undo()
+				l.Commit()
+			}
+			close(stop)
+			reader.Wait()
+			snapshot.Release()
+			previous.Release()
+			previous = saved
+		}
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -44,5 +46,31 @@ func TestOnlyAMessageMayHaveHintsAndOnlyAllOfThem(t *testing.T) {
 		if _, err := Decode(data); (err == nil) != (extra == 0) {
 			t.Errorf("Decode, with %d more bytes: %v", extra, err)
 		}
+	}
+}
+
+// Bug 1011. An older build reads batches with Decode, and bans the sender of one that fails.
+func TestInVersion3ARelayPassesOnNoHintsThoughAPeerHasSentSome(t *testing.T) {
+	w := newStalledWorld(t, 3, func(file *genesis.File) { file.Version = genesis.Version3 })
+	faulty, honest, older := w.relays[0], w.relays[1], w.relays[2]
+	got := 0
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		for _, data := range PeekAt(payload).Batches {
+			if from == honest.index {
+				got++
+				if _, err := Decode(data); err != nil {
+					t.Errorf("relay %d would ban it: %v", to, err)
+				}
+			}
+		}
+		return false
+	}
+	batch := must.Get(Decode(w.signedBatch(faulty.nextSlot(), w.makeUp(1, sound).encoded)))
+	hinted := appendHints(batch.Signed(), batch.Envelopes)
+	faulty.sendTo(message{kind: kindPush, group: stake.SetOf(older.index), batches: [][]byte{hinted}}.encode(), honest)
+	w.run(second)
+	older.sendTo(message{kind: kindRequest, digests: []chain.Hash{batch.Digest}}.encode(), honest)
+	if w.run(second); got < 2 {
+		t.Errorf("it has sent the batch %d times, and not as a forwarder and on request", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
@@ -153,6 +154,9 @@ func (p *Pool) decode(from stake.Index, data []byte) *Batch {
 	}
 	if batch.Signed() == nil {
 		return nil
+	}
+	if p.Network.Version < genesis.Version4 { // An older build would ban this relay for passing hints on.
+		batch.encoded = batch.Signed()
 	}
 	return batch
 }
