@@ -29,8 +29,9 @@ Taken out: it [gained 1 to 2%](serial-lane.md#hashing-in-pairs-built-and-taken-o
 
 By reading: `Write` is the only way that a block changes a position, and it logs the change at once. An undo log only grows, and that of an undone block is never recycled. Reading a book moves nothing in it, and the instructions in hand keep no pointer to a cell. A block that ends releases whoever waits for it.
 
-- `TestACheckpointIsTheSameThoughBlocksAreExecutedAndUndoneMeanwhile` cuts checkpoints while random blocks are executed, undone and committed. In one run 70 reads were made in the middle of a block.
-- The simulator's `TestManySeedsWithLiarsBreakNoPromise` passed, and so did 150 new seeds with `--changes --rivals --grey`. But it has one thread, so no read falls within a block there.
+- `TestACheckpointIsTheSameThoughBlocksAreExecutedAndUndoneMeanwhile` cuts checkpoints while random blocks are executed, undone and committed. In one run 70 reads were made in the middle of a block. The race detector finds nothing.
+- The simulator's two tests of many seeds passed, and so did 150 new seeds with `--changes --rivals --grey`. But it has one thread, so no read falls within a block there.
+- Six tests of `internal/node` with failing, old and empty disks passed.
 - Four real validators took 240,000 rows at 4,000 a second, with a checkpoint interval of 8, and all lost power once. No answer was wrong, and the positions agreed. **30,436 rows were late,** by up to 38 s. The network and its desks shared three cores with other work, and rows were sent up to 7 s late, so this says nothing of speed. We did not repeat it on idle cores.
 
 ## Changes to tests
