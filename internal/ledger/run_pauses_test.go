@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -197,5 +198,31 @@ func TestALongDecisionIsResumedInSeveralCalls(t *testing.T) {
 	}
 	if most < 2 {
 		t.Error("one call has always been enough")
+	}
+}
+
+// Each five accounts are a knot, and 20,000 trades fill three batches.
+func TestARunOfManyBatchesEndsTheSameAtAnyBudget(t *testing.T) {
+	const accounts, trades = 2500, 20_000
+	fatesAt := func(budget int) map[string]string {
+		d, pay := crowd(t, accounts, 500)
+		p, r := newPlay(d), rand.New(rand.NewPCG(1, 2))
+		d.Limits.Open, d.Limits.Budget = 1<<16, math.MaxInt
+		var night []instruction.Instruction
+		for i := range trades {
+			from := r.IntN(accounts)
+			night = append(night, pay(fmt.Sprint("night", i), from, from/5*5+(from+1+r.IntN(4))%5, 1+r.Uint64N(1000),
+				instruction.Schedule{Due: parseTime("1h"), Priority: instruction.Priority(r.IntN(3))}))
+		}
+		d.block(night...)
+		p.Limits.Budget = budget
+		for i := 0; len(p.fates) < trades; i++ {
+			p.upset(i%2 == 0)
+			p.apply(Block{Time: parseTime("1h")})
+		}
+		return p.fates
+	}
+	if !maps.Equal(fatesAt(math.MaxInt), fatesAt(80_000_000)) {
+		t.Error("the endings differ")
 	}
 }

@@ -17,8 +17,9 @@
 The night itself took 46 to 53 s there, and the node had less of a core than its peers, so in the last two it was back only as the night ended. The second row also has the clock's new pacing.
 The last run's log showed replay jobs of 5 s holding up checkpoints that had come meanwhile. So a job now ends after 16,384 outcomes, and the stored blocks wait a block interval for news of the peers.
 
+Logs from 2,000 validators then showed imports of 5 to 10 s, where eight heights took the chain 12. So an import now counts as two fifths of the clock's work since the node's own checkpoint, and a node that has executed most of that replays the rest.
 To prefer changes always, as the study's patch did, would make every short absence leave a gap in the history.
 
 **Cost.** A node that restarts in a night comes up below the height that it had, as after damage, and replays its own blocks if no peer is ahead.
 
-**Tests.** `TestARelayThatReturnsInANightSkipsToItsCheckpoint` and `TestARelayThatRestartsInANightReplaysItsOwnBlocksOnlyIfNoPeerIsAhead`.
+**Tests.** `TestARelayThatReturnsInANightSkipsToItsCheckpointUnlessItIsNearlyThere` and `TestARelayThatRestartsInANightReplaysItsOwnBlocksOnlyIfNoPeerIsAhead`.

@@ -133,13 +133,16 @@ func (r *Register) Resume() bool {
 	return n == nil || n.plans == 0 && n.paid == 0 || n.needDecision().Approach(n.plans, n.paid)
 }
 
-// decide spends the rest of the block's budget on the decision's next plan, or what that still takes. A plan is booked at once,
-// unless followers or seniors outside the run may yet change it.
+// decide spends the rest of the block's budget on the decision's next plan, or what that still takes. Once a plan takes longer,
+// those before it are booked, unless followers or seniors outside the run may yet change them. Not sooner, since the input is much of
+// a checkpoint until the last.
 func (x *Run) decide(n *nettingRun) {
 	in, grant := &n.input, max(x.Budget.Left()/state.NettingWork, leastGrant)
 	plan := n.needDecision().Within(n.plans, n.paid+grant)
 	if plan == nil {
-		n.paid += grant
+		if n.paid += grant; in.Decided == nil && len(n.slices) > 0 {
+			n.stage = booking
+		}
 		x.Charge(max(grant*state.NettingWork, x.Budget.Left()))
 		return
 	}
@@ -157,8 +160,8 @@ func (x *Run) decide(n *nettingRun) {
 			x.beginFollowing(n, in.Decided)
 		}
 	default:
-		if n.stage, n.slices = booking, x.slicesOf(in, plan.Slices...); plan.IsLast {
-			*in = input{}
+		if n.slices = append(n.slices, x.slicesOf(in, plan.Slices...)...); plan.IsLast {
+			n.stage, *in = booking, input{}
 		}
 	}
 }

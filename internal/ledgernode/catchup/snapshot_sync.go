@@ -27,7 +27,7 @@ const (
 	// instructionSize is about what an instruction takes in a block.
 	instructionSize = 90
 	// clockCost is what the settlement clock's work takes for each byte of changes. A night of 500,000 trades changes 10 MB, and takes
-	// over 10 s to replay.
+	// over 10 s to replay. To import them takes two fifths of that.
 	clockCost = time.Microsecond
 	// leastSkipped is how many heights are replayed without asking. In a night even a few more take longer than their changes.
 	leastSkipped = 2
@@ -202,13 +202,21 @@ func (s *syncSession) transferTime(manifest *replica.Manifest) time.Duration {
 }
 
 // costOfReplay estimates how long it would take to verify the blocks up to a checkpoint, and to fetch and execute their
-// instructions, each of which used a ref. Changes that those don't explain are the settlement clock's.
+// instructions, each of which used a ref, and to do the settlement clock's work at those heights.
 func (s *syncSession) costOfReplay(manifest *replica.Manifest, errand replica.Errand) time.Duration {
 	work := time.Duration(manifest.Height-s.height())*proofCost + time.Duration(errand.SkippedRefs)*(instructionCost+upkeepCost)
-	if !errand.Whole {
-		work += time.Duration(max(errand.Fetched-int(errand.SkippedRefs)*instructionSize, 0)) * clockCost
+	if since := min(errand.Since, s.height()); manifest.Height > since {
+		work += clockWorkIn(errand) * time.Duration(manifest.Height-s.height()) / time.Duration(manifest.Height-since)
 	}
 	return work + forBytes(int(errand.SkippedRefs)*instructionSize, s.transferTime(manifest))
+}
+
+// clockWorkIn estimates the clock's work since the ledger's own checkpoint, by the changes that no instruction explains.
+func clockWorkIn(errand replica.Errand) time.Duration {
+	if errand.Whole {
+		return 0
+	}
+	return time.Duration(max(errand.Fetched-int(errand.SkippedRefs)*instructionSize, 0)) * clockCost
 }
 
 // costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. For a whole one that is never less
@@ -219,7 +227,7 @@ func (s *syncSession) costOfSnapshotSync(manifest *replica.Manifest, errand repl
 	if errand.Whole {
 		fetched, loaded, least = fetched+s.ExtraPieces*fullAnswer, loaded+s.ExtraPieces*fullAnswer, s.snapshotTook
 	}
-	return max(snapshotOverhead+forBytes(loaded, pieceCost)+forBytes(fetched/packing, s.transferTime(manifest)), least)
+	return max(snapshotOverhead+clockWorkIn(errand)*2/5+forBytes(loaded, pieceCost)+forBytes(fetched/packing, s.transferTime(manifest)), least)
 }
 
 // forBytes returns what so many bytes take, given the time for a full piece.

@@ -68,14 +68,16 @@ func newNight(t *testing.T, trades int) *cluster {
 }
 
 // The night's blocks have no instructions, and its checkpoint is less than an interval ahead.
-func TestARelayThatReturnsInANightSkipsToItsCheckpoint(t *testing.T) {
-	c := newNight(t, 12_000)
-	server, returning := c.nodes[0], c.nodes[3]
-	c.follow(11, returning)
+func TestARelayThatReturnsInANightSkipsToItsCheckpointUnlessItIsNearlyThere(t *testing.T) {
+	testkit.Slow(t)
+	c := newNight(t, 40_000)
+	server, near, far := c.nodes[0], c.nodes[2], c.nodes[3]
+	c.follow(9, far)
+	c.follow(13, near)
 	c.follow(20, server)
-	must.Succeed(t, c.catchUp(returning))
-	if !slices.Equal(returning.applied, heights(16, 20)) {
-		t.Errorf("it applied %v", returning.applied)
+	must.Succeed(t, c.catchUp(near, far))
+	if !slices.Equal(far.applied, heights(16, 20)) || !slices.Equal(near.applied, heights(14, 20)) {
+		t.Errorf("they applied %v and %v", far.applied, near.applied)
 	}
 }
 

@@ -94,13 +94,15 @@ type Errand struct {
 	Fetched, Loaded int
 	// SkippedRefs is how many instructions would not have to be executed.
 	SkippedRefs uint64
+	// Since is the height of the checkpoint that the changes start from.
+	Since uint64
 }
 
 // ErrandFor plans for the changes alone, unless whole is set or the checkpoint is too far ahead. It doesn't wait for the disk.
 func (r *Replica) ErrandFor(m *Manifest, whole bool) Errand {
 	own := &r.view.Load().commitment
 	plan, reaches := m.file.state.Since(own.last.height)
-	errand := Errand{Whole: whole || !reaches || r.IsBlank(), SkippedRefs: max(m.file.usedRefs, own.usedRefs) - own.usedRefs}
+	errand := Errand{Since: own.last.height, Whole: whole || !reaches || r.IsBlank(), SkippedRefs: max(m.file.usedRefs, own.usedRefs) - own.usedRefs}
 	if errand.Whole {
 		plan = m.file.state.Whole()
 	}
