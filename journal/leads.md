@@ -4,6 +4,29 @@
 
 **The roofline.** Under today's signing rules a leaf casts three votes in a pair of heights. Each needs one message in, one out, one pairing check, one signature and one save. It must also see six certificates.
 
+## What it costs now
+
+Real processes, with 500 ms blocks and next to no load: 300 validators, 30 of them relays, on 32 cores of an EPYC without AVX-512. Each figure is the kernel's account of 15 s. `d439d514` and `8e509df1` ran in turn, three times each. The host took so much from the first pair that neither kept the pace, and from the new build's third run that it lost about a twentieth of its blocks.
+
+| For each 500 ms | Before | After |
+|---|---|---|
+| A leaf, ms | 21.5, 21.2, 22.0 | 10.7, **11.0**, 10.4 |
+| Its wake-ups | 119, 167, 170 | 39, **46**, 43 |
+| A relay's validator, ms | 71.8, 55.9, 58.6 | 34.9, **34.5**, 32.6 |
+| TCP segments of all nodes | 17,000, 23,800, 24,000 | 5,700, **6,900**, 6,600 |
+
+**A machine misses its 0.35 s.** Simulated at full size, it went from 56% busy to 34%, and to about 28% once the costs were refitted to the new profiles. That is about 0.5 s where it was 0.95. Two-thirds of a leaf's time is now BLS, so the next large step is a round fewer: the chained vote.
+
+Each step by itself, in ms a block, from `perf` on 31 leaves with 1 s blocks. That machine was a busy Xeon, and each is one run.
+
+| | BLS | All else | Wake-ups |
+|---|---|---|---|
+| Before | 16.9 | 12.5 | 213 |
+| Three joint checks and no Attest (BLS); leads, and 6 syncs for 10 (the rest) | 9.9 | 6.3 | 131 |
+| A slack of 10 ms for Go's monitor thread, chores on one timer, and the committee's votes by the lead | 9.4 | 4.7 | 63 |
+
+Sending a seal or a roll only every 1.5 s came last, and was not measured alone. A further certificate in a check costs 52% of the first.
+
 ## Leads
 
 A leaf tells one uplink to lead, and the others to rest. The question was how to fall back.
@@ -38,3 +61,33 @@ A relay wakes its leaves at most 400 ms after its own vote. Their votes are back
 
 But a relay also wakes them when a height has lasted 1.2 s. In [the sum of 9.8 s](timers.md#the-longest-wait), both heights of transfers take 1.76 s to be validated, so all leaves are awake before their first round, and stay so until the seal. A spoilt seal is no seal, so that covers the emergency block too.
 To make a pair pay for a waking, the attacker must let its block be ratified within 1.2 s, where the sum allows 2.12 s or more. It gives up 0.92 s to gain 0.57. **So the sum is still 9.8 s,** with the same gaps as before.
+
+The simulator's attacks, on 150 validators with one seed each, waited 0.2 to 0.3 s longer at the median. The worst of the first 66 went from 5.83 to 5.47 s. Four new ones aim at the leads, and waited 2.6 to 5.3 s. **`outlast-with-forks`, which the sum doesn't cover, is the worst:** 7.4 to 7.7 s in four seeds, against 6.0 to 7.3 s with leads turned off. We did not trace it. Each further pair that an attack lasts can pay for one more waking.
+
+## The brief's three failures
+
+Simulated on 2,000 validators, with one seed each and 20 rows a second.
+
+| | |
+|---|---|
+| A random 30% freezes, on a table with 280 relays and 2 s blocks | The block that it hits is sealed after 1.44 s, and later ones after 0.8 to 0.9. The longest gap is 2.8 s, and the worst wait 4.0 s |
+| Every height is in emergency mode, with 1 s blocks | The busiest validator sends 237 KB and takes 0.14 core. A leaf sends 4 packets a second |
+| 800 validators return to three ratified rivals | The lowest wins, and all are on one chain 1.7 s later |
+
+With 1 s blocks that table's outage had pairs of 2 s and a worst wait of 6.3 s. Relays were then all telling each other the gap that they needed, and those packets tipped rounds into appeals.
+
+## What we didn't keep
+
+| Option | Result |
+|---|---|
+| A relay's own vote waits for its leaves', to share a packet | 4% fewer packets from a relay, and a seal 30 to 60 ms later |
+| A collector tells only its own region, if the others' collectors have voted | The median wait fell 0.1 s in three seeds, but the p99 went both ways |
+| A standing question covers only the asker's height | The p99 rose 0.2 to 0.9 s in three seeds |
+| Stand-ins take the appeals of over 256 relays, and double slowly on crowded machines | Worse in one overloaded run: 197 packets a second from a relay, against 158 |
+| A bundle leaves at 75% or 90% of its leaves' stake, and the next sooner | At most 16 ms of 630 |
+| Leaves skip the Validate certificate, as the prototype did | Not built. A leaf's proof of finality holds that certificate, so a faulty lead could falsify it. Skipping Check would save 0.7 ms, but changes when a vote may be signed |
+| One sync for a save, and not two | Not built. The second tells a damaged last record from one that was never synced. So three votes take six syncs |
+
+The branches `tried-relay-packets` and `tried-stand-ins` have the first four.
+
+**What is next.** While a height waits for slow ledger nodes, every relay repeats its votes and questions to every anchor, and the anchors then send each certificate to all who asked. On a grey day at full size, relays' validators sent three times their usual bytes. That is probably why, but we have not counted it.
