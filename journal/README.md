@@ -23,7 +23,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [recent-blocks](recent-blocks.md) | Each block in the bucket within seconds, and a ledger from the bucket alone |
 | [going-back](going-back.md) | Taking a ledger and its bucket back from blocks that a restart has given up |
 | [simpler-client](simpler-client.md) | A home relay, one rule for sending again, and departures that follow the blocks |
-| [fewer-batches](fewer-batches.md) | 32 batchers, three cuts, first proposers that name what they have yet to check, and a ceiling on floods |
+| [fewer-batches](fewer-batches.md) | 32 batchers, shared forwarders, a door that bears overload, first proposers that name what they have yet to check, and a ceiling on floods |
 | [pace](pace.md) | Blocks that slow down on busy machines, by what relays say of their idle time |
 | [flat-trades](flat-trades.md) | Open trades in packed records, a tree of digits, and sums that are changed in the order of their memory |
 | [cost-of-version-4](cost-of-version-4.md) | The peak day before and after these fixes, and a small night |

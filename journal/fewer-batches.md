@@ -39,9 +39,21 @@ Of the 25, 16 are pushes to forwarders and their acknowledgements, and one is th
 | Wait longer for the checks | The turn is only 600 ms, and the slowest proposer would set everyone's pace |
 | Name whatever its batcher has signed (the study's patch) | One faulty relay could spoil every candidate, tickets too, which breaks [the sum](timers.md#the-longest-wait) |
 | A bad envelope gets no outcome, and spoils nothing | Nodes that replay have no signatures, so blocks would have to list the bad ones |
-| **Only the first proposer does, and nobody for ten minutes after a failure** (chosen) | The sum already gives the attacker every first turn |
+| **Only the first proposer does, and nobody for a minute after a failure** (chosen) | The sum already gives the attacker every first turn |
 
 We first made only the proposer wary. But a liar can show a bad batch to each next proposer alone, which drops it, and the others would never learn. They do see the candidate name a batch that never comes, or lack a slot, so those count too. A faulty proposer can therefore switch this off, which is only as it was before.
+
+## What the full-size run showed
+
+The peak day at `e017886f` had a p99 of 5.2 s, and in its peaks a fifth of the rows missed their block. Six clients' traces and the proposers' logs gave these causes.
+
+| Cause | Change |
+|---|---|
+| Half of the envelopes went to a far relay. The cuts counted back from the aimed one, so the departure at 660 ms came just too late for its cut, and the aimed one carried over a third of the rows | Early cuts count from the opening |
+| The aimed cut missed for 12% of those rows, since 40 ms must cover three busy machines | One more cut, at 190 ms. The last two also go straight to the proposer. A block then costs a relay about a third more messages than in the table above |
+| Tickets left out 10 to 54% of a block, in all seven logged shortfalls. An absent proposer is skipped at once, so they propose as early as it would have, and our gathering had put off their checks | A ticket may name batches in advance for half a timeout. It then only takes the place of the turn that the sum gives the attacker. Large checks don't gather just before a block |
+
+We had thought that the client's three departures would meet three cuts. They do at a near relay.
 
 ## A ceiling on floods
 

@@ -95,7 +95,7 @@ A relay that signs a batch with a forged instruction is banned, and its lanes ar
 
 ## Forwarders
 
-To *cut* is to pack what waits at a relay into batches, and send those out. One cut is aimed to reach the next proposer 40 ms before the block opens. With 2 s blocks the others come 500 and 1,200 ms before that, and there are eight while few relays are busy.
+To *cut* is to pack what waits at a relay into batches, and send those out. One cut is aimed to reach the next proposer 40 ms before the block opens. With 2 s blocks the others come 190, 500 and 1,200 ms before the opening, and there are eight while few relays are busy.
 A cut leaves out an envelope with an expiry or `give up` that has passed by the relay's clock, but not yet by the chain's time.
 
 Up to 25 relays send each other batches directly. More stand in groups of about the square root of their number, each within one region. A batcher *pushes* its cut to one *forwarder* in each group.

@@ -6,6 +6,6 @@
 
 **Cause.** The mempool's `Select` takes only batches that the proposer has checked, and `AwaitsChecks` waits at most 150 ms. That explains 20 of the 24 logged shortfalls.
 
-**Fix.** A height's first proposer names them in advance of its checks, unless such a candidate has lately failed: see [fewer-batches](../fewer-batches.md#naming-batches-in-advance). A ticket still takes only what it has checked.
+**Fix.** A height's first proposer names them in advance of its checks, unless such a candidate has lately failed: see [fewer-batches](../fewer-batches.md#naming-batches-in-advance). So does a ticket that stands in for an absent one. A later ticket still takes only what it has checked.
 
 **Test.** `TestASlowProposerLeavesOutNothingThatCameInTime`

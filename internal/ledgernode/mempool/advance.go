@@ -9,19 +9,21 @@ import (
 
 // A batch that misses a block loses a whole pair, and a proposer may be the slowest relay of all. So a height's first proposer
 // names batches in advance of its own checks. Every relay still checks them before it vouches, so that risks only a turn: if
-// one is bad, the height goes on to the tickets, as under a faulty first proposer. Tickets name only what they have checked.
+// one is bad, the height goes on to the tickets, as under a faulty first proposer. If that one is skipped as absent, a ticket
+// that comes within its time may do the same. Later tickets name only what they have checked.
 //
 // A faulty batcher could spoil every first turn like that. But all the relays see a candidate fail for its contents, and
-// none then names anything in advance for wariness. So an attacker gains one turn in that time.
-const wariness = 10 * time.Minute
+// none then names anything in advance for wariness. So an attacker gains one turn in that time. An honest proposer that is
+// cut off looks the same, so it is short.
+const wariness = time.Minute
 
 type advance struct {
-	// turnEndsAt is when this relay's turn as a first proposer ends.
-	turnEndsAt, waryUntil time.Time
+	// endsAt is when the next height's first turn ends, as far as this relay may use it.
+	endsAt, waryUntil time.Time
 }
 
 func (a *advance) isAllowed(now time.Time) bool {
-	return now.Before(a.turnEndsAt) && !now.Before(a.waryUntil)
+	return now.Before(a.endsAt) && !now.Before(a.waryUntil)
 }
 
 func (a *advance) beWary(now time.Time) { a.waryUntil = now.Add(wariness) }
@@ -38,14 +40,14 @@ func (p *Pool) proposable() []*heldBatch {
 	})
 }
 
-// reviewRivals takes a final block. A first proposer's candidate for its height may have named a batch that never came, since
+// reviewRivals takes a final block. Another candidate for its height may have named a batch that never came, since
 // its proposer dropped it on finding it bad.
 func (p *Pool) reviewRivals(final *chain.Block) {
 	isAbsent := func(digest chain.Hash) bool {
 		return p.shelf.byDigest[digest] == nil && !slices.Contains(final.Batches, digest)
 	}
 	for _, rival := range p.fetcher.blocksAbove(final.Height - 1) {
-		if rival.Height == final.Height && rival.Ticket == nil && slices.ContainsFunc(rival.Batches, isAbsent) {
+		if rival.Height == final.Height && slices.ContainsFunc(rival.Batches, isAbsent) {
 			p.advance.beWary(p.now)
 		}
 	}

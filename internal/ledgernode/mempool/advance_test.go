@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,24 +19,46 @@ func TestASlowProposerLeavesOutNothingThatCameInTime(t *testing.T) {
 	w.expectWithin(w.interval()+slack, w.transfers, inBlock)
 }
 
-// selectsUnchecked has a relay, whose checks are stuck, propose while a new batch waits for them.
-func (n *node) selectsUnchecked(first *node) bool {
+// selectsUnchecked has a relay, whose checks are stuck, propose so long after an opening, while a new batch waits for them.
+func (n *node) selectsUnchecked(first *node, after time.Duration) bool {
 	payload, digest := n.batchOf(n.relays[3], n.makeUp(1, sound))
 	n.busyUntil = n.now.Add(second)
-	n.pool.NextOpening(n.now, n.now, first.index)
+	n.pool.NextOpening(n.now, n.now.Add(-after), first.index)
 	n.pool.Receive(n.now, 3, payload)
-	selected := n.pool.Select(n.now, nil)
-	return len(selected) > 0 && selected[len(selected)-1] == digest
+	return slices.Contains(n.pool.Select(n.now, nil), digest)
 }
 
-func TestATicketNamesOnlyWhatItHasChecked(t *testing.T) {
+func TestOnlyWhoeverHasAHeightsFirstTurnNamesABatchInAdvance(t *testing.T) {
 	w := newStalledWorld(t, 4)
-	n := w.relays[0]
-	if n.selectsUnchecked(w.relays[1]) || !n.selectsUnchecked(n) || n.pool.AwaitsChecks(w.now) {
-		t.Error("it is not the first proposer alone that names a batch in advance, and at once")
+	n, other, timeout := w.relays[0], w.relays[1], w.relays[0].pool.limits.timeout
+	if !n.selectsUnchecked(n, timeout-ms) || !n.selectsUnchecked(other, 0) || n.pool.AwaitsChecks(w.now) {
+		t.Error("the first proposer leaves it out or waits, or a ticket that stands in for one that is absent")
 	}
-	if w.run(n.pool.limits.timeout); len(n.pool.Select(w.now, nil)) > 0 {
-		t.Error("it does so after its turn")
+	if n.selectsUnchecked(n, timeout) || n.selectsUnchecked(other, timeout/2) {
+		t.Error("it names it when the first proposer has had its turn")
+	}
+}
+
+func TestTheLastCutsReachTheProposerThoughEveryForwarderIsSlow(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	batcher, proposer := w.relays[59], w.relays[31]
+	w.lose = withholding(w.relays[:59])
+	batcher.pool.NextOpening(w.now, w.now.Add(250*ms), proposer.index)
+	sent := w.submit(batcher)
+	if w.run(250 * ms); !proposer.holds(sent) {
+		t.Error("it has missed the block")
+	}
+}
+
+// The Go client's envelopes leave so long before the opening. The way to a far relay and through its door takes 90 ms.
+func TestEachDepartureMeetsACutWhereverTheProposerIs(t *testing.T) {
+	for _, aim := range []time.Duration{70 * ms, 150 * ms} {
+		leads := leadsFor(2*second, aim, false)
+		for _, departure := range []time.Duration{1360 * ms, 660 * ms, 320 * ms} {
+			if arrival := departure - 90*ms; !slices.ContainsFunc(leads[1:], func(lead time.Duration) bool { return lead+aim <= arrival && lead+aim > arrival-100*ms }) {
+				t.Errorf("with the last cut at %v, that at %v meets none of %v", aim, departure, leads)
+			}
+		}
 	}
 }
 
@@ -55,10 +78,10 @@ func TestOnceAFirstCandidateHasFailedForItsContentsNoRelayNamesABatchInAdvanceFo
 		w := newStalledWorld(t, 4)
 		n := w.relays[0]
 		spoil(w, n)
-		if w.run(wariness - time.Minute); n.selectsUnchecked(n) {
+		if w.run(wariness - 5*second); n.selectsUnchecked(n, 0) {
 			t.Errorf("%s, and the next may be spoilt too", how)
 		}
-		if w.run(2 * time.Minute); !n.selectsUnchecked(n) {
+		if w.run(10 * second); !n.selectsUnchecked(n, 0) {
 			t.Errorf("%s, and the relay is wary for good", how)
 		}
 	}

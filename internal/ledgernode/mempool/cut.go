@@ -14,8 +14,10 @@ import (
 // NextOpening says when the next block of transfers will be proposed, and by whom.
 func (p *Pool) NextOpening(now, at time.Time, proposer stake.Index) {
 	p.now, p.timetable.toldAt, p.timetable.opening, p.timetable.proposer = now, now, at, proposer
-	if p.advance.turnEndsAt = (time.Time{}); proposer == p.Self && p.Network.IsSequential(0) {
-		p.advance.turnEndsAt = at.Add(p.limits.timeout)
+	if p.advance.endsAt = (time.Time{}); p.Network.IsSequential(0) {
+		if p.advance.endsAt = at.Add(p.limits.timeout / 2); proposer == p.Self {
+			p.advance.endsAt = at.Add(p.limits.timeout)
+		}
 	}
 	p.replanCut()
 }
@@ -40,9 +42,10 @@ func (p *Pool) planCut() {
 		proposer = nobody // The next one may be anywhere.
 	}
 	busy := max(p.wereBusy, p.lanes.busyRelays())
-	leads := leadsFor(p.timetable.gap(), busy <= max(fewBusy, len(p.routes.groups)))
+	toProposer := p.routes.timeTo(proposer)
+	leads := leadsFor(p.timetable.gap(), toProposer+aimMargin, busy <= max(fewBusy, len(p.routes.groups)))
 	cuts := min(len(leads), p.limits.blockBatches*2/3/max(busy, 1), p.limits.slots-p.ownLane(true).due.count)
-	p.cutAt, p.aimedAt = p.timetable.next(p.routes.timeTo(proposer), leads[:max(cuts, 1)])
+	p.cutAt, p.aimedAt = p.timetable.next(toProposer, leads[:max(cuts, 1)])
 }
 
 // cut packs the queue into batches, and sends them. The shortest lines go in the express lane, and the rest in the bulk one.
@@ -70,6 +73,9 @@ func (p *Pool) cut() {
 	made = append(made, p.cutBulk(bulk)...)
 	if len(made) > 0 {
 		p.spreader.spread(made, p.settled())
+		if to := p.timetable.proposer; p.timetable.isLastCall() && to != p.Self && p.mesh.Has(to) && p.isUsable(to) {
+			p.spreader.shortCut(to, made)
+		}
 		p.pace.note(made)
 		p.save(made)
 		p.planAnnouncement()

@@ -66,7 +66,8 @@ func (p *Pool) receivePush(from stake.Index, m message) {
 	if vain > 0 && !p.CatchingUp(p.now) {
 		p.waste.chargePush(from, vain)
 	}
-	if p.wereBusy < fewToGather || p.timetable.proposer == p.Self && !p.advance.isAllowed(p.now) {
+	isUrgent := p.timetable.isLastCall() && p.checker.waitingLoad >= MaxSize || p.timetable.proposer == p.Self && !p.advance.isAllowed(p.now)
+	if p.wereBusy < fewToGather || isUrgent {
 		p.checker.hurry()
 	} else {
 		p.checker.start()

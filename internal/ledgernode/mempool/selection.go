@@ -85,7 +85,7 @@ func (p *Pool) Full(block *chain.Block) bool {
 func (p *Pool) Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool {
 	p.follow(branch)
 	censors := p.leavesOut(candidate, heldBefore)
-	if censors && candidate.Ticket == nil { // Its proposer may have listed a batch in advance, and then found it bad.
+	if censors { // Its proposer may have listed a batch in advance, and then found it bad.
 		p.advance.beWary(p.now)
 	}
 	return censors

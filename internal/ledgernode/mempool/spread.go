@@ -59,6 +59,15 @@ func (s *spreader) spread(batches []*heldBatch, settled []Slot) {
 	}
 }
 
+// shortCut sends a cut that has just been spread to the proposer too, since a slow forwarder would make it miss the block.
+func (s *spreader) shortCut(proposer stake.Index, batches []*heldBatch) {
+	if number, known := s.routes.groupOf[proposer]; known && s.routes.forwarder(number, s.waste.isStoppedBy) != proposer {
+		for _, some := range inMessages(batches) {
+			s.waste.push(proposer, message{kind: kindPush, batches: signedOf(some)}.encode())
+		}
+	}
+}
+
 func (s *spreader) send(f *flight, l *leg, settled []Slot) {
 	group := stake.SetOf(s.routes.groups[l.group].members...)
 	if l.forwarder == s.Self {

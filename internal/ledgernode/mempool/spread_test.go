@@ -242,15 +242,16 @@ func TestASmallCheckWaitsForMoreUnlessABlockNeedsIt(t *testing.T) {
 	}
 }
 
-func TestASlowTicketWaitsForItsChecksButNotForLong(t *testing.T) {
+func TestAWaryProposerWaitsForItsChecksButNotForLong(t *testing.T) {
 	for _, busyFor := range []time.Duration{50 * ms, second} {
 		w := newStalledWorld(t, 4)
 		n := w.relays[0]
 		payload, _ := w.batchOf(w.relays[1], w.makeUp(1, sound))
 		n.busyUntil = w.now.Add(busyFor)
+		n.pool.advance.beWary(w.now)
 		var began, ended time.Time
 		n.do(func() {
-			n.pool.NextOpening(w.now, w.now, 2)
+			n.pool.NextOpening(w.now, w.now, n.index)
 			n.pool.Receive(w.now, 1, payload)
 			if began, n.pool.Changed = w.now, func(now time.Time) { ended = now }; !n.pool.AwaitsChecks(w.now) {
 				t.Fatal("it would leave the batch out")
@@ -282,7 +283,7 @@ func TestWithFewBatchersABlockCostsARelayFewMessages(t *testing.T) {
 		messages += n.sentMessages
 	}
 	w.run(3 * second)
-	if w.expectWithin(w.interval()+slack+40*ms, w.transfers, inBlock); requests > 0 || messages/relays/blocks > 30 {
+	if w.expectWithin(w.interval()+slack+40*ms, w.transfers, inBlock); requests > 0 || messages/relays/blocks > 40 {
 		t.Errorf("each sent %d for a block, and there were %d requests", messages/relays/blocks, requests)
 	}
 }

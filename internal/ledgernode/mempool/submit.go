@@ -145,6 +145,10 @@ func (p *Pool) fitsExpress(payer uint64, more int) bool {
 // For one that is over par, only half of each counts. That still keeps blocks busy if the others go away.
 func (p *Pool) fitsBulk(payer uint64, isOverPar bool) bool {
 	queued, lane, window := p.submissions.queued, p.ownLane(true).due, p.window()
+	sharers := len(p.others) + 1
+	if p.Network.IsBatcher(p.Self) {
+		sharers = len(p.Network.Batchers())
+	}
 	fits := func(waiting, size, used, queues int) bool {
 		if isOverPar {
 			size /= 2
@@ -153,7 +157,7 @@ func (p *Pool) fitsBulk(payer uint64, isOverPar bool) bool {
 	}
 	return fits(p.lanes.byPayer[payer], window, p.lanes.load, p.queues()) &&
 		fits(p.batched.byPayer[payer], p.limits.bulk, lane.load, 1) &&
-		fits(0, min(max(firstBulk, 3*p.lastBulk, 2*window/(len(p.others)+1)), (p.limits.slots-lane.count)*MaxSize), 0, 1)
+		fits(0, min(max(firstBulk, 3*p.lastBulk, 2*window/sharers), (p.limits.slots-lane.count)*MaxSize), 0, 1)
 }
 
 func (p *Pool) queues() int { return min(len(p.others)+1, deskRelays) }

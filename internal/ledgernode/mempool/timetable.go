@@ -18,19 +18,29 @@ const (
 	denseCutGap, fewBusy = 250 * time.Millisecond, 8
 )
 
-// leadsFor says how much of the gap between blocks each cut comes before the aimed one. A relay that must make fewer uses the first.
+// leadsFor says how long before the aimed cut each comes, if that one is aim before the opening. A relay that must make fewer uses the first.
 //
-// A round of cuts costs every relay a packet from each group, so when many are busy there is one for each of the Go client's departures.
-func leadsFor(gap time.Duration, areFewBusy bool) []float64 {
-	switch dense := []float64{0, 0.35, 0.125, 0.66, 0.5, 0.235, 0.83, 0.055}; {
+// A round of cuts costs every relay some packets, so when many are busy there is one for each of the Go client's departures.
+// Those count from the opening, and must have had time to reach a far relay. The last but one leaves the aimed cut only the
+// youngest rows, since on busy machines that is often late.
+func leadsFor(gap, aim time.Duration, areFewBusy bool) []time.Duration {
+	var parts []float64
+	switch {
 	case areFewBusy:
-		return dense[:min(max(int(gap/denseCutGap), 2), len(dense))]
+		parts, aim = []float64{0.35, 0.125, 0.66, 0.5, 0.235, 0.83, 0.055}, 0
+		parts = parts[:min(max(int(gap/denseCutGap)-1, 1), len(parts))]
 	case gap > time.Second:
-		return []float64{0, 0.25, 0.6}
+		parts = []float64{0.25, 0.6, 0.095}
 	case gap >= 400*time.Millisecond:
-		return dense[:2]
+		parts = []float64{0.35}
 	}
-	return []float64{0}
+	leads := []time.Duration{0}
+	for _, part := range parts {
+		if lead := time.Duration(part*float64(gap)) - aim; lead > mergeTime {
+			leads = append(leads, lead)
+		}
+	}
+	return leads
 }
 
 // A timetable knows when the next block of transfers opens.
@@ -78,9 +88,12 @@ func (t *timetable) timeToSpare() time.Duration {
 	return opening.Sub(t.now) - longestRoundTrip
 }
 
+// isLastCall reports whether it is the time of the last cuts for a block, or of its proposal.
+func (t *timetable) isLastCall() bool { return t.timeToSpare() < longestRoundTrip/2 }
+
 // next returns the time of the first cut after now, and the opening that it is meant for. If the expected opening has
 // passed, the same pattern repeats.
-func (t *timetable) next(toProposer time.Duration, leads []float64) (cutAt, opening time.Time) {
+func (t *timetable) next(toProposer time.Duration, leads []time.Duration) (cutAt, opening time.Time) {
 	gap := t.gap()
 	if opening = t.opening; t.earliest.After(opening) {
 		opening = t.earliest
@@ -91,7 +104,7 @@ func (t *timetable) next(toProposer time.Duration, leads []float64) (cutAt, open
 	}
 	wait := left
 	for _, lead := range leads {
-		if sooner := left - time.Duration(lead*float64(gap)); sooner > 0 {
+		if sooner := left - lead; sooner > 0 {
 			wait = min(wait, sooner)
 		}
 	}
