@@ -26,8 +26,8 @@ type ceiling struct {
 	level   int
 	heavy   map[uint64]bool
 	crowded int
-	// spread has the members that have had much in express lanes, and in how many.
-	spread map[uint64]int
+	// express is each member's load in the last block's express lanes, and lanes in how many it was.
+	express, lanes map[uint64]int
 
 	// shownAt is when each iteration's candidate came, for the next height. block is the last block of transfers, shown at blockAt.
 	shownAt map[uint32]time.Time
@@ -84,14 +84,9 @@ func (p *Pool) timePair(block *chain.Block) {
 	} else if c.block != nil && c.block.Height+1 == block.Height {
 		load, took := p.shelf.knownLoad(c.block), max(p.now.Sub(c.blockAt), p.limits.leastInterval/2)
 		p.throughput.add(load, took)
-		loads, express, lanes := p.loadsIn(c.block)
+		var loads map[uint64]int
+		loads, c.express, c.lanes = p.loadsIn(c.block)
 		c.adjust(loads, max(took, p.timeFor(load)), p.limits.interval)
-		clear(c.spread)
-		for payer, load := range express {
-			if 4*load > p.expressCeiling(payer) {
-				c.spread[payer] = lanes[payer]
-			}
-		}
 	}
 }
 
@@ -137,9 +132,9 @@ func (p *Pool) expressCeiling(payer uint64) int {
 // expressAllowance is how much more of a member's this relay's express lane takes before the next block: its even part of the
 // expressCeiling. So a member can't get round that by sending to every relay.
 func (p *Pool) expressAllowance(payer uint64) int {
-	lanes := p.ceiling.spread[payer]
-	if lanes == 0 {
+	most := p.expressCeiling(payer)
+	if 4*p.ceiling.express[payer] <= most {
 		return MaxSize
 	}
-	return p.expressCeiling(payer)/lanes - p.batched.byPayer[payer]
+	return most/p.ceiling.lanes[payer] - p.batched.byPayer[payer]
 }

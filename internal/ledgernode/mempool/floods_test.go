@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
@@ -219,5 +221,47 @@ func TestTheWindowFollowsTheSpeedOfWorkAndNotAStall(t *testing.T) {
 	n.pool.Executed([]*Batch{n.pool.Get(digests[0]), n.pool.Get(digests[1])}, second)
 	if slow := n.pool.window(); slow > quick/4 {
 		t.Errorf("it is %d bytes after a slow block, and was %d", slow, quick)
+	}
+}
+
+// The grey day's: large requests with no dispatch, to one relay after another.
+func TestAFloodAtEveryRelayKeepsOnlyBatchersBusy(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	w, turn := newWorld(t, 80, smallBlocks), 0
+	offer := func(member uint64, n *node) (err error) {
+		var encoded [][]byte
+		for _, one := range w.makeUpMany(member, 40) {
+			encoded = append(encoded, one.encoded)
+		}
+		n.do(func() { err = n.pool.Submit(w.now, ledgertest.Envelopes(encoded...), nil) })
+		return err
+	}
+	w.every(25*ms, 10*second, func() { turn++; _ = offer(flooders[0], w.relays[turn%len(w.relays)]) })
+	w.run(9900 * ms)
+	for _, n := range w.relays {
+		if !w.network.IsBatcher(n.index) && (len(n.pool.ownWaiting()) > 0 || offer(1000+uint64(n.index), n) != nil) {
+			t.Errorf("relay %d still batches the flood, or refuses a caller that uses no other", n.index)
+		}
+	}
+}
+
+func TestRelaysThatAreShortOfCoresSeldomAnnounceThatBlocksAreLate(t *testing.T) {
+	t.Parallel()
+	announcements := func(turnaround time.Duration) (count int) {
+		w := newStalledWorld(t, 30)
+		w.lose = func(from, to stake.Index, payload []byte) bool {
+			if m, _ := decodeMessage(payload); from == 0 && to == 1 && m.kind == kindListing && len(m.slots) > 0 {
+				count++
+			}
+			return false
+		}
+		w.every(100*ms, 30*second, func() { w.everywhere(func(n *node) { n.pool.turnaround = turnaround }) })
+		w.load(30, second, w.relays...)
+		w.run(30 * second)
+		return count
+	}
+	if usual, crowded := announcements(0), announcements(300*ms); usual < 12 || crowded > 4 || crowded == 0 {
+		t.Errorf("in 30 s it announces %d times, and %d if it is short of cores", usual, crowded)
 	}
 }

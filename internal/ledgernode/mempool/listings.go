@@ -26,6 +26,9 @@ const (
 	maxHints = 3
 	// witnesses is how many relays must have a batch before its desks are told that it is replicated.
 	witnesses = 3
+	// On full cores every batch is late, and if each busy relay announced that to all, they would stay full. So one that is
+	// itself short of time is quiet for its lag after an announcement, once for every announcersPerLag that are busy.
+	announcersPerLag, longestQuiet = 2, 15 * time.Second
 )
 
 // A pull is what has been asked for one slot.
@@ -177,6 +180,7 @@ func (p *Pool) announce() {
 			}
 		}
 		p.tell(p.others, m)
+		p.quietUntil = p.now.Add(min(p.lag()*time.Duration(max(p.wereBusy, p.lanes.busyRelays()))/announcersPerLag, longestQuiet))
 	}
 	p.planAnnouncement()
 }
@@ -184,6 +188,6 @@ func (p *Pool) announce() {
 func (p *Pool) planAnnouncement() {
 	p.nextAnnouncement = time.Time{}
 	for _, h := range p.ownWaiting() {
-		p.nextAnnouncement = timer.FirstDeadline(p.nextAnnouncement, h.own.announceAt)
+		p.nextAnnouncement = timer.FirstDeadline(p.nextAnnouncement, timer.Later(h.own.announceAt, p.quietUntil))
 	}
 }

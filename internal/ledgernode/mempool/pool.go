@@ -169,6 +169,8 @@ type Pool struct {
 	timetable timetable
 	// cutAt is zero while nothing is queued. aimedAt is the opening that that cut is meant for.
 	cutAt, aimedAt, nextAnnouncement time.Time
+	// quietUntil is the earliest time for another announcement.
+	quietUntil time.Time
 	// acknowledgedAt is when the last acknowledgement came, and replicatedCutAt when the newest replicated batch was cut.
 	acknowledgedAt, replicatedCutAt time.Time
 	advance                         advance
@@ -197,7 +199,7 @@ func New(config Config, now time.Time) *Pool {
 		faults:      faults{map[chain.Hash]error{}, map[chain.Hash]bool{}, map[stake.Index]uint64{}},
 		submissions: submissions{byKey: map[key]*submission{}},
 		shares:      newShares(s),
-		ceiling:     ceiling{heavy: map[uint64]bool{}, spread: map[uint64]int{}, shownAt: map[uint32]time.Time{}},
+		ceiling:     ceiling{heavy: map[uint64]bool{}, shownAt: map[uint32]time.Time{}},
 		pace:        pace{proven: firstFlight},
 		timetable:   timetable{surroundings: s, opening: now, proposer: nobody, closingTook: 2 * longestRoundTrip, ratifiedAt: now},
 		routes:      routes{surroundings: s, excusedUntil: map[stake.Index]time.Time{}},

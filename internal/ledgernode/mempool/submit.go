@@ -18,6 +18,8 @@ const (
 	firstBulk = MaxSize
 	// deskRelays is how many relays a busy desk uses. Each reckons that the others have queued as much as itself.
 	deskRelays = 16
+	// manyLanes is more than a caller needs that can reach no batcher.
+	manyLanes = 6
 )
 
 // ErrOverloaded means that the relay can't take more instructions for now.
@@ -79,12 +81,29 @@ func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 		}
 	}
 	for payer, load := range bare.byPayer {
-		// What has no other lane may take several cuts, if its payer has nothing else queued.
-		if p.isStuck() || p.outrunsLinks(payer, load) || !p.fitsExpress(payer, load) && (p.submissions.queued.byPayer[payer] > 0 || p.expressRoom() <= 0) {
+		if p.isStuck() || p.outrunsLinks(payer, load) || !p.fitsExpress(payer, load) && !p.mayTakeSeveralCuts(payer) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayTakeSeveralCuts is for what has no other lane than the express one, and doesn't fit that. Its payer must have nothing else
+// queued. If it sends to many relays, only batchers do it that favour, or one member could make every relay send batches.
+func (p *Pool) mayTakeSeveralCuts(payer uint64) bool {
+	return p.submissions.queued.byPayer[payer] == 0 && p.expressRoom() > 0 && (p.Network.IsBatcher(p.Self) || !p.sendsToMany(payer))
+}
+
+// sendsToMany counts the express lanes that have something of a member's, or had in the last block.
+func (p *Pool) sendsToMany(payer uint64) bool {
+	count := 0
+	isPayers := func(l label) bool { return payerOf(l.payer) == payer }
+	for id, lane := range p.lanes.byID {
+		if !id.isBulk && slices.ContainsFunc(lane.batches, func(h *heldBatch) bool { return slices.ContainsFunc(h.labels, isPayers) }) {
+			count++
+		}
+	}
+	return max(count, p.ceiling.lanes[payer]) >= manyLanes
 }
 
 // Room reports whether the relay would take so much load from a member, with dispatches that are addressed to it.
