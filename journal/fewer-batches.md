@@ -75,3 +75,32 @@ The grey day's flood goes to every relay with no dispatch, and so into the expre
 | Counting express lanes when a relay admits to its bulk lane | Faulty relays could shut a member out by replaying its envelopes |
 
 The price is that a large file beside other traffic gets 1.2 s of work in each block, once it has made three pairs late.
+
+## The grey day on 300 relays
+
+In the simulator, with 500 validators at a tenth of the rate and `--row-weight 10`, `37f3865a` made no block between 10 and 15 s, and we stopped it. `391151b4`, which has others' work too, had a p99 of 5.7 s and a worst wait of 6.4 s over the first minute. **On real machines `e017886f` collapsed within 10 s,** with half of each machine spent on packets. The simulator's flood goes through a client, to a few batchers. The bench's goes to every relay, and so made all 300 send batches. By the code, each then also announced its late batches to all the others, every 2 s, and every 450 ms with an answer if they had no acknowledgement.
+
+| Change | |
+|---|---|
+| A relay that is no batcher takes no bare request that needs several cuts, from a member that is in six express lanes | Faulty relays can put a member there by replays. It can then still use batchers, or smaller requests |
+| After an announcement a relay is quiet for half its own lag, times the busy relays | Peers can't cause a lag, so the bound on censorship holds on machines that keep up |
+| Repeats of an announcement that back off (dropped) | A relay that had been cut off took 1.3 s to be heard again, where its test allows 1 |
+
+Neither had run at full size when this was written.
+
+## Overload
+
+Six relays share one core, and 180 clients two others (the study's `overload.sh`, cut to 35 s). These are single runs on a machine whose other cores were full, and the same build varied by a third.
+
+| Receipts a second, when offered | 4,000 | 8,000 | 16,000 | 24,000 |
+|---|---|---|---|---|
+| `37f3865a` | | 1,300 | | 1,700 at 32,000 |
+| The new client | | | 2,500 | |
+| Waiting requests share an equation, and a turn at the pool | 1,000 | | 1,800 to 2,300 | |
+| **And a slow relay's beats are spaced** | 4,500 | 6,200 | 4,800 | 3,200 to 4,000 |
+
+**So four times the capacity settles 52 to 65% of the best, and we wanted 90.** The best is several times what it was.
+
+Every session had a request under way, and each said ten times a second that the node was busy: 800 messages a second, against 200 of all other kinds. That kept the node busy, at any load. We first blamed the queue for the door. Sharing turns took the door's checks from 14% of a node to 8, and showed no gain by itself.
+
+What is left is that each client offers every relay its envelopes, a third of the node goes on reading and refusing those, and pairs take up to 10 s. Limiting the express lanes to a quarter of the window brought pairs to 5 s, but settled 1,200 and 2,700 a second, so we took it out.
