@@ -59,6 +59,14 @@ func (c *cadence) slowness(now time.Time) time.Duration {
 	return max(c.learnedAt.Sub(c.madeAt), now.Sub(c.madeAt)-c.gap(), slowDecision) - slowDecision
 }
 
+// overload is zero unless the newest block took far longer to decide than any outage explains, and is then the excess.
+func (c *cadence) overload() time.Duration {
+	if c.blocks < 2 {
+		return 0
+	}
+	return min(max(c.learnedAt.Sub(c.madeAt)-overloadedDecision, 0), greetingTimeout/2)
+}
+
 // untilBlock expects blocks at whole gaps after the newest.
 func (c *cadence) untilBlock(now time.Time) time.Duration {
 	gap := c.gap()

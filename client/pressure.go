@@ -29,6 +29,13 @@ func (p *pressure) pauseFor(isReplicated bool) *time.Time {
 	return &p.pausedUntil
 }
 
+// endPause is for when a block has made room.
+func (p *pressure) endPause(now time.Time) {
+	if p.pausedUntil.After(now) {
+		p.pausedUntil = now
+	}
+}
+
 func (p *pressure) hasJustRefused(now time.Time) bool {
 	return p.full && now.Sub(p.fullAt) < maxPause || now.Before(p.pausedUntil)
 }

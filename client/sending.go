@@ -244,11 +244,11 @@ func (p *patience) note(took time.Duration, now time.Time) {
 
 func (p *patience) isCongested(now time.Time) bool { return now.Sub(p.congestedAt) < congestionMemory }
 
-// replicationTime is the patience, with an allowance for slow blocks.
+// replicationTime is the patience, with an allowance for slow blocks. In an overload every relay takes a block or two.
 func (c *Client) replicationTime(now time.Time) time.Duration {
+	usual := max(time.Duration(c.patience.slowest.at(now, delayMemory))*5/4, minReplicationTime) + c.cadence.slowness(now)
 	if c.patience.isCongested(now) {
-		return answerTimeout
+		usual = answerTimeout
 	}
-	usual := max(time.Duration(c.patience.slowest.at(now, delayMemory))*5/4, minReplicationTime)
-	return min(usual+c.cadence.slowness(now), answerTimeout)
+	return min(usual, answerTimeout) + 2*c.cadence.overload()
 }

@@ -429,3 +429,15 @@ func TestARelayHasUntilAfterItsNextCutHoweverQuickOthersHaveBeen(t *testing.T) {
 		}
 	}
 }
+
+// On a grey day at full size, blocks took 10 s, and clients had each row batched again every 5 s.
+func TestWhileBlocksAreFarTooSlowARelayHasAsLongToReplicate(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	for _, step := range []struct{ decision, least, most time.Duration }{{1, 0, 2}, {1, 0, 2}, {3, 1, 3}, {10, 15, 20}, {1, 0, 2}} {
+		now = now.Add(modelInterval + step.decision*time.Second)
+		c.showBlock(now.Add(-step.decision*time.Second), now)
+		if got := c.replicationTime(now); got < step.least*time.Second || got > step.most*time.Second {
+			t.Errorf("after a block that took %d s it has %v", step.decision, got)
+		}
+	}
+}

@@ -64,8 +64,8 @@ const (
 	// expected to hold it. The way through a far relay to a far proposer takes half of it.
 	passMargin = 500 * time.Millisecond
 	// decisionTime is about the shortest time from when a block is made until its receipts arrive, in a network that
-	// spans regions. Beyond slowDecision it counts as slow.
-	decisionTime, slowDecision = 300 * time.Millisecond, 1500 * time.Millisecond
+	// spans regions. Beyond slowDecision it counts as slow, and beyond overloadedDecision as overloaded.
+	decisionTime, slowDecision, overloadedDecision = 300 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second
 	// nearMargin says which relays count as near: those whose round trip is at most this much longer than the shortest.
 	// It is well below the difference between regions.
 	nearMargin = 25 * time.Millisecond
