@@ -19,7 +19,7 @@ We expected three to do. But now and then the last envelope just misses its bloc
 
 Fewer departures have a price in the worst wait. An envelope that is lost too near its block to be sent again holds older rows.
 
-The last call is 80 ms and half the longest round trip in the pool. With a fixed 160 ms, the median wait in one region with 500 ms blocks rose from 0.40 to 0.50 s.
+The last call was then made 80 ms and half the longest round trip in the pool. With a fixed 160 ms, the median wait in one region with 500 ms blocks rose from 0.40 to 0.50 s.
 
 ## One rule
 
@@ -50,3 +50,25 @@ The API costs less since an idle link is pinged every 3 s, not every second. Its
 | **And more patience with replication then** | 0; 65,682; 0 | 8.7, 17.9 and 8.3 s |
 
 The second seed draws computers that are too slow for the load, whatever the client does.
+
+## What full size showed
+
+The simulator had none of this. These are from the traces of six clients, on 2,000 validators.
+
+- **Sound relays were called stuck.** The patience fell with each quick sample, to its floor of 0.7 s within a second. But one envelope in ten had just missed a cut, and took 0.8 to 1.0 s. The busiest client called a relay stuck 225 times in 110 s, and sent 38% of its rows again. Each such fault drove its home away, so over half its first copies went to other regions, from which the last departures missed their block. Now a relay has until after its next cut, the patience fades by the clock, and the last call stays near. With long gaps the departures are 40 ms earlier: 1,400, 700, 320 and 200 ms before the block. In the simulator, a region that is cut off then costs 3.58 s at worst, not 4.80, and one that is paused 3.58 s, not 3.24.
+- A fixed floor of 1.3 s failed the model of mute relays, at 6.0 s. Counting from the cut then gave 13.6 s on one seed. A mute relay says "replicated" once it hears a later copy's batch, and that counted as its progress, and as a slow sample. Now it counts as neither.
+- **In a collapse, rows were batched again and again.** Blocks took 10 s, and the patience stopped at 5. Copies sent because a relay was stuck outnumbered first copies. The patience now grows with the time that the newest block took. The simulator shows no clear gain from that, and it has not been run at full size.
+
+## What a client costs
+
+`tidelab bench --profile`, with 180 clients, one validator and 60,000 rows a second, on an idle EPYC without AVX-512. Three runs each, in turn. The third of the new build was disturbed by its host.
+
+| | `37f3865a` | `f1ce68d0` |
+|---|---|---|
+| The clients and their connections, for each row | 28.4, 28.1 and 30.2 µs | 24.7, 25.3 and 36.5 µs |
+| With the bench's own work, and collecting garbage | 43.1, 44.3 and 46.9 µs | 39.0, 38.4 and 55.2 µs |
+| Verifying all their blocks | 7.1, 7.2 and 7.4 s | 5.2, 4.9 and 5.2 s |
+
+A proof's certificates now share one pairing. Of a row's 25 µs, signing is 5. One client with no cosigners takes 10 µs, and much of that is fresh memory: a `Receipt` is 1.2 KB, since an `Instruction` has the fields of every kind. The roofline is about 3 µs, for hashing and parsing.
+
+A relay now sends a pair of blocks' news in one packet. With 180 desks on each of six relays and 500 ms blocks, the machine's packets fell from 20,800 to 17,700 a second, in one run each.
