@@ -874,6 +874,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [975](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a ninth follower | mended |
 | [976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a follower that an earlier one funds | mended |
 | [977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md) | a seller could use up the followers that a run lists for its buyer | mended |
+| [1000](bugs/bug-1000-a-woken-trade-lapsed-late.md) | a trade that was woken past its time lapsed a block late | mended |
 | [1011](bugs/bug-1011-hints-passed-on-to-an-older-build.md) | a faulty relay could have older relays ban honest ones | mended |
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 

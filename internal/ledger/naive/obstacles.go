@@ -87,7 +87,7 @@ func (n *Ledger) wake(t *trade, isMiss bool) {
 	if !t.queued && t.wakes == 0 {
 		t.joinQueue()
 	}
-	if t.fresh, t.obstacles = true, nil; isMiss {
+	if t.fresh, t.obstacles = true, nil; isMiss && (n.now <= n.lapse(t) || n.protocol < 4) {
 		n.miss(t)
 	}
 	if t.hasLinks() {

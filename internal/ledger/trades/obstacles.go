@@ -117,7 +117,8 @@ func (x *Run) wake(old *trade, lifted state.Obstacle) {
 		t.awaitDate()
 	}
 	t.step, t.fresh, t.obstruction = old.step, true, 0
-	if lifted == state.FullQuota || lifted == state.FullPosition { // A member can lift those at will.
+	// A member can lift those two at will. But a rest would put off the ending of a trade that is past its time.
+	if (lifted == state.FullQuota || lifted == state.FullPosition) && (x.Now <= t.lapse || x.Protocol < 4) {
 		x.countMiss(t)
 	}
 	if !t.hasLinks() {
