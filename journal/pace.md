@@ -21,14 +21,36 @@ Two-thirds of a calm wait is for the next block, but a shorter interval was slow
 |---|---|
 | Each proposer moves the gap a step, and the blocks' times carry it | No message. But a faulty proposer has a step too, and a stall or a full block wipes the memory |
 | A median of the last proposers' check-ins | A faulty 30% has the median of nine a tenth of the time, and it takes five blocks to react |
-| **Each relay tells all, when its need changes by a fifth** | Chosen. Nothing is sent while there is room, or at the default interval |
+| **Each relay tells all, if its word could move the gap** | Chosen. Nothing is sent while there is room, or at the default interval |
 
-The gap is the shortest that suits present relays with the ledger share. That is the median machine when all are there, and one of the slowest in an outage. A faulty third can't lengthen it while the others are present. It can shorten it to what the quickest honest relays need, which is no worse than the fixed interval was. It can also tell relays different things, so the emergency block is requested no sooner than with 2 s blocks.
+The gap is the shortest that keeps the median relay's machine 45% busy, by stake, and the slowest that a Check needs about 65%. A faulty third can't lengthen it while the others are present. It can shorten it to what the quickest honest relays need, which is no worse than the fixed interval was. It can also tell relays different things, so the emergency block is requested no sooner than with 2 s blocks.
 
 ## What failed
 
 - **Dating.** Half of the tickets dated their block one *interval* after its parent, for the sake of slow clocks. The next block then opened at once, so in an outage gaps of 2 s alternated with 0.9 s. They now yield only once there is a sign of a slow clock.
 - **A reading for each pair** came just after the next block had opened, so a step in the load cost a whole further block. There is now one for each height.
+
+- **Aiming at 60%.** An idle network filled its machines that far with votes, and the first rows took them past 100%. Slow rounds then make repairs, so it stayed there for 20 s, though the gap was 2 s by then: a p99 of 5.5 s, against 3.3 s at 45%. One seed still collapsed at 45%, to 12.9 s, so empty blocks aim at 28%, which gave 3.7 s. At 20% a roomy network began with gaps of 1.4 s. The simulator makes this start harder than life, since packets begin to cost only 1.5 s before the first row.
+- **The same aim for the slowest in an outage** sent a half-idle network straight to 2 s: 3.16 s against 3.00.
+- **Telling every change.** All machines get busy together, so at a drop 280 relays each sent 280 packets, and each held up its own next vote by 0.1 s. On 1,000 validators with 1 s blocks that gave a p99 of 4.3 s. Now only a relay whose word could move the gap speaks, the largest first, to twelve peers at a time: 2.8 s.
+- **A client that assumes long gaps until it has seen two** changed nothing.
+
+## Results
+
+Simulated with `--slowness 1.3 --cost Tunnel=260us --cost Signature=8us`, 2,500 rows a second that weigh as 10,000, and 30% losing power. Each is the p99 of a whole run of 20 s, in seconds. Other work on a block's cost landed meanwhile, so rows are of slightly different builds.
+
+| Validators, machines | Busy at 2 s | 2 s blocks | 250 ms | Its gaps |
+|---|---|---|---|---|
+| 100, 10; three seeds | 54 to 67% | 3.15, 3.72, 3.71 | 3.23, 3.66, 3.44 | 2.0 |
+| 100, 20 | 26% | 2.92 | 2.49 | 1.0 to 1.7 |
+| 100, 100 | | about 2.9 | 1.72 | 0.6 |
+| 2,000, 250; 16 s | | not run | 2.54 | 0.8 to 1.0 |
+
+Without pacing, 500 ms blocks on 14 machines had 5.02 s against 3.24. On the first 48 s of the peak day, on 100 validators and 24 machines, intervals of 2,000, 1,000, 500 and 250 ms gave 3.13, 3.25, 2.94 and 3.04 s. There the return of 58 validators sets the tail.
+
+**2 s is missed at full size, and a quicker pace doesn't buy it.** Aiming at 65%, with two sequential iterations, gave 2.83 s. With 30% away a pair takes 0.55 s to its closing block and 1.05 s to its receipts, and a row must reach its relay 0.45 s before the block opens. Those are what is left.
+
+**An absent proposer** costs 0.15 to 0.3 s, at two heights in five. With `sequential_iterations=3` the next proposer follows at once, and the roomy 100 went from 1.94 to 1.71 s. It is no default, since each faulty sequential proposer can waste a timeout, and the longest wait has no room for that.
 
 ## Counting in seconds
 
