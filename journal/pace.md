@@ -48,6 +48,15 @@ Simulated with `--slowness 1.3 --cost Tunnel=260us --cost Signature=8us`, 2,500 
 
 Without pacing, 500 ms blocks on 14 machines had 5.02 s against 3.24. On the first 48 s of the peak day, on 100 validators and 24 machines, intervals of 2,000, 1,000, 500 and 250 ms gave 3.13, 3.25, 2.94 and 3.04 s. There the return of 58 validators sets the tail.
 
+On real processes, on an idle AMD EPYC without AVX-512: 3,000 rows a second from 18 clients for 22 s, with 30% killed at 12 s, and the same round trips. Each figure is the p99 of six runs, as the median and the range.
+
+| Validators, cores | 2,000 ms | 1,000 ms | 500 ms | 250 ms |
+|---|---|---|---|---|
+| 40 on 6, with the desks | 2.70 (2.66 to 3.18) | 2.79 (2.61 to 3.27) | 2.68 (2.57 to 3.24) | 2.85 (2.71 to 3.14) |
+| 10 on 8 | | | | 1.46 (1.35 to 2.22) |
+
+The forty are about half busy with 2 s blocks, so they stay near 2 s, and may give up a gain that they had room for. On three cores of a machine that other work filled, 250 ms had 6.2, 5.9 and 5.0 s in turn with 4.1, 6.8 and 4.9 s at 2 s, which tells nothing.
+
 **2 s is missed at full size, and a quicker pace doesn't buy it.** Aiming at 65%, with two sequential iterations, gave 2.83 s. With 30% away a pair takes 0.55 s to its closing block and 1.05 s to its receipts, and a row must reach its relay 0.45 s before the block opens. Those are what is left.
 
 **An absent proposer** costs 0.15 to 0.3 s, at two heights in five. With `sequential_iterations=3` the next proposer follows at once, and the roomy 100 went from 1.94 to 1.71 s. It is no default, since each faulty sequential proposer can waste a timeout, and the longest wait has no room for that.

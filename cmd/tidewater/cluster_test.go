@@ -197,6 +197,21 @@ func TestFoundersAreWarnedOfWhatTheyAreUnlikelyToWant(t *testing.T) {
 	if output := warnings("--out odd --parameter checkpoint_interval=1048576"); !strings.Contains(output, "warning: checkpoints are") {
 		t.Error(output)
 	}
+	rows := strings.Fields(string(must.Get(os.ReadFile(dir + "/validators.csv"))))
+	clitest.WriteText(t, dir, "validators.csv", rows[0]+",region\n"+rows[1]+",west\n")
+	if output := warnings("--out west"); !strings.Contains(output, `warning: the region "west" has 100.0% of stake`) {
+		t.Error(output)
+	}
+}
+
+func TestOperatorsAreWarnedOfARegionThatNewStakesMakeTooLarge(t *testing.T) {
+	t.Parallel()
+	dir := foundWithStakes(t, "", 5, 5, 5, 5)
+	clitest.WriteText(t, dir, "addresses.csv", "validator,peer,api,region\n0,a:1,,north\n1,b:1,,south\n2,c:1,,east\n3,d:1,,west\n")
+	line := "set-stake --genesis genesis.json --key desk.key --after 0 --draft stakes.draft 3=0"
+	if output, err := clitest.Self.Command(t, dir, strings.Fields(line)...).CombinedOutput(); err != nil || strings.Count(string(output), "has 33.3% of stake") != 3 {
+		t.Errorf("%v: %s", err, output)
+	}
 }
 
 func TestNoNetworkIsFoundedWithoutAnOperatorOrWithASharedKey(t *testing.T) {
