@@ -38,7 +38,7 @@ func Doubts(table *stake.Table, parameters genesis.Parameters, version uint32, r
 		held[region] += table.Of(stake.Index(validator))
 	}
 	for _, region := range slices.Sorted(maps.Keys(held)) {
-		if region != "" && held[region] > stake.Percent(table.Total(), promisedOutage) {
+		if region != "" && percent(held[region]) > promisedOutage {
 			doubts = append(doubts, fmt.Sprintf("the region %q has %.1f%% of stake: transfers keep their 10 s only through the loss of %d%%, and stall without a third",
 				region, percent(held[region]), promisedOutage))
 		}
