@@ -103,15 +103,14 @@ func (c *checker) start() {
 		c.resumeAt = c.gatherUntil
 		return
 	}
-	if c.waitingLoad > MaxSize && c.verifications < maxVerifications {
+	if c.waitingLoad > MaxSize && c.hasRoom() {
 		turns := c.turns()
 		for _, waiting := range c.waiting {
 			waiting.turn = cmp.Or(turns[waiting.Digest], math.MaxInt)
 		}
 		slices.SortStableFunc(c.waiting, func(a, b *check) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.depth, b.depth)) })
 	}
-	// A small check can grow while another is under way.
-	for len(c.waiting) > 0 && (c.verifications == 0 || c.verifications < maxVerifications && c.waitingLoad >= verificationSize) {
+	for len(c.waiting) > 0 && c.hasRoom() {
 		count, load, signatures, enough := 0, 0, 0, min(verificationSize, max(verificationTime.Seconds()/c.speed.secondsPerByte(), 1))
 		for ; count < len(c.waiting) && float64(load) < enough && signatures < mostSignatures; count++ {
 			load, signatures = load+c.waiting[count].Load, signatures+c.waiting[count].Signatures()
@@ -120,6 +119,11 @@ func (c *checker) start() {
 		c.waiting, c.waitingLoad = slices.Delete(c.waiting, 0, count), c.waitingLoad-load
 		c.verify(checks, load, signatures)
 	}
+}
+
+// hasRoom reports whether another check may begin. A small one can grow while another is under way.
+func (c *checker) hasRoom() bool {
+	return c.verifications == 0 || c.verifications < maxVerifications && c.waitingLoad >= verificationSize
 }
 
 func (c *checker) verify(checks []*check, load, signatures int) {
