@@ -147,6 +147,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-netting](review-of-netting.md) | A model-run review of version 4's run |
 | [review-of-followers](review-of-followers.md) | A model-run review of the fixes of bugs 865 and 866 |
 | [review-of-signatures](review-of-signatures.md) | A model-run review of hints, short weights, checkpoints beside blocks, and five changes to tests |
+| [review-of-leads](review-of-leads.md) | A model-run review of leads, joint checks of certificates, and the ledger share in version 4 |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
 | [leads](leads.md) | Suspected bugs, and what became of each |
 | [known-attacks](known-attacks.md) | Every attack that we know of, on time or on privacy, with its cost |

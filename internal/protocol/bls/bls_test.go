@@ -137,6 +137,10 @@ func TestSignaturesOutsideTheSubgroup(t *testing.T) {
 			if verifiesAsSum(keys, everyone[:count], message, signatures[:count]) || keys.VerifyEach(everyone[:count], message, signatures[:count]) {
 				t.Fatalf("passed among %d", count)
 			}
+			sum, _ := keys.Add(signatures[:count])
+			if claim := (Claim{everyone[:count], message, sum}); keys.VerifySums([]Claim{claim}) || keys.VerifySums([]Claim{claim, claim}) {
+				t.Fatalf("passed as a claim of %d", count)
+			}
 		}
 	}
 }
