@@ -30,7 +30,8 @@ func (c *Client) Assets(ctx context.Context, only string) (assets []Asset, _ err
 		return nil, instruction.CheckAsset(only)
 	}
 	ctx = begun(ctx)
-	for request := (&v1.ListAssetsRequest{Asset: only}); ; {
+	for skip := uint32(0); ; {
+		request := &v1.ListAssetsRequest{Asset: only, Skip: skip} // A slow node's call may outlast the page.
 		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListAssetsResponse, error) {
 			return n.service().ListAssets(ctx, request)
 		})
@@ -44,7 +45,7 @@ func (c *Client) Assets(ctx context.Context, only string) (assets []Asset, _ err
 			}
 			assets = append(assets, asset)
 		}
-		if request = (&v1.ListAssetsRequest{Skip: page.NextSkip}); page.NextSkip == 0 {
+		if skip = page.NextSkip; skip == 0 {
 			return assets, nil
 		}
 	}
@@ -76,7 +77,8 @@ type Member struct {
 // Members lists the register's members, on the word of credible nodes.
 func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
 	ctx = begun(ctx)
-	for request := new(v1.ListMembersRequest); ; {
+	for skip := uint32(0); ; {
+		request := &v1.ListMembersRequest{Skip: skip}
 		page, err := agreedPage(ctx, c, func(ctx context.Context, n *Connection) (*v1.ListMembersResponse, error) {
 			return n.service().ListMembers(ctx, request)
 		})
@@ -86,7 +88,7 @@ func (c *Client) Members(ctx context.Context) (members []Member, _ error) {
 		for _, m := range page.Members {
 			members = append(members, Member{m.Member, m.Name, m.Bic, m.Suspended, m.Roles})
 		}
-		if request = (&v1.ListMembersRequest{Skip: page.NextSkip}); page.NextSkip == 0 {
+		if skip = page.NextSkip; skip == 0 {
 			return members, nil
 		}
 	}

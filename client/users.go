@@ -28,7 +28,8 @@ type User struct {
 // Users lists the users of the signer's member. A user that is limited to some accounts finds only itself.
 func (c *Client) Users(ctx context.Context, signer instruction.Signer) (all Users, _ error) {
 	ctx = begun(ctx)
-	for from := uint64(instruction.FirstUser); from != 0; {
+	for next := uint64(instruction.FirstUser); next != 0; {
+		from := next // A slow node's call may outlast the page.
 		found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, _ int) (*v1.ListUsersResponse, uint64, error) {
 			return n.users(ctx, signer, from)
 		}, func(a, b *v1.ListUsersResponse) bool { return proto.Equal(a, b) })
@@ -45,7 +46,7 @@ func (c *Client) Users(ctx context.Context, signer instruction.Signer) (all User
 			}
 			all.Users = append(all.Users, User{instruction.Key(listed.Key), *rights})
 		}
-		from = page.NextNumber
+		next = page.NextNumber
 	}
 	return all, nil
 }
