@@ -247,7 +247,7 @@ func (u *Update) OwedAsOfNow(at Place, present Supply) Supply {
 }
 
 func EncodeAgenda(e codec.Encoder, a agenda) {
-	a.Pace.encode(e)
+	e.Number(a.Pace.cut)
 	e.Number(len(a.Events))
 	for _, event := range a.Events {
 		e.Numbers(uint64(event.Kind), event.Subject, uint64(event.Value))
@@ -255,7 +255,9 @@ func EncodeAgenda(e codec.Encoder, a agenda) {
 }
 
 func DecodeAgenda(d *codec.Decoder, at *Version) (a agenda) {
-	a.Pace = decodePace(d)
+	if a.Pace.cut = int(d.Number()); uint(a.Pace.cut) > unmeasured {
+		d.Fail("bad pace")
+	}
 	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
 		kind := d.Number()
 		e := Event{EventKind(kind), d.Number(), int64(d.Number())}

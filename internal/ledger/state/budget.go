@@ -1,11 +1,5 @@
 package state
 
-import (
-	"math"
-
-	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
-)
-
 // A block's budget decides where the settlement clock pauses, and nothing else: no rule reads it. Work is counted and
 // never timed, so that all nodes pause at the same point.
 
@@ -34,15 +28,15 @@ const ServingWork, QueueWork = 3000, 2000
 // standardBudget is about a second. A block that desks are waiting for has only a share.
 const standardBudget, hurriedShare = 1_000_000_000, 16
 
-// A Pace fits the budget to what the network's machines can do without holding transfers back. Blocks' times show that,
+// A Pace cuts the budget to what the network's machines can do without holding transfers back. Blocks' times show that,
 // and are the same for all nodes. The zero value cuts nothing.
 type Pace struct {
-	// cut is in parts of wholePace. It is negative if the budget is raised.
+	// cut is in parts of wholePace.
 	cut int
 }
 
 // A faulty proposer can make pairs of blocks slow, but can't take more than mostCut. unmeasured takes as much.
-const wholePace, leastCut, mostCut, unmeasured = 16, -16, 12, 13
+const wholePace, mostCut, unmeasured = 16, 12, 13
 
 // FirstPace begins each backlog. A closing block's cost shows only two pairs later, so it must suit the slowest network.
 var FirstPace = Pace{unmeasured}
@@ -59,30 +53,14 @@ func (p Pace) After(took int64) Pace {
 	}
 	left := int64(wholePace - p.cut)
 	wanted := min((left*min(max(took, quickPair), slowPair)+took-1)/took, 2*left)
-	return Pace{min(max(wholePace-int(wanted), leastCut), mostCut)}
+	return Pace{min(max(wholePace-int(wanted), 0), mostCut)}
 }
 
 // IsQuick reports whether the network has borne three quarters of a budget.
 func (p Pace) IsQuick() bool { return p.cut <= wholePace/4 }
 
-// Of returns what becomes of a budget.
-func (p Pace) Of(limit int) int {
-	return limit + min(-limit/wholePace*min(p.cut, mostCut), math.MaxInt-limit)
-}
-
-// A saved pace is its cut, modulo paces.
-const paces = 64
-
-func (p Pace) encode(e codec.Encoder) { e.Number((p.cut + paces) % paces) }
-
-func decodePace(d *codec.Decoder) Pace {
-	saved := d.Number()
-	cut := (int(saved%paces)-leastCut)%paces + leastCut
-	if saved >= paces || cut > unmeasured {
-		d.Fail("bad pace")
-	}
-	return Pace{cut}
-}
+// Of returns what is left of a budget.
+func (p Pace) Of(limit int) int { return limit - limit/wholePace*min(p.cut, mostCut) }
 
 // A Budget is how much work one block may do for the settlement clock.
 type Budget struct {

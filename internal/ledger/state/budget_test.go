@@ -10,13 +10,13 @@ func TestTheBudgetFollowsHowLongPairsOfBlocksTake(t *testing.T) {
 	for i, pair := range []struct {
 		took int64
 		left int
-	}{{30, 400}, {60_000, 400}, {2000, 400}, {1500, 500}, {1, 1000}, {1000, 1600}, {600, 3200}, {600, 3200}, {2100, 3200}, {4200, 1600}, {20_000, 400}} {
+	}{{30, 400}, {60_000, 400}, {2000, 400}, {1500, 500}, {1, 1000}, {1000, 1600}, {600, 1600}, {2100, 1600}, {4200, 800}, {20_000, 400}} {
 		if pace = pace.After(pair.took); pace.Of(1600) != pair.left {
 			t.Fatalf("pair %d took %d ms, and left %d of the budget and not %d", i, pair.took, pace.Of(1600), pair.left)
 		}
 	}
-	if (Pace{leastCut}).Of(math.MaxInt) != math.MaxInt || FirstPace.Of(1600) != 400 {
-		t.Error("the largest or the first budget is wrong")
+	if FirstPace.Of(1600) != 400 {
+		t.Error("the first budget is wrong")
 	}
 }
 
