@@ -22,7 +22,7 @@ import check
 import clock
 import issuer
 import progress
-from falsehoods import for_record
+from falsehoods import Changes, for_record
 from record import Record, Verdict, may_stay_open, read_lines, waits
 
 MARGIN_MS = 5
@@ -93,6 +93,16 @@ def settle_late(record, kinds):
     return {"answers": lambda lines: [line | late if line.get("row", 0) in rows else line for line in lines]}
 
 
+def stay_covered(record: Record) -> Changes:
+    """Dated trades settle only at the end of the run. The chain's time stands still from half way, so that they outlast enough heights at any pace."""
+    late, middle_ms = settle_late(record, ["awaiting date"])["answers"], record.last_ending // 2
+
+    def stand_still(lines: list[dict]) -> list[dict]:
+        return [line | {"block_ms": middle_ms} if line.get("block_ms", 0) > middle_ms else line for line in lines]
+
+    return {"answers": lambda lines: late(stand_still(lines)), "steps": stand_still}
+
+
 def lapse_untried(record):
     """A dated trade that settled at its first try lapses without one."""
     newest = {step.row: step.step for step in record.steps}
@@ -130,7 +140,7 @@ def falsehoods(record):
         ("due", {"answers": falsify({"reason": "lapsed"}, block_ms=1)}),
         ("due", {"answers": falsify({"reason": "lapsed"}, clock_ms=1)}),
         ("due", settle_late(record, opposite)),
-        ("waiting", settle_late(record, ["awaiting date"])),
+        ("waiting", stay_covered(record)),
         ("steps", {"steps": falsify(ended[-1], height=10**6)}),
         ("reasons", {"steps": lambda lines: [line | {"step": opposite.get(line["step"], line["step"])} for line in lines]}),
         ("netting", {"answers": lambda lines: [line | {"netted": True} if line.get("reason") == "lapsed" else line for line in lines]}),
