@@ -26,11 +26,45 @@ A funded trade used to wait if its member had anything waiting. It now counts wh
 | Each relay opens early on its ledger node's word (argued) | We had nearly begun this, when another model pointed out that readers take a block to be the newest until an interval after its time. Reads could have been stale |
 | **The proposer dates its block back, as if it were full** | Kept. It changes no rule. But no block is dated before the night's first, so one interval passes after that |
 
+A hurried height opens while its relays still execute the tip, so nearly all went to emergency mode. The first timeout now runs from the end of that execution. On 64 validators, 3 heights then went there in place of 14.
+
 ## How large a block is
 
 A closing block's cost shows two pairs later, so a backlog begins at the least pace, and at most doubles for each quick pair. The least stays a quarter: the work that no instruction pays for must fit in it, or a hostile member's backlog would never end.
-A node overlaps a closing block with its parent's seal only if its last took under a second. On a slow machine that would keep receipts waiting, and its threads have other uses for the time.
+
+| Tried | What happened |
+|---|---|
+| Trust a backlog's first gap | It is from a block with the night's time to one that is dated back, and read 32 ms on a starved node. It is now ignored |
+| The old counts | A leaf's work outside the ledger was most of a starved node's, and only trades in spare room paid for it. Every leaf now does, and the surcharge is gone |
+| Pairs of 2 to 2.6 s | On 2,000 validators pairs took 3 s, and transfers up to 8.4 s. The clock did no more in a second than in pairs of 1.5 s, since the slowest needed node was always busy. So we aim at 1.6 to 2.1 s |
+| Up to two budgets | On 64 validators, pairs went from 0.5 to 0.6, 1.3 and 3.2 s, and transfers waited 7.6 s. The most is one again |
+| Overlap a long cycle with its parent's seal if the last took under 1.5 s | At first this never happened, since a final block forgot that its cycle was long. Only a log of each job showed that. At full size it would have delayed the receipts of the median node, and not helped the slowest. So it is for cycles of under 0.7 s, and for networks that have borne three quarters of a budget |
+
+A day's books could be taken in the night's first blocks, whose time is the clock's. They now wait for the backlog.
 
 ## Adding up the night beforehand
 
 The first transfer of a night had the ledger add up all due trades by position, which took 1.2 s on a busy machine. To keep sums for every later due time would cost memory for all dated trades. So only the next large due time has its own, which the closing blocks before it fill, and a question adds them to the rest.
+
+## Results
+
+Single runs on 32 cores of an AMD EPYC without AVX-512, with one outage at the due time. The starved networks have four validators, whose ledger nodes get 0.6 of a core, and a second outage. No outcome was wrong. Trades, netting and catching up became quicker between the rows too, so they don't show what this gains by itself.
+
+| | Late rows | Immediate rows: p99, worst | Last ending |
+|---|---|---|---|
+| 64 validators, with the rule and the hurried blocks alone | 0 | 4.6 s, 6.4 s | 23.8 s |
+| There, with all but the last limit | 0 | 5.6 s, 7.6 s | 14.4 s |
+| Starved, with the rule and the hurried blocks alone | 264,173 | 26 s, 64 s | 78 s |
+| There, with all but the last limit | 1 | 6.1 s, 16 s | 28.3 s |
+| The same for `repo-night` | 1 | 5.4 s, 19 s | 27.6 s |
+| `repo-night` on four validators with eight cores | 0 | 4.5 s, 7.8 s | 9.2 s |
+| There, one member's gridlock of 400,000 in its spare room | 0 | 3.3 s, 4.4 s | 18.5 s |
+
+We didn't trace those single late rows. In an earlier run, each late one was short of an asset that due trades might have brought.
+Before this work, the starved night had 529,038 late rows and took 93 s, but that was on a busy Xeon. We threw one set of runs away, whose machine had waited for its host nearly as long as it had run.
+
+## What is left
+
+- No block is dated before the night's first, so a quick network is idle for about a second after that.
+- A hopeless trade that is due, and not yet queued, still keeps the transfers from its position waiting.
+- A slow node stores each final block on the thread that executes, which took it up to a third of a pair at full size.
