@@ -54,13 +54,15 @@ Single runs on 32 cores of an AMD EPYC without AVX-512, with one outage at the d
 |---|---|---|---|
 | 64 validators, with the rule and the hurried blocks alone | 0 | 4.6 s, 6.4 s | 23.8 s |
 | There, with all but the last limit | 0 | 5.6 s, 7.6 s | 14.4 s |
+| There, with that limit too, on a machine that waited 570 s for its host and not 44 | 28,153 | 15 s, 21 s | 24.3 s |
 | Starved, with the rule and the hurried blocks alone | 264,173 | 26 s, 64 s | 78 s |
 | There, with all but the last limit | 1 | 6.1 s, 16 s | 28.3 s |
 | The same for `repo-night` | 1 | 5.4 s, 19 s | 27.6 s |
 | `repo-night` on four validators with eight cores | 0 | 4.5 s, 7.8 s | 9.2 s |
 | There, one member's gridlock of 400,000 in its spare room | 0 | 3.3 s, 4.4 s | 18.5 s |
 
-We didn't trace those single late rows. In an earlier run, each late one was short of an asset that due trades might have brought.
+In the third row the chain never paused for over 3.1 s, but from 98 to 111 s the desks had next to no receipts. We have not traced that, so the last limit is not shown to help. The desks' process may have stood still, but a like gap in the runs that we threw away also ended at 111 s, soon after the relays had returned.
+We didn't trace the single late rows. In an earlier run, each late one was short of an asset that due trades might have brought.
 Before this work, the starved night had 529,038 late rows and took 93 s, but that was on a busy Xeon. We threw one set of runs away, whose machine had waited for its host nearly as long as it had run.
 
 ## What is left
