@@ -146,6 +146,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [review-of-reviewers-fixes](review-of-reviewers-fixes.md) | A model-run review of those reviews' fixes, across the upgrade and with wrong clocks |
 | [review-of-netting](review-of-netting.md) | A model-run review of version 4's run |
 | [review-of-followers](review-of-followers.md) | A model-run review of the fixes of bugs 865 and 866 |
+| [review-of-the-night](review-of-the-night.md) | A model-run review of knots, of a return in a night, and of transfers that go ahead |
 | [review-of-signatures](review-of-signatures.md) | A model-run review of hints, short weights, checkpoints beside blocks, and five changes to tests |
 | [review-of-leads](review-of-leads.md) | A model-run review of leads, joint checks of certificates, and the ledger share in version 4 |
 | [test-review](test-review.md) | Which tests funded trades and withheld drafts had weakened, and what is restored |
@@ -876,6 +877,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [976](bugs/bug-975-976-a-follower-can-still-lose-its-cover.md) | a junior can take the cover of a follower that an earlier one funds | mended |
 | [977](bugs/bug-977-a-seller-used-up-the-buyers-followers.md) | a seller could use up the followers that a run lists for its buyer | mended |
 | [1000](bugs/bug-1000-a-woken-trade-lapsed-late.md) | a trade that was woken past its time lapsed a block late | mended |
+| [985](bugs/bug-985-a-former-relay-stayed-below-a-night.md) | a former relay that restarted stayed below its last blocks, if those were a night's | mended |
 | [1011](bugs/bug-1011-hints-passed-on-to-an-older-build.md) | a faulty relay could have older relays ban honest ones | mended |
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 | [1060](bugs/bug-1060-a-listing-changed-a-request-in-use.md) | a data race in the Go client's lists | mended |

@@ -5,12 +5,14 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 )
 
 // drawBlocksOfTransfers returns a small night behind which the clock stays, and then blocks of transfers that often need its proceeds.
-func drawBlocksOfTransfers(random *rand.Rand) (blocks []string) {
+// The night may also have repos, and payouts with their claims.
+func drawBlocksOfTransfers(random *rand.Rand, hasPayouts bool) (blocks []string) {
 	refs := 0
 	pick := func(words ...string) string { return words[random.IntN(len(words))] }
 	account := func() string { return pick("0", "1", "2", "77") }
@@ -36,6 +38,19 @@ func drawBlocksOfTransfers(random *rand.Rand) (blocks []string) {
 	for range random.IntN(5) {
 		night += trade(70, pick("due=2s", "due=2s", "due=2s", "due=2s wait", "due=2s partial", "due=3500ms", "due=4500ms give-up=5s", "due=7s"))
 	}
+	if hasPayouts {
+		for range 1 + random.IntN(3) {
+			route, at := account()+">"+account(), pick("2s", "2500ms", "3500ms", "4500ms")
+			night += pick(
+				line("DVP %s bond=%d EUR=%d repo=%s@%d", route, 1+random.IntN(100), 1+random.IntN(50_000), at, 1+random.IntN(100_000)),
+				line("DVP %s bond=%d EUR=%d due=2s repo=5s@%d", route, 1+random.IntN(100), 1+random.IntN(50_000), 1+random.IntN(100_000)),
+				line("COUPON 1> bond=1 EUR=%d record=MIDNIGHT due=%s", 1+random.IntN(400), pick("MIDNIGHT", "5s", "9s")),
+				line("DVP %s bond=%d EUR=5 due=1500ms wait", route, 100+random.IntN(100)),
+				line("REPAY 1> bond=1 EUR=%d subject=0 due=%s", 1+random.IntN(400), pick("4500ms", "5500ms")))
+		}
+		night += line("PAY 3>%s EUR=500_00 due=2s", seller)
+		needy += line("PAY %s>%s EUR=%d", seller, account(), 90_000+random.IntN(60_000))
+	}
 	for blocks = []string{night, ""}; len(blocks) < 8; {
 		block := ""
 		if len(blocks) == 2 {
@@ -60,15 +75,29 @@ func drawBlocksOfTransfers(random *rand.Rand) (blocks []string) {
 	return blocks
 }
 
+// putOff makes the blocks' times so many seconds later, and has MIDNIGHT stand for the first day's end.
+func putOff(blocks []string, seconds int) {
+	times := regexp.MustCompile(`=[0-9]+m?s\b`)
+	for i, block := range blocks {
+		block = times.ReplaceAllStringFunc(block, func(at string) string { return "=" + sinceStart(parseTime(at[1:])+1000*int64(seconds)) })
+		blocks[i] = strings.ReplaceAll(block, "MIDNIGHT", "10s")
+	}
+}
+
 func TestATransferThatGoesOnBeforeItsTurnChangesNoEnding(t *testing.T) {
 	early := 0
-	for seed := range uint64(200) {
-		blocks := drawBlocksOfTransfers(rand.New(rand.NewPCG(seed, 0)))
+	for seed := range uint64(400) {
+		blocks := drawBlocksOfTransfers(rand.New(rand.NewPCG(seed, 0)), seed >= 200)
+		late := 0
+		if seed >= 200 { // A day ends as the night falls due, or just after.
+			late = 6 + int(seed%3)
+			putOff(blocks, late)
+		}
 		play := func(budget int) map[string]string {
 			s := newScript(t, budget)
 			for i, block := range blocks {
 				before := maps.Clone(s.play.fates)
-				s.block(fmt.Sprint(i+1, "s"), block)
+				s.block(fmt.Sprint(i+1+late, "s"), block)
 				for ref, fate := range s.play.fates {
 					if before[ref] == "" && s.play.last.Clock == parseTime("2s") && i > 2 && strings.Contains(blocks[2], ref+" ") && strings.HasPrefix(fate, "settled") {
 						early++

@@ -30,10 +30,12 @@ type testNode struct {
 	chain *chaintest.Network
 }
 
-func newTestNode(t *testing.T) testNode {
+func newTestNode(t *testing.T) testNode { return foundTestNode(t, nil) }
+
+func foundTestNode(t *testing.T, holdings []ledger.Holding, adjust ...func(*genesis.File)) testNode {
 	files := disk.NewMemory()
 	var opening bytes.Buffer
-	network := chaintest.New(t, []uint64{1, 1, 1, 1}, func(file *genesis.File) { file.Opening = must.Get(ledger.WriteOpening(&opening, nil)) })
+	network := chaintest.New(t, []uint64{1, 1, 1, 1}, append(adjust, func(file *genesis.File) { file.Opening = must.Get(ledger.WriteOpening(&opening, holdings)) })...)
 	file := network.Genesis
 	must.Succeed(t, disk.WriteFile(files, "/opening", opening.Bytes()))
 	now := time.UnixMilli(int64(file.Time))

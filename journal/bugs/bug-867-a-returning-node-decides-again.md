@@ -14,4 +14,4 @@
 
 **What remains.** The steps of the knot in hand are still taken again: up to 5 s for a mixed night of 500,000, and a minute for a gridlock that fills a member's spare room. An observer takes them in one job.
 
-**Tests.** `TestALostDecisionIsTakenAgainInStrides`, `TestALongDecisionIsResumedInSeveralCalls`, and `TestTheFirstBlockAfterACheckpointDoesOnlyItsOwnShareOfADecision`, which now calls `Resume` as a node does. No test shows that the executor and catching up call it.
+**Tests.** `TestALostDecisionIsTakenAgainInStrides`, `TestALongDecisionIsResumedInSeveralCalls`, and `TestTheFirstBlockAfterACheckpointDoesOnlyItsOwnShareOfADecision`, which now calls `Resume` as a node does. `TestTheExecutorResumesADecisionInJobsOfItsOwn` and `TestARelayThatRestartsAloneInANightResumesInJobsAndReplaysItsBlocks` show that nodes call it. None does for blocks that are fetched.
