@@ -289,9 +289,21 @@ func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 	parameters.BlockInterval = 500
 	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
 	w.beginStudy(transferEvery)
-	w.run(20 * time.Second)
-	if present, height := w.machines[0].process.engine.Presence(); height+3 < w.judge.highest || !w.network.Table.IsQuorum(present) {
-		t.Errorf("with %d blocks final, the newest roll is %v at %d", w.judge.highest, present, height)
+	w.run(4 * time.Second)
+	// With nobody coming or going, a roll is called at the first closing block that is 1.5 s after the last.
+	var last uint64
+	for range 8 {
+		w.run(2 * time.Second)
+		present, height := w.machines[0].process.engine.Presence()
+		if height <= last || !w.network.Table.IsQuorum(present) {
+			t.Fatalf("with %d blocks final, the newest roll is %v at %d, and was at %d two seconds ago", w.judge.highest, present, height, last)
+		}
+		last = height
+	}
+	w.machines[3].kill()
+	w.run(4 * time.Second)
+	if present, height := w.machines[0].process.engine.Presence(); present.Has(3) || !w.network.Table.IsQuorum(present) {
+		t.Errorf("after a relay has gone, the roll is %v at %d", present, height)
 	}
 }
 
