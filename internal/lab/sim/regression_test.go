@@ -300,7 +300,7 @@ func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 		}
 		last = height
 	}
-	w.machines[3].kill()
+	w.machines[3].holdDown()
 	w.run(4 * time.Second)
 	if present, height := w.machines[0].process.engine.Presence(); present.Has(3) || !w.network.Table.IsQuorum(present) {
 		t.Errorf("after a relay has gone, the roll is %v at %d", present, height)

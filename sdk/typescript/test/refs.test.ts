@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
+import { PassThrough } from "node:stream";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ed25519 } from "@noble/curves/ed25519.js";
@@ -168,6 +169,7 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     assert.deepEqual([(await ending).outcome, sent], ["settled", 0]);
   });
 
+  let gapMs = 500;
   const faults: Record<string, Stream> = {
     "are silent": async function* (_url, _body, signal) {
       yield* (await once(signal, "abort"), []);
@@ -177,9 +179,19 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     },
     "show another member's history": (url, body, signal, headers) =>
       honest.stream!(url, body, signal, { ...headers, Authorization: `Bearer ${devnet.run("token", "--key", "members/3.key", "--node", new URL(url).host).trim()}` }),
+    // They give 1,500 bytes in the time of a block, which is 500 ms unless the machine is busy.
     "fall behind little by little": async function* (...call) {
-      for await (const chunk of honest.stream!(...call)) {
-        for (let at = 0; at < chunk.length; at += 300) yield await setTimeout(100, chunk.subarray(at, at + 300));
+      const waiting = new PassThrough({ objectMode: true, highWaterMark: 1 << 20 });
+      void (async () => {
+        let last = Infinity;
+        for await (const chunk of honest.stream!(...call)) {
+          if (performance.now() - last > 400) gapMs = Math.max(500, performance.now() - last);
+          last = performance.now();
+          waiting.write(chunk);
+        }
+      })().then(() => waiting.end(), (error) => waiting.destroy(error));
+      for await (const chunk of waiting as AsyncIterable<Uint8Array>) {
+        for (let at = 0; at < chunk.length; at += 300) yield await setTimeout(gapMs / 5, chunk.subarray(at, at + 300));
       }
     },
     "fall silent after their first page": async function* (...call) {
