@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -60,6 +61,23 @@ func (k *knownProofs) swapUnless(next knownProof, willDo func(knownProof) bool) 
 type witnessedBlocks struct {
 	mutex    sync.Mutex
 	byHeight [4096]genesis.Hash
+}
+
+// witness notes a block that is new, and of the table in force. To a slow clock an old block looks new, so a block from the
+// future ends the trust in all that came before it.
+func (c *Client) witness(block *receipt.Block, now time.Time) {
+	switch {
+	case int64(block.Time) > now.UnixMilli()+int64(c.network.Parameters.ClockTolerance):
+		c.refs.witnessed.forget()
+	case block.Electorate.Epoch() >= c.table.Number && c.isOfThePresent(block, now.UnixMilli()):
+		c.refs.witnessed.add(block)
+	}
+}
+
+func (w *witnessedBlocks) forget() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	clear(w.byHeight[:])
 }
 
 func (w *witnessedBlocks) add(block *receipt.Block) {

@@ -432,6 +432,24 @@ func TestARepeatAfterAChangeOfTheTableReadsAtMostItsOwnBlocks(t *testing.T) {
 	})
 }
 
+// This is bug 1061. Whoever has a retired table's keys could forge a block that such a clock takes for new.
+func TestASlowClockWitnessesNoBlock(t *testing.T) {
+	c, now := offlineClient(), time.Now()
+	old := &receipt.Block{Height: 2, Time: uint64(now.UnixMilli())}
+	if c.advance(old, now); !c.refs.witnessed.has(old) {
+		t.Fatal("a new block is not witnessed")
+	}
+	if c.advance(&receipt.Block{Height: 1000, Time: uint64(now.Add(time.Hour).UnixMilli())}, now); c.refs.witnessed.has(old) {
+		t.Error("it is still trusted, though the clock is an hour slow")
+	}
+	later := *c.table.Epoch
+	later.Number++
+	c.table.Epoch = &later
+	if c.witness(old, now); c.refs.witnessed.has(old) {
+		t.Error("a block of a table that is known to have retired is witnessed")
+	}
+}
+
 func TestWithoutAKeyARetiredTablesReceiptTakesCredibleNodes(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		chain := startChain(t, 4)

@@ -290,12 +290,13 @@ func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
 	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
 	w.beginStudy(transferEvery)
 	w.run(4 * time.Second)
-	// With nobody coming or going, a roll is called at the first closing block that is 1.5 s after the last.
+	// With nobody coming or going, a roll is called at the first closing block that is 1.5 s after the last. That is six
+	// heights, beside the three that it takes.
 	var last uint64
 	for range 8 {
 		w.run(2 * time.Second)
 		present, height := w.machines[0].process.engine.Presence()
-		if height <= last || !w.network.Table.IsQuorum(present) {
+		if height <= last || height+9 < w.judge.highest || !w.network.Table.IsQuorum(present) {
 			t.Fatalf("with %d blocks final, the newest roll is %v at %d, and was at %d two seconds ago", w.judge.highest, present, height, last)
 		}
 		last = height

@@ -185,7 +185,7 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
       void (async () => {
         let last = Infinity;
         for await (const chunk of honest.stream!(...call)) {
-          if (performance.now() - last > 400) gapMs = Math.max(500, performance.now() - last);
+          if (performance.now() - last > 400) gapMs = Math.min(2000, Math.max(500, performance.now() - last));
           last = performance.now();
           waiting.write(chunk);
         }
