@@ -88,6 +88,6 @@ With 1 s blocks that table's outage had pairs of 2 s and a worst wait of 6.3 s. 
 | Leaves skip the Validate certificate, as the prototype did | Not built. A leaf's proof of finality holds that certificate, so a faulty lead could falsify it. Skipping Check would save 0.7 ms, but changes when a vote may be signed |
 | One sync for a save, and not two | Not built. The second tells a damaged last record from one that was never synced. So three votes take six syncs |
 
-The branches `tried-relay-packets` and `tried-stand-ins` have the first four.
+[Two patches](tried) have the first four: `relay-packets.patch` against `8e509df1`, and `stand-ins.patch` against `82f23777`.
 
 **What is next.** While a height waits for slow ledger nodes, every relay repeats its votes and questions to every anchor, and the anchors then send each certificate to all who asked. On a grey day at full size, relays' validators sent three times their usual bytes. That is probably why, but we have not counted it.
