@@ -18,7 +18,10 @@ func (a *Pending) builtOn(isLeaving func(*epoch.Amendment) bool) (built []*epoch
 	firm, hasGap := len(a.Base().Validators), false
 	isPastGap := func(set epoch.Stake) bool { return int(set.Validator) >= firm }
 	for _, amendment := range a.waiting {
+		builds, setsBuilds := amendment.Terms.(*epoch.SetBuilds)
 		switch terms, sets := amendment.Terms.(*epoch.SetStakes); {
+		case setsBuilds && hasGap && !isLeaving(amendment) && len(builds.Canaries) > 0 && int(slices.Max(builds.Canaries)) >= firm:
+			built = append(built, amendment)
 		case !sets:
 		case isLeaving(amendment):
 			hasGap = hasGap || len(terms.Newcomers) > 0

@@ -26,6 +26,8 @@ func (a *Amendment) Describe(base *Epoch) (lines []string) {
 		for _, operator := range terms.Operators {
 			say("make member %d an operator, with the key %x", operator.Member, operator.Key[:])
 		}
+	case *SetBuilds:
+		terms.describe(base, say)
 	case *Upgrade:
 		say("run protocol version %d, from height %d or once enough stake is ready, whichever is later", terms.Version, terms.Height)
 		lines = append(lines, describeParameters(base, terms.Parameters)...)

@@ -54,6 +54,7 @@ type Epoch struct {
 	// UpgradeSerial is the serial of the last Upgrade. Upgrades have their own sequence because one may wait for days,
 	// while later amendments change stakes and raise Serial.
 	UpgradeSerial uint64
+	Builds        Builds
 	// Inherited are the amendments that were waiting when the chain was migrated: see isInherited.
 	Inherited []genesis.Bytes
 }
@@ -187,11 +188,17 @@ func (e *Epoch) Append(out []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, e.Serial), e.UpgradeSerial)
 }
 
-// restartedMark goes before the flag Upgrade, with what is kept of the restart. So an epoch that follows no restart has the same
-// bytes in every version.
-const restartedMark = 2
+// These marks go before the flag Upgrade, in falling order, each with what later versions have added. So an epoch that has none
+// of that has the same bytes in every version.
+const (
+	restartedMark = 2
+	buildsMark    = 3
+)
 
 func (e *Epoch) appendFlags(out []byte) []byte {
+	if e.Builds.AreListed() {
+		out = e.Builds.append(append(out, buildsMark))
+	}
 	if e.Restarted > 0 {
 		out = binary.BigEndian.AppendUint32(append(out, restartedMark), e.Restarted)
 		out = wire.AppendUvarints(out, e.Restarts, e.CommonHeight)
@@ -201,6 +208,9 @@ func (e *Epoch) appendFlags(out []byte) []byte {
 
 func readFlags(r *wire.Reader) (e Epoch) {
 	flag := r.Byte()
+	if flag == buildsMark {
+		e.Builds, flag = readBuilds(r), r.Byte()
+	}
 	if flag == restartedMark {
 		e.Restarted, e.Restarts, e.CommonHeight, flag = r.Uint32(), r.Uvarint(), r.Uvarint(), r.Byte()
 	}
@@ -216,7 +226,7 @@ func Read(r *wire.Reader) *Epoch {
 	flags := readFlags(r)
 	e := &Epoch{
 		Chain: chainID, Number: number, ID: id, Restarted: flags.Restarted, Restarts: flags.Restarts, CommonHeight: flags.CommonHeight,
-		Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
+		Builds: flags.Builds, Upgrade: flags.Upgrade, EarliestHeight: r.Uint64(),
 		Version: r.Uint32(), Parameters: readParameters(r), Validators: readList(r, stake.MaxValidators, readValidator),
 		Operators: readList(r, math.MaxInt, func(r *wire.Reader) Operator {
 			operator := readOperatorKey(r)
@@ -229,6 +239,8 @@ func Read(r *wire.Reader) *Epoch {
 	_, err := stake.NewTable(e.stakes())
 	if err = cmp.Or(err, e.Parameters.Validate()); err != nil {
 		r.Fail(err.Error())
+	} else if slices.ContainsFunc(e.Builds.Canaries, func(canary stake.Index) bool { return int(canary) >= len(e.Validators) }) {
+		r.Fail("a canary is no validator")
 	}
 	return e
 }

@@ -102,6 +102,7 @@ export interface Change { epoch: number; base: Uint8Array; amendments: Uint8Arra
 const maxAmendments = 1024;
 export const maxValidators = 16_384;
 export const maxOperators = 64;
+const maxBuilds = 256;
 /** No ledger makes a change with more. Each takes some 40 ms to check, before the seal can show the change to be false. */
 const maxNewKeys = 32;
 
@@ -178,6 +179,12 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
     check(terms.u32() === signer, "the votes of the evidence have different signers");
     terms.take(voteSignatureSize + 2 * hashSize);
     update(draft, signer, { stake: 0n });
+  },
+  8: function setBuilds(_, terms) {
+    terms.list(maxBuilds, () => terms.text()); // those that are approved
+    terms.list(maxBuilds, () => terms.text()); // and withdrawn
+    terms.list(maxValidators, () => terms.varint()); // the canaries
+    terms.take(4 + 1); // the time of a trial, and whether this is urgent
   },
 };
 
