@@ -43,6 +43,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [timers](timers.md) | What each wait of consensus guards against, the sum of the longest wait, and how we relate to other designs |
 | [transport](transport.md) | Each limit on links and batches, and how files are synced, mended and fetched |
 | [packets](packets.md) | What a packet costs on real machines, and why links stay on TCP |
+| [roomy-deployment](roomy-deployment.md) | What the roomy deployment and the four disasters show |
 | [full-size-version-4](full-size-version-4.md) | The peak day, the night and the grey day in protocol version 4, on the standard deployment |
 | [entitlement](entitlement.md) | A leaf may use only a few relays, and every link has a quota |
 | [parameters](parameters.md) | Committee size, timeouts and the roll call, against Dusk's values (partly superseded) |
