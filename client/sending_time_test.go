@@ -28,3 +28,22 @@ func TestACallThatGivesItsTimeWaitsNoLongerThanItAsks(t *testing.T) {
 		}
 	})
 }
+
+// A relay hangs up on a message without a sending time, and so would each of the others in turn.
+func TestPartOfAnEnvelopeIsSentAfreshWithItsSendingTime(t *testing.T) {
+	const submittedAt = 1_700_000_000_000
+	for index := range uint32(2) {
+		c := offlineClient()
+		items := itemsOf(t.Context(), 0, 2)
+		items[0].submittedAt, items[1].submittedAt = submittedAt, submittedAt
+		c.add(items, route{})
+		open := c.queue[0]
+		for _, it := range open.items {
+			c.noteOpen(nil, open, it)
+		}
+		c.submitAfresh(open, []uint32{index})
+		if got := c.queue[1].request(false).SentAtMs; got != submittedAt {
+			t.Errorf("instruction %d is sent as of %d", index, got)
+		}
+	}
+}

@@ -883,6 +883,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [1040](bugs/bug-1040-a-late-ready-vote.md) | a change never started if a new relay's Ready vote was always late | mended |
 | [1060](bugs/bug-1060-a-listing-changed-a-request-in-use.md) | a data race in the Go client's lists | mended |
 | [1061](bugs/bug-1061-a-slow-clock-witnessed-old-blocks.md) | a slow clock let the Go client trust a retired table's block | mended |
+| [1115](bugs/bug-1115-part-of-an-envelope-had-no-sending-time.md) | the Go client lost all its links over part of an envelope | mended |
 
 | What no design can mend | |
 |---|---|
