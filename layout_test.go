@@ -80,7 +80,7 @@ const layers = `
 	protocol/bls protocol/curvelanes protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
 	protocol/hashqueue
 	machine/job machine/timer storage/durable storage/filelock keyfile
-	invariant release testkit testkit/bubble testkit/must testkit/openbug testkit/softhsm
+	hugepages invariant release testkit testkit/bubble testkit/must testkit/openbug testkit/softhsm
 `
 
 // imports maps each package to what it imports under any build tag, tests aside.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/hugepages"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/link"
@@ -40,7 +41,15 @@ func RunLedgerNode(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("a ledger node is started by its validator, unless ledger.link puts it on a machine of its own: %w", err)
 	}
+	options.prepareHeap()
 	return runLedgerNode(ctx, options, new(Wiring), stream)
+}
+
+// prepareHeap is called once, while the process has used little memory.
+func (o *Options) prepareHeap() {
+	if o.OwnsProcess {
+		hugepages.BackHeap()
+	}
 }
 
 // ServeLedgerNodes runs on a ledger node's own machine. It runs a fresh ledger node for each link that the validator
@@ -57,6 +66,7 @@ func ServeLedgerNodes(ctx context.Context, options Options) error {
 	}
 	newLogger(options.Home.Log, options.Log).Info("waiting for the validator, which calls whenever it needs a ledger node", "link", options.Home.Ledger.Link)
 	defer listener.Close()
+	options.prepareHeap()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	return runForEach(ctx, options, socket.Accept(ctx, listener, key.Network.Ed25519(), options.supported().List()...))

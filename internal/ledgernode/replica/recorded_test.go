@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/hugepages"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -34,6 +35,7 @@ func openRecording(b *testing.B) recording {
 	if *recordedNetwork == "" {
 		b.Skip("it needs -recorded")
 	}
+	hugepages.BackHeap()
 	file := must.Get(genesis.Load(filepath.Join(*recordedNetwork, "genesis.json")))
 	opening := must.Get(os.Open(filepath.Join(*recordedNetwork, "opening.state")))
 	saved := must.Get(store.Open(disk.OS{}, filepath.Join(*recordedNetwork, "validators", "0", "ledger"), store.Options{}))

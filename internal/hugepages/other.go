@@ -1,0 +1,6 @@
+//go:build !linux
+
+package hugepages
+
+// BackHeap does nothing here.
+func BackHeap() {}
