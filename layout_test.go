@@ -25,6 +25,7 @@ const module = "github.com/tidewater-clearing/tidewater/"
 const layers = `
 	cmd/tidewater cmd/tidelab
 	cli cli/clitest
+	desk/service
 	desk/bulk desk/drafts
 	lab/bench lab/bench/report lab/adversary/live
 	migration

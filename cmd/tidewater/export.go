@@ -58,12 +58,8 @@ type exportRequest struct {
 }
 
 func (r *exportRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
-	export := statement.Export{Follow: r.follow}
-	if id, err := statement.ParseCursor(r.since); err == nil {
-		export.After = &id
-	} else if start, _, err := boundsOfDay(calendarOf(c), r.since); err == nil {
-		export.Since = uint64(max(start, 0))
-	} else if command.Flags().Changed("since") {
+	export, isPlace := exportSince(c, r.since)
+	if export.Follow = r.follow; !isPlace && command.Flags().Changed("since") {
 		return fmt.Errorf("--since: %q is neither a value of the column \"cursor\" nor a date, such as 2027-01-05. "+
 			"If you have stored only ids, export once from the date of your last row, skip the ids that you have, and store the cursor", r.since)
 	}
@@ -71,6 +67,16 @@ func (r *exportRequest) export(ctx context.Context, command *cobra.Command, c *c
 		return export.Run(ctx, c, signer, &movementLines{output: bufio.NewWriter(command.OutOrStdout())})
 	}
 	return export.Run(ctx, c, signer, statement.NewExportTable(command.OutOrStdout()))
+}
+
+// exportSince reads a cursor or a date.
+func exportSince(c *client.Client, since string) (_ statement.Export, ok bool) {
+	if id, err := statement.ParseCursor(since); err == nil {
+		return statement.Export{After: &id}, true
+	} else if start, _, err := boundsOfDay(calendarOf(c), since); err == nil {
+		return statement.Export{Since: uint64(max(start, 0))}, true
+	}
+	return statement.Export{}, false
 }
 
 // movementLines writes each movement as a line of JSON.

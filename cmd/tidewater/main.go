@@ -17,7 +17,7 @@ func newRootCommand() *cobra.Command {
 
 To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 	}
-	cli.AddGroup(root, "Settle:", newOpenCommand(), newTransferCommand(), newPayCommand(), newDeliverCommand(), newReceiveCommand(), newHoldCommand(), newReleaseCommand(), newModifyCommand(), newCancelCommand(), newVoidCommand(), newApproveCommand(), newSubmitCommand(), newISO20022Command())
+	cli.AddGroup(root, "Settle:", newOpenCommand(), newTransferCommand(), newPayCommand(), newDeliverCommand(), newReceiveCommand(), newHoldCommand(), newReleaseCommand(), newModifyCommand(), newCancelCommand(), newVoidCommand(), newApproveCommand(), newSubmitCommand(), newServeCommand(), newISO20022Command())
 	cli.AddGroup(root, "Collateral:", newPledgeCommand(), newUnpledgeCommand(), newTakeCommand())
 	cli.AddGroup(root, "Run your cash:", newShareCashCommand(), newAskWithdrawalCommand(), newSweepCommand())
 	cli.AddGroup(root, "Look up and verify:", newStatusCommand(), newTradesCommand(), newCalendarCommand(), newAssetsCommand(), newMembersCommand(), newPositionsCommand(), newStatementCommand(), newExportCommand(), newAuthorisationCommand(), newVerifyCommand(), newHandoversCommand(), newTokenCommand())

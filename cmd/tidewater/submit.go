@@ -133,32 +133,45 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 	} else if f.folder != nil {
 		defer func() { err = errors.Join(err, receiptsNotKept(f.folder.Close())) }()
 	}
-	f.tally, f.options.Patience = tally{fileTotals: sums, Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
 	f.options.Progress = func(answered int) { command.PrintErrf("%d of %d answered\n", answered, len(lines)) }
-	for i, line := range lines {
-		f.tally.Lines[i] = lineOutcome{Line: line.Number, Ref: line.Instruction.Ref, Outcome: "unknown"}
-	}
 	return f.run(command, func(ctx context.Context, c *client.Client) error {
-		if err := c.Ready(ctx); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
+		if err := f.prepare(ctx, c, lines); err != nil {
+			return err
 		}
-		if err := meetEarlierSides(ctx, c, f.signer, lines); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
-		}
-		var voids []bulk.Answer
-		err := bulk.Send(command.Context(), c, lines, f.options, func(answer bulk.Answer) error {
-			if lines[answer.Index].Instruction.Kind == instruction.Void {
-				voids = append(voids, answer)
-				return nil
-			}
-			return f.note(answer)
-		})
-		err = cmp.Or(f.noteVoids(command, c, voids), err)
-		if errors.Is(err, context.Canceled) {
-			err = undecided("", errors.New("interrupted"))
-		}
+		err := f.send(command.Context(), c, lines, sums)
 		return errors.Join(f.print(command), err, f.tally.shortfall())
 	})
+}
+
+func (f *fileSubmission) prepare(ctx context.Context, c *client.Client, lines []bulk.Line) error {
+	err := c.Ready(ctx)
+	if err == nil {
+		err = meetEarlierSides(ctx, c, f.signer, lines)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	return nil
+}
+
+// send leaves the lines' answers in the tally, also if it fails.
+func (f *fileSubmission) send(ctx context.Context, c *client.Client, lines []bulk.Line, sums fileTotals) error {
+	f.tally, f.options.Patience = tally{fileTotals: sums, Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
+	for i := range lines {
+		f.tally.Lines[i] = lineOutcome{Line: lines[i].Number, Ref: lines[i].Instruction.Ref, Outcome: "unknown"}
+	}
+	var voids []bulk.Answer
+	err := bulk.Send(ctx, c, lines, f.options, func(answer bulk.Answer) error {
+		if lines[answer.Index].Instruction.Kind == instruction.Void {
+			voids = append(voids, answer)
+			return nil
+		}
+		return f.note(answer)
+	})
+	if err = cmp.Or(f.noteVoids(ctx, c, voids), err); errors.Is(err, context.Canceled) {
+		return undecided("", errors.New("interrupted"))
+	}
+	return err
 }
 
 // shortfall returns an error unless every line has settled or is open. Only a line's own receipt shows that it did not settle.
@@ -245,8 +258,8 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 }
 
 // noteVoids judges the VOID lines as the command void does. It comes last, since other lines may end or add cosigned trades.
-func (f *fileSubmission) noteVoids(command *cobra.Command, c *client.Client, answers []bulk.Answer) (err error) {
-	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+func (f *fileSubmission) noteVoids(ctx context.Context, c *client.Client, answers []bulk.Answer) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	refs := make([]string, len(answers))
 	for i, answer := range answers {

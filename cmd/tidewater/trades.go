@@ -71,9 +71,14 @@ type tradeList struct {
 	parties   map[uint64]bool
 }
 
-func (l *tradeList) print(command *cobra.Command, asJSON bool) error {
+// index must precede any writing.
+func (l *tradeList) index() error {
 	l.unmatched, l.parties = nearmiss.NewIndex(l.file.Settlement), map[uint64]bool{}
-	if err := l.open.Each(l.note); err != nil {
+	return l.open.Each(l.note)
+}
+
+func (l *tradeList) print(command *cobra.Command, asJSON bool) error {
+	if err := l.index(); err != nil {
 		return err
 	}
 	output, write := bufio.NewWriter(command.OutOrStdout()), l.writeTable

@@ -37,9 +37,9 @@ func isUnanswered(err error) bool {
 		errors.As(err, new(*receipt.UnconfirmedRestartError))
 }
 
-// sends reports whether a command sends instructions and waits for their answers. A gateway puts those in its replies.
+// sends reports whether a command sends instructions and waits for their answers. A gateway or a service puts those in its replies.
 func sends(command *cobra.Command) bool {
-	return command.Flag("dispatch-key") != nil && command.Name() != "gateway"
+	return command.Flag("dispatch-key") != nil && command.Name() != "gateway" && command.Name() != "serve"
 }
 
 // reportUndecided gives that status to all commands that send. With --json, one that has printed nothing else says so in JSON.

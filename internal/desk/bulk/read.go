@@ -5,7 +5,6 @@
 package bulk
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -61,6 +60,34 @@ func Read(source io.Reader, signers []instruction.Signer, calendar drafts.Calend
 		}
 	}
 	return nil, errors.Join(append(faults, errors.New("the rest was not read"))...)
+}
+
+// FromFields is Read for a program's lines, which count from 1. Their fields are spelt as in a receipt, so amounts are in
+// minor units. It changes the maps.
+func FromFields(all []map[string]string, signers []instruction.Signer, calendar drafts.Calendars) ([]Line, error) {
+	file := reading{signers: signers, calendar: calendar, refs: map[name]int{}, lines: make([]Line, 0, len(all))}
+	var faults []error
+	for i := 0; i < len(all) && len(faults) < maxFaults; i++ {
+		err := checkNames(all[i])
+		if err == nil {
+			err = file.addExact(i+1, all[i])
+		}
+		if errors.Is(err, drafts.ErrNoCalendar) {
+			return nil, err
+		} else if err != nil {
+			faults = append(faults, &csvfile.LineError{Line: i + 1, Err: err})
+		}
+	}
+	return file.lines, errors.Join(append(faults, checkLinks(file.lines))...)
+}
+
+func checkNames(fields map[string]string) error {
+	for name := range fields {
+		if !slices.Contains(columns, name) {
+			return fmt.Errorf("%.60q is not a field of any instruction", name)
+		}
+	}
+	return nil
 }
 
 var columns = append(slices.Clip(drafts.Names), drafts.SettlementDate, drafts.RecordDate, drafts.ClosingDate)
@@ -126,8 +153,15 @@ func (r *reading) add(number int, fields map[string]string) error {
 	if ref := fields["ref"]; rounded.MatchString(ref) {
 		return fmt.Errorf("ref: %q is a number that a spreadsheet has rounded; import the column as text", ref)
 	}
+	if err := drafts.ToMinorUnits(fields, fields["currency"]); err != nil {
+		return err
+	}
+	return r.addExact(number, fields)
+}
+
+func (r *reading) addExact(number int, fields map[string]string) error {
 	leeway := drafts.LeewayOf(fields, r.calendar)
-	if err := cmp.Or(drafts.ToMinorUnits(fields, fields["currency"]), drafts.ResolveDates(fields, r.calendar)); err != nil {
+	if err := drafts.ResolveDates(fields, r.calendar); err != nil {
 		return err
 	}
 	if fields["wait"] == "false" { // It has kept the dates from implying true, and may be on a kind that lacks it.

@@ -103,7 +103,7 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 	if options.InOrder {
 		window, sign = 1, client.SignAlone
 	}
-	answers := make(chan Answer, window)
+	answers := make(chan Answer, min(window, len(lines)))
 	silence, ticks := time.NewTimer(options.Patience), time.Tick(progressInterval)
 	for sent, answered := 0, 0; answered < len(lines); {
 		for ; sent < min(answered+window, len(lines)); sent++ {

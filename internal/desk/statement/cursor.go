@@ -12,7 +12,8 @@ import (
 // Two chains number a member's outcomes alike, so an export that went on from a number of a chain that was given up
 // would omit movements of the kept one. It goes on only from a cursor, which has a hash of the history too.
 
-var errGivenUp = errors.New("it is of a chain that was given up, or of another network. After a restart, give your export to `tidewater restart lost`, " +
+// ErrGivenUp means that a cursor is not in the history.
+var ErrGivenUp = errors.New("it is of a chain that was given up, or of another network. After a restart, give your export to `tidewater restart lost`, " +
 	"drop your rows above the height that it names, and go on from the cursor of the last that is left")
 
 // A mark is the start of the root over a member's history, up to and including one block.

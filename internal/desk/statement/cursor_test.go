@@ -48,7 +48,7 @@ func TestAnExportDoesNotGoOnFromAMovementThatWasGivenUp(t *testing.T) {
 			kept.stepAt(time.Since(kept.began)+time.Hour, 4)
 			for _, m := range stale {
 				for _, follow := range []bool{false, true} {
-					if got, err := kept.export(Export{After: new(must.Get(ParseCursor(m.ID.Cursor()))), Follow: follow}); !errors.Is(err, errGivenUp) || len(got) > 0 {
+					if got, err := kept.export(Export{After: new(must.Get(ParseCursor(m.ID.Cursor()))), Follow: follow}); !errors.Is(err, ErrGivenUp) || len(got) > 0 {
 						t.Errorf("after %s it omits the movement \"kept\", and gives %v, %v", m.Ref, got, err)
 					}
 				}
@@ -91,7 +91,7 @@ func TestAnExportThatFollowsStopsIfItsNodeComesBackOnAnotherFork(t *testing.T) {
 		serving.Store(kept)
 		givenUp.Nodes[0].Fail(apitest.Killed)
 	}))
-	if !errors.Is(err, errGivenUp) {
+	if !errors.Is(err, ErrGivenUp) {
 		t.Errorf("it omits the movement \"kept\": %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package statement
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -27,9 +28,30 @@ type Sink interface {
 	Flush() error
 }
 
+// An Event is one outcome in a member's history, with what it moved in the member's accounts, or created or destroyed in
+// another's.
+type Event struct {
+	*receipt.Receipt
+	// End is the place after the outcome's movements.
+	End               ID
+	Movements, Supply []Movement
+}
+
 // Run passes on the movements, each of which is proven, as it is that none is missing. A key that reads only
 // some accounts gets theirs, without that second proof.
 func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Signer, to Sink) error {
+	return e.Events(ctx, c, signer, func(event Event) {
+		for i := range event.Movements {
+			to.AddMovement("movement", &event.Movements[i])
+		}
+		for i := range event.Supply {
+			to.AddMovement("supply", &event.Supply[i])
+		}
+	}, func(*receipt.FeedPage) error { return to.Flush() })
+}
+
+// Events is Run for every outcome, whether or not it has moved anything. It calls flush after each page of the feed.
+func (e Export) Events(ctx context.Context, c *client.Client, signer instruction.Signer, each func(Event), flush func(*receipt.FeedPage) error) error {
 	request, after := client.FeedRequest{From: receipt.Cursor{Time: e.Since}, OfThisChain: true, Follow: e.Follow, AllowWithheld: true, AllowGivenUp: true}, ID{Member: signer.Member}
 	if e.After != nil {
 		after, request.From.Number = *e.After, e.After.Outcome
@@ -38,21 +60,21 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		return fmt.Errorf("movement %v is member %d's, and the key is member %d's", after, after.Member, signer.Member)
 	}
 	calendar := c.Verifier().Genesis().Calendar()
-	add := func(entry string, movements []Movement, chain mark) {
+	unread := func(movements []Movement, chain mark) []Movement {
 		for i := range movements {
-			if m := &movements[i]; (m.ID.Outcome > after.Outcome || m.ID.Leg > after.Leg) && milliseconds(m.Time) >= e.Since {
-				m.ID.chain = chain
-				to.AddMovement(entry, m)
-			}
+			movements[i].ID.chain = chain
 		}
+		return slices.DeleteFunc(movements, func(m Movement) bool {
+			return m.ID.Outcome <= after.Outcome && m.ID.Leg <= after.Leg || milliseconds(m.Time) < e.Since
+		})
 	}
 	found, isKept := e.After == nil, e.After != nil
 	var last *receipt.FeedPage // with entries
-	errShort := fmt.Errorf("the history does not reach movement %v: %w", after, errGivenUp)
+	errShort := fmt.Errorf("the history does not reach movement %v: %w", after, ErrGivenUp)
 	began := milliseconds(time.Now())
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		if last != nil && page.Before != last.After {
-			return fmt.Errorf("the history no longer goes on from the last row printed: %w", errGivenUp)
+			return fmt.Errorf("the history no longer goes on from the last row printed: %w", ErrGivenUp)
 		} else if len(page.Entries) > 0 {
 			last = page
 		}
@@ -64,7 +86,7 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 		switch {
 		case found:
 		case len(marks) > 0 && marks[0] != after.chain:
-			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, errGivenUp)
+			return fmt.Errorf("the history up to movement %v is not the one that was exported: %w", after, ErrGivenUp)
 		case len(marks) > 0:
 			found = true
 		case page.Head.Time > began: // No movement that was exported before can be still to come.
@@ -75,10 +97,12 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 				continue
 			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
-			add("movement", moved, marks[i])
-			add("supply", supplied, marks[i])
+			event := Event{outcome.Receipt, ID{signer.Member, outcome.Number, maxLegs, marks[i]}, unread(moved, marks[i]), unread(supplied, marks[i])}
+			if isNew := e.After == nil || outcome.Number > after.Outcome; isNew && outcome.AsOf() >= e.Since || len(event.Movements)+len(event.Supply) > 0 {
+				each(event)
+			}
 		}
-		return to.Flush()
+		return flush(page)
 	})
 	if err == nil && !found {
 		return errShort

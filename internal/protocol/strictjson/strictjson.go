@@ -70,6 +70,14 @@ func CheckText(text []byte) error {
 	return nil
 }
 
+// Parse reads a text of any shape into maps, slices, strings, booleans, json.Number and nil. It refuses a repeated name.
+func Parse(text []byte) (any, error) {
+	if err := cmp.Or(CheckText(text), json.Unmarshal(text, new(json.RawMessage))); err != nil {
+		return nil, err
+	}
+	return parse(text)
+}
+
 // parse takes valid JSON, and keeps its numbers as text.
 func parse(text []byte) (any, error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))

@@ -1,0 +1,237 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/desk/book"
+	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/desk/service"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+func newServeCommand() *cobra.Command {
+	var s deskService
+	var keys []string
+	var credential, listen, certificate, tlsKey string
+	command := &cobra.Command{
+		Use:   "serve --key FILE --credential FILE",
+		Short: "Sign and verify for your own programs, which speak JSON",
+		Long: `Take instructions as JSON over HTTP, sign and submit them, and verify each answer, until interrupted.
+One stream has every status and movement, and goes on from a cursor. /v1/openapi.json describes the calls.
+
+Whoever has the credential can do all that the keys can. The service stores nothing, so it may be
+killed at any moment: send the same request again, and nothing settles twice.`,
+		Example: "  tidewater serve --key desk.key --credential serve.secret",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if s.signers, err = readSigners(keys); err != nil {
+				return err
+			}
+			secret, err := service.Credential(credential)
+			if err != nil {
+				return fmt.Errorf("--credential: %w", err)
+			}
+			return s.run(command, func(_ context.Context, c *client.Client) error {
+				listener, err := service.Listen(listen, certificate, tlsKey)
+				if err != nil {
+					return fmt.Errorf("--listen: %w", err)
+				}
+				command.PrintErrf("Serving member %d at %s\n", s.signers[0].Member, listener.Addr())
+				ctx, stop := context.WithCancel(command.Context())
+				defer stop()
+				go func() { <-c.Done(); stop() }() // as at a restart of the network
+				s.client = c
+				return cmp.Or(service.Run(ctx, listener, service.New(secret, s.calls()...)), c.Err())
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&keys, "key", nil, "your key `FILE`; repeat it for each other member that signs. Reads are the first's")
+	flags.StringVar(&credential, "credential", "", "`FILE` with the secret that callers must show; it is made if it is absent")
+	flags.StringVar(&listen, "listen", "127.0.0.1:7410", "serve at this `HOST:PORT`; any but this machine's own needs TLS")
+	flags.StringVar(&certificate, "tls-cert", "", "serve HTTPS with the certificate in this PEM `FILE`")
+	flags.StringVar(&tlsKey, "tls-key", "", "that certificate's key `FILE`")
+	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "instructions that reach no block by then are expired, and those without dates or waiting lapse then")
+	s.addDispatchKey(command)
+	s.addFlags(command)
+	flags.MarkHidden("json")
+	cli.Require(command, "key", "credential")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return command
+}
+
+// A deskService answers each call with the code of the command that does the same.
+type deskService struct {
+	desk
+	life    time.Duration
+	signers []instruction.Signer
+	client  *client.Client
+}
+
+func (s *deskService) calls() []service.Call {
+	read := func(path string, serve func(context.Context, *service.Exchange) error, parameters ...string) service.Call {
+		return service.Call{Method: http.MethodGet, Path: path, Parameters: parameters, Serve: func(x *service.Exchange) error {
+			return withStatus(serve(x.Context(), x))
+		}}
+	}
+	return []service.Call{
+		{Method: http.MethodPost, Path: "/v1/instructions", Serve: s.submit},
+		read("/v1/events", s.events, "since", "follow"),
+		read("/v1/status", s.status, "ref"),
+		read("/v1/positions", s.positions),
+		read("/v1/trades", s.trades, "counterparty"),
+	}
+}
+
+// withStatus marks the failures of a read that asking again doesn't mend.
+func withStatus(err error) error {
+	switch code := connect.CodeOf(err); {
+	case errors.Is(err, statement.ErrGivenUp):
+		return &service.Error{Status: http.StatusGone, Err: err}
+	case errors.Is(err, client.ErrSomeAccounts) || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied:
+		return &service.Error{Status: http.StatusForbidden, Err: err}
+	case errors.As(err, new(*client.RejectedError)) || errors.As(err, new(*instruction.FieldError)) || code == connect.CodeInvalidArgument:
+		return service.Invalid(err)
+	}
+	return err
+}
+
+func (s *deskService) submit(x *service.Exchange) error {
+	given, err := x.Instructions()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(x.Context(), s.timeout)
+	defer cancel()
+	current := sync.OnceValues(func() (genesis.Calendar, error) { return s.client.Calendar(ctx) })
+	lines, err := bulk.FromFields(given, s.signers, drafts.Calendars{Calendar: calendarOf(s.client), Current: current})
+	if errors.Is(err, drafts.ErrNoCalendar) {
+		return fmt.Errorf("nothing was sent: %w", err)
+	} else if err != nil {
+		return service.Invalid(fmt.Errorf("nothing was sent, since the list has faults:\n%w", err))
+	}
+	f := fileSubmission{desk: s.desk, signer: s.signers[0], options: bulk.Options{Life: s.life, Progress: func(int) {}}}
+	if err := f.prepare(ctx, s.client, lines); err != nil {
+		return err
+	}
+	if err := f.send(x.Context(), s.client, lines, totalsOf(lines)); f.tally.Unknown > 0 {
+		undecided := fmt.Errorf("%d of %d instructions are undecided, and may have settled: send the same request again", f.tally.Unknown, len(lines))
+		return &service.Error{Status: http.StatusServiceUnavailable, Err: errors.Join(undecided, err), Result: f.tally}
+	}
+	return x.Answer(f.tally)
+}
+
+// An outcomeLine is a line of the stream of events, and a markLine says how far that has got.
+type (
+	outcomeLine struct {
+		Type      string               `json:"type"`
+		Cursor    string               `json:"cursor"`
+		Ended     bool                 `json:"ended"`
+		Receipt   map[string]string    `json:"receipt"`
+		Movements []statement.Movement `json:"movements"`
+		Supply    []statement.Movement `json:"supply,omitempty"`
+	}
+	markLine struct {
+		Type   string `json:"type"`
+		Height uint64 `json:"height,omitempty"`
+		Time   string `json:"time,omitempty"`
+	}
+)
+
+func (s *deskService) events(ctx context.Context, x *service.Exchange) (err error) {
+	export, isPlace := exportSince(s.client, x.Query.Get("since"))
+	if !isPlace && x.Query.Has("since") || export.After != nil && export.After.Member != s.signers[0].Member {
+		return service.Invalid(errors.New("since: is neither one of your cursors nor a date, such as 2027-01-05"))
+	}
+	if export.Follow, err = x.Flag("follow"); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(s.timeout, cancel)
+	defer silence.Stop()
+	var failure error
+	err = export.Events(ctx, s.client, s.signers[0], func(e statement.Event) {
+		fields := asObject(e.Fields())
+		for _, name := range []string{"chain_id", "block_hash", "iteration"} { // These are of use only beside the proof.
+			delete(fields, name)
+		}
+		failure = cmp.Or(failure, x.Line(outcomeLine{"outcome", e.End.Cursor(), e.Outcome.Ended(), fields, append([]statement.Movement{}, e.Movements...), e.Supply}))
+	}, func(page *receipt.FeedPage) error {
+		silence.Stop()
+		defer silence.Reset(s.timeout)
+		return cmp.Or(failure, x.Line(markLine{"progress", page.Complete.Height, formatTime(int64(page.Complete.Time))}), x.Flush())
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("the nodes have shown no new block for %v: ask again from your cursor", s.timeout)
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(x.Line(markLine{Type: "end"}), x.Flush())
+}
+
+func (s *deskService) status(ctx context.Context, x *service.Exchange) error {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	ref := x.Query.Get("ref")
+	if !utf8.ValidString(ref) || ref == "" || utf8.RuneCountInString(ref) > instruction.MaxRefLength {
+		return service.Invalid(fmt.Errorf("ref: must have 1 to %d characters", instruction.MaxRefLength))
+	}
+	status, err := s.client.Status(ctx, s.signers[0], ref)
+	if err != nil {
+		return err
+	}
+	return x.Answer(struct {
+		Ref     string           `json:"ref"`
+		Status  string           `json:"status"`
+		Receipt *receipt.Receipt `json:"receipt,omitempty"`
+	}{ref, inWords(status.Stage, "STAGE_"), status.Receipt})
+}
+
+func (s *deskService) positions(ctx context.Context, x *service.Exchange) error {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	positions, err := s.client.Positions(ctx, s.signers[0])
+	if err != nil {
+		return err
+	}
+	return x.Answer(positions)
+}
+
+func (s *deskService) trades(ctx context.Context, x *service.Exchange) error {
+	var filter client.TradeFilter
+	if x.Query.Has("counterparty") {
+		member, err := strconv.ParseUint(x.Query.Get("counterparty"), 10, 64)
+		if filter.Counterparty = &member; err != nil {
+			return service.Invalid(errors.New("counterparty: is not a member's number"))
+		}
+	}
+	open, err := book.Read(ctx, s.client, s.signers[0], filter, s.timeout)
+	if err != nil {
+		return err
+	}
+	defer open.Close()
+	list, output := &tradeList{open: open, file: s.client.Verifier().Genesis(), member: s.signers[0].Member}, bufio.NewWriter(x)
+	if err := list.index(); err != nil {
+		return err
+	}
+	return cmp.Or(list.writeJSON(output), output.Flush())
+}

@@ -1,0 +1,68 @@
+"""Send a file of instructions through `tidewater serve`, and book each ending and movement once.
+
+    python3 back_office.py http://127.0.0.1:7410 serve.secret instructions.jsonl books.db
+
+Kill it or the service at any moment, and run it again.
+"""
+
+import json
+import sqlite3
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException, HTTPResponse
+from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, Request, build_opener
+
+url, secret, source, database = sys.argv[1:]
+headers = {"Authorization": "Bearer " + Path(secret).read_text().strip()}
+books = sqlite3.connect(database)
+books.executescript("""create table if not exists events (cursor, sender, ref, outcome);
+    create table if not exists movements (id, account, asset, quantity integer);""")
+
+
+def call(path: Callable[[], str], body: bytes | None, read: Callable[[HTTPResponse], bool]) -> None:
+    while True:  # To repeat a call is always safe.
+        try:
+            with build_opener(ProxyHandler({})).open(Request(url + path(), body, headers), timeout=120) as response:
+                if read(response):
+                    return
+        except (OSError, HTTPException, json.JSONDecodeError) as error:
+            if isinstance(error, HTTPError) and not (failure := json.load(error))["retry"]:
+                sys.exit(failure["error"])
+        time.sleep(0.2)
+
+
+def send(some: list[str]) -> None:
+    call(lambda: "/v1/instructions", ("[" + ",".join(some) + "]").encode(), lambda r: json.load(r)["unknown"] == 0)
+
+
+def unread() -> str:
+    last = books.execute("select cursor from events order by rowid desc limit 1").fetchone()
+    return "/v1/events" + ("?since=" + last[0] if last else "")
+
+
+def book(stream: HTTPResponse) -> bool:
+    for e in map(json.loads, stream):
+        if e["type"] == "outcome":  # An event's movements and its cursor are in one transaction.
+            books.execute("insert into events values (:cursor, :sender, :ref, :outcome)", e["receipt"] | e)
+            books.executemany("insert into movements values (:id, :account, :asset, :quantity)", e["movements"])
+        else:
+            books.commit()
+        if e["type"] == "end":
+            return True
+    return False
+
+
+lines = Path(source).read_text(encoding="utf-8").strip().split("\n")
+with ThreadPoolExecutor(20) as pool:
+    sending = [pool.submit(send, lines[at : at + 5000]) for at in range(0, len(lines), 5000)]
+    while not all(job.done() for job in sending):
+        call(unread, None, book)
+        time.sleep(0.2)
+    for job in sending:
+        job.result()
+call(unread, None, book)
+print(*books.execute("select outcome, count(*) from events group by outcome"))
