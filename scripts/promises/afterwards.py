@@ -100,12 +100,4 @@ def feeds(record: Record) -> list[Verdict]:
     return [verdict]
 
 
-def audit(record: Record) -> list[Verdict]:
-    """The one verdict that is not this checker's own: whether the bench's audit found a wrong answer."""
-    verdict = Verdict("audit")
-    for theirs in (theirs for line in record.notes("bench-ended") for theirs in line["audit"]):
-        verdict.expect(not theirs["failed"], theirs)
-    return [verdict]
-
-
-CHECKS = audit, own_receipts, never_lost, times, feeds
+CHECKS = own_receipts, never_lost, times, feeds

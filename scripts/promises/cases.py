@@ -68,7 +68,6 @@ DAYS, FORGETFUL = "--day 20s", " --parameter refs_kept=2000"
 PRUNING = FORGETFUL + " --keep-blocks 64 --block-interval 200ms --round-trips 0s"
 RANDOM_REFS = "--lifecycle 0.3 --random-refs 0.25 --members 20"
 CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 600ms --parameter checkpoint_interval=8", stories=STORIES)
-# The replay knows cut-offs only for plain transfers, so the load has no others.
 COLLATERAL = Case(
     mishaps.outages, 18, 400, workload="", network="--day 15s --dvp-cutoff 16:00 --block-interval 600ms",
     stories=(*day_stories.AT_CUT_OFFS, *MARKET),

@@ -5,25 +5,22 @@ A sample of rows, with those on either side of every fault, is answered 5 ms bef
 All three must count none of them late, and then all of them, whatever the validators said of themselves.
 Then single lines are falsified, each of which must break one of check.py's promises.
 """
-import gzip
 import heapq
 import json
-import shutil
 import subprocess
-import tempfile
 from bisect import bisect_left
 from collections import Counter
-from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
+import audit
 import blocks
 import check
 import clock
 import issuer
 import progress
 from falsehoods import Changes, for_record
-from record import Record, Verdict, may_stay_open, read_lines, waits
+from record import Record, Verdict, may_stay_open, waits
 
 MARGIN_MS = 5
 SAMPLE = 300
@@ -156,20 +153,6 @@ def output(*command):
     return subprocess.run(command, capture_output=True, text=True).stdout
 
 
-@contextmanager
-def doctored(record, changes):
-    """A copy of the record, in which each named file's lines have been through its change."""
-    with tempfile.TemporaryDirectory() as directory:
-        for host in record.hosts:
-            copy = shutil.copytree(host, Path(directory, "records", host.name))
-            for name, change in changes.items():
-                path = copy / f"{name}.jsonl.gz"
-                if path.exists():
-                    text = "".join(json.dumps(line) + "\n" for line in change(list(read_lines(path))))
-                    path.write_bytes(gzip.compress(text.encode(), compresslevel=1))
-        yield directory
-
-
 def failures(judge, record):
     """How often each promise that was exercised failed."""
     return {verdict.name: len(verdict.failures) for verdict in judge(record) if verdict.checked}
@@ -185,24 +168,22 @@ def notices(record, judges, read):
     return verdict
 
 
-def judge(record, tidelab, changes, changed):
+def judge(changed, tidelab):
     """What the report, the audit and check.py count in the changed record: (late rows, falls of a final height)."""
-    with doctored(record, changes) as directory:
-        output(tidelab, "report", "--workload", record.workload, "--out", directory, directory)
+    with audit.copy_of(changed) as directory:
+        output(tidelab, "report", "--workload", changed.workload, "--out", directory, directory)
         report = json.loads(Path(directory, "report.json").read_text())
-        verdicts = json.loads(output(tidelab, "audit", "--json", "--workload", record.workload, directory))["verdicts"]
-    audit, ours = {verdict["name"]: verdict["failed"] for verdict in verdicts}, failures(progress.check, changed) | failures(blocks.check, changed)
+        verdicts = json.loads(output(tidelab, "audit", "--json", "--workload", changed.workload, directory))["verdicts"]
+    theirs, ours = {verdict["name"]: verdict["failed"] for verdict in verdicts}, failures(progress.check, changed) | failures(blocks.check, changed)
     return {
         "report": (report["late"], report["violations"]),
-        "audit": (audit["ten-seconds"] + audit["under-attack"], audit["final-height"]),
+        "audit": (theirs["ten-seconds"] + theirs["under-attack"], theirs["final-height"]),
         "check": (ours["ten-seconds"], ours["final-height"]),
     }
 
 
 def main():
-    parser = check.make_parser(__doc__)
-    parser.add_argument("--tidelab", default="bin/tidelab")
-    arguments = parser.parse_args()
+    arguments = check.make_parser(__doc__).parse_args()
     read = partial(Record, arguments.workload, arguments.records, arguments.outside_faults, arguments.polls)
     record = read()
     deadlines = sample_deadlines(record)
@@ -215,11 +196,11 @@ def main():
     ]
     verdicts = []
     for name, changes, expected in trials:
-        counts = judge(record, arguments.tidelab, changes, read(changes))
+        counts = judge(read(changes), arguments.tidelab)
         verdicts.append(Verdict("all agree"))
         verdicts[-1].expect(set(counts.values()) == {expected}, counts)
         verdicts[-1].note = f"{name}: expected {expected}"
-    verdicts.append(notices(record, check.judges(arguments.tidewater, arguments.genesis), read))
+    verdicts.append(notices(record, check.judges(arguments.tidewater, arguments.genesis, arguments.tidelab), read))
     print(*verdicts, sep="\n")
     raise SystemExit(any(verdict.failures for verdict in verdicts))
 

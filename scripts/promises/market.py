@@ -146,17 +146,29 @@ def oldest_work(record: Record) -> dict[int, float]:
     return oldest
 
 
+def clock_work(record: Record) -> dict[int, set[tuple[int, int]]]:
+    """For each time as of which the clock has made outcomes: their heights, each with that at which its instruction began to await its turn, or 0."""
+    work, turns = defaultdict(set), {step.row: step.height for step in record.steps if step.step == "awaiting its turn"}
+    for receipt in (receipt for receipt in [*record.placed(), *record.steps] if receipt.clock_ms):
+        work[record.run["start_unix_ms"] + receipt.clock_ms].add((receipt.height, turns.get(receipt.row, 0)))
+    for outcomes in histories(record).values():
+        turn = max((outcome["height"] for outcome in outcomes if outcome.get("step") == "awaiting its turn"), default=0)
+        for outcome in (outcome for outcome in outcomes if "as_of" in outcome):
+            work[time_of(outcome)].add((outcome["height"], turn))
+    return work
+
+
 def backlog(record: Record) -> list[Verdict]:
     """An instruction awaits its turn only behind earlier work, and is then carried out as of its own block. A funded trade settles as of its due time, in the first block from then on."""
     turns, funded, blocks, ahead = Verdict("turns"), Verdict("funded"), chain(record), 0
-    start_ms, oldest = record.run["start_unix_ms"], oldest_work(record)
+    start_ms, oldest, work = record.run["start_unix_ms"], oldest_work(record), clock_work(record)
     due_times = {start_ms + row.due_ms for row in record.rows if row.due_ms}
     first_dated = {header.time_ms: height for height, header in sorted(blocks.items(), reverse=True)}
 
     def was_behind(height: int, dated_ms: int) -> bool:
-        """The clock may stand at the block's own time if trades fall due then, or an earlier block has that time too."""
-        work_ms = oldest.get(height, math.inf)
-        return work_ms < dated_ms or work_ms == dated_ms and (dated_ms in due_times or first_dated.get(dated_ms, height) < height)
+        """The clock may stand at the block's own time if trades fall due then, or an earlier block has that time too. It must then have other work as of that time."""
+        has_other_work = any(turn < height <= done for done, turn in work[dated_ms])
+        return oldest.get(height, math.inf) < dated_ms or has_other_work and (dated_ms in due_times or first_dated.get(dated_ms, height) < height)
 
     for step in (step for step in record.steps if step.step == "awaiting its turn"):
         turns.expect(was_behind(step.height, start_ms + step.block_ms), step, "though the clock was not behind")

@@ -15,7 +15,6 @@ from pathlib import Path
 
 from api import Api, read_addresses
 from days import Calendar
-from ledger import is_isin
 from notes import Line, note, now_ms, spawn
 from signer import Signer
 
@@ -27,7 +26,8 @@ ENDING, TERMS = ("status", "outcome", "height", "block_hash"), ("kind", "due", "
 
 
 def isin(number: int) -> str:
-    return next(text for digit in range(10) if is_isin(text := f"XS{number:09d}{digit}"))
+    digits = "".join(str(int(character, 36)) for character in f"XS{number:09d}")[::-1]
+    return f"XS{number:09d}{-sum(sum(divmod(int(digit) * (2 - place % 2), 10)) for place, digit in enumerate(digits)) % 10}"
 
 
 BOND = isin(900_000_002)

@@ -125,7 +125,7 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
         stack.callback(office.stop)
         clerks = Clerks(office, case.told_once, case.stories, seed, run["start_unix_ms"] + 1000 * (case.seconds - LAST_STORY_SECONDS), CLERKS)
     bench.wait()
-    note("bench-ended", audit=[verdict for verdict in json.loads(Path("out/report.json").read_text())["audit"]["verdicts"] if verdict["kind"] == "safety"], status=bench.returncode)
+    note("bench-ended", status=bench.returncode)
     note_alarms(data)
     expect_running("probe", probe)
     probe.terminate()
@@ -179,7 +179,7 @@ def main() -> None:
         note("case", name=arguments.case, seed=arguments.seed, validators=case.validators, beyond=case.beyond)
         play(case, programs, arguments.seed, stack)
     record = Record("workload", ["out"], Path("meddling.json"), ["polls.jsonl", "notes.jsonl"])
-    verdicts = check.judge(record, programs / "tidewater", "out/receipts/genesis.json")
+    verdicts = check.judge(record, programs / "tidewater", "out/receipts/genesis.json", programs / "tidelab")
     verdicts = [verdict for verdict in verdicts if verdict.name not in case.unpromised]
     Path("verdicts.txt").write_text("".join(f"{verdict}\n" for verdict in verdicts))
     print(*verdicts, sep="\n")

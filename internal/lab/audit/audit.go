@@ -40,6 +40,7 @@ var promises = []struct {
 	{"due", Safety, "Nothing settles before it is due or after its cut-off, and nothing gives up before it was told to.", func(r *run, t *Tally) { r.checkDue(t); r.checkCutOffs(t) }},
 	{"backdating", Safety, "Nothing that is sent after a day's end or a record time counts as before it.", (*run).checkBackdating},
 	{"steps", Safety, "An instruction's steps fit its terms, and all come before its one ending.", (*run).checkSteps},
+	{"reasons", Safety, "A step that says what a trade lacks is true at its place in the chain.", func(r *run, t *Tally) { *t = r.replayed().reasons }},
 	{"waiting", Safety, "A trade that is short waits, and settles soon after it is covered.", func(r *run, t *Tally) { *t = r.replayed().waiting }},
 	{"netting", Safety, "A netted set settles whole, and its net changes are covered.", func(r *run, t *Tally) { *t = r.replayed().netted }},
 	{"both-sides", Safety, "The two sides of a matched trade settle together, or neither does.", (*run).checkBothSides},

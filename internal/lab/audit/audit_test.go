@@ -51,7 +51,7 @@ var doctorings = []struct {
 	{"an answer that its receipt does not prove", "receipts", func(s *soundRun) { s.Answers[rowWithReceipt].Order = 9 }},
 	{"no receipt kept", "receipts", func(s *soundRun) { s.Receipts = nil }},
 
-	{"a row confirmed anew after a power cut", "never-reversed", func(s *soundRun) {
+	{"a row confirmed anew after a power cut", "never-reversed retries", func(s *soundRun) {
 		s.Answers = append(s.Answers, record.Answer{Row: 47, Answered: 70_000, Outcome: record.Settled, Place: s.Answers[55].Place})
 	}},
 	{"two blocks at one height among receipts", "never-reversed", func(s *soundRun) { s.Answers[21].BlockHash = fork }},
@@ -178,9 +178,21 @@ var doctorings = []struct {
 			s.workload.Transfers[row].Due = 70_000
 		}
 	}},
-	{"a step that the terms don't allow", "steps", func(s *soundRun) { s.Steps[1].Step = "awaiting cash" }},
+	{"a step that the terms don't allow", "steps reasons", func(s *soundRun) { s.Steps[1].Step = "awaiting cash" }},
+	{"a step that names the wrong shortage", "reasons", func(s *soundRun) { s.Steps[4].Step = "awaiting cash" }},
+	{"a trade that doesn't wait is short, and then ends by no clock", "steps", func(s *soundRun) {
+		s.workload.Transfers[rowLapsed].Due, s.workload.Transfers[rowLapsed].GiveUp, s.Answers[rowLapsed].Reason = 78_000, 0, shortOfSecurities
+	}},
+	{"covered for ten heights", "", func(s *soundRun) { s.enterEarlier(rowNetted, 11) }},
+	{"covered for eleven heights", "waiting", func(s *soundRun) { s.enterEarlier(rowNetted, 12) }},
+	{"lapsed with its cover, and never tried", "outcomes", func(s *soundRun) {
+		s.workload.Transfers[rowLapsed].Quantity, s.Steps[4].Step = 1, awaitingTurn
+		s.enterEarlier(rowLapsed, 1)
+	}},
+	{"the buyer's side expires, and the seller's settles", "both-sides", func(s *soundRun) { s.Buyers[0].Outcome, s.Buyers[0].Reason = record.Refused, expired }},
 	{"refused, though it was to wait", "outcomes waiting", func(s *soundRun) { s.Answers[rowLapsed].Reason = "short of securities" }},
-	{"lapsed, though long covered", "waiting", func(s *soundRun) {
+	{"lapsed, though long covered", "reasons waiting", func(s *soundRun) {
+		s.enterEarlier(rowLapsed, 5)
 		s.workload.Transfers[rowLapsed].Quantity, s.workload.Transfers[rowLapsed].At, s.Steps[4].BlockTime = 1, 68_200, 68_200
 	}},
 	{"short by the clock, though covered since", "", func(s *soundRun) { s.refuseByTheClock(109_500) }},
@@ -208,7 +220,7 @@ var doctorings = []struct {
 		s.Statements[0].Changed[0].Quantity++
 		s.Statements[1].Changed[0].Quantity--
 	}},
-	{"a row moved assets, though the chain has no ending for it", "positions", func(s *soundRun) {
+	{"a row moved assets, though the chain has no ending for it", "positions waiting", func(s *soundRun) {
 		s.Endings = []record.Answer{{Row: s.missEnding().Row, Outcome: record.Unknown, Place: record.Place{Height: 99}}}
 	}},
 	{"a row may have settled after the chain was read", "", func(s *soundRun) {
@@ -302,6 +314,13 @@ var doctorings = []struct {
 	{"a crash", "no-crash", func(s *soundRun) {
 		s.Events = append(s.Events, record.Event{At: 5, Kind: record.Crashed, Validators: []int{1}})
 	}},
+}
+
+// enterEarlier puts a row's only step so many heights before its ending.
+func (s *soundRun) enterEarlier(row int, heights uint64) {
+	step := &s.Steps[slices.IndexFunc(s.Steps, func(step record.Step) bool { return step.Row == row })]
+	step.Height = s.Answers[row].Height - heights
+	step.BlockHash = s.hashes[step.Height]
 }
 
 // expireACopy answers the retry as expired, at a place, and has a second run sign with another expiry.

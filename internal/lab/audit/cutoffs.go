@@ -46,6 +46,12 @@ func (r *run) mayHaveMissedCutOff(o *order) bool {
 	return isRolled && (!o.Scheduled() || o.Waits() && next > o.GiveUp)
 }
 
+// hasMissedCutOff reports whether an immediate order was refused while the network was closed for it.
+func (r *run) hasMissedCutOff(o *order) bool {
+	at, known := r.asOf(&o.answer.Place)
+	return known && !o.MayStayOpen() && o.answer.Outcome == record.Refused && r.opensAt(o, at) > at
+}
+
 // checkCutOffs checks that nothing settles while the network is closed for it.
 func (r *run) checkCutOffs(t *Tally) {
 	for _, o := range r.executed {

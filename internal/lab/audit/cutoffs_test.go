@@ -35,6 +35,10 @@ func TestARowMissesTheCutOffOnlyIfItCannotWaitAndNeverSettlesAfterIt(t *testing.
 		if maySettle, mayMiss := tally.Failed == 0, withCutOff(o).mayHaveMissedCutOff(o); maySettle != c.maySettle || mayMiss != c.mayMiss {
 			t.Errorf("%+v: it may settle: %t, and miss the cut-off: %t", c, maySettle, mayMiss)
 		}
+		o.answer.Reason = shortOfCash
+		if mustMiss := withCutOff(o).hasMissedCutOff(o); mustMiss != (c.mayMiss && c.giveUp == 0) {
+			t.Errorf("%+v: it can have no other refusal: %t", c, mustMiss)
+		}
 	}
 }
 

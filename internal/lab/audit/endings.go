@@ -13,7 +13,7 @@ func (r *run) checkBothSides(t *Tally) {
 	for index := range r.record.Buyers {
 		buyer := &r.record.Buyers[index]
 		seller := r.orders[buyer.Row].answer
-		if seller == nil || !buyer.EndsBothSides() {
+		if seller == nil || !buyer.EndsBothSides() && !(buyer.Proven() && seller.Outcome == record.Settled) {
 			continue
 		}
 		if t.fails(buyer.Outcome != seller.Outcome || buyer.Outcome == record.Settled && buyer.Height != seller.Height) {

@@ -71,7 +71,7 @@ func TestATradeThatIsLeftToTheClockHasOnlyTheCreditsBeforeIt(t *testing.T) {
 		at := func(order uint32) record.Place {
 			return record.Place{Height: 5, Order: order, BlockHash: fork, BlockTime: 9000}
 		}
-		p := &replay{books: books{}, now: 9000}
+		p := &replay{queue: &queue{low: map[*position]units{}}, books: books{}, now: 9000}
 		p.books.position(seller, bond).set(1)
 		p.execute(&order{Transfer: &workload.Transfer{Terms: terms}, answer: &record.Answer{Outcome: record.Settled, Place: at(2)}}, false)
 		onward := &order{Transfer: &workload.Transfer{Terms: terms}, steps: []*record.Step{{Step: c.step, Place: at(c.order)}},

@@ -22,8 +22,10 @@ const (
 
 func (r *run) checkRetries(t *Tally) {
 	for row, o := range r.orders {
-		if answer := r.confirmation(row); answer != nil && o.answer != nil && answer != o.answer && t.fails(!agree(answer, o.answer)) {
-			t.example("%s, but with the same ref and terms %s", describeAnswer(o.answer), describeAnswer(answer))
+		for _, answer := range r.answers[row] {
+			if answer.Proven() && o.answer != nil && answer != o.answer && t.fails(!agree(answer, o.answer)) {
+				t.example("%s, but with the same ref and terms %s", describeAnswer(o.answer), describeAnswer(answer))
+			}
 		}
 	}
 }

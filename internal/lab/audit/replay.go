@@ -23,6 +23,9 @@ type replay struct {
 	doubts []*order
 	// openings are the repos whose opening legs have yet to be booked.
 	openings []*order
+	// shortSteps have yet to be held against the books.
+	shortSteps []*record.Step
+	queue      *queue
 	// statements are the closing statements that have yet to be compared with the books, sorted by height.
 	statements []record.AccountStatement
 
@@ -30,11 +33,12 @@ type replay struct {
 	// break.
 	set []*order
 
-	outcomes, overdrafts, positions, waiting, netted Tally
+	outcomes, overdrafts, positions, waiting, reasons, netted Tally
 }
 
 func (r *run) replay() *replay {
 	p := &replay{books: r.openBooks(), doubts: r.doubts(), openings: r.openings(), statements: r.closingStatements()}
+	p.shortSteps, p.queue = r.shortSteps(), r.newQueue(p.books, &p.waiting)
 	if len(p.doubts) > 0 {
 		p.outcomes.Note = fmt.Sprintf("allowing for %d unanswered instructions, which may have settled", len(p.doubts))
 	}
@@ -47,8 +51,8 @@ func (r *run) replay() *replay {
 			p.closeSet()
 		}
 		p.admitDoubts(o.answer.Answered + reportSkew)
-		p.bookOpenings(&o.answer.Place)
-		p.compareStatements(o.answer.Height - 1)
+		p.takeSteps(r, &o.answer.Place)
+		p.reach(o.answer.Height)
 		if index > 0 && inChainOrder(r.executed[index-1], o) == 0 && p.outcomes.fails(true) {
 			p.outcomes.example("%s, and so was row %d", describeAnswer(o.answer), r.executed[index-1].row)
 		}
@@ -57,14 +61,34 @@ func (r *run) replay() *replay {
 		} else {
 			p.now = o.answer.Answered
 		}
-		p.execute(o, r.mayHaveExpired(o) || r.mayHaveMissedCutOff(o) || o.answer.Reason == tooManyOpen && quotas().mayHaveRefused(o))
+		untried := r.mayHaveExpired(o) || r.mayHaveMissedCutOff(o) || o.answer.Reason == tooManyOpen && quotas().mayHaveRefused(o)
+		if !untried && r.hasMissedCutOff(o) && p.outcomes.fails(true) {
+			p.outcomes.example("%s, but the rules give %s", describeAnswer(o.answer), missedCutOff)
+		}
+		p.execute(o, untried)
 	}
 	p.closeSet()
 	p.admitDoubts(never)
-	p.bookOpenings(&record.Place{Height: math.MaxUint64})
-	p.compareStatements(math.MaxUint64)
-	p.books = nil // Only the tallies are needed from here on.
+	p.takeSteps(r, &record.Place{Height: math.MaxUint64})
+	p.reach(math.MaxUint64)
+	p.books, p.queue = nil, nil // Only the tallies are needed from here on.
 	return p
+}
+
+// takeSteps takes the steps up to a place in the chain.
+func (p *replay) takeSteps(r *run, upTo *record.Place) {
+	for ; len(p.shortSteps) > 0 && comparePlaces(&p.shortSteps[0].Place, upTo) < 0; p.shortSteps = p.shortSteps[1:] {
+		step := p.shortSteps[0]
+		p.bookOpenings(&step.Place)
+		p.checkReason(r.orders[step.Row], step)
+	}
+	p.bookOpenings(upTo)
+}
+
+// reach is called before anything is booked at a height.
+func (p *replay) reach(height uint64) {
+	p.queue.endBlocksBefore(height)
+	p.compareStatements(height - 1)
 }
 
 func (r *run) doubts() (doubts []*order) {
@@ -122,10 +146,12 @@ func (p *replay) execute(o *order, untried bool) {
 		return
 	}
 	given, allowed := cmp.Or(o.answer.Reason, string(o.answer.Outcome)), possibleOutcomes(legs)
-	allowed = append(allowed, shortagesByTheClock(o, legs)...)
+	allowed = append(allowed, shortagesByTheClock(o, &o.answer.Place, legs)...)
 	if o.Waits() {
 		p.checkWaited(o, legs)
-		allowed = append(slices.DeleteFunc(allowed, isShortage), lapsed)
+		if allowed = slices.DeleteFunc(allowed, isShortage); p.queue.mayLapse(o, legs) {
+			allowed = append(allowed, lapsed)
+		}
 	}
 	if p.outcomes.fails(!slices.Contains(allowed, given)) {
 		p.outcomes.example("%s, but the rules give %s", describeAnswer(o.answer), strings.Join(allowed, " or "))
@@ -137,8 +163,14 @@ func (p *replay) execute(o *order, untried bool) {
 		if p.overdrafts.fails(leg.mustBeShort()) {
 			p.overdrafts.example("%s, taking %v from a position of %v", describeAnswer(o.answer), leg.units, leg.from)
 		}
-		leg.move(p.now, &o.answer.Place)
+		p.move(leg, &o.answer.Place)
 	}
+}
+
+func (p *replay) move(leg leg, place *record.Place) {
+	p.queue.noteLow(leg.to)
+	leg.move(p.now, place)
+	p.queue.noteLow(leg.from)
 }
 
 // possibleOutcomes returns the outcomes that the ledger's rules allow for a transfer. There is just one, unless its

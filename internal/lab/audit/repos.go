@@ -47,7 +47,7 @@ func (r *run) openings() (repos []*order) {
 // bookOpenings books the openings up to a place in the chain.
 func (p *replay) bookOpenings(upTo *record.Place) {
 	for ; len(p.openings) > 0 && comparePlaces(&p.openings[0].opening().Place, upTo) <= 0; p.openings = p.openings[1:] {
-		p.compareStatements(p.openings[0].opening().Height - 1)
+		p.reach(p.openings[0].opening().Height)
 		p.bookOpening(p.openings[0], &p.openings[0].opening().Place)
 	}
 }
@@ -57,6 +57,6 @@ func (p *replay) bookOpening(o *order, place *record.Place) {
 		if p.overdrafts.fails(leg.mustBeShort()) {
 			p.overdrafts.example("row %d opened, taking %v from a position of %v", o.row, leg.units, leg.from)
 		}
-		leg.move(p.now, place)
+		p.move(leg, place)
 	}
 }

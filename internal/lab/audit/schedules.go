@@ -74,10 +74,9 @@ func (o *order) timeAllowed() span {
 
 // shortagesByTheClock returns the shortages that the settlement clock may see while it is behind, although the books
 // show none. It leaves out what a position has been credited since its time.
-func shortagesByTheClock(o *order, legs []leg) (shortages []string) {
-	place := &o.answer.Place
+func shortagesByTheClock(o *order, place *record.Place, legs []leg) (shortages []string) {
 	for _, leg := range legs {
-		if place.AsOf() < place.BlockTime && leg.from.credited > place.Clock || o.cameBeforeCreditTo(leg.from) {
+		if place.AsOf() < place.BlockTime && leg.from.credited > place.Clock || o.cameBeforeCreditTo(leg.from, place) {
 			shortages = append(shortages, leg.shortage)
 		}
 	}
@@ -86,8 +85,8 @@ func shortagesByTheClock(o *order, legs []leg) (shortages []string) {
 
 // cameBeforeCreditTo reports whether the order was left to the clock by a block in which a later instruction credited a
 // position. The clock tries it at its own place in that block, though the credit counts as of the same time.
-func (o *order) cameBeforeCreditTo(p *position) bool {
-	if p.instructed == nil || p.instructedAt != o.answer.Clock || o.hasAwaitedDate() {
+func (o *order) cameBeforeCreditTo(p *position, place *record.Place) bool {
+	if p.instructed == nil || p.instructedAt != place.Clock || o.hasAwaitedDate() {
 		return false
 	}
 	return !slices.ContainsFunc(o.steps, func(step *record.Step) bool { return step.Clock == 0 && comparePlaces(&step.Place, p.instructed) > 0 })
@@ -152,6 +151,8 @@ func (r *run) faultOfStep(o *order, step *record.Step, firstWork millis) string 
 		return ""
 	case ending.Reason == refUsed || ending.Height < step.Height || ending.Height == step.Height && step.IsExact() && ending.Order <= step.Order:
 		return "but " + describeAnswer(ending)
+	case shortages[step.Step] != "" && !o.Waits() && o.ClosingAmount == 0 && ending.IsExact() && ending.Clock == 0:
+		return "but it doesn't wait, and was not left to the settlement clock"
 	case step.Step == awaitingTurn && ending.Height == step.Height && ending.Clock != 0: // A block that is behind has spent its budget.
 		return "but the settlement clock was not behind, since it ended the row in that block"
 	case step.Step == awaitingTurn && !o.MayStayOpen() && ending.IsExact() && ending.AsOf() != step.AsOf():
@@ -167,7 +168,7 @@ func (p *replay) checkWaited(o *order, legs []leg) {
 	overlooked := o.answer.Reason == lapsed && !slices.ContainsFunc(legs, func(l leg) bool {
 		return l.mayBeShort() || l.from.credited+promisedWait >= o.GiveUp
 	}) && slices.ContainsFunc(o.steps, func(step *record.Step) bool {
-		return (step.Step == "awaiting securities" || step.Step == "awaiting cash") && step.AsOf()+promisedWait < o.GiveUp
+		return shortages[step.Step] != "" && step.AsOf()+promisedWait < o.GiveUp
 	})
 	if p.waiting.fails(overlooked || isShortage(o.answer.Reason)) {
 		p.waiting.example("%s, though it was to wait until %s, or until it was covered", describeAnswer(o.answer), seconds(o.GiveUp))
@@ -183,7 +184,7 @@ func (p *replay) bookInSet(o *order, legs []leg) {
 		return
 	}
 	for _, leg := range legs {
-		leg.move(p.now, &o.answer.Place)
+		p.move(leg, &o.answer.Place)
 	}
 	p.set = append(p.set, o)
 }

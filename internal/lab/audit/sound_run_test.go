@@ -71,7 +71,7 @@ func (s *soundRun) writeSchedules() {
 	step(rowDated, "awaiting date", 1)
 	for _, row := range []int{rowNetted, rowNetted + 1} {
 		rows[row].GiveUp, s.Answers[row].Netted = 100_000, true
-		step(row, "awaiting cash", 1)
+		step(row, awaitingTurn, 1)
 	}
 	rows[rowLapsed].Quantity, rows[rowLapsed].GiveUp = 1000, rows[rowLapsed].At+500
 	s.Answers[rowLapsed].Outcome, s.Answers[rowLapsed].Reason = record.Refused, "lapsed"
